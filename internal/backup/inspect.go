@@ -63,10 +63,11 @@ func (in *inspector) read(ctx context.Context, o object) error {
 	return err
 }
 
-// putChecked stores a state or a run, and reads it back.
+// putChecked stores a state or a run, and reads it back. It replaces only what it has read as damaged, since another
+// command may have stored the same name, and deleted what that stands in for.
 func (in *inspector) putChecked(ctx context.Context, o object, d *draft) (err error) {
-	for range putTries {
-		if err = in.put(ctx, o, d); err != nil {
+	for try, put := 0, in.Objects.PutNew; try < putTries; try, put = try+1, in.Objects.Put {
+		if err = put(ctx, o.name(), io.NewSectionReader(d, 0, d.size)); err != nil {
 			return err
 		}
 		if err = in.verifyAgain(ctx, o); !isDamage(err) {

@@ -58,10 +58,6 @@ func (d *draft) Write(b []byte) (int, error) {
 	return n, err
 }
 
-func (r Repository) put(ctx context.Context, o object, d *draft) error {
-	return r.Objects.Put(ctx, o.name(), io.NewSectionReader(d, 0, d.size))
-}
-
 func (r Repository) putMark(ctx context.Context, id ID, suffix string) error {
 	return r.Objects.Put(ctx, markName(id, suffix), io.NewSectionReader(new(draft), 0, 0))
 }

@@ -88,7 +88,7 @@ func (a *Archive) call(ctx context.Context, what string, tries int, timeout time
 		if err == nil {
 			return nil
 		}
-		again := try < tries && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission)
+		again := try < tries && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrPermission)
 		if again && try >= quickTries {
 			again = !timedOut && clock.Sleep(ctx, a.clock, pause) == nil
 			pause = min(2*pause, longestPause)

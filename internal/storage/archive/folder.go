@@ -55,13 +55,20 @@ func (f Folder) Put(ctx context.Context, name string, data *io.SectionReader) er
 			}
 		}
 	})
-	if err == nil {
+	if err == nil && keepsExisting(ctx) && f.has(name) {
+		err = f.FS.Remove(own)
+	} else if err == nil {
 		err = f.FS.Rename(own, f.path(name))
 	}
 	if err != nil {
 		return err
 	}
 	return f.FS.SyncDir(f.path("."))
+}
+
+func (f Folder) has(name string) bool {
+	file, err := f.FS.Open(f.path(name))
+	return err == nil && file.Close() == nil
 }
 
 // Get implements Bucket.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"path"
 	"strings"
@@ -52,8 +53,26 @@ func openS3(u *url.URL, cluster string) (Bucket, error) {
 }
 
 func (s *s3) Put(ctx context.Context, name string, data *io.SectionReader) error {
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, data, data.Size(), "", "", minio.PutObjectOptions{})
-	return err
+	return storing(ctx, func(options minio.PutObjectOptions) error {
+		_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, io.NewSectionReader(data, 0, data.Size()), data.Size(), "", "", options)
+		return err
+	})
+}
+
+// storing makes the request that gives an object its name. For PutNew it is conditional, where the store can do that.
+func storing(ctx context.Context, request func(minio.PutObjectOptions) error) error {
+	if keepsExisting(ctx) {
+		var ifAbsent minio.PutObjectOptions
+		ifAbsent.SetMatchETagExcept("*")
+		switch err := request(ifAbsent); minio.ToErrorResponse(err).StatusCode {
+		case http.StatusPreconditionFailed:
+			return fs.ErrExist
+		case http.StatusNotImplemented:
+		default:
+			return err
+		}
+	}
+	return request(minio.PutObjectOptions{})
 }
 
 func (s *s3) beginParts(ctx context.Context, name string) (string, error) {
@@ -70,7 +89,10 @@ func (s *s3) joinParts(ctx context.Context, name, upload string, tags []string) 
 	for i, tag := range tags {
 		parts = append(parts, minio.CompletePart{PartNumber: i + 1, ETag: tag})
 	}
-	_, err := s.client.CompleteMultipartUpload(ctx, s.bucket, s.prefix+name, upload, parts, minio.PutObjectOptions{})
+	err := storing(ctx, func(options minio.PutObjectOptions) error {
+		_, err := s.client.CompleteMultipartUpload(ctx, s.bucket, s.prefix+name, upload, parts, options)
+		return err
+	})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchUpload {
 		return fmt.Errorf("%w: %w", fs.ErrNotExist, err)
 	}
@@ -105,11 +127,13 @@ func (s *s3) Get(ctx context.Context, name string, b []byte, offset int64) error
 	body, _, header, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, opts)
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return fs.ErrNotExist
+	} else if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return errShortObject
 	} else if err != nil {
 		return err
 	}
 	defer body.Close()
-	if err := checkRange(header, offset); err != nil {
+	if err := checkRange(header, offset, len(b)); err != nil {
 		return err
 	}
 	if _, err := io.ReadFull(body, b); err != nil {

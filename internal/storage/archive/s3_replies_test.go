@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -60,5 +62,36 @@ func TestAReplyThatIgnoresItsRangeIsAskedForAgain(t *testing.T) {
 	got := make([]byte, 3)
 	if _, err := a.Reader(t.Context(), "run", 10, false).ReadAt(got, 4); err != nil || string(got) != "456" {
 		t.Errorf("read %q, %v", got, err)
+	}
+}
+
+func TestAShortObjectIsToldFromAShortReply(t *testing.T) {
+	for _, stored := range []string{"", "1234", "123456789"} {
+		a := archiveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+			if len(stored) < 5 {
+				w.WriteHeader(http.StatusRequestedRangeNotSatisfiable)
+				return
+			}
+			http.ServeContent(w, r, "", time.Unix(1, 0), strings.NewReader(stored))
+		})
+		if _, err := a.Reader(t.Context(), "run", 10, false).ReadAt(make([]byte, 5), 5); !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("an object of %d bytes gave %v", len(stored), err)
+		}
+	}
+}
+
+func TestPutNewReplacesNothingWhereTheStoreCanTell(t *testing.T) {
+	for refusal, wantReplaced := range map[int]bool{http.StatusPreconditionFailed: false, http.StatusNotImplemented: true} {
+		var replaced atomic.Bool
+		a := archiveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+			if _, _ = io.Copy(io.Discard, r.Body); r.Header.Get("If-None-Match") == "*" {
+				w.WriteHeader(refusal)
+			} else {
+				replaced.Store(true)
+			}
+		})
+		if err := a.PutNew(t.Context(), "run", section([]byte("new"))); err != nil || replaced.Load() != wantReplaced {
+			t.Errorf("after status %d it gave %v, and replaced the object: %v", refusal, err, replaced.Load())
+		}
 	}
 }

@@ -71,11 +71,23 @@ func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) 
 	})
 }
 
+type keepExisting struct{}
+
+func keepsExisting(ctx context.Context) bool { return ctx.Value(keepExisting{}) != nil }
+
+// PutNew is Put, but it leaves an object of that name as it is. Another may have checked that one, and rely on it.
+func (a *Archive) PutNew(ctx context.Context, name string, data *io.SectionReader) error {
+	if err := a.Put(context.WithValue(ctx, keepExisting{}, true), name, data); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
 func (a *Archive) putInParts(ctx context.Context, b multipart, name string, data *io.SectionReader) error {
 	note := name + "." + rand.Text() + noteExt
 	var upload string
 	err := a.call(ctx, "beginning to write "+name, patientTries, callTimeout, func(ctx context.Context) (err error) {
-		if err = a.bucket.Put(ctx, note, io.NewSectionReader(data, 0, 0)); err == nil {
+		if err = a.bucket.Put(context.WithValue(ctx, keepExisting{}, nil), note, io.NewSectionReader(data, 0, 0)); err == nil {
 			upload, err = b.beginParts(ctx, name) // one whose answer is lost has no parts
 		}
 		return err

@@ -204,6 +204,33 @@ func TestAPruneThatEndsAfterABadUploadHarmsNoBackup(t *testing.T) {
 	}
 }
 
+func TestASlowerPrunesBadUploadReplacesNoSoundRun(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1})
+	folder, ids := c.chainOf(2)
+	want := restorable(t, folder)[ids[1]]
+	var away atomic.Bool
+	var faster sync.Once
+	_, err := meddling{
+		put: func(name string, data []byte, store func() error) error {
+			if strings.HasSuffix(name, ".run") {
+				faster.Do(func() { mustPrune(t, inMemory(folder), 1) })
+				data[0]++
+				away.Store(true)
+			}
+			return store()
+		},
+		got: func([]byte) error {
+			if away.Load() {
+				return errors.New("the bucket is away")
+			}
+			return nil
+		},
+	}.in(folder).Prune(t.Context(), 1)
+	if err == nil || restorable(t, folder)[ids[1]] != want {
+		t.Errorf("the slower prune gave %v, or the backup has changed", err)
+	}
+}
+
 func TestARestoreChecksTheBytesThatItWrites(t *testing.T) {
 	c := startSets(t, local.Config{Servers: 1})
 	putNoise(t, c.client(), "s", 20, 1<<10)
