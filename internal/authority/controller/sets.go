@@ -43,11 +43,12 @@ func (c *Controller) ChangeSets(ctx context.Context, req *pb.Request) (*pb.Stora
 func (c *Controller) checkChange(ctx context.Context, views []sets.View, command *pb.SetRequest, fresh []*pb.SetMember) error {
 	var size uint64
 	var removing bool
+	reports := c.LatestReports(views)
 	copied := []uint32{command.GetSet()}
 	if set := int(command.GetSet()); set < len(views) && !views[set].OnServers && !views[set].Removed() {
-		size = c.sizeOf(views[set])
+		size = sizeOf(views[set], reports)
 		for _, guest := range views[set].Guests(views) {
-			size, copied = size+c.sizeOf(guest), append(copied, uint32(guest.ID))
+			size, copied = size+sizeOf(guest, reports), append(copied, uint32(guest.ID))
 		}
 		removing = command.GetAction() == pb.SetRequest_ACTION_REMOVE && views[set].Drained && int(command.GetInto()) < len(views)
 	}
@@ -64,22 +65,11 @@ func (c *Controller) checkChange(ctx context.Context, views []sets.View, command
 		kind = "server"
 	}
 	for _, m := range sets.Target(views[command.GetInto()]) {
-		if report := c.Nodes.Of(m).report.Load(); report != nil && report.NodeReport != nil && monitor.Unclaimed(report.NodeReport) < monitor.Reserve+size {
-			return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because %s %d %s: add space, trim the set's streams, or remove it into another set", kind, m.GetId(), lacksRoom(size))
+		if reports[m.GetId()].NodeReport != nil && roomOf(m.GetId(), views, reports) < monitor.Reserve+size {
+			return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because %s %d %s, counting the sets that it is still copying: add space, trim the set's streams, or remove it into another set", kind, m.GetId(), lacksRoom(size))
 		}
 	}
 	return nil
-}
-
-// sizeOf returns what a copy of a set takes on a disk.
-func (c *Controller) sizeOf(v sets.View) (size uint64) {
-	for _, m := range v.GetMembers() {
-		if report := c.Nodes.Of(m).report.Load(); report != nil {
-			own := report.Of(v.ID)
-			size = max(size, own.GetRunBytes()-own.GetArchivedBytes()+own.GetUnsortedBytes())
-		}
-	}
-	return size
 }
 
 func lacksRoom(size uint64) string {

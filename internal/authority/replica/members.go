@@ -52,6 +52,9 @@ func (r *Replica) actOnMembers(ctx context.Context, req *pb.MemberRequest) error
 		}
 		return r.node.AddMember(ctx, req.GetMember())
 	case pb.MemberRequest_ACTION_REMOVE:
+		if err := r.controller.CheckRemoval(req.GetMember().GetId()); err != nil {
+			return err
+		}
 		if err := r.node.RemoveMember(ctx, req.GetMember().GetId()); err != nil {
 			return err
 		}
