@@ -68,7 +68,7 @@ func (c *conn) deliver() {
 			peer.hungUp = true
 		case peer.closed:
 			w.after(w.latency(peer.process.host), c.abort)
-		case c.process.host.starves(data):
+		case c.process.host.starves(data), w.withholds(c.process.host, data):
 			c.flying = nil
 			c.abort()
 			peer.abort()

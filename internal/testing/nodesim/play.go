@@ -73,6 +73,9 @@ func (w *world) play() {
 		w.returnWithLastCopy(newDice(w.seed, "last copy"))
 		w.within("the cluster to be healthy after its return", w.awaitHealth)
 	}
+	if s.Overlaps {
+		w.overlapChanges(newDice(w.seed, "overlap"))
+	}
 	if s.Outgrows {
 		w.outgrow(newDice(w.seed, "growth"))
 	}

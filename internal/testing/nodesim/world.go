@@ -75,6 +75,8 @@ type setup struct {
 	Misleads bool
 	// Outgrows has slow new servers come to outnumber the old ones after the faults, if there are one or two.
 	Outgrows bool
+	// Overlaps has changes of the sets overlap after the faults, with slow copies, cancels and erasures among them.
+	Overlaps bool
 	// Relapses has the disks that know most go back after the faults, while one server lags.
 	Relapses bool
 }
@@ -132,6 +134,7 @@ func newSetup(d dice) setup {
 	s.Outgrows = s.Servers == 1 && !s.TLS && !s.LosesLog && !s.Sheltered
 	s.Relapses = !s.Sheltered && d.chance(0.25)
 	s.Misleads = s.Archive && d.chance(0.5) && (!s.Reshapes || s.FewestServers > 1)
+	s.Overlaps = s.ChangesSets && !s.TLS && s.LargeBytes != floodBytes && d.chance(0.3)
 	return s
 }
 
@@ -164,6 +167,8 @@ type world struct {
 	historyChanged bool
 	// cancelled has the runs folders of sets whose removal was called off. An erasure may empty those of the servers.
 	cancelled []string
+	// slowCopies keep hosts from copying sets.
+	slowCopies []slowCopy
 	// readingBack has reads of the disks take no time, since a whole history in small runs could not be read back within patience.
 	readingBack bool
 	oldLogs     *oldLogs
