@@ -22,6 +22,7 @@ We chose the last. It is how the servers already held a removed set, and a node 
   We first meant to point the guests at the new host. Keeping the chain makes a cancelled removal bring them back with no further code.
 - A host's change does not end while one of its guests is still changing. Otherwise two replacements in a row could turn off a majority of a guest's copies.
   A first version found the guests by the nodes that they share, and a host and its guest then waited for each other.
+  A guest must not end first either, so they now end in one entry: see [the loss that showed this](bugs/cancel-names-too-few-nodes-and-a-set-is-lost.md).
 - A host must have nodes of its own, so there is no cycle. A set cannot be removed while another is still being removed into it.
 
 ## What is left
