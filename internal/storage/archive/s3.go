@@ -3,6 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/md5" //nolint:gosec // S3 asks for this checksum
+	"encoding/base64"
 	"fmt"
 	"io"
 	"io/fs"
@@ -10,6 +12,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -21,6 +24,8 @@ const defaultEndpoint = "https://s3.amazonaws.com"
 type s3 struct {
 	client         minio.Core
 	bucket, prefix string
+	// versioned says that the bucket was found to have had versioning, which cannot be undone.
+	versioned atomic.Bool
 }
 
 func openS3(u *url.URL, cluster string) (Bucket, error) {
@@ -43,20 +48,31 @@ func openS3(u *url.URL, cluster string) (Bucket, error) {
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: endpoint.Scheme == "https", Region: query.Get("region"), Transport: checkedListings{transport},
+		Secure: endpoint.Scheme == "https", Region: query.Get("region"), Transport: checkedListings{versionSigns{transport}},
 		MaxRetries: 1, // our callers try again, by our own clock
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the archive's endpoint: %w", err)
 	}
-	return &s3{minio.Core{Client: client}, u.Host, strings.TrimPrefix(path.Join(strings.Trim(u.Path, "/"), cluster)+"/", "/")}, nil
+	return &s3{client: minio.Core{Client: client}, bucket: u.Host, prefix: strings.TrimPrefix(path.Join(strings.Trim(u.Path, "/"), cluster)+"/", "/")}, nil
 }
 
 func (s *s3) Put(ctx context.Context, name string, data *io.SectionReader) error {
+	sum, err := contentMD5(data)
+	if err != nil {
+		return err
+	}
 	return storing(ctx, func(options minio.PutObjectOptions) error {
-		_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, io.NewSectionReader(data, 0, data.Size()), data.Size(), "", "", options)
+		_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, io.NewSectionReader(data, 0, data.Size()), data.Size(), sum, "", options)
 		return err
 	})
+}
+
+// contentMD5 lets the store check an upload. A bucket with Object Lock takes none without it.
+func contentMD5(data *io.SectionReader) (string, error) {
+	sum := md5.New() //nolint:gosec // it guards against damage only
+	_, err := io.Copy(sum, io.NewSectionReader(data, 0, data.Size()))
+	return base64.StdEncoding.EncodeToString(sum.Sum(nil)), err
 }
 
 // storing makes the request that gives an object its name. For PutNew it is conditional, where the store can do that.
@@ -80,7 +96,11 @@ func (s *s3) beginParts(ctx context.Context, name string) (string, error) {
 }
 
 func (s *s3) putPart(ctx context.Context, name, upload string, number int, data *io.SectionReader) (string, error) {
-	part, err := s.client.PutObjectPart(ctx, s.bucket, s.prefix+name, upload, number, data, data.Size(), minio.PutObjectPartOptions{})
+	sum, err := contentMD5(data)
+	if err != nil {
+		return "", err
+	}
+	part, err := s.client.PutObjectPart(ctx, s.bucket, s.prefix+name, upload, number, data, data.Size(), minio.PutObjectPartOptions{Md5Base64: sum})
 	return part.ETag, err
 }
 
@@ -147,7 +167,9 @@ func (s *s3) List(ctx context.Context) (names []string, _ error) {
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		names = append(names, strings.TrimPrefix(object.Key, s.prefix))
+		if !strings.HasSuffix(object.Key, "/") { // a subfolder is listed too
+			names = append(names, strings.TrimPrefix(object.Key, s.prefix))
+		}
 	}
 	return names, ctx.Err()
 }

@@ -2,7 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -42,13 +45,48 @@ func (s *s3) unlessUnversioned(ctx context.Context, failure error) error {
 	if code := minio.ToErrorResponse(failure).Code; code != minio.AccessDenied && code != minio.NotImplemented {
 		return failure
 	}
-	names, err := s.List(ctx)
-	if err != nil || len(names) == 0 {
-		return err
-	}
-	info, err := s.client.StatObject(ctx, s.bucket, s.prefix+names[len(names)-1], minio.StatObjectOptions{})
-	if err != nil || info.VersionID == "" || info.VersionID == "null" {
-		return err
+	if !s.versioned.Load() {
+		versioned, err := s.probeVersioning(ctx)
+		if err != nil {
+			return fmt.Errorf("finding out whether the bucket keeps old versions: %w", err)
+		} else if !versioned {
+			return nil
+		}
+		s.versioned.Store(true)
 	}
 	return fmt.Errorf("the bucket keeps old versions, so let the keys list and delete those: %w", failure)
+}
+
+// versionProbe lies in a subfolder, so that no listing has it.
+const versionProbe = "probe/versioning"
+
+// probeVersioning reports whether the bucket has ever had versioning, with no more than the rights to put, get and delete.
+// An object that is there already cannot tell: it has no version if versioning was turned on later, or was suspended at the time.
+// A deletion leaves a marker in either case.
+func (s *s3) probeVersioning(ctx context.Context) (versioned bool, _ error) {
+	ctx = context.WithValue(ctx, versionSignKey{}, &versioned)
+	if err := s.Put(ctx, versionProbe, io.NewSectionReader(strings.NewReader(""), 0, 0)); err != nil {
+		return false, err
+	}
+	_, err := s.client.StatObject(ctx, s.bucket, s.prefix+versionProbe, minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // another probe has deleted it
+		err = nil
+	}
+	err = errors.Join(err, s.Delete(ctx, versionProbe))
+	return versioned, err
+}
+
+// versionSignKey is the key of a *bool in a request's context, which versionSigns sets.
+type versionSignKey struct{}
+
+// versionSigns notes a reply that speaks of a version or a delete marker. The client does not pass those headers on.
+type versionSigns struct{ http.RoundTripper }
+
+func (v versionSigns) RoundTrip(req *http.Request) (*http.Response, error) {
+	resp, err := v.RoundTripper.RoundTrip(req)
+	if seen, asked := req.Context().Value(versionSignKey{}).(*bool); asked && err == nil {
+		id := resp.Header.Get("X-Amz-Version-Id")
+		*seen = *seen || id != "" && id != "null" || resp.Header.Get("X-Amz-Delete-Marker") == "true"
+	}
+	return resp, err
 }
