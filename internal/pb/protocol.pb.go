@@ -330,6 +330,7 @@ type Request struct {
 	//	*Request_MemberStatus
 	//	*Request_CheckAdmin
 	//	*Request_Compare
+	//	*Request_Screen
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -895,6 +896,15 @@ func (x *Request) GetCompare() *CompareRequest {
 	return nil
 }
 
+func (x *Request) GetScreen() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Screen); ok {
+			return x.Screen
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -1095,6 +1105,11 @@ type Request_Compare struct {
 	Compare *CompareRequest `protobuf:"bytes,82,opt,name=compare,proto3,oneof"` // compared
 }
 
+type Request_Screen struct {
+	// The heads of a bundle that a door has yet to store.
+	Screen []byte `protobuf:"bytes,132,opt,name=screen,proto3,oneof"` // screened
+}
+
 func (*Request_OpenSession) isRequest_Body() {}
 
 func (*Request_Renew) isRequest_Body() {}
@@ -1191,6 +1206,8 @@ func (*Request_CheckAdmin) isRequest_Body() {}
 
 func (*Request_Compare) isRequest_Body() {}
 
+func (*Request_Screen) isRequest_Body() {}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -1214,6 +1231,7 @@ type Response struct {
 	//	*Response_Set
 	//	*Response_Erasure
 	//	*Response_Compared
+	//	*Response_Screened
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// A door adds this to its answer to an open or a renewal, if the client lacks the latest.
 	Pass          *Pass         `protobuf:"bytes,70,opt,name=pass,proto3" json:"pass,omitempty"`
@@ -1430,6 +1448,15 @@ func (x *Response) GetCompared() uint32 {
 	return 0
 }
 
+func (x *Response) GetScreened() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Screened); ok {
+			return x.Screened
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetPass() *Pass {
 	if x != nil {
 		return x.Pass
@@ -1524,6 +1551,10 @@ type Response_Compared struct {
 	Compared uint32 `protobuf:"varint,80,opt,name=compared,proto3,oneof"` // the append's status
 }
 
+type Response_Screened struct {
+	Screened []byte `protobuf:"bytes,131,opt,name=screened,proto3,oneof"` // for each append, its status if it must reach no disk, or else 0
+}
+
 func (*Response_Error) isResponse_Body() {}
 
 func (*Response_Update) isResponse_Body() {}
@@ -1561,6 +1592,8 @@ func (*Response_Set) isResponse_Body() {}
 func (*Response_Erasure) isResponse_Body() {}
 
 func (*Response_Compared) isResponse_Body() {}
+
+func (*Response_Screened) isResponse_Body() {}
 
 // PackedEvents are the events of a page of the feed, compressed. wire/packed.go has the layout.
 type PackedEvents struct {
@@ -3091,7 +3124,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\amove_to\x18\t \x01(\tR\x06moveTo\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xb7\x1a\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xd2\x1a\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3168,8 +3201,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatus\x126\n" +
 	"\vcheck_admin\x187 \x01(\v2\x13.driftproof.v1.DoneH\x00R\n" +
 	"checkAdmin\x12?\n" +
-	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompareB\x06\n" +
-	"\x04body\"\xf2\b\n" +
+	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompare\x12\x19\n" +
+	"\x06screen\x18\x84\x01 \x01(\fH\x00R\x06screenB\x06\n" +
+	"\x04body\"\x91\t\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -3190,7 +3224,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\averdict\x18\x1e \x01(\v2\x1f.driftproof.internal.KeyVerdictH\x00R\averdict\x12-\n" +
 	"\x03set\x18n \x01(\v2\x19.driftproof.v1.StorageSetH\x00R\x03set\x123\n" +
 	"\aerasure\x18\x82\x01 \x01(\v2\x16.driftproof.v1.ErasureH\x00R\aerasure\x12\x1c\n" +
-	"\bcompared\x18P \x01(\rH\x00R\bcompared\x12-\n" +
+	"\bcompared\x18P \x01(\rH\x00R\bcompared\x12\x1d\n" +
+	"\bscreened\x18\x83\x01 \x01(\fH\x00R\bscreened\x12-\n" +
 	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04pass\x129\n" +
 	"\x06packed\x18\\ \x01(\v2!.driftproof.internal.PackedEventsR\x06packedB\x06\n" +
 	"\x04body\"\xbe\x01\n" +
@@ -3545,6 +3580,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_MemberStatus)(nil),
 		(*Request_CheckAdmin)(nil),
 		(*Request_Compare)(nil),
+		(*Request_Screen)(nil),
 	}
 	file_driftproof_internal_protocol_proto_msgTypes[4].OneofWrappers = []any{
 		(*Response_Error)(nil),
@@ -3566,6 +3602,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Set)(nil),
 		(*Response_Erasure)(nil),
 		(*Response_Compared)(nil),
+		(*Response_Screened)(nil),
 	}
 	file_driftproof_internal_protocol_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}

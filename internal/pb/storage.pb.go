@@ -1000,9 +1000,11 @@ type RunList struct {
 	// Its disk and its ledger keep up, so the others may wait for it.
 	Able bool `protobuf:"varint,2,opt,name=able,proto3" json:"able,omitempty"`
 	// The ends of the runs that it is making.
-	Sorting       []uint64 `protobuf:"varint,3,rep,packed,name=sorting,proto3" json:"sorting,omitempty"`
-	Merging       []uint64 `protobuf:"varint,4,rep,packed,name=merging,proto3" json:"merging,omitempty"`
-	Sum           uint64   `protobuf:"fixed64,5,opt,name=sum,proto3" json:"sum,omitempty"`
+	Sorting []uint64 `protobuf:"varint,3,rep,packed,name=sorting,proto3" json:"sorting,omitempty"`
+	Merging []uint64 `protobuf:"varint,4,rep,packed,name=merging,proto3" json:"merging,omitempty"`
+	Sum     uint64   `protobuf:"fixed64,5,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The index of the latest erasure that it knows to have ended on every node's disk.
+	ErasedDisks   uint64 `protobuf:"varint,6,opt,name=erased_disks,json=erasedDisks,proto3" json:"erased_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1068,6 +1070,13 @@ func (x *RunList) GetMerging() []uint64 {
 func (x *RunList) GetSum() uint64 {
 	if x != nil {
 		return x.Sum
+	}
+	return 0
+}
+
+func (x *RunList) GetErasedDisks() uint64 {
+	if x != nil {
+		return x.ErasedDisks
 	}
 	return 0
 }
@@ -1415,13 +1424,14 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1b\n" +
-	"\tknown_sum\x18\x04 \x01(\x06R\bknownSum\"y\n" +
+	"\tknown_sum\x18\x04 \x01(\x06R\bknownSum\"\x9c\x01\n" +
 	"\aRunList\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\tR\x05files\x12\x12\n" +
 	"\x04able\x18\x02 \x01(\bR\x04able\x12\x18\n" +
 	"\asorting\x18\x03 \x03(\x04R\asorting\x12\x18\n" +
 	"\amerging\x18\x04 \x03(\x04R\amerging\x12\x10\n" +
-	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\xac\x05\n" +
+	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12!\n" +
+	"\ferased_disks\x18\x06 \x01(\x04R\verasedDisks\"\xac\x05\n" +
 	"\vHistoryCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x19\n" +
 	"\bat_index\x18\x02 \x01(\x04R\aatIndex\x12\x1b\n" +
