@@ -205,6 +205,7 @@ func TestErasureWaitsForEveryNodeAndSurvivesCrashes(t *testing.T) {
 	abandoned := filepath.Join(v.Servers[1].Dir, "abandoned", "000000000001-000000000009-L0-1e-64b-00000000.run")
 	v.check(os.MkdirAll(filepath.Dir(abandoned), 0o700))
 	v.check(os.WriteFile(abandoned, v.random, 0o600))
+	v.check(os.WriteFile(abandoned+".wrong", v.random, 0o600)) // which is the last copy of nothing, and goes by itself
 
 	erase := v.start("erase")
 	erase.shows(fmt.Sprintf("node %d: it does not answer", away.ID))
@@ -217,6 +218,10 @@ func TestErasureWaitsForEveryNodeAndSurvivesCrashes(t *testing.T) {
 			return v.rounds.Load() > goal && must(v.client.Admin().Status(v.Context())).Leader != 0
 		})
 	}
+	eventually(t, "the erasure to wait for the abandoned run", func() bool {
+		return strings.Contains(fmt.Sprint(must(v.client.Admin().Erasure(v.Context())).Waiting), `"abandoned"`)
+	})
+	v.check(os.Remove(abandoned))
 	eventually(t, "all but one node to be done", func() bool { return len(must(v.client.Admin().Erasure(v.Context())).Waiting) == 1 })
 	if len(v.search(away.Dir)) == 0 || erase.PID() == 0 {
 		t.Fatalf("the paused node has no secret, or the command has ended: %s", &erase.stdout)

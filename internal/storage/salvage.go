@@ -184,8 +184,8 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 			if _, err := spans.Events(); err != nil && inPart && !errors.Is(err, run.ErrDamaged) {
 				return err
 			} else if err != nil {
-				if lost.Spans = []run.Span{spans.Span()}; inPart {
-					yield(lost)
+				if inPart {
+					lost.Spans = append(lost.Spans, spans.Span())
 				}
 				continue
 			}
@@ -199,6 +199,10 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 		return err
 	}
 	yield(h)
+	for some := range slices.Chunk(lost.Spans, spansAtOnce) {
+		lost.Spans = some
+		yield(lost)
+	}
 	return nil
 }
 

@@ -185,7 +185,7 @@ func TestAWrongRunIsNeverSealed(t *testing.T) {
 	v.seal()
 	sameRuns(t, v.nodes)
 	checkAll(v.nodes)
-	if aside := v.nodes[0].setAside(); !slices.Equal(aside, []string{wrong.File()}) {
+	if aside := v.nodes[0].setAside(); !slices.Equal(aside, []string{wrong.File() + ".wrong"}) {
 		t.Errorf("it has set aside %v, and not %s", aside, wrong.File())
 	}
 }
