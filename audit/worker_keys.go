@@ -83,9 +83,20 @@ func (w *workerCmd) knock(ctx context.Context, door, what, secret string) {
 	w.rec.probe("keys", err != nil, "%s answered a read with a %s key, asked at %s", door, what, clockTime(began))
 }
 
-func readLast(ctx context.Context, client *driftproof.Client) (err error) {
-	for _, err = range client.Read(ctx, poolShard(0), driftproof.ReadOptions{Last: 1, Stale: true}) {
-		break
+// readLast returns nil if a stale read or an ordinary one is answered.
+func readLast(ctx context.Context, client *driftproof.Client) error {
+	results := make(chan error, 2)
+	for _, stale := range []bool{true, false} {
+		go func() {
+			var err error
+			for _, err = range client.Read(ctx, poolShard(0), driftproof.ReadOptions{Last: 1, Stale: stale}) {
+				break
+			}
+			results <- err
+		}()
 	}
-	return err
+	if first, second := <-results, <-results; first != nil {
+		return second
+	}
+	return nil
 }

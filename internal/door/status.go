@@ -48,6 +48,9 @@ func (d *Door) status(of *pb.Request) *pb.Response {
 			return pb.Failure(err)
 		}
 	}
+	if of.GetKeyId() != 0 && !slices.ContainsFunc(views, func(v *pb.ClusterStatus) bool { return v != nil }) {
+		return pb.Failure(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the door %s reaches no server, and so cannot check the key", d.cfg.Addr))
+	}
 	status := judge(members, views, d.upstream.DiskFull())
 	if status.Cluster = d.cfg.Cluster; asked.GetDoorsOnly() {
 		status.Health, status.Reasons, status.Programs = "", nil, nil

@@ -47,4 +47,4 @@ and up to 1 s just as a server falls silent.
 ## Test
 
 `TestARevokeIsConfirmedOnlyOnceEveryServerHasIt` and `TestAStaleReadOfAWellServerGivesNoTrimmedEvent`. The trim on a
-server that is cut off is an expected failure of this name.
+server that is cut off is an expected failure.

@@ -115,6 +115,18 @@ func TestARevokedKeysOpenConnectionWritesNothingToTheDisks(t *testing.T) {
 	}))
 }
 
+func TestAGatewayThatReachesNoServerGivesARememberedKeyNoStatus(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Servers: 1, Gateways: 1, Secure: true})
+	if code, text := c.http(c.Gateways[0], "POST "+api+"Status", "{}"); code != http.StatusOK {
+		t.Fatalf("it gave %d: %s", code, text)
+	}
+	c.Servers[0].Kill()
+	if code, text := c.http(c.Gateways[0], "POST "+api+"Status", "{}"); code != http.StatusServiceUnavailable {
+		t.Errorf("with nobody to say whether the key is revoked, it gave %d: %s", code, text)
+	}
+}
+
 func TestAKeyThatAVouchHasLostGetsNoOtherKeysRights(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Gateways: 1, Secure: true})
