@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -17,6 +18,9 @@ import (
 // fit opens a run as a cluster needs it. Call it for a set's runs from the last to the first. starts has the
 // number with which each stream goes on in the later ones, and fit lowers it.
 func (b *Backup) fit(i int, starts []wire.Seq) (_ *fitted, err error) {
+	if err := b.findLastEvents(); err != nil {
+		return nil, err
+	}
 	f := &fitted{backup: b, ends: map[wire.ShardID]wire.Seq{}}
 	var last run.Span
 	var end wire.Seq
@@ -24,12 +28,17 @@ func (b *Backup) fit(i int, starts []wire.Seq) (_ *fitted, err error) {
 		if last.End == 0 || span.Shard != last.Shard {
 			if end = 0; int(span.Shard) < len(starts) {
 				end = starts[span.Shard]
-				starts[span.Shard] = min(end, span.First)
+				if span.Trimmed && b.endsBefore(span.Shard, b.runs[i].After) {
+					end = 0 // all that the span has of the backup's events is named where they were
+				} else {
+					starts[span.Shard] = min(end, span.First)
+				}
 			}
 		}
 		if last = span; span.End > end {
 			f.ends[span.Shard] = end
 		}
+		f.outlasts = f.outlasts || span.Trimmed && span.LastIndex > b.lastAppend(span.Shard)
 		f.holdsTrimmed = f.holdsTrimmed || !span.Trimmed && span.First < b.firstKept(span.Shard)
 	})
 	if err != nil {
@@ -44,6 +53,38 @@ func (b *Backup) fit(i int, starts []wire.Seq) (_ *fitted, err error) {
 	return f, nil
 }
 
+// lastAppend returns the log index of a stream's last append in the backup, or the highest index if that is not known.
+func (b *Backup) lastAppend(id wire.ShardID) uint64 {
+	if int(id) >= b.State.Shards() || b.State.LastAppend(id) == 0 {
+		return math.MaxUint64
+	}
+	return b.State.LastAppend(id)
+}
+
+// endsBefore reports whether a run that ends by a log index names a stream's last event.
+func (b *Backup) endsBefore(id wire.ShardID, index uint64) bool {
+	return b.lastAppend(id) <= index && b.lastNamed[id]
+}
+
+// findLastEvents fills in lastNamed, once.
+func (b *Backup) findLastEvents() error {
+	if b.lastNamed != nil {
+		return nil
+	}
+	named := make([]bool, b.State.Shards())
+	for _, r := range b.runs {
+		if _, err := r.walk(func(span run.Span) {
+			if last := b.lastAppend(span.Shard); r.After < last && last <= r.Through && span.First < b.next(span.Shard) && b.next(span.Shard) <= span.End {
+				named[span.Shard] = true
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	b.lastNamed = named
+	return nil
+}
+
 // fitted is a cursor over a run whose trimmed events are cut off at given ends. It adds a trimmed span for each hole,
 // so that a feed reports the hole.
 type fitted struct {
@@ -54,6 +95,8 @@ type fitted struct {
 	holes  []Hole
 	// holdsTrimmed says that the run has events which the state has trimmed.
 	holdsTrimmed bool
+	// outlasts says that a trimmed span has a log index after its stream's last append.
+	outlasts bool
 
 	span run.Span
 	// waiting says that the inner cursor is on a span that is yet to be given out, and done that it has no more.
@@ -62,7 +105,7 @@ type fitted struct {
 
 // write writes the run, and only copies it if it fits as it is.
 func (f *fitted) write(dst io.Writer, stored storedRun) (run.Info, error) {
-	if !f.holdsTrimmed && len(f.ends)+len(f.holes) == 0 {
+	if !f.holdsTrimmed && !f.outlasts && len(f.ends)+len(f.holes) == 0 {
 		_, err := io.CopyBuffer(dst, io.NewSectionReader(stored.file, 0, stored.Bytes), make([]byte, bufferSize))
 		return stored.Info, err
 	}
@@ -85,6 +128,9 @@ func (f *fitted) Next() bool {
 		f.span, f.waiting = f.Cursor.Span(), false
 		if end, cut := f.ends[f.span.Shard]; cut && (f.span.Trimmed || f.span.End <= f.backup.firstKept(f.span.Shard)) {
 			f.span.End = min(f.span.End, end)
+		}
+		if f.span.Trimmed { // or a feed that has had all the stream's events would be told that it missed some
+			f.span.LastIndex = min(f.span.LastIndex, max(f.backup.lastAppend(f.span.Shard), f.run.Header().After+1))
 		}
 		if f.span.First < f.span.End {
 			return true

@@ -35,6 +35,8 @@ type Backup struct {
 	runs []storedRun
 	// earlier, unless nil, has each stream's next number in an earlier backup, whose runs are left out of runs.
 	earlier []wire.Seq
+	// lastNamed says, for each stream, whether the run of its last append names its last event.
+	lastNamed []bool
 	// serversDrained says that set 0 took no appends, which Renew changes.
 	serversDrained bool
 	// accepted says that the streams have been trimmed through their holes.
