@@ -70,6 +70,7 @@ func (s *Share) Draining() context.Context { return s.lease.Draining() }
 type PageOptions struct {
 	// MaxEvents, unless it is 0, bounds a page. By default the service starts with one event, and then sizes each page
 	// so that the loop's body takes about a third of the lease. Set it if the body is slow however few events it has.
+	// Pages then grow from one event to MaxEvents, however long they take.
 	MaxEvents int
 	// SkipTrimmed is as for a feed.
 	SkipTrimmed bool

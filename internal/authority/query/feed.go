@@ -2,11 +2,11 @@ package query
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
@@ -28,6 +28,7 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 	if err := a.freshen(a.isEarly && a.continues && a.server.KeepingUp()); err != nil {
 		return err
 	}
+	given := req.GetPrefix()
 	group, authorize, err := a.joinGroup(req)
 	if err != nil {
 		return err
@@ -45,18 +46,19 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 			_ = clock.Sleep(pollContext, a.cfg.Clock, pause)
 		}
 	}
-	query := storage.PageQuery{Match: a.hasPrefix(req.GetPrefix())}
 	for began, behind, first := a.cfg.Clock.Now(), 0, true; ; first = false {
 		grew, leader := a.grew.Wait(), a.server.UnderLeader()
-		f := &feedPage{Call: a, group: group}
-		if err := f.begin(req); err != nil {
+		f := &feedPage{Call: a, group: group, inherited: group == nil && req.GetPrefix() != given}
+		if err := f.begin(req); errors.Is(err, errOvertaken) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		admitted := a.admittedTo(f.sources)
 		f.pageBytes = admitted.feedPageBytes()
 		var rest *pb.FeedResponse
 		sent, err := admitted.sendPage(id, responseFeed, func(ctx context.Context, p *page) (ready bool, err error) {
-			if rest, err = f.fill(ctx, p, query); err != nil {
+			if rest, err = f.fill(ctx, p); err != nil {
 				return false, err
 			}
 			outdated := first && wake.Fired(grew) // by the wait for its turn
@@ -66,7 +68,7 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 			}
 			if a.packed && len(p.body) > 0 {
 				if p.packHeads(f.events, a.cfg.ID); a.isEarly {
-					p.setEarlyID(a.rememberEarly(&earlyPage{index: f.index, leader: leader, streams: f.firsts, authorize: authorize}))
+					p.setEarlyID(a.rememberEarly(&earlyPage{index: f.index, leader: leader, streams: f.firsts, authorize: unchanged(group, authorize)}))
 				}
 			}
 			p.body = wire.AppendMessage(p.body, rest)

@@ -13,7 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// A client that is behind asks for pages before its program wants them, and a trim or the end of its key may come between.
+// A client that is behind asks for pages before its program wants them, and a trim, a skip or the end of its key may come between.
 // So just before it yields such a page, it has the server confirm that the page could still be sent. For that the server
 // remembers the page's streams for rememberEarlyFor, and at most maxEarlyStreams for all pages.
 const rememberEarlyFor, maxEarlyStreams = 3 * time.Second, 4 << 20
@@ -74,7 +74,21 @@ func (all *earlyPages) take(id uint64) *earlyPage {
 
 var errOutdated = pb.Errorf(pb.Code_CODE_NOT_FOUND, "the page may be out of date: ask for it again")
 
-// ConfirmPage fails unless an early page's events are all still kept, and its key is still good. It comes after a barrier.
+// unchanged adds to the check of a key, which also brings the group up to date, that the group still skips what it does now.
+func unchanged(group *state.Group, authorize func() error) func() error {
+	if group == nil {
+		return authorize
+	}
+	then := *group
+	return func() error {
+		if err := authorize(); err != nil || group.SkipsLike(&then) {
+			return err
+		}
+		return errOutdated
+	}
+}
+
+// ConfirmPage fails unless an early page's events are all still kept and wanted, and its key is still good. It comes after a barrier.
 func (a Call) ConfirmPage(id uint64) error {
 	p := a.early.take(id)
 	if p == nil || p.leader.Err() != nil || p.authorize() != nil {

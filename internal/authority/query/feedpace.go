@@ -2,6 +2,7 @@ package query
 
 import (
 	"math"
+	"math/bits"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/lanes"
@@ -43,5 +44,47 @@ func (p pace) next(share state.Share, nowMilli int64) int {
 	if took < share.Lease/pagesPerLease {
 		fit = max(fit, events+1) // or rounding would keep a holder whose time goes to each page, and not to each event, at one
 	}
+	if share.Stall > 0 && nowMilli-share.Stall.Milliseconds() <= int64(int32(uint32(nowMilli)-p.Milli)) {
+		fit = min(fit, int(p.Limit)) // service time has stood still, so the page may have taken far longer
+	}
 	return max(min(fit, max(int(p.Limit), pageGrowth*events), math.MaxUint16), 1)
+}
+
+// caution keeps a holder's pages small for about as many events as the page had on which the last holder failed. So each failure
+// narrows down the event at fault, and after a few the saved position lies just before it.
+type caution struct {
+	// So many more Pages have at most 1<<Shift events.
+	Pages, Shift uint8
+}
+
+// A page that failed is split into 1<<cautionShift. A few more than that are careful, since a holder's first are smaller still.
+const cautionShift, cautiousPages = 6, 1<<cautionShift + 8
+
+// plan returns how many events a held share's page may have, and notes that in the position. bound, unless it is 0, is the
+// holder's own limit. It replaces the measuring of time, but pages still grow to it from one event.
+func (p *position) plan(share state.Share, nowMilli int64, bound int) int {
+	last, c := p.Pace, &p.Caution
+	limit, isNew := last.next(share, nowMilli), last.Token != uint16(share.Token)
+	largest := max(int(last.Limit), pageGrowth*int(last.Events))
+	if bound > 0 {
+		if largest = min(largest, bound); last.Limit > 0 && !isNew {
+			limit = largest
+		}
+		if limit >= math.MaxUint16 { // which is all that a pace can count
+			limit = bound
+		}
+	}
+	if isNew && last.Limit > 0 && share.Failed {
+		if c.Pages > 0 {
+			largest = min(largest, 1<<min(c.Shift, 16))
+		}
+		shift := max(bits.Len(uint(largest-1))-cautionShift, 0)
+		*c = caution{Pages: uint8(min(largest>>shift+cautiousPages-1<<cautionShift, cautiousPages)), Shift: uint8(shift)}
+	}
+	if c.Pages > 0 {
+		limit = min(limit, 1<<min(c.Shift, 16))
+		c.Pages--
+	}
+	p.Pace = pace{Token: uint16(share.Token), Limit: uint16(min(limit, math.MaxUint16))}
+	return limit
 }

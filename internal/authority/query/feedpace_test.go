@@ -39,3 +39,38 @@ func TestPagesGrowToAThirdOfTheLease(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageDoesNotGrowAcrossAStallOfServiceTime(t *testing.T) {
+	p := pace{Token: 7, Milli: 5000, Events: 160, Limit: 160}
+	for stall, want := range map[time.Duration]int{4 * time.Second: 640, 5050 * time.Millisecond: 160} {
+		if got := p.next(state.Share{Token: 7, Lease: 9 * time.Second, Stall: stall}, 5100); got != want {
+			t.Errorf("with a stall at %v the next page has %d events, not %d", stall, got, want)
+		}
+	}
+}
+
+func TestAFewFailuresLeaveThePositionBeforeTheEventAtFault(t *testing.T) {
+	for _, bound := range []int{0, 100, 5000} {
+		for _, poison := range []int{2, 77, 20_000, 200_003} {
+			var saved position
+			next, share := 1, state.Share{Lease: 9 * time.Second}
+			for range 4 {
+				for share.Token++; ; {
+					p := saved
+					events := p.plan(share, 0, bound)
+					if bound > 0 && events > bound {
+						t.Fatalf("a page has %d events, with a bound of %d", events, bound)
+					} else if next+events > poison {
+						break
+					}
+					p.Pace.Events = uint16(events)
+					saved, next = p, next+events
+				}
+				share.Failed = true
+			}
+			if next != poison {
+				t.Errorf("with a bound of %d, the share rests at event %d and fails on %d", bound, next, poison)
+			}
+		}
+	}
+}

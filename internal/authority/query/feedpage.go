@@ -17,6 +17,16 @@ import (
 // missedBytes is about what a stream takes in a page's list of missed events.
 const missedBytes = 32 + wire.MaxNameBytes
 
+// nameBytes returns what a name counts for in a packed page of some size. The server adds the real names to all that a node
+// sends, and with the longest ones the page must still fit a frame.
+func nameBytes(pageBytes int) int {
+	const inLargePages = 112
+	if pageBytes > packedPageBytes {
+		return inLargePages
+	}
+	return packedNameBytes
+}
+
 // feedPage is one page of the feed being filled from the sets.
 type feedPage struct {
 	Call
@@ -24,7 +34,10 @@ type feedPage struct {
 	prefix prefix.Prefix
 	at     position     // exactly after what the page has
 	group  *state.Group // nil unless the feed is a share of one
-	token  wire.Token   // of the share
+	// inherited says that the prefix is wider than the caller gave it. See resumedPrefix.
+	inherited bool
+	// waiting, unless it is nil, stands in for the position of a share that was moved to a time still to come.
+	waiting []byte
 
 	// The page has so many events, and may have limit, unless that is 0. Past that, cut is the place at which it ends.
 	events, limit int
@@ -40,6 +53,11 @@ type feedPage struct {
 	added   []uint64 // by set: it has nothing up to this index
 	moves   []uint64
 	ranges  []wire.ShardID
+	memory  *memory
+	lineage state.Lineage
+	// For a share that was moved to a time: where events that are late enough may lie, and whether the state knows any labels.
+	stretches   []state.Stretch
+	labelsNoted bool
 
 	firsts []firstEvent // of an early page. It may have more than the page does
 
@@ -53,21 +71,26 @@ type feedPage struct {
 }
 
 // fill codes the page's events, and returns its other fields.
-func (f *feedPage) fill(ctx context.Context, p *page, query storage.PageQuery) (*pb.FeedResponse, error) {
+func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) {
+	if f.waiting != nil {
+		return &pb.FeedResponse{Position: f.waiting, CaughtUp: true}, nil
+	}
+	query := storage.PageQuery{Match: f.hasPrefix(&f.memory.names, f.prefix)}
 	f.page, f.kept, f.lookUpStream, query.Ranges = p, 0, f.nameStream, f.ranges
 	if len(f.ranges) > 0 {
 		query.Ranges = f.narrow(f.prefix, f.ranges, f.behind())
 	}
 	if query.Share, query.Full = f.at.Share, f.full; f.packed {
-		query.NameBytes, query.Refs = packedNameBytes, f.refs
+		query.NameBytes, query.Refs = nameBytes(f.pageBytes), f.refs
 	}
 	// What came before a failure is delivered. The next page meets the failure again.
 	if err := f.advance(ctx, query); err != nil && len(p.body) == 0 {
 		return nil, err
 	}
 	if f.group != nil {
-		f.at.Pace = pace{uint16(f.token), uint32(f.serviceMilli()), uint16(min(f.events, math.MaxUint16)), uint16(min(f.limit, math.MaxUint16))}
+		f.at.Pace.Milli, f.at.Pace.Events = uint32(f.serviceMilli()), uint16(min(f.events, math.MaxUint16))
 	}
+	f.at.Lineage, f.at.OwnPrefix = f.lineage.Sum(f.at.highest()), !f.inherited
 	rest := &pb.FeedResponse{Position: f.at.encode(), CaughtUp: f.caughtUp(), Missed: f.named(f.missed), Skipped: f.named(f.skipped)}
 	if !rest.CaughtUp {
 		rest.LagMs = uint64(max(f.nowMs-f.at.oldestMilli(), 0))
@@ -86,9 +109,17 @@ func (f *feedPage) named(before passedOver) (list []*pb.MissedEvents) {
 func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 	f.at, f.prefix = newPosition(f.cfg.Cluster, req), prefix.Parse(req.GetPrefix())
 	var share state.Share
-	f.index, err = f.server.View(func(m *state.Machine) error {
+	f.index, err = f.server.View(func(m *state.Machine) (err error) {
+		f.memory, f.lineage = f.memoryOf(m), m.Lineage()
 		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), AllSources(m), m.Moves(), m.Ranges(req.GetPrefix())
 		if f.group != nil {
+			if *f.group, err = m.Group(f.key, req.GetGroup()); err != nil { // it may skip more than it did before a wait
+				return err
+			}
+			if start, _ := state.ParseStart(req.GetPosition()); start.SinceUnixMilli != 0 {
+				f.stretches = m.StretchesFrom(start.SinceUnixMilli)
+				_, f.labelsNoted = m.HighestLabel()
+			}
 			first, count := m.WidestRange(req.GetGroup())
 			f.at.Share.WideFirst, f.at.Share.WideCount, share = uint32(first), count, m.Share(req.GetGroup(), req.GetPart())
 		}
@@ -103,10 +134,15 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 	if err := f.locate(req); err != nil {
 		return err
 	}
-	if f.token, f.limit = share.Token, int(req.GetLimit()); f.limit == 0 && share.Lease > 0 {
-		f.limit = f.at.Pace.next(share, f.nowMs)
+	if f.limit = int(req.GetLimit()); share.Lease > 0 {
+		f.limit = f.at.plan(share, f.nowMs, f.limit)
+	} else {
+		f.at.Pace = pace{}
 	}
-	if max(f.at.At.After, f.at.At.Through, f.at.To.Index) > f.index || int(f.at.Set) >= len(f.sources) {
+	switch highest := f.at.highest(); {
+	case highest <= f.index && f.lineage.Contradicts(highest, f.at.Lineage):
+		return errLostPosition
+	case highest > f.index || int(f.at.Set) >= len(f.sources):
 		return f.unavailable("has not reached the feed's position yet")
 	}
 	for _, src := range f.sources {
@@ -134,10 +170,13 @@ func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
 	switch f.at.Began = start.Index; {
 	case start.Index > f.index:
 		return f.unavailable("has not reached the feed's position yet")
+	case start.SinceUnixMilli != 0:
+		var reached bool
+		if f.at.At, reached, err = f.placeAtTime(start); !reached {
+			f.waiting = start.Waiting(time.Duration(f.nowMs) * time.Millisecond)
+		}
 	case start.FromNow:
 		f.at.At = place{After: start.Index, Milli: start.Time.Milliseconds()}
-	case start.SinceUnixMilli != 0:
-		f.at.At, err = f.placeAtTime(start, f.sources)
 	default:
 		f.at.At = place{After: state.Origin}
 	}

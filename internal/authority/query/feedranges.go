@@ -59,7 +59,9 @@ func (r *Readers) narrow(want prefix.Prefix, wide []wire.ShardID, behind bool) [
 	if behind {
 		budget = namesIfBehind
 	}
-	return r.prefixes.of(r.server.UnderLeader(), want).extend(wide, budget, func(first, end wire.ShardID, yield func(wire.ShardID)) {
+	var known *memory
+	r.server.Peek(func(m *state.Machine) { known = r.memoryOf(m) })
+	return known.prefixes.of(r.server.UnderLeader(), want).extend(wide, budget, func(first, end wire.ShardID, yield func(wire.ShardID)) {
 		r.server.Peek(func(m *state.Machine) {
 			var name []byte
 			for id := first; id < end; id++ {

@@ -2,91 +2,147 @@ package query
 
 import (
 	"context"
-	"sync"
+	"errors"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage"
 )
 
-// maxTimeSearches bounds the searches that a server remembers.
-const maxTimeSearches = 64
+// errOvertaken has a request begin again, from a later state.
+var errOvertaken = errors.New("the search has gone past the request's state")
 
-// timeSearches lets all shares of a group use one search, and lets a request that is sent again go on where the last stopped.
-type timeSearches struct {
-	mu      sync.Mutex
-	byStart map[state.Start]*timeSearch
+// searchKey lets all shares of a group use one search.
+type searchKey struct {
+	index uint64
+	since int64
 }
 
-// timeSearch bisects the log for the index at which events' labels reach a time. It takes the sets one after another.
-// If the leaders' wall clocks went back, it finds one place where the labels cross that time.
+// timeSearch finds the last event before the first that has a time label or a later one. A feed that begins just after that
+// event meets the marks of any trimmed events which may have been late enough.
+//
+// It makes up to three passes over a stretch of the log, each through one set after another.
 type timeSearch struct {
 	turn  chan struct{} // guards the rest
 	since int64
-	// Every event through early.Index is too early. No event after found is, in the sets before set.
-	early mark
-	found uint64
-	set   int
-	// The present set has no event above late that is too early, and its first that is not lies above found.
+	// Every event through early.Index is too early, and so is each that is still there through searched.
+	early    mark
+	searched uint64
+	done     bool
+
+	stretch state.Stretch
+	pass    pass
+	// The pass looks no further than through, which falls to just before any event that is late enough.
+	through uint64
+	found   bool
+	// The present set has nothing for the pass above late.
+	set  int
 	late uint64
-	// The probe under way looks for any event above middle, through late, and has come as far as at.
+	// The probe under way looks at the events above middle, through late, and has come as far as at.
 	middle uint64
 	at     place
 	hit    bool
 }
 
-func (t *timeSearches) of(start state.Start) *timeSearch {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	s := t.byStart[start]
-	if s == nil {
-		if len(t.byStart)%maxTimeSearches == 0 {
-			t.byStart = map[state.Start]*timeSearch{}
-		}
-		s = &timeSearch{turn: make(chan struct{}, 1), since: start.SinceUnixMilli, early: mark{Index: state.Origin}, found: start.Index, late: start.Index}
-		t.byStart[start] = s
-	}
-	return s
-}
+type pass int
 
-// placeAtTime returns the place just before the first event that has a start's time label or a later one.
-func (a Call) placeAtTime(start state.Start, sources []Source) (place, error) {
-	s := a.searches.of(start)
+const (
+	noPass pass = iota
+	// passBound bisects for an event that is so early that none before it can be late enough.
+	passBound
+	// passScan reads on from there to the first event that is late enough.
+	passScan
+	// passLast bisects for the last event before that one.
+	passLast
+)
+
+// placeAtTime returns the place from which a share gets the first event that has a start's time label or a later one.
+// If reached is false, that time is still to come.
+func (f *feedPage) placeAtTime(start state.Start) (_ place, reached bool, _ error) {
+	since := start.SinceUnixMilli
+	s := f.memory.searches.keep(searchKey{start.Index, since}, &timeSearch{turn: make(chan struct{}, 1), since: since, early: mark{Index: state.Origin}})
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
-	case <-a.ctx.Done():
-		return place{}, a.ctx.Err()
+	case <-f.ctx.Done():
+		return place{}, false, f.ctx.Err()
 	}
-	for s.set < len(sources) {
-		if s.early.Index >= s.late {
-			s.set, s.late = s.set+1, s.found
-			continue
-		}
-		src := sources[s.set]
-		a.nodes.AwaitOwn(a.ctx, src)
-		err := a.admittedTo(sources).InTurn(responseFeed, func(ctx context.Context) error {
-			return a.nodes.Ask(ctx, src, a.local, func(h storage.History) error { return s.probe(ctx, h, src.At) })
+	if s.early.Index > f.index || s.pass != noPass && s.through > f.index { // a request with a later state has come in between
+		return place{}, false, errOvertaken
+	}
+	for s.goOn(f.stretches, len(f.sources)) {
+		src := f.sources[s.set]
+		f.nodes.AwaitOwn(f.ctx, src)
+		err := f.admittedTo(f.sources).InTurn(responseFeed, func(ctx context.Context) error {
+			return f.nodes.Ask(ctx, src, f.local, func(h storage.History) error { return s.probe(ctx, h, src.At) })
 		})
 		if err != nil {
-			return place{}, err
+			return place{}, false, err
 		}
 	}
-	return place{After: s.found, Milli: s.early.Milli}, nil
+	// Where the state has noted no labels, all the late events may have been trimmed. Only the clock says that there can have been none.
+	reached = s.done || !f.labelsNoted && since <= f.cfg.Clock.Wall().UnixMilli()
+	return place{After: s.early.Index, Milli: s.early.Milli}, reached, nil
 }
 
-// probe reads one page from the later half of what is left.
+// goOn moves to the next set, pass and stretch as far as they are finished, and reports whether another probe is due.
+func (s *timeSearch) goOn(stretches []state.Stretch, sets int) bool {
+	for !s.done {
+		switch {
+		case s.pass == noPass:
+			for len(stretches) > 0 && stretches[0].Through <= max(s.searched, state.Origin) {
+				stretches = stretches[1:]
+			}
+			if len(stretches) == 0 {
+				return false
+			}
+			if s.stretch, s.through = stretches[0], stretches[0].Through; s.stretch.Known {
+				s.begin(passBound)
+			} else {
+				s.begin(passScan)
+			}
+		case s.set < sets && s.floor() < s.late:
+			return true
+		case s.set < sets:
+			s.set, s.late, s.middle = s.set+1, s.through, 0
+		case s.pass == passScan, s.pass == passBound && s.stretch.Disorder > 0:
+			s.begin(s.pass + 1)
+		default: // a stretch that is known has had an append which was late enough, though its events may be gone
+			s.pass, s.searched, s.done = noPass, s.through, s.found || s.stretch.Known
+		}
+	}
+	return false
+}
+
+func (s *timeSearch) begin(p pass) { s.pass, s.set, s.late, s.middle = p, 0, s.through, 0 }
+
+// floor returns the index through which the pass has nothing to learn.
+func (s *timeSearch) floor() uint64 {
+	switch {
+	case s.pass != passScan:
+		return s.early.Index
+	case s.middle != 0:
+		return s.at.After
+	}
+	return max(s.early.Index, s.searched, s.stretch.After)
+}
+
+// probe reads one page: the next of a scan, or else from the later half of what is left.
 func (s *timeSearch) probe(ctx context.Context, h storage.History, at storage.At) error {
 	if s.middle == 0 {
-		s.middle = s.early.Index + (s.late-s.early.Index)/2
-		s.at = place{After: s.middle}
+		from := s.floor()
+		if s.pass != passScan {
+			from += (s.late - from) / 2
+		}
+		s.middle, s.at = from, place{After: from}
 	}
+	s.hit = false
 	next, err := h.Page(ctx, at, storage.PageQuery{From: s.at.message(), Goal: s.late}, s)
 	switch {
 	case s.hit:
-		s.middle, s.hit = 0, false
+		s.middle = 0
 	case err != nil:
-	case next.GetAfter() >= s.late:
+	case s.pass != passScan && next.GetAfter() >= s.late:
 		s.middle, s.late = 0, s.middle
 	default:
 		s.at = placeOf(next)
@@ -96,12 +152,18 @@ func (s *timeSearch) probe(ctx context.Context, h storage.History, at storage.At
 
 // Event implements storage.PageSink.
 func (s *timeSearch) Event(_ wire.ShardID, e storage.Event) {
-	switch s.hit = true; {
-	case e.Index <= s.early.Index || e.Index > s.late:
-	case e.UnixMilli < s.since:
+	if e.Index <= s.early.Index || e.Index > s.late {
+		return
+	}
+	s.hit = s.pass != passScan
+	switch {
+	case e.UnixMilli >= s.since:
+		s.through, s.late, s.found = e.Index-1, e.Index-1, true
+	case s.pass == passScan:
+	case s.pass == passLast || e.Index <= s.stretch.After || e.UnixMilli < s.since-s.stretch.Disorder:
 		s.early = mark{e.Index, e.ServiceMilli}
 	default:
-		s.found, s.late = e.Index-1, e.Index-1
+		s.late = e.Index - 1
 	}
 }
 

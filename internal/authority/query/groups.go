@@ -1,6 +1,8 @@
 package query
 
 import (
+	"time"
+
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
@@ -35,15 +37,30 @@ func (a Call) joinGroup(req *pb.FeedRequest) (group *state.Group, authorize func
 	return group, authorize, err
 }
 
-// LagOf returns the age of a share's saved position, in milliseconds. A share that has saved none is as old as its group.
+// leastLag is the lag below which a share counts as caught up, since an idle consumer saves that often.
+const leastLag = 3 * time.Second
+
+// LagOf returns the age of a share's saved position, in milliseconds. A share that has yet to read its first page is as far
+// behind as the time that it starts from, or as the cluster is old, and never counts as caught up.
 func LagOf(m *state.Machine, group *state.Group, cursor []byte) uint64 {
-	reached := group.Created.Milliseconds()
-	if start, sought := state.ParseStart(cursor); sought {
-		reached = start.Time.Milliseconds()
-	} else if p := new(position); p.read(cursor) == nil {
-		reached = p.oldestMilli()
+	now := m.ServiceTime().Milliseconds()
+	if p := new(position); p.read(cursor) == nil {
+		return uint64(max(now-p.oldestMilli(), 0))
 	}
-	return uint64(max(m.ServiceTime().Milliseconds()-reached, 0))
+	start, sought := state.ParseStart(cursor)
+	if !sought {
+		start = group.Start()
+	}
+	lag := max(now-start.Time.Milliseconds(), 0)
+	switch label, noted := m.HighestLabel(); {
+	case start.FromNow:
+		return uint64(lag)
+	case start.SinceUnixMilli != 0 && noted:
+		lag = min(max(lag, label-start.SinceUnixMilli), now)
+	default:
+		lag = now
+	}
+	return uint64(max(lag, leastLag.Milliseconds()))
 }
 
 // AddLag fills in the lag of the consumer groups among some pools.

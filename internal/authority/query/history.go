@@ -67,12 +67,6 @@ func (a Call) readEvents(ctx context.Context, s stream, from, end wire.Seq, yiel
 	return nil
 }
 
-// seek returns the number of the stream's first event whose time label is unixMilli or later, or its end.
-// If the leaders' wall clocks went back, it returns one place where the labels cross that time.
-func (a Call) seek(ctx context.Context, s stream, unixMilli int64) (wire.Seq, error) {
-	return a.search(ctx, s, s.first, s.end, func(e storage.Event) bool { return e.UnixMilli < unixMilli })
-}
-
 // search returns the first number from first on, and below end, whose event is not early, or else end.
 func (a Call) search(ctx context.Context, s stream, first, end wire.Seq, early func(storage.Event) bool) (wire.Seq, error) {
 	for first < end {

@@ -8,7 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/prefix"
 )
 
-// nameCache spares feeds the state machine's lock, which every append needs. A name never changes.
+// nameCache spares feeds the state machine's lock, which every append needs. Within one machine, a name never changes.
 type nameCache [1 << 16]atomic.Pointer[shardName]
 
 type shardName struct {
@@ -19,15 +19,14 @@ type shardName struct {
 // replaceOneIn keeps a feed over more streams than the cache holds from allocating at every miss.
 const replaceOneIn = 16
 
-func (r *Readers) hasPrefix(text string) func(wire.ShardID) bool {
-	want := prefix.Parse(text)
+func (r *Readers) hasPrefix(names *nameCache, want prefix.Prefix) func(wire.ShardID) bool {
 	if want.Stem == "" {
 		return nil
 	}
 	var name []byte
 	var misses int
 	return func(id wire.ShardID) bool {
-		slot := &r.names[int(id)%len(r.names)]
+		slot := &names[int(id)%len(names)]
 		known := slot.Load()
 		if known != nil && known.id == id {
 			return prefix.Covers(want, known.name)

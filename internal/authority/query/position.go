@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
 )
 
@@ -23,7 +24,20 @@ type position struct {
 	Set      wire.SetID
 	At       place
 	Pace     pace // version 2 lacks it
+	positionTail
 }
+
+// positionTail came with version 4, which is written only if there is a Lineage, and so once the cluster has version 4.
+type positionTail struct {
+	// Lineage stands for the log through the position's highest index.
+	Lineage uint32
+	// OwnPrefix says that the position's prefix is the one that its reader gave. See resumedPrefix.
+	OwnPrefix bool
+	Caution   caution
+}
+
+// highest returns the highest log index that the position refers to.
+func (p *position) highest() uint64 { return max(p.Began, p.At.After, p.At.Through, p.To.Index) }
 
 // mark is a log index, and a service time that the feed has reached once it is there.
 type mark struct {
@@ -68,7 +82,12 @@ type firstPosition struct {
 	Began   uint64
 }
 
-const positionVersion = 3
+const positionVersion = 4
+
+// Version 4 has only the low byte of Set, so that it still fits in a cursor. It leaves out setPad bytes at setPadAt.
+const setPad, _ = 3, uint8(sets.Max - 1)
+
+var setPadAt = binary.Size(positionHead{}) + 2*binary.Size(mark{}) + 1
 
 func (p place) message() *pb.FeedPlace {
 	return &pb.FeedPlace{After: p.After, Milli: p.Milli, Through: p.Through, Shard: uint32(p.Shard), Seq: uint64(p.Seq)}
@@ -86,10 +105,18 @@ func newPosition(cluster string, req *pb.FeedRequest) position {
 
 func (p *position) encode() []byte {
 	b, _ := binary.Append(nil, binary.LittleEndian, p) // a value of a fixed size cannot fail
+	if p.Lineage == 0 {
+		b[0], b = 3, b[:len(b)-lacking(3)]
+	} else {
+		b = slices.Delete(b, setPadAt, setPadAt+setPad)
+	}
 	return binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 }
 
 var errNoPosition = pb.Errorf(pb.Code_CODE_INVALID, "that is not a position that the feed gave out: pass one unchanged, or none")
+
+var errLostPosition = pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from a part of the log that the cluster has lost, "+
+	"as after a vouch, and would skip events: start the feed again, or move the group with `driftproof group seek`")
 
 // parsePosition reads a request's position. It binds one of version 1 to the request's streams.
 func parsePosition(cluster string, req *pb.FeedRequest) (position, error) {
@@ -131,8 +158,11 @@ func (p *position) read(b []byte) error {
 
 // lacking returns how many bytes at the end of a position an earlier version does not have.
 func lacking(version uint8) int {
-	if version == 2 {
-		return binary.Size(pace{})
+	switch version {
+	case 2:
+		return binary.Size(pace{}) + binary.Size(positionTail{})
+	case 3:
+		return binary.Size(positionTail{})
 	}
 	return 0
 }
@@ -141,6 +171,9 @@ func (p *position) decode(b []byte) bool {
 	whole := func(b []byte, fields any) bool {
 		n, err := binary.Decode(b, binary.LittleEndian, fields)
 		return err == nil && n == len(b)
+	}
+	if b[0] >= 4 && len(b) >= setPadAt {
+		b = slices.Concat(b[:setPadAt], make([]byte, setPad), b[setPadAt:])
 	}
 	if b[0] == 1 {
 		var first firstPosition
@@ -151,7 +184,9 @@ func (p *position) decode(b []byte) bool {
 	} else if !whole(append(slices.Clip(b), make([]byte, lacking(b[0]))...), p) {
 		return false
 	}
-	p.Version = positionVersion
+	if p.Version = positionVersion; p.Lineage == 0 {
+		p.positionTail = positionTail{}
+	}
 	if p.At.After < state.Origin || p.At.Through != 0 && p.At.Through <= p.At.After {
 		return false
 	}

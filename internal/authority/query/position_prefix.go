@@ -19,10 +19,11 @@ func prefixSum(p prefix.Prefix) [8]byte {
 
 // resumedPrefix returns the prefix that a feed goes on with. A position that was saved for every name that starts
 // with "dock" keeps that reach under the prefix "dock", so that a reader skips nothing across the upgrade.
+// One whose reader asked for "dock*" does not.
 func resumedPrefix(req *pb.FeedRequest) string {
 	partial := prefix.Partial(req.GetPrefix())
 	saved := position{positionHead: positionHead{Prefix: prefixSum(partial)}} // version 1 does not say, and so leaves this
-	if prefix.Parse(req.GetPrefix()).Whole && saved.read(req.GetPosition()) == nil && saved.Prefix == prefixSum(partial) {
+	if prefix.Parse(req.GetPrefix()).Whole && saved.read(req.GetPosition()) == nil && saved.Prefix == prefixSum(partial) && !saved.OwnPrefix {
 		return partial.String()
 	}
 	return req.GetPrefix()

@@ -106,3 +106,15 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
+
+func TestAPositionHasVersion4OnlyWithALineage(t *testing.T) {
+	p := newPosition("test", nil)
+	p.From, p.To, p.Set, p.At = mark{Index: 1}, mark{Index: 12}, 7, place{After: 5, Through: 9}
+	for version, tail := range map[byte]positionTail{3: {}, 4: {Lineage: 9, OwnPrefix: true, Caution: caution{3, 2}}} {
+		p.positionTail = tail
+		coded := p.encode()
+		if got, err := parsePosition("test", &pb.FeedRequest{Position: coded}); err != nil || got != p || coded[0] != version || len(coded) > wire.MaxCursorBytes {
+			t.Errorf("%+v came back as %+v, from %d bytes of version %d: %v", p, got, len(coded), coded[0], err)
+		}
+	}
+}

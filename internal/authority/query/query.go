@@ -64,12 +64,10 @@ type Readers struct {
 	// queues has one for each set that the server asks others for, so that a set which is down holds up only its own readers.
 	queues [severalSets + 1]atomic.Pointer[turns.Scheduler[flow]]
 
-	feeds    atomic.Int64 // being answered
-	names    nameCache
-	searches timeSearches
-	prefixes prefixRanges
-	ahead    pagesAhead
-	early    earlyPages
+	feeds  atomic.Int64 // being answered
+	memory atomic.Pointer[memory]
+	ahead  pagesAhead
+	early  earlyPages
 }
 
 // New returns the readers of a server.

@@ -88,13 +88,7 @@ func (a Call) start(req *pb.ReadRequest, s stream) (wire.Seq, error) {
 	case req.GetLast() != 0:
 		return s.end - min(wire.Seq(req.GetLast()), s.end-s.first), nil
 	case req.GetSinceUnixMs() != 0 && s.first < s.end:
-		var from wire.Seq
-		a.nodes.AwaitOwn(a.ctx, s.eventSources[0])
-		err := a.admittedTo(s.sources).InTurn(responseRead, func(ctx context.Context) (err error) {
-			from, err = a.seek(ctx, s, req.GetSinceUnixMs())
-			return err
-		})
-		return from, err
+		return a.seekTime(s, req.GetSinceUnixMs())
 	}
 	return s.first, nil
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -32,11 +33,24 @@ type Group struct {
 // Start returns where a share begins that has no position. Whatever is trimmed after the group's creation counts as missed.
 func (g *Group) Start() Start { return Start{Index: g.Index, Time: g.Created, FromNow: g.FromNow} }
 
+// SkipsLike reports whether two copies of a group leave out the same events.
+func (g *Group) SkipsLike(other *Group) bool { return slices.Equal(g.skipped, other.skipped) }
+
+// Waiting returns the start as a share's position for as long as its time is still to come. The share has caught up at now.
+func (s Start) Waiting(now time.Duration) []byte {
+	s.Time, s.FromNow = now, true
+	return s.encode()
+}
+
 // Share is the grant of one share.
 type Share struct {
 	Token wire.Token
 	// Lease is the holder's lease time, or 0 if there is no holder.
 	Lease time.Duration
+	// Failed says that a recent holder gave the share back unasked.
+	Failed bool
+	// Stall is the last service time at which that may have stood still.
+	Stall time.Duration
 }
 
 // Share returns a share of a consumer group. Both must exist.
@@ -45,7 +59,7 @@ func (m *Machine) Share(group string, index uint32) Share {
 	if !m.live(sh) {
 		return Share{Token: sh.token}
 	}
-	return Share{sh.token, m.sessions[sh.holder].lease}
+	return Share{sh.token, m.sessions[sh.holder].lease, sh.strikes > 0, m.clock.gap}
 }
 
 // WidestRange returns the longest stretch of ids that one pool had under a group's prefix when the group was created. It never changes.
@@ -65,7 +79,7 @@ func (m *Machine) checkGroup(key uint64, p *pool, spec *pb.PoolSpec) error {
 	switch {
 	case p != nil && p.group == nil && g != nil:
 		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "%q is a pool, and cannot become a consumer group: choose another name", name)
-	case p != nil && p.group != nil && (g == nil || m.prefixOf(g.GetPrefix()).Stem != prefix.Parse(p.group.Prefix).Stem || g.GetFromNow() != p.group.FromNow || spec.GetShards() != p.size):
+	case p != nil && p.group != nil && (g == nil || !m.standsFor(g.GetPrefix(), p.group) || g.GetFromNow() != p.group.FromNow || spec.GetShards() != p.size):
 		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "%q is a consumer group with %d shares of the prefix %q, and what it reads cannot change: choose another name",
 			name, p.size, p.group.Prefix)
 	case g == nil:
@@ -79,6 +93,13 @@ func (m *Machine) checkGroup(key uint64, p *pool, spec *pb.PoolSpec) error {
 		return err
 	}
 	return checkPrefix(m.prefixOf(g.GetPrefix()))
+}
+
+// standsFor reports whether a prefix may be given for a group that exists. An upgrade to version 3 rewrote a group's "scans"
+// as "scans*", and the state does not say which groups those were. So any group from before version 4 takes both.
+func (m *Machine) standsFor(text string, g *Group) bool {
+	given, has := m.prefixOf(text), prefix.Parse(g.Prefix)
+	return given == has || given.Stem == has.Stem && (m.version < 4 || given.Whole && g.Index < m.notedFrom)
 }
 
 // checkConsumer keeps consumers and other workers to their own kind of pool.

@@ -39,7 +39,11 @@ func (m *Machine) appendHead(b []byte) []byte {
 	for _, e := range m.extents {
 		b = varint.Append(b, uint64(e.pool.number), uint64(e.id), uint64(e.count), uint64(e.index), e.adopted)
 	}
-	return varint.Append(b, m.rulesVersion, m.stamps.issued, m.stamps.forgotten, uint64(len(m.stamps.latest)), m.upgraded, uint64(m.version))
+	b = varint.Append(b, m.rulesVersion, m.stamps.issued, m.stamps.forgotten, uint64(len(m.stamps.latest)), m.upgraded, uint64(m.version))
+	if m.version >= 4 {
+		b = m.appendNotes(b)
+	}
+	return b
 }
 
 func (m *Machine) readHead(d *decoder) counts {
@@ -81,6 +85,9 @@ func (m *Machine) readHead(d *decoder) counts {
 		m.version = uint8(d.upTo(1<<8 - 1))
 	} else {
 		m.version = wire.FirstEntryVersion + uint8(one(m.upgraded != 0))
+	}
+	if d.version >= 4 {
+		m.readNotes(d)
 	}
 	return n
 }

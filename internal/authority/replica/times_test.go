@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// inBothVersions runs a test in a cluster whose state notes the time labels, in one whose state does not, and in one that
+// begins to at the test's word.
+func inBothVersions(t *testing.T, test func(r *rig, upgrade func())) {
+	for _, name := range []string{"version 3", "version 4", "upgraded"} {
+		t.Run(name, func(t *testing.T) {
+			r := startAlone(t)
+			if name == "version 4" {
+				r.raiseTo4()
+			}
+			test(r, func() {
+				if name == "upgraded" {
+					r.raiseTo4()
+				}
+			})
+		})
+	}
+}
+
+func (r *rig) raiseTo4() {
+	must(0, r.commitVersion(r.ctx, r.raft.Load(), &pb.ClusterVersion{Version: 4}))
+}
+
+func (r *rig) putGroup(prefix string) error {
+	_, err := r.try(r.root, r.stamped(&pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{Name: "g", Shards: 1, Group: &pb.GroupSpec{Prefix: prefix}}}}))
+	return err
+}
+
+func (r *rig) share() *pb.ShardInfo {
+	return r.call(&pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{Shard: "g/0"}}}).GetShard()
+}
+
+// seekGroup moves the group to a time, and returns the request for its first page.
+func (r *rig) seekGroup(unixMilli int64) *pb.FeedRequest {
+	r.call(r.stamped(&pb.Request{Body: &pb.Request_Seek{Seek: &pb.SeekRequest{Name: "g", To: &pb.SeekRequest_SinceUnixMs{SinceUnixMs: unixMilli}}}}))
+	return &pb.FeedRequest{Group: "g", Position: r.share().GetCursor()}
+}
+
+// catchUp moves a request on to the present. It returns the numbers of the events on the way, and whether any were missed.
+func (r *rig) catchUp(req *pb.FeedRequest) (got []uint64, missed bool) {
+	for {
+		page := r.call(feed(req)).GetFeed()
+		for _, s := range page.GetStreams() {
+			got = append(got, numbers(s.GetEvents())...)
+		}
+		if missed, req.Position = missed || len(page.GetMissed()) > 0, page.GetPosition(); page.GetCaughtUp() {
+			return got, missed
+		}
+	}
+}
+
+func numbers(events []*pb.Event) (all []uint64) {
+	for _, e := range events {
+		all = append(all, e.GetSeq())
+	}
+	return all
+}
+
+func TestAStartFromATimeSkipsNothingWhateverTheClockDid(t *testing.T) {
+	const small = 300 * time.Millisecond
+	steps := []time.Duration{0, time.Second, time.Minute, -2 * time.Minute, small, small, -small, small, time.Hour, -small, -time.Hour,
+		small, time.Second, 2 * time.Hour, small, -2 * small, small, time.Second, -24 * time.Hour, time.Second, time.Second, time.Second}
+	inBothVersions(t, func(r *rig, upgrade func()) {
+		must(0, r.putGroup("a"))
+		l := r.acquire("a")
+		for i, step := range steps {
+			r.wallAhead.Add(int64(step))
+			switch r.append(l, wire.Seq(1+2*i), "x", "y"); i {
+			case 7:
+				upgrade()
+			case 15:
+				r.sealWith(32)
+			}
+		}
+		events := r.call(read("a")).GetRead().GetEvents()
+		for i := 0; i < len(events); i += 2 {
+			for _, since := range []int64{events[i].GetTimeUnixMs(), events[i].GetTimeUnixMs() + 1} {
+				var want []uint64
+				if first := slices.IndexFunc(events, func(e *pb.Event) bool { return e.GetTimeUnixMs() >= since }); first >= 0 {
+					want = numbers(events[first:])
+				}
+				page := r.call(&pb.Request{Body: &pb.Request_Read{Read: &pb.ReadRequest{Shard: "a", SinceUnixMs: since}}}).GetRead()
+				if group, _ := r.catchUp(r.seekGroup(since)); !slices.Equal(numbers(page.GetEvents()), want) || !slices.Equal(group, want) {
+					r.t.Fatalf("from the time of event %d a read gives %v and a group %v, not %v", i+1, numbers(page.GetEvents()), group, want)
+				}
+			}
+		}
+	})
+}
+
+func TestAGroupThatWasMovedToATimeIsToldOfFreedEvents(t *testing.T) {
+	for _, before := range []uint64{4, 7} { // some of the events that it wants, and all
+		t.Run(fmt.Sprint(before), func(t *testing.T) {
+			inBothVersions(t, func(r *rig, upgrade func()) {
+				must(0, r.putGroup("a"))
+				l := r.acquire("a")
+				for seq := range wire.Seq(6) {
+					r.wallAhead.Add(int64(time.Minute))
+					r.fill(l, seq+1, 1, 100_000)
+				}
+				r.sealWith(6)
+				upgrade()
+				req := r.seekGroup(r.call(read("a")).GetRead().GetEvents()[1].GetTimeUnixMs())
+				r.call(trim("a", before))
+				r.call(&pb.Request{Body: &pb.Request_Erase{Erase: &pb.EraseRequest{}}})
+				r.until("the space is freed", func() bool { return r.stored().Events == 7-before })
+				if got, missed := r.catchUp(req); !missed {
+					r.t.Errorf("the group got %v, and was told of no missed events", got)
+				}
+			})
+		})
+	}
+}
+
+func TestAGroupWaitsForATimeThatIsStillToCome(t *testing.T) {
+	inBothVersions(t, func(r *rig, upgrade func()) {
+		must(0, r.putGroup("a"))
+		l := r.acquire("a")
+		r.append(l, 1, "old")
+		req := r.seekGroup(r.cfg.Clock.Wall().Add(time.Hour).UnixMilli())
+		for seq := wire.Seq(2); seq < 4; seq++ {
+			if got, _ := r.catchUp(req); got != nil {
+				r.t.Fatalf("the group got %v before its time", got)
+			}
+			upgrade()
+			r.append(l, seq, "too early")
+		}
+		r.wallAhead.Add(int64(2 * time.Hour))
+		r.append(l, 4, "wanted")
+		if got, _ := r.catchUp(req); !slices.Equal(got, []uint64{4}) {
+			r.t.Errorf("the group got %v", got)
+		}
+	})
+}
+
+func TestAGroupThatHasReadNothingHasNotCaughtUp(t *testing.T) {
+	r := startAlone(t)
+	r.append(r.acquire("a"), 1, "x")
+	must(0, r.putGroup("a"))
+	fresh := r.share().GetLagMs()
+	if r.seekGroup(1); fresh < 3000 || r.share().GetLagMs() < 3000 {
+		t.Errorf("the lag is %d ms at first, and %d ms after a rewind", fresh, r.share().GetLagMs())
+	}
+}

@@ -1,0 +1,92 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/varint"
+)
+
+// An event's time label is its leader's wall clock, so labels can go back, and a search for a time cannot simply bisect
+// them. From version 4 on, the state splits the log into stretches in which they nearly rise, and notes how nearly.
+
+const (
+	// A label that lies more than labelSlack milliseconds below an earlier one of its stretch begins another stretch.
+	labelSlack = 1000
+	// Past maxStretches, the two oldest are joined.
+	maxStretches = 256
+)
+
+// Stretch describes the time labels of the appends in the log above After, through Through.
+type Stretch struct {
+	After, Through uint64
+	// Known is false for the log from before version 4, whose labels may be in any order. It then has none of the rest.
+	Known           bool
+	Lowest, Highest int64
+	// Disorder is the most by which a label lies below an earlier one of the stretch.
+	Disorder int64
+}
+
+// labelBook has consecutive stretches, from the first append of version 4 on.
+type labelBook struct{ stretches []Stretch }
+
+func (lb *labelBook) noteLabel(index uint64, label int64) {
+	label = max(label, 0) // no search is for an earlier time
+	n := len(lb.stretches)
+	if n > 0 && lb.stretches[n-1].Highest-label <= labelSlack {
+		lb.stretches[n-1].join(Stretch{Through: index, Lowest: label, Highest: label})
+		return
+	}
+	after := index - 1
+	if n > 0 {
+		after = lb.stretches[n-1].Through
+	}
+	if n == maxStretches {
+		lb.stretches[0].join(lb.stretches[1])
+		lb.stretches = slices.Delete(lb.stretches, 1, 2)
+	}
+	lb.stretches = append(lb.stretches, Stretch{After: after, Through: index, Known: true, Lowest: label, Highest: label})
+}
+
+func (s *Stretch) join(next Stretch) {
+	s.Through, s.Disorder = next.Through, max(s.Disorder, next.Disorder, s.Highest-next.Lowest)
+	s.Lowest, s.Highest = min(s.Lowest, next.Lowest), max(s.Highest, next.Highest)
+}
+
+// StretchesFrom returns, in order, the stretches of the log that may have an event with a time label or a later one.
+// The first is always the one that is not Known.
+func (m *Machine) StretchesFrom(unixMilli int64) []Stretch {
+	found := []Stretch{{After: Origin, Through: m.index}}
+	if len(m.stretches) > 0 {
+		found[0].Through = m.stretches[0].After
+	}
+	for _, s := range m.stretches {
+		if s.Highest >= unixMilli {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// HighestLabel returns the highest time label since the labels last went back, if the state has noted any.
+func (lb *labelBook) HighestLabel() (unixMilli int64, ok bool) {
+	if len(lb.stretches) == 0 {
+		return 0, false
+	}
+	return lb.stretches[len(lb.stretches)-1].Highest, true
+}
+
+func (lb *labelBook) appendLabels(b []byte) []byte {
+	b = varint.Append(b, uint64(len(lb.stretches)))
+	for _, s := range lb.stretches {
+		b = varint.Append(b, s.After, s.Through, uint64(s.Lowest), uint64(s.Highest), uint64(s.Disorder))
+	}
+	return b
+}
+
+func (m *Machine) readLabels(d *decoder) {
+	milli := func() int64 { return int64(d.upTo(math.MaxInt64)) }
+	for range d.upTo(maxStretches) {
+		m.stretches = append(m.stretches, Stretch{After: d.upTo(m.index), Through: d.upTo(m.index), Known: true, Lowest: milli(), Highest: milli(), Disorder: milli()})
+	}
+}

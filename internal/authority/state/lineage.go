@@ -1,0 +1,91 @@
+package state
+
+import (
+	"hash/crc32"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/varint"
+)
+
+// A vouch can lose the end of the log, and other entries then get the same indexes. So an index alone does not say what a
+// reader has passed. Two logs can part only where one of them has a new leader. From version 4 on, the state therefore marks
+// each entry of Raft's own, and the first entry with a time label after it, which tells apart two leaders that began at one index.
+
+// maxMarks bounds the marks. The oldest are forgotten.
+const maxMarks = 8192
+
+// Lineage tells one log from another that has the same indexes. Its marks are never changed in place.
+type Lineage struct{ marks []logMark }
+
+// logMark has a sum, which is never 0, of itself and all marks before it.
+type logMark struct {
+	index uint64
+	sum   uint32
+}
+
+// Sum stands for the log through an index. It is 0 if the index lies before all marks.
+func (l Lineage) Sum(index uint64) uint32 {
+	if i := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].index > index }); i > 0 {
+		return l.marks[i-1].sum
+	}
+	return 0
+}
+
+// Contradicts reports whether a result of Sum is known to be of another log. The log must have reached the index.
+func (l Lineage) Contradicts(index uint64, sum uint32) bool {
+	forgotten := len(l.marks) == maxMarks && index < l.marks[0].index
+	return sum != 0 && !forgotten && l.Sum(index) != sum
+}
+
+// logNotes is what the state keeps about the log itself.
+type logNotes struct {
+	labelBook
+	lineage Lineage
+	// notedFrom is the index of the first entry that was noted, or 0.
+	notedFrom uint64
+	// labelDue says that the last mark was of an entry with no label.
+	labelDue bool
+}
+
+// Lineage returns that of the log so far. It stays valid without the machine's lock.
+func (n *logNotes) Lineage() Lineage { return n.lineage }
+
+// noteEntry is called for each entry, in the log's order. e is zero for one of Raft's own.
+func (m *Machine) noteEntry(index uint64, e wire.Entry) {
+	if m.version < 4 {
+		return
+	}
+	if e.Kind == wire.KindAppends || e.Kind == wire.KindHeads {
+		m.noteLabel(index, e.UnixMilli)
+	}
+	first := m.notedFrom == 0
+	if first {
+		if m.notedFrom = index; m.totals.Events == 0 && len(m.stretches) == 0 { // no label is unknown
+			m.stretches = []Stretch{{After: min(Origin, index), Through: index, Known: true}}
+		}
+	}
+	if first || e.Kind == 0 || m.labelDue && e.UnixMilli != 0 {
+		marks := m.lineage.marks
+		sum := crc32.Checksum(varint.Append(nil, uint64(m.lineage.Sum(index)), index, uint64(e.UnixMilli)), castagnoli)
+		m.lineage.marks, m.labelDue = append(slices.Clip(marks[one(len(marks) == maxMarks):]), logMark{index, max(sum, 1)}), e.UnixMilli == 0
+	}
+}
+
+func (n *logNotes) appendNotes(b []byte) []byte {
+	b = varint.Append(b, n.notedFrom, uint64(one(n.labelDue)), uint64(len(n.lineage.marks)))
+	for _, mark := range n.lineage.marks {
+		b = varint.Append(b, mark.index, uint64(mark.sum))
+	}
+	return n.appendLabels(b)
+}
+
+func (m *Machine) readNotes(d *decoder) {
+	m.notedFrom, m.labelDue = d.upTo(m.index), d.bool()
+	for range d.upTo(maxMarks) {
+		m.lineage.marks = append(m.lineage.marks, logMark{d.upTo(m.index), uint32(d.upTo(math.MaxUint32))})
+	}
+	m.readLabels(d)
+}
