@@ -12,6 +12,7 @@ describe today's product.
 | Why a bad disk loses nothing | [unsure-servers](unsure-servers.md), [log-repair](log-repair.md), [deletion-gate](deletion-gate.md) |
 | How events reach the disk | [storage-sets-authority](storage-sets-authority.md), [storage-node](storage-node.md), [events-in-the-log](events-in-the-log.md) |
 | Why overload costs no lease | [renewal-path](renewal-path.md), [delay-creates-no-work](delay-creates-no-work.md), [credit](credit.md) |
+| Who found each bug, its cause and its fix | The files in [bugs](bugs) |
 | How it is tested, and what still fails | [whole-node-simulation](whole-node-simulation.md), [wider-search](wider-search.md), [audit-runs](audit-runs.md) |
 
 The path of events has changed twice, so check which design an entry describes. In the first release (59b2783), all
