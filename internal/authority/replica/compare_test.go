@@ -54,7 +54,7 @@ func TestARepeatIsComparedWithWhatWasStored(t *testing.T) {
 		events string
 		want   wire.Status
 	}{
-		{1, "a b c", wire.Stored}, {1, "a b c", wire.Stored}, {2, "b", wire.Stored},
+		{1, "a b c", wire.Stored}, {1, "a b c", wire.Stored}, {2, "b", wire.Conflict},
 		{1, "a b x", wire.Conflict}, {1, "x b c", wire.Conflict}, {1, "ab c", wire.Conflict}, {3, "c d", wire.Conflict},
 		{5, "e", wire.OutOfOrder},
 	} {
