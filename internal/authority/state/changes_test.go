@@ -82,7 +82,8 @@ func TestRefusalsOfFullQueuesAreBoundedToo(t *testing.T) {
 			t.Fatal(e)
 		}
 	}
-	for acquire(parts) == nil {
+	for e := (*pb.Error)(nil); e == nil; {
+		e = acquire(parts)
 	}
 	if r.m.refused[0] > 2*maxRefusedPerSession {
 		t.Errorf("the refusals take %d MiB", r.m.refused[0]>>20)
