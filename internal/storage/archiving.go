@@ -47,7 +47,7 @@ type archiver struct {
 const failedBlocksKept = 256
 
 func (ar *archiver) init(s *set) {
-	ar.set = s
+	ar.set, ar.collector.late = s, map[string]bool{}
 	ar.failedBlocks, _ = lru.New[run.Info, int64](failedBlocksKept) // fails only for a size below 1
 }
 
@@ -91,7 +91,7 @@ func (ar *archiver) archiveOnce(ctx context.Context, lead bool, signs []string) 
 		if failed == nil && len(superseded) > 0 {
 			change = &pb.ArchiveChange{Add: change.GetAdd(), Remove: superseded}
 		}
-		err = cmp.Or(err, failed)
+		err = cmp.Or(err, failed, ar.deleteLateVersions(ctx))
 	}
 	if err = ar.set.problems.report(archiving, err); change != nil {
 		return change, nil
@@ -198,13 +198,15 @@ func (ar *archiver) fetchIndex(ctx context.Context, info run.Info) error {
 func (ar *archiver) uploadNext(ctx context.Context, archived catalog.Runs) (uploaded string, _ error) {
 	err := ar.set.attempt(ctx, func(*layout) error {
 		for _, r := range ar.set.settled() {
-			if a, ok := archived.Next(r.After); r.Archived || r.Level < archiveLevel || ok && !improves(r.Info, a.Info) {
+			a, rewritten := archived.Next(r.After)
+			if r.Archived || r.Level < archiveLevel || rewritten && !improves(r.Info, a.Info) {
 				continue
 			} else if !ar.set.erasure.mayShare(ar.set.layout.Load().state.GetErasure().GetDisks(), r) {
 				return nil // the node has come back with an old disk
 			}
 			h, err := ar.set.header(r)
-			if err != nil || h.EndMilli > ar.set.serviceTime()-ar.set.cfg.KeepLocal.Milliseconds() {
+			// What takes an object's place is due at any age, since an erasure may wait for that object to go.
+			if err != nil || !rewritten && h.EndMilli > ar.set.serviceTime()-ar.set.cfg.KeepLocal.Milliseconds() {
 				return err
 			}
 			if err := ar.upload(ctx, r); err != nil {
@@ -246,13 +248,17 @@ func (ar *archiver) put(ctx context.Context, r catalog.Run) error {
 	if err := h.Verify(ctx, h.File); err != nil {
 		return err
 	}
-	return ar.set.node.archive.Put(ctx, ar.objectName(r.Info), io.NewSectionReader(h.File, 0, r.Bytes))
+	return ar.set.node.archive.Put(ctx, ar.objectName(r.Info), io.NewSectionReader(ar.guardUpload(ctx, r, h.File), 0, r.Bytes))
 }
 
 // collector is what the node that leads knows of the objects that are no longer needed.
 type collector struct {
 	listedAt []string         // the ledger at the last listing
 	needless map[string]int64 // since which service time, by name
+	// listedMilli is the service time of the last listing.
+	listedMilli int64
+	// late has the needless objects from before an erasure that the ledger did not name, until their versions are gone.
+	late map[string]bool
 }
 
 // collect deletes the objects that committed runs have made needless, whoever uploaded them.
@@ -260,7 +266,9 @@ func (ar *archiver) collect(ctx context.Context, committed []string, archived ca
 	c, now := &ar.collector, ar.set.serviceTime()
 	// The runs' indexes show what they replace, so the listing waits for those.
 	fetched := !slices.ContainsFunc(archived, func(a catalog.Run) bool { r, _ := ar.set.runs().Next(a.After); return !r.Covers(a.Extent) })
-	if fetched && !slices.Equal(committed, c.listedAt) {
+	erased, grace := ar.set.layout.Load().state.GetErasure().GetDone(), min(deleteGrace, ar.set.cfg.KeepLocal)
+	lookAgain := erased != 0 && len(committed) > 0 && (time.Duration(now-c.listedMilli)*time.Millisecond).Abs() >= max(grace, leastListingPause)
+	if fetched && (lookAgain || !slices.Equal(committed, c.listedAt)) {
 		names, err := ar.set.node.archive.List(ctx)
 		if err != nil {
 			return err
@@ -273,13 +281,16 @@ func (ar *archiver) collect(ctx context.Context, committed []string, archived ca
 			}
 			// Other names with a committed run's stem are left over from broken uploads.
 			if a, ok := archived.Next(info.After); ours && ok && name != ar.objectName(a.Info) && (a.Info == info || ar.replaces(a.Info, info)) {
+				if _, seen := c.needless[name]; !seen && info.After < erased && !slices.Contains(committed, info.Name()) {
+					c.late[name] = true
+				}
 				needless[name] = cmp.Or(c.needless[name], now)
 			}
 		}
-		c.listedAt, c.needless = committed, needless
+		c.listedAt, c.listedMilli, c.needless = committed, now, needless
 	}
 	for name, since := range c.needless {
-		if now-since >= min(deleteGrace, ar.set.cfg.KeepLocal).Milliseconds() {
+		if now-since >= grace.Milliseconds() {
 			if err := ar.set.deleteObject(ctx, name); err != nil {
 				return err
 			}

@@ -33,6 +33,8 @@ const sparePause = 20 * time.Millisecond
 type erasure struct {
 	// ended is as in erasedFile, and archive the latest erasure that this node has seen end in object storage.
 	ended, archive atomic.Uint64
+	// endedBegan is as in beganFile.
+	endedBegan atomic.Uint64
 	// ending is the erasure for whose last step the node takes only clean runs from its peers.
 	ending atomic.Uint64
 	// floor is the lowest window whose bundles are still stored. The log refuses older ones, which a paused door
@@ -47,37 +49,9 @@ type erasure struct {
 	strays []run.Info
 
 	mu      sync.Mutex
+	latest  *pb.ErasureState
 	cleanAt uint64
 	clean   map[run.Info]bool
-}
-
-func (e *erasure) markClean(index uint64, info run.Info) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.cleanAt != index {
-		e.cleanAt, e.clean = index, map[run.Info]bool{}
-	}
-	e.clean[info] = true
-}
-
-// isClean reports whether this process has found a run clean for an erasure.
-func (e *erasure) isClean(index uint64, info run.Info) bool {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return info.After >= index || info.Events == 0 || e.cleanAt >= index && e.clean[info]
-}
-
-// passOnClean notes that a run is clean for an erasure under way, if it was made of clean ones.
-func (e *erasure) passOnClean(state *pb.ErasureState, parts catalog.Runs, made run.Info) {
-	index := state.GetIndex()
-	if index != state.GetDone() && !slices.ContainsFunc(parts, func(r catalog.Run) bool { return !e.isClean(index, r.Info) }) {
-		e.markClean(index, made)
-	}
-}
-
-// mayShare reports whether one of the node's runs may go to a disk or an archive where an erasure has ended.
-func (e *erasure) mayShare(index uint64, r catalog.Run) bool {
-	return r.Archived || e.ended.Load() >= index || e.isClean(index, r.Info)
 }
 
 // demand returns the erasure for which a peer's run must be clean.
@@ -89,7 +63,7 @@ func (s *set) demand() uint64 {
 // awaitsErasure reports whether a run may hold events that this disk is being rid of, or has been. Other jobs leave it
 // alone, since their trims may be older or held back, and what they wrote would outlast the purge.
 func (s *set) awaitsErasure(r catalog.Run) bool {
-	index, ended := s.demand(), s.erasure.ended.Load()
+	index, ended := s.demand(), s.erasure.endedInLog()
 	if r.Archived {
 		ended = s.layout.Load().state.GetErasure().GetDone()
 	}
@@ -208,12 +182,24 @@ func (s *set) endOnDisk(ctx context.Context, e *pb.ErasureState) error {
 	if _, lacking := s.unsynced(); slices.ContainsFunc(lacking, func(v *pb.Verdict) bool { written, _ := s.inLog(v); return !written }) {
 		return nil
 	}
+	// A lost history's runs may hold the same payloads at any index. They are on their way to the folder of abandoned runs.
+	if e.GetDisks() != index && s.hasRefutedRuns() {
+		return nil
+	}
 	s.erasure.ending.Store(index)
-	return s.purge(ctx, index, below, func(r catalog.Run) bool { return r.Archived || s.erasure.isClean(index, r.Info) })
+	return s.purge(ctx, e, below, func(r catalog.Run) bool { return r.Archived || s.erasure.isClean(index, r.Info) })
+}
+
+func (s *set) hasRefutedRuns() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, refuted := s.chain.Judge(s.catalog.Runs())
+	return slices.ContainsFunc(refuted, func(r catalog.Run) bool { return r.Events > 0 && !r.Archived })
 }
 
 // purge ends an erasure on this disk, unless a run from before it is in the making, or is there and must not stay.
-func (s *set) purge(ctx context.Context, index, below uint64, stays func(catalog.Run) bool) error {
+func (s *set) purge(ctx context.Context, e *pb.ErasureState, below uint64, stays func(catalog.Run) bool) error {
+	index := e.GetIndex()
 	s.archiver.working.Lock() // an upload that has begun may be of a run that is not clean
 	defer s.archiver.working.Unlock()
 	s.mu.Lock()
@@ -223,7 +209,7 @@ func (s *set) purge(ctx context.Context, index, below uint64, stays func(catalog
 	if busy || s.repairer.anyRepair() || slices.ContainsFunc(s.catalog.Runs().Overlap(0, index), func(r catalog.Run) bool { return !stays(r) }) {
 		return nil
 	}
-	err := s.purgeFiles(ctx, index, below)
+	err := s.purgeFiles(ctx, e, below)
 	if err == nil {
 		err = s.noneAbandoned(index)
 	}
@@ -234,9 +220,13 @@ func (s *set) purge(ctx context.Context, index, below uint64, stays func(catalog
 		err = disk.WriteNumber(s.fs, floorFile, below)
 	}
 	if err == nil {
+		err = disk.WriteNumber(s.fs, beganFile, beganMark(e))
+	}
+	if err == nil {
 		err = disk.WriteNumber(s.fs, erasedFile, index)
 	}
 	if err == nil {
+		s.erasure.endedBegan.Store(beganMark(e))
 		s.erasure.ended.Store(index)
 	}
 	return err
@@ -251,7 +241,10 @@ func (s *set) eraseLeft(state *pb.SetState) {
 	e := state.GetErasure()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if e.GetSealed() == 0 || s.erasure.ended.Load() == e.GetIndex() || s.erasure.leaving || !s.node.current(state.GetAsOf()) || state.GetAsOf() < s.chain.Known {
+	if s.erasure.leaving || !s.node.current(state.GetAsOf()) || state.GetAsOf() < s.chain.Known {
+		return
+	}
+	if s.erasure.follow(e, false); e.GetSealed() == 0 || s.erasure.ended.Load() == e.GetIndex() {
 		return
 	}
 	s.erasure.left, s.erasure.leaving, s.erasure.leftAt = true, true, state.GetAsOf()
@@ -259,7 +252,7 @@ func (s *set) eraseLeft(state *pb.SetState) {
 		s.calls.RLock()
 		defer s.calls.RUnlock()
 		if s.ctx.Err() == nil {
-			_ = s.problems.report(erasingRuns, s.removeLeft(e.GetIndex(), sets.Window{Number: state.GetSealedWindows(), Slack: state.GetSealedSlack()}.Oldest()))
+			_ = s.problems.report(erasingRuns, s.removeLeft(e, sets.Window{Number: state.GetSealedWindows(), Slack: state.GetSealedSlack()}.Oldest()))
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -267,17 +260,17 @@ func (s *set) eraseLeft(state *pb.SetState) {
 	}()
 }
 
-func (s *set) removeLeft(index, below uint64) error {
+func (s *set) removeLeft(e *pb.ErasureState, below uint64) error {
 	for job := range s.jobs {
 		s.jobs[job].Lock()
 		defer s.jobs[job].Unlock()
 	}
 	defer s.runsChanged()
 	s.setFloor(below)
-	if err := s.removeRunsBefore(index); err != nil {
+	if err := s.removeRunsBefore(e.GetIndex()); err != nil {
 		return fmt.Errorf("this node has left the set: %w", err)
 	}
-	return s.purge(s.ctx, index, below, func(catalog.Run) bool { return false })
+	return s.purge(s.ctx, e, below, func(catalog.Run) bool { return false })
 }
 
 // NoteLogErased adds to the node's reports that an erasure has ended in its server's Raft log.

@@ -21,7 +21,7 @@ func (ar *archiver) endInArchive(ctx context.Context, index uint64) error {
 	clean := !slices.ContainsFunc(archived, func(a catalog.Run) bool { return !ar.set.erasure.isClean(index, a.Info) })
 	dirty := func(name string) bool {
 		info, ours := ar.parseObject(name)
-		return ours && !ar.set.erasure.isClean(index, info)
+		return ours && (!ar.set.erasure.isClean(index, info) || ar.isOfLostHistory(info, index, archived))
 	}
 	var names []string
 	var err error
@@ -40,7 +40,7 @@ func (ar *archiver) endInArchive(ctx context.Context, index uint64) error {
 		info, ours := ar.parseObject(name)
 		a, covered := archived.Next(info.After)
 		switch {
-		case !ours || ar.set.erasure.isClean(index, info) || err != nil:
+		case !ours || !dirty(name) || err != nil:
 		case name != ar.objectName(info): // a broken upload, or one that must fail now
 			err = ar.set.deleteObject(ctx, name)
 		case covered && (a.Info == info || ar.replaces(a.Info, info)):
@@ -61,6 +61,12 @@ func (ar *archiver) endInArchive(ctx context.Context, index uint64) error {
 		ar.set.erasure.archive.Store(index)
 	}
 	return err
+}
+
+// isOfLostHistory reports whether an object that begins after an erasure is none of this history's. Its indexes then say nothing.
+func (ar *archiver) isOfLostHistory(info run.Info, index uint64, archived catalog.Runs) bool {
+	a, covered := archived.Next(info.After)
+	return info.After >= index && info.Events > 0 && !(covered && (a.Info == info || ar.replaces(a.Info, info))) && !ar.isOfThisHistory(info)
 }
 
 // parseObject returns the run that an object of this set holds, or was meant to.

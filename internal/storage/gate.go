@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 )
 
@@ -104,13 +105,15 @@ func (s *set) allowErasure(index uint64) error {
 	return s.allow(func(l *layout) bool { return l.state.GetErasure().GetIndex() >= index })
 }
 
-// purgeFiles removes, for an erasure, the bundles that name a window below the given one, and the runs that are not current.
-func (s *set) purgeFiles(ctx context.Context, index, below uint64) error {
+// purgeFiles removes, for an erasure, the bundles that name a window below the given one, those that can never count,
+// and the runs that are not current.
+func (s *set) purgeFiles(ctx context.Context, e *pb.ErasureState, below uint64) error {
+	index := e.GetIndex()
 	if err := s.allowErasure(index); err != nil {
 		return err
 	}
-	if err := s.log.Purge(ctx, below); err != nil {
-		s.damaged.Store(true) // so that a bundle that could not be moved is fetched again
+	defer s.damaged.Store(true) // so that a bundle that was not moved is fetched again, if it is needed after all
+	if err := s.log.Purge(ctx, below, s.neededBundles(e)); err != nil {
 		return err
 	}
 	return s.catalog.Sweep(index)

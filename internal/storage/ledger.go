@@ -87,7 +87,9 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 	} else if contradicts := s.contradicts(u); contradicts || u.GetAfter() > s.chain.Known {
 		if contradicts {
 			s.problems.logger.Warn("the ledger has gone back, as can happen after a vouch, and is taken afresh", "from", s.chain.Known, "to", u.GetThrough())
+			s.log.Disown()
 			s.node.drawIncarnation()
+			s.erasure.follow(state.GetErasure(), true)
 			if s.state.GetErasure() == nil { // doors will name earlier windows again, and no erased event can come with them
 				s.setFloor(0)
 			}
@@ -107,6 +109,7 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 		changed = changed || len(s.catalog.Runs().From(undigested)) > len(s.catalog.Runs().From(s.chain.Undigested))
 	}
 	if state != nil {
+		s.erasure.follow(state.GetErasure(), false)
 		s.state, s.chain.Sealed, s.chain.Cuts[state.GetSealed()] = state, state.GetSealed(), state.GetSealedDigest()
 	}
 	if current := s.node.current(s.chain.Known); changed || current != s.chain.Current {

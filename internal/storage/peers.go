@@ -102,7 +102,7 @@ func (s *set) list(ctx context.Context, req *pb.ListRuns) *pb.RunList {
 }
 
 func (s *set) listNow(req *pb.ListRuns) *pb.RunList {
-	list := new(pb.RunList)
+	list := &pb.RunList{ErasedDisks: s.layout.Load().state.GetErasure().GetDisks()}
 	for _, r := range s.runs().Overlap(req.GetAfter(), req.GetThrough()) {
 		list.Files = append(list.Files, r.File())
 	}

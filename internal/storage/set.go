@@ -80,6 +80,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	s.resting, s.watcher = map[plan.Task]rest{}, peerWatcher{s, map[uint64]*watch{}}
 	s.layout.Store(new(layout))
 	s.erasure.ended.Store(disk.ReadNumber(s.fs, erasedFile))
+	s.erasure.endedBegan.Store(disk.ReadNumber(s.fs, beganFile))
 	if s.catalog, err = catalog.Open(s.fs, logger); err != nil {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
@@ -159,7 +160,7 @@ func (s *set) report() *pb.SetReport {
 	complete, held := s.completeThrough()
 	complete = s.archiver.openedThrough(complete)
 	s.mu.Lock()
-	r := &pb.SetReport{Set: uint32(s.id), Complete: complete, Held: held, Erased: s.erasure.ended.Load(), ArchiveErased: s.erasure.archive.Load()}
+	r := &pb.SetReport{Set: uint32(s.id), Complete: complete, Held: held, Erased: s.erasure.endedInLog(), ArchiveErased: s.erasure.archive.Load()}
 	if s.sealable.Index > s.chain.Sealed {
 		r.Sealable, r.SealableDigest = s.sealable.Index, s.sealable.Digest
 	}

@@ -53,12 +53,18 @@ func isProbe(info run.Info) bool { return info.Through == catalog.Origin }
 
 // askMajorityToFind fails unless enough peers to make a majority with this node find a run's object.
 func (ar *archiver) askMajorityToFind(ctx context.Context, info run.Info) error {
+	return ar.askMajority(ctx, "too few other nodes find what this one puts in the archive, so check that all have the same archive, and have it mounted",
+		func(ctx context.Context, peer *pb.Member) error { return ar.askToFind(ctx, peer, info) })
+}
+
+// askMajority fails, in the words of tooFew, unless ask succeeds with enough peers to make a majority with this node.
+func (ar *archiver) askMajority(ctx context.Context, tooFew string, ask func(context.Context, *pb.Member) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	peers := ar.set.peers()
 	answers := make(chan error, len(peers))
 	for _, peer := range peers {
-		go func() { answers <- ar.askToFind(ctx, peer, info) }()
+		go func() { answers <- ask(ctx, peer) }()
 	}
 	var reasons []string
 	for needed := (len(peers) + 1) / 2; needed > 0; {
@@ -67,8 +73,7 @@ func (ar *archiver) askMajorityToFind(ctx context.Context, info run.Info) error 
 		} else if ctx.Err() != nil {
 			return ctx.Err()
 		} else if reasons = append(reasons, err.Error()); len(reasons) > len(peers)/2 {
-			return fmt.Errorf("too few other nodes find what this one puts in the archive, so check that all have the same archive, and have it mounted (%s)",
-				strings.Join(reasons, "; "))
+			return fmt.Errorf("%s (%s)", tooFew, strings.Join(reasons, "; "))
 		}
 	}
 	return nil

@@ -65,7 +65,7 @@ func TestALateDropSparesWhatALowerFloorHasLetIn(t *testing.T) {
 	defer l.Close()
 	l.SetFloor(9)
 	l.SetFloor(1)
-	if err := errors.Join(store(l, 7), l.Drop(9, false), l.Purge(t.Context(), 9)); err != nil || !has(l, 7) {
+	if err := errors.Join(store(l, 7), l.Drop(9, false), l.Purge(t.Context(), 9, allNeeded)); err != nil || !has(l, 7) {
 		t.Errorf("the bundle is there: %v, after %v", has(l, 7), err)
 	}
 }

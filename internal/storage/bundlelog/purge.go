@@ -3,6 +3,8 @@ package bundlelog
 import (
 	"context"
 	"errors"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -16,7 +18,8 @@ const purgeBytes = 1 << 20
 // later ones, or have them behind its end from an earlier use. So the later ones move to new files, and all old files go.
 // Appends go on meanwhile, so the caller sets the floor first.
 // If a later bundle cannot be read, it fails and keeps the old files. That bundle then counts as missing.
-func (l *Log) Purge(ctx context.Context, below uint64) error {
+// Of the later bundles that were found at the start or were disowned, it keeps only those that needed says to.
+func (l *Log) Purge(ctx context.Context, below uint64, needed func(wire.BundleName) (bool, error)) error {
 	if err := l.storeAll([]stored{{name: wire.BundleName{}}}); err != nil { // whatever was queued is in an old file now
 		return err
 	}
@@ -26,7 +29,7 @@ func (l *Log) Purge(ctx context.Context, below uint64) error {
 	}
 	below = l.belowFloor(below)
 	for i := 0; i < len(old) && err == nil; i++ {
-		err = l.moveOut(ctx, old[i], below)
+		err = l.moveOut(ctx, old[i], below, needed)
 	}
 	l.mu.Lock()
 	if err != nil {
@@ -43,6 +46,20 @@ func (l *Log) Purge(ctx context.Context, below uint64) error {
 		return err
 	}
 	return disk.RemoveAll(l.cfg.FS, Dir, func(name string) bool { return slices.Contains(files, name) })
+}
+
+// Disown makes every bundle count as if it had been found at the start, until it is appended again.
+func (l *Log) Disown() { l.disown(maps.Keys(l.places)) }
+
+func (l *Log) disown(names iter.Seq[wire.BundleName]) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for name := range names {
+		if p, ok := l.places[name]; ok {
+			p.written = false
+			l.places[name] = p
+		}
+	}
 }
 
 // retire takes all segments out of use, though their bundles can still be read. It lists the folder as it is then.
@@ -66,13 +83,23 @@ type stored struct {
 	body []byte
 }
 
-func (l *Log) moveOut(ctx context.Context, s *segment, below uint64) error {
+func (l *Log) moveOut(ctx context.Context, s *segment, below uint64, needed func(wire.BundleName) (bool, error)) error {
 	var batch []stored
+	var inherited []wire.BundleName
+	defer func() { l.disown(slices.Values(inherited)) }() // a move does not make them this process's own
 	size := 0
 	for _, name := range s.names {
 		p, _ := l.find(name, AnySum)
 		if p.segment != s || name.Window < below {
 			continue
+		}
+		if !p.written {
+			if keep, err := needed(name); err != nil {
+				return err
+			} else if !keep {
+				continue
+			}
+			inherited = append(inherited, name)
 		}
 		body, err := l.Get(name, p.sum, nil)
 		if err != nil {

@@ -5,13 +5,16 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 func purge(t *testing.T, l *Log, below uint64) error {
 	l.SetFloor(below)
-	return l.Purge(t.Context(), below)
+	return l.Purge(t.Context(), below, allNeeded)
 }
+
+func allNeeded(wire.BundleName) (bool, error) { return true, nil }
 
 func TestPurgingKeepsLaterBundlesAndNothingElseThroughACrashAtAnyStep(t *testing.T) {
 	const bundles, firstKept = 40, 30

@@ -1,0 +1,72 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// An erasure waits for the uploads of every member, but not for those of a node that was removed while it was paused.
+// Such a node stops by itself. Nothing can stop a request that it had all but sent, so the collector also looks for late objects.
+
+const (
+	// uploadGrant is how long an upload goes on after a majority has agreed to it.
+	uploadGrant = 500 * time.Millisecond
+	// leastListingPause bounds how often the collector looks for late objects.
+	leastListingPause = 5 * time.Second
+)
+
+// guardedUpload gives a run's bytes only while a majority of the set has lately known of no erasure that forbids it.
+type guardedUpload struct {
+	file    io.ReaderAt
+	clock   clock.Clock
+	ask     func() error
+	askedAt atomic.Pointer[clock.Instant]
+}
+
+func (ar *archiver) guardUpload(ctx context.Context, r catalog.Run, file io.ReaderAt) io.ReaderAt {
+	agrees := func(ctx context.Context, peer *pb.Member) error {
+		_, list, err := ar.set.ask(ctx, peer, new(pb.ListRuns))
+		if err == nil && !ar.set.erasure.mayShare(list.GetErasedDisks(), r) {
+			err = fmt.Errorf("node %d: the run may hold events that have been erased", peer.GetId())
+		}
+		return err
+	}
+	return &guardedUpload{file: file, clock: ar.set.cfg.Clock,
+		ask: func() error { return ar.askMajority(ctx, "too few other nodes agree to the upload", agrees) }}
+}
+
+// ReadAt asks after the read, which may be slow. It goes by the clock that counts a suspended machine's time.
+func (g *guardedUpload) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := g.file.ReadAt(p, offset)
+	if last := g.askedAt.Load(); last == nil || g.clock.Boot().Sub(*last).Abs() >= uploadGrant {
+		if refusal := g.ask(); refusal != nil {
+			return 0, refusal
+		}
+		now := g.clock.Boot()
+		g.askedAt.Store(&now)
+	}
+	return n, err
+}
+
+// deleteLateVersions deletes what a versioned bucket keeps of the late objects that the collector has deleted.
+func (ar *archiver) deleteLateVersions(ctx context.Context) error {
+	c := &ar.collector
+	deleted := maps.Clone(c.late)
+	maps.DeleteFunc(deleted, func(name string, _ bool) bool { _, there := c.needless[name]; return there })
+	if len(deleted) == 0 {
+		return nil
+	}
+	err := ar.set.deleteOldVersions(ctx, ar.set.layout.Load().state.GetErasure().GetDone(), func(name string) bool { return deleted[name] })
+	if err == nil {
+		maps.DeleteFunc(c.late, func(name string, _ bool) bool { return deleted[name] })
+	}
+	return err
+}
