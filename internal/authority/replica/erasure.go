@@ -70,6 +70,22 @@ func (r *Replica) turnBackErased(door *doorLink, entry []byte) bool {
 	return appends > 0
 }
 
+// screen tells a door which of a bundle's appends must reach no disk.
+func (a asked) screen(heads []byte) (*pb.Response, error) {
+	var b wire.Bundle
+	if err := b.Parse(heads); err != nil {
+		return nil, err
+	}
+	statuses := make([]byte, len(b.Appends))
+	_, err := a.view(func(m *state.Machine) error {
+		for i := range b.Appends {
+			statuses[i] = byte(m.Screen(&b.Appends[i]))
+		}
+		return nil
+	})
+	return &pb.Response{Body: &pb.Response_Screened{Screened: statuses}}, err
+}
+
 // getErasure is answered by the leader, which has the nodes' reports.
 func (a asked) getErasure() (*pb.Response, error) {
 	var e *pb.ErasureState

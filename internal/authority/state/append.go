@@ -139,7 +139,7 @@ func (ap *appender) applyBundle(version uint8, set wire.SetID) {
 	for i := range appends {
 		a := &appends[i]
 		switch sh := m.shard(a.Shard); {
-		case !m.live(sh) || sh.token != a.Token || !prechecked && m.writers[sh.holder].sends(version) != a.Secret:
+		case m.fences(a, sh, version, prechecked):
 			statuses[i] = wire.Fenced
 			ap.totals.Fenced++
 		case statuses[i] == wire.Busy:
@@ -150,6 +150,10 @@ func (ap *appender) applyBundle(version uint8, set wire.SetID) {
 		}
 	}
 	ap.out.Statuses, ap.touched = statuses, touched
+}
+
+func (m *Machine) fences(a *wire.Append, sh *shard, version uint8, prechecked bool) bool {
+	return !m.live(sh) || sh.token != a.Token || !prechecked && m.writers[sh.holder].sends(version) != a.Secret
 }
 
 // number decides an append that has passed the fence.

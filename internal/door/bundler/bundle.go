@@ -22,6 +22,13 @@ type bundle struct {
 	stored []byte // for the set's nodes
 	heads  wire.Heads
 	entry  []byte // for the leader
+
+	// clearFor is the erasure whose events the bundle is known to lack, and asking says that a server is being asked about that.
+	// Once it is packed they need the pipeline's lock.
+	clearFor uint64
+	asking   bool
+	// screened is nil, or has the status of each append that was taken out, and 0 for the others.
+	screened []byte
 }
 
 // span is a stretch of a bundle's appends that came from one sender.
@@ -54,7 +61,7 @@ func (b *bundle) Answered(statuses []byte) error {
 	q.mu.Unlock()
 
 	defer b.recycle()
-	if len(statuses) != len(b.acks) {
+	if statuses = withScreened(b.screened, statuses); len(statuses) != len(b.acks) {
 		return fmt.Errorf("%w: %d results for %d appends", wire.ErrGarbled, len(statuses), len(b.acks))
 	}
 	acks, crowded := b.acks, q.bundler.connections.Load() >= crowd

@@ -33,6 +33,7 @@ type Bundler struct {
 	closing     sync.WaitGroup // links to nodes that have left the layout
 	connections atomic.Int64
 	taken       atomic.Uint64
+	beats       atomic.Int64
 	// id is random. A set's bundles are named with it plus the set's number.
 	id     uint64
 	layout atomic.Pointer[layout]
@@ -52,17 +53,9 @@ type layout struct {
 	nodes  map[uint64]*nodeLink
 	// stopped are the sets that the leader finds unable to take appends.
 	stopped []uint32
-	// erasure is the index of the latest, of which the door has known since erasureSeen.
+	// erasure is the index of the latest, of which the door has known since the beat erasureSeen.
 	erasure     uint64
-	erasureSeen clock.Instant
-}
-
-// erasureAt returns the latest erasure that the door surely knew of at some time.
-func (l *layout) erasureAt(at clock.Instant) uint64 {
-	if at < l.erasureSeen {
-		return 0
-	}
-	return l.erasure
+	erasureSeen int64
 }
 
 type nodeLink struct {
@@ -92,7 +85,7 @@ func (s *Bundler) OnTopology(t *pb.Topology) {
 	next := &layout{Placement: sets.PlacementOf(t.GetLayout()), queues: slices.Clone(old.queues), nodes: map[uint64]*nodeLink{},
 		stopped: t.GetStoppedSets(), erasure: t.GetLayout().GetErasure(), erasureSeen: old.erasureSeen}
 	if next.erasure != old.erasure {
-		next.erasureSeen = s.cfg.Clock.Now()
+		next.erasureSeen = s.beats.Load()
 	}
 	for id, set := range t.GetLayout().GetSets() {
 		if id == len(next.queues) {
@@ -153,6 +146,7 @@ func (s *Bundler) storeAgain(node uint64) {
 
 // OnBeat sends nodes the bundles that they have missed. It must be called once in each wire.Beat.
 func (s *Bundler) OnBeat() {
+	s.beats.Add(1)
 	for id, n := range s.layout.Load().nodes {
 		if n.missed.Swap(false) {
 			s.storeAgain(id)

@@ -1,6 +1,7 @@
 package bundler
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,31 +19,52 @@ type storing struct {
 
 	pipelineMu sync.Mutex
 	pipeline   *sets.Pipeline[*bundle]
+	// held are the packed bundles that wait for their screening or for an earlier one's, oldest first. They count as in flight.
+	held []*bundle
 }
 
 // pack compresses a bundle and empties its builder.
 func (s *storing) pack(b *bundle) {
 	b.number = s.bundler.cfg.Upstream.NextNumber()
+	b.size = s.code(b)
+}
+
+// code is pack for a bundle that has its number. It returns the size.
+func (s *storing) code(b *bundle) int {
 	if s.set == 0 {
 		b.entry = b.builder.Finish(b.entry[:0], b.number)
-		b.size = len(b.entry)
-		wire.MarkErasure(b.entry, s.bundler.layout.Load().erasureAt(b.opened))
-		return
+		return len(b.entry)
 	}
 	b.stored = b.builder.AppendStored(b.stored[:0])
 	b.heads = wire.Heads{Set: s.set, Sum: wire.BundleSum(b.stored), EventBytes: b.builder.EventBytes(), Bundle: b.builder.AppendHeads(b.heads.Bundle[:0])}
-	b.size = len(b.stored)
 	b.builder.Reset()
+	return len(b.stored)
 }
 
 func (s *storing) send(b *bundle) {
-	if s.set == 0 {
-		s.bundler.cfg.Upstream.Submit(b.number, b.entry, b)
-		return
-	}
 	s.pipelineMu.Lock()
 	defer s.pipelineMu.Unlock()
-	s.pipeline.Add(b)
+	s.held = append(s.held, b)
+	s.screenIfDue(b)
+	s.release()
+}
+
+// release passes on the bundles that need no more screening. It needs the pipeline's lock, so that a window which a
+// bundle names is no later than the layout by which it was judged.
+func (s *storing) release() {
+	done := 0
+	for _, b := range s.held {
+		if s.screenIfDue(b); b.asking {
+			break
+		}
+		if done++; s.set == 0 {
+			wire.MarkErasure(b.entry, b.clearFor)
+			s.bundler.cfg.Upstream.Submit(b.number, b.entry, b)
+		} else {
+			s.pipeline.Add(b)
+		}
+	}
+	s.held = slices.Delete(s.held, 0, done)
 }
 
 func (s *storing) receive(name wire.BundleName, r wire.Receipt) {

@@ -56,7 +56,7 @@ type sentCopy struct {
 // newQuery refuses a request that is too large.
 func newQuery(req *pb.Request, r route, reply Reply) (*query, bool) {
 	q := &query{request: wire.AppendMessage(nil, req), items: wire.ItemCost(req), route: r, reply: reply}
-	if len(q.request) > maxQueryBytes && req.GetCompare() == nil { // which has 8 bytes for each event of one append
+	if len(q.request) > maxQueryBytes && req.GetCompare() == nil && req.GetScreen() == nil { // which one append or bundle bounds
 		reply(wire.Failure(pb.Code_CODE_INVALID, "a query is at most %d bytes, and this one has %d", maxQueryBytes, len(q.request)))
 		return nil, false
 	}

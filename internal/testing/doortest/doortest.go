@@ -169,12 +169,29 @@ func (s *Server) serveQueries(conn net.Conn, _ uint64) {
 		switch {
 		case req.GetAuthenticate() != nil:
 			resp.Body = &pb.Response_Key{Key: &pb.Key{Id: KeyID, Role: pb.Role_ROLE_ADMIN}}
+		case req.GetScreen() != nil:
+			resp.Body = &pb.Response_Screened{Screened: screen(req.GetScreen())}
 		case req.GetRead() != nil:
 			resp.Body = &pb.Response_Read{Read: page}
 			out.WaitBelow(4 << 20)
 		}
 		out.SendCall(wire.TypeReply, id, resp)
 	}
+}
+
+// FirstKept is the first number of every stream that is not trimmed.
+const FirstKept = 100
+
+func screen(heads []byte) []byte {
+	var b wire.Bundle
+	err := b.Parse(heads)
+	statuses := must(make([]byte, len(b.Appends)), err)
+	for i, a := range b.Appends {
+		if a.Seq < FirstKept {
+			statuses[i] = byte(wire.Repeated)
+		}
+	}
+	return statuses
 }
 
 // Renewal returns a renewal of a session.

@@ -23,9 +23,8 @@ func (o operator) erase() {
 }
 
 // eraseAndSearch erases while a node loses its power, and then looks through every disk. The load has
-// ended by then, and all of it has arrived, since a worker may send an event again after it has been trimmed.
+// ended by then, but the network may still hold appends.
 func (w *world) eraseAndSearch(d dice, c *driftproof.Client) (erased map[string]bounds) {
-	w.awaitHeldPackets()
 	ctx, trimmed := context.Background(), w.ledger.bounds()
 	e, err := c.Admin().BeginErasure(ctx)
 	w.must(err, "beginning an erasure")

@@ -1,0 +1,57 @@
+package bundler
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/testing/doortest"
+)
+
+func TestALateAppendOfErasedEventsIsAnsweredAndNotStored(t *testing.T) {
+	s, servers := start(t)
+	if err := s.cfg.Net.Versions().Learn(screeningVersion, ""); err != nil {
+		t.Fatal(err)
+	}
+	s.OnTopology(&pb.Topology{Term: 2, Layout: &pb.Layout{Erasure: 7, Sets: []*pb.Layout_Set{{}}}})
+	answers := make(chan []byte, 1)
+	from := NewSender(func(acks []wire.Ack, statuses []byte) { answers <- bytes.Clone(statuses[:len(acks)]) })
+	offer := func(seqs ...wire.Seq) {
+		var appends []Tagged
+		for _, seq := range seqs {
+			appends = append(appends, Tagged{Append: wire.Append{Secret: 5, Token: 1, Seq: seq, Count: 1}, Coded: wire.AppendEvent(nil, []byte{byte(seq)})})
+		}
+		if refused := s.Offer(0, from, appends); refused != 0 {
+			t.Fatal(refused)
+		}
+	}
+	const kept = doortest.FirstKept
+
+	offer(1, kept, 2, kept+1)
+	entry := <-servers[0].Bundles
+	var b wire.Bundle
+	if err := b.Parse(entry.Body); err != nil {
+		t.Fatal(err)
+	}
+	if events, _ := b.Events(nil); !bytes.Equal(events, []byte{1, kept, 1, kept + 1}) || b.Appends[1].Secret != 5 || entry.PredatesErasure(7) > 0 {
+		t.Fatalf("the leader got %+v, with the events %v", b.Appends, events)
+	}
+	servers[0].Store(entry)
+	if got := <-answers; !bytes.Equal(got, []byte{byte(wire.Repeated), byte(wire.Stored), byte(wire.Repeated), byte(wire.Stored)}) {
+		t.Errorf("the statuses are %v", got)
+	}
+
+	offer(3)
+	if got := <-answers; !bytes.Equal(got, []byte{byte(wire.Repeated)}) || len(servers[0].Bundles) > 0 {
+		t.Errorf("the statuses are %v, and the leader got %d bundles", got, len(servers[0].Bundles))
+	}
+
+	for range waryBeats {
+		s.OnBeat()
+	}
+	servers[0].Deaf.Store(true)
+	servers[1].Deaf.Store(true)
+	offer(kept + 2)
+	<-servers[0].Bundles // with no question first
+}
