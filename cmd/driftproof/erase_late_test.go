@@ -35,8 +35,8 @@ func TestLateCopiesOfErasedAppendsReachNoDisk(t *testing.T) {
 	v.check(v.client.Admin().Erase(v.Context()))
 
 	for _, late := range appends {
-		if next := must(untilAvailable(v, api.Append, late)).GetNext(); next != 2 {
-			t.Errorf("the repeat was told that %d is next", next)
+		if _, err := untilAvailable(v, api.Append, late); connect.CodeOf(err) != connect.CodeOutOfRange {
+			t.Errorf("a repeat of trimmed numbers got %v", err)
 		}
 	}
 	for _, late := range appends {
