@@ -25,7 +25,7 @@ Only the last was built. The others were rejected by reasoning.
 ## How it works
 
 A door never renames. It submits a bundle that is too old as it is, the leader answers that it is busy, and the client sends again whatever it still needs.
-That alone cures the erasure, and not the starving.
+That alone cures the erasure, and not the starving. An append that is not yet in a bundle [is screened](bugs/paused-door-writes-erased-bytes-again.md).
 
 Apply notes the age of that bundle. For the next 30 s, windows accept names up to twice as old, with a limit of 24 full windows. The oldest accepted name never falls,
 since nodes may have dropped what an earlier window refused. So slack grows by one at each cut, and the first late bundle is always refused. Each cut carries the slack of
@@ -36,5 +36,4 @@ The same append now takes 3.1 s, which is two tries, under 496 MB/s at the other
 ## What is left
 
 - A door that is more than 24 windows late is still refused each time, though now with an answer.
-- An append that a paused door has not yet put in a bundle is like one that a client sends again: it can reach a disk after an erasure.
 - The Spin model of storage sets has no slack.

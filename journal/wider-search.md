@@ -68,7 +68,7 @@ Each of these demanded something in a case that the manual excludes, or while a 
 | Check | What it overlooked | Now |
 | --- | --- | --- |
 | With no fault, no node "is copying" | A cut of 21 ms holds a packet for up to 2.2 s, as TCP would, so a node rightly lacked a bundle | It waits for held packets first (bef3261). It does not wait for connections that a power cut has left silent |
-| An erasure leaves no trimmed event | An HTTP append that was 8 s late arrived after the erasure. The manual excepts an event that a client sends again | The same wait (7df2cfa). That seed had failed 2 runs of 29, and then passed 80 |
+| An erasure leaves no trimmed event | An HTTP append that was 8 s late arrived after the erasure. That was taken for an event that a client sends again, but it was [a bug](bugs/paused-door-writes-erased-bytes-again.md) | The same wait (7df2cfa) hid it, and has been taken out |
 | A worker that stops hands its shards on | The operator had turned its door off 0.7 s before, after the faults had ended. A worker that reaches nobody for a lease gives up, as documented. This may be the release's three such failures | Every worker must first append after the last command (84f58ff) |
 | After every log goes back, the cluster serves what the old logs have | The copies could hold a deposed leader's entries, which the true history had replaced, and whose bundles had rightly been dropped. That is a loss, and the nodes said so. This may be the release's four such failures | A copy counts only if its term went on to commit another entry, and is otherwise taken again. That seed had failed 13 runs of 58, and then passed 24 |
 | The cluster is healthy under load | Windows of 4 KiB are cut up to 60 times a second, which disks with syncs of 20 ms cannot merge, and merging [slows no appends](braking-for-a-set.md). 6 of 3,000 seeds said so | With those windows or a flood, that one reason is allowed while the load lasts. Every run must now be wholly healthy after the load |
