@@ -475,7 +475,7 @@ func (a Admin) Erase(ctx context.Context) error {
 	return a.AwaitErasure(ctx, e.Index, nil)
 }
 
-// BeginErasure is Erase without the wait. It starts any unfinished erasure afresh.
+// BeginErasure is Erase without the wait. If an erasure is under way, the new one begins when that has ended.
 func (a Admin) BeginErasure(ctx context.Context) (Erasure, error) {
 	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_Erase{Erase: &pb.EraseRequest{}}}, 0)
 	return Erasure{Index: reply.GetErasure().GetIndex()}, err

@@ -364,7 +364,9 @@ type ErasureState struct {
 	Disks uint64 `protobuf:"varint,4,opt,name=disks,proto3" json:"disks,omitempty"`
 	Done  uint64 `protobuf:"varint,5,opt,name=done,proto3" json:"done,omitempty"`
 	// The index at which every set had sealed that cut, or 0. No state from there on holds a bundle from before the request.
-	Sealed        uint64 `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed uint64 `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// From version 4, the index of the latest request that waits for this erasure to end, or 0.
+	Queued        uint64 `protobuf:"varint,7,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,13 @@ func (x *ErasureState) GetDone() uint64 {
 func (x *ErasureState) GetSealed() uint64 {
 	if x != nil {
 		return x.Sealed
+	}
+	return 0
+}
+
+func (x *ErasureState) GetQueued() uint64 {
+	if x != nil {
+		return x.Queued
 	}
 	return 0
 }
@@ -1363,14 +1372,15 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\barchived\x18\x06 \x03(\tR\barchived\x12\x16\n" +
 	"\x06spared\x18\a \x01(\x04R\x06spared\x12;\n" +
 	"\aerasure\x18\x14 \x01(\v2!.driftproof.internal.ErasureStateR\aerasure\x12\x13\n" +
-	"\x05as_of\x18\x15 \x01(\x04R\x04asOf\"\x93\x01\n" +
+	"\x05as_of\x18\x15 \x01(\x04R\x04asOf\"\xab\x01\n" +
 	"\fErasureState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bbegan_ms\x18\x02 \x01(\x03R\abeganMs\x12\x10\n" +
 	"\x03cut\x18\x03 \x01(\x04R\x03cut\x12\x14\n" +
 	"\x05disks\x18\x04 \x01(\x04R\x05disks\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\x04R\x04done\x12\x16\n" +
-	"\x06sealed\x18\x06 \x01(\x04R\x06sealed\"\x86\x02\n" +
+	"\x06sealed\x18\x06 \x01(\x04R\x06sealed\x12\x16\n" +
+	"\x06queued\x18\a \x01(\x04R\x06queued\"\x86\x02\n" +
 	"\fLedgerUpdate\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x123\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x128\n" +

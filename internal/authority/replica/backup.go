@@ -146,7 +146,7 @@ func (r *Replica) reachCut(marks []uint64) {
 	}
 	totals := r.machine.Stats()
 	t.manifest = backup.Manifest{Cluster: r.cfg.Cluster, Index: r.index, Time: r.cfg.Clock.Wall().UTC(), Shards: totals.Shards, Events: totals.Events,
-		Sets: r.machine.SetCount(), Erasure: r.machine.Erasure().GetIndex(), RestoredErasure: r.machine.RestoredErasure(), FanIn: r.storage.FanIn()}
+		Sets: r.machine.SetCount(), Erasure: r.machine.ErasureAsked(), RestoredErasure: r.machine.RestoredErasure(), FanIn: r.storage.FanIn()}
 	t.snapshot, t.trims = r.machine.BeginBackup(), r.machine.BeginBackup()
 	t.sources, t.dropTrimmed = query.AllSources(r.machine), r.controller.HoldTrimmed()
 	close(t.reached)

@@ -90,12 +90,13 @@ func (a asked) screen(heads []byte) (*pb.Response, error) {
 func (a asked) getErasure() (*pb.Response, error) {
 	var e *pb.ErasureState
 	var views []sets.View
+	var index uint64
 	if _, err := a.view(func(m *state.Machine) error {
-		e, views = m.Erasure(), m.Sets()
+		e, views, index = m.Erasure(), m.Sets(), m.ErasureAsked()
 		return m.Authorize(a.key, pb.Role_ROLE_ADMIN, "")
 	}); err != nil {
 		return nil, err
 	}
 	waits := sets.ErasureWaits(e, views, a.raft.Load().Members, a.controller.LatestReports(views))
-	return &pb.Response{Body: &pb.Response_Erasure{Erasure: &pb.Erasure{Index: e.GetIndex(), Done: e.GetDone(), Waiting: waits}}}, nil
+	return &pb.Response{Body: &pb.Response_Erasure{Erasure: &pb.Erasure{Index: index, Done: e.GetDone(), Waiting: waits}}}, nil
 }

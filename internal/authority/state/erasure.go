@@ -16,16 +16,26 @@ import (
 // secondCutAfter gives the bundles that are on their way time to count, so that doors need not store them again.
 const secondCutAfter = time.Second
 
-// erase begins an erasure, in place of any that has not ended.
+// erase begins an erasure. All that are asked for while one is under way share the next, so that they cannot starve it.
+// Before version 4, each takes the place of the last.
 func (m *Machine) erase(key uint64) (*pb.Response, error) {
 	if err := m.Authorize(key, pb.Role_ROLE_ADMIN, ""); err != nil {
 		return nil, err
 	}
+	if m.version >= 4 && m.erasure.GetDone() != m.erasure.GetIndex() {
+		m.editErasure(func(e *pb.ErasureState) { e.Queued = m.index })
+		m.cutAll()
+	} else {
+		m.beginErasure()
+	}
+	return &pb.Response{Body: &pb.Response_Erasure{Erasure: &pb.Erasure{Index: m.index, Done: m.erasure.Done}}}, nil
+}
+
+func (m *Machine) beginErasure() {
 	m.editErasure(func(e *pb.ErasureState) {
-		e.Index, e.BeganMs, e.Cut, e.Sealed = m.index, m.clock.now.Milliseconds(), 0, 0
+		e.Index, e.BeganMs, e.Cut, e.Sealed, e.Queued = m.index, m.clock.now.Milliseconds(), 0, 0, 0
 	})
 	m.cutAll()
-	return &pb.Response{Body: &pb.Response_Erasure{Erasure: &pb.Erasure{Index: m.index, Done: m.erasure.Done}}}, nil
 }
 
 func (m *Machine) editErasure(edit func(*pb.ErasureState)) {
@@ -64,11 +74,17 @@ func (m *Machine) takeErasureSteps(steps *pb.SetSteps) {
 		}
 	case e.Done != e.Index && steps.GetErasedArchive() == e.Index:
 		m.editErasure(func(e *pb.ErasureState) { e.Done = e.Index })
+		if e.Queued != 0 {
+			m.beginErasure()
+		}
 	}
 }
 
 // Erasure returns how far the latest erasure has come, or nil if there never was one. The caller must not change it.
 func (ts *setTable) Erasure() *pb.ErasureState { return ts.erasure }
+
+// ErasureAsked returns the index of the latest erasure, counting one that waits its turn.
+func (ts *setTable) ErasureAsked() uint64 { return max(ts.erasure.GetIndex(), ts.erasure.GetQueued()) }
 
 // ErasureOf is Erasure, but nil for a set that was added after the request.
 func (ts *setTable) ErasureOf(set wire.SetID) *pb.ErasureState {
