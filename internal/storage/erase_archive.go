@@ -66,7 +66,10 @@ func (ar *archiver) endInArchive(ctx context.Context, index uint64) error {
 // isOfLostHistory reports whether an object that begins after an erasure is none of this history's. Its indexes then say nothing.
 func (ar *archiver) isOfLostHistory(info run.Info, index uint64, archived catalog.Runs) bool {
 	a, covered := archived.Next(info.After)
-	return info.After >= index && info.Events > 0 && !(covered && (a.Info == info || ar.replaces(a.Info, info))) && !ar.isOfThisHistory(info)
+	if info.After < index || info.Events == 0 || covered && (a.Info == info || ar.replaces(a.Info, info)) {
+		return false
+	}
+	return !ar.isOfThisHistory(info)
 }
 
 // parseObject returns the run that an object of this set holds, or was meant to.
