@@ -47,7 +47,7 @@ func (c memberAddCmd) Run(a *app) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
 		err := client.Admin().AddMember(ctx, driftproof.Member{ID: c.Member.id, PeerAddr: c.Member.peer, DoorAddr: c.Member.door})
 		if err == nil {
-			a.out.printf("Added server %d. It votes once it runs and has caught up.\n", c.Member.id)
+			a.out.printf("Added server %d. It votes once it runs, has caught up and has copied the events.\n", c.Member.id)
 		}
 		return err
 	})
@@ -142,7 +142,7 @@ func (c memberReplaceCmd) Run(a *app) error {
 	if err := a.withClient(func(client *driftproof.Client) error {
 		for clock.Sleep(a.ctx, a.clock, 4*statusEvery) == nil {
 			// An error may be a failover, or a door that has yet to hear of the new server.
-			if status, err := client.Admin().Status(a.ctx); err == nil && isWholeServer(status, c.New.id) {
+			if status, err := client.Admin().Status(a.ctx); err == nil && (isWholeServer(status, c.New.id) || replacesDead(status, c.Old, c.New.id)) {
 				return nil
 			}
 		}
@@ -167,6 +167,21 @@ func isWholeServer(status driftproof.Status, id uint64) bool {
 		return own != nil && lacksCopy(*own)
 	})
 }
+
+// replacesDead reports whether a server that votes, and so has copied the events, takes the place of one that does not answer.
+// A problem of the new one, such as an archive that is down, is then no reason to keep a voter that only raises the quorum.
+// The removal itself says whether the old one's disk is still needed.
+func replacesDead(status driftproof.Status, old, id uint64) bool {
+	is := func(id uint64, roles ...string) bool {
+		return slices.ContainsFunc(status.Members, func(m driftproof.MemberStatus) bool {
+			return m.ID == id && !m.Learner && slices.Contains(roles, m.Role)
+		})
+	}
+	return status.ClusterVersion >= votesAfterCopySince && is(old, "unreachable") && is(id, "follower", "leader")
+}
+
+// From this cluster version on, no leader lets a server vote before it has copied the events.
+const votesAfterCopySince = 4
 
 type memberVouchCmd struct {
 	memberID

@@ -688,6 +688,8 @@ type SetReport struct {
 	Complete uint64 `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The same, if the bundles of sealed windows count, whose runs it is about to copy. A restart would forget their verdicts.
 	Held uint64 `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`
+	// The same as `complete`, if archived runs count whose objects the node has not opened. Earlier releases leave it out.
+	Copied uint64 `protobuf:"varint,16,opt,name=copied,proto3" json:"copied,omitempty"`
 	// It has synced runs from `sealed` through this cut, which it sorted or checked itself.
 	Sealable       uint64 `protobuf:"varint,4,opt,name=sealable,proto3" json:"sealable,omitempty"`
 	SealableDigest uint64 `protobuf:"fixed64,5,opt,name=sealable_digest,json=sealableDigest,proto3" json:"sealable_digest,omitempty"`
@@ -757,6 +759,13 @@ func (x *SetReport) GetComplete() uint64 {
 func (x *SetReport) GetHeld() uint64 {
 	if x != nil {
 		return x.Held
+	}
+	return 0
+}
+
+func (x *SetReport) GetCopied() uint64 {
+	if x != nil {
+		return x.Copied
 	}
 	return 0
 }
@@ -1404,11 +1413,12 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04slow\x18\x1f \x01(\bR\x04slow\x12\x18\n" +
 	"\arelease\x18( \x01(\tR\arelease\x12%\n" +
 	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12'\n" +
-	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersionJ\x04\b\x01\x10\x02\"\xfc\x03\n" +
+	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersionJ\x04\b\x01\x10\x02\"\x94\x04\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +
-	"\x04held\x18\x0e \x01(\x04R\x04held\x12\x1a\n" +
+	"\x04held\x18\x0e \x01(\x04R\x04held\x12\x16\n" +
+	"\x06copied\x18\x10 \x01(\x04R\x06copied\x12\x1a\n" +
 	"\bsealable\x18\x04 \x01(\x04R\bsealable\x12'\n" +
 	"\x0fsealable_digest\x18\x05 \x01(\x06R\x0esealableDigest\x12\x12\n" +
 	"\x04runs\x18\x06 \x01(\x04R\x04runs\x12\x1b\n" +

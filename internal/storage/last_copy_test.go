@@ -238,6 +238,7 @@ func TestANodeIsNotCompleteUntilItHasOpenedItsObjects(t *testing.T) {
 	if complete := n.report().GetComplete(); complete >= n.sealed {
 		t.Fatalf("a node with another archive is complete through %d", complete)
 	}
+	n.until("it has copied all that its peer's disk has", func() bool { return n.report().GetCopied() >= n.sealed })
 	n.until("it says why", func() bool { return strings.Contains(n.problem(), "archived history") })
 	own.swap(share)
 	n.until("it is complete", func() bool { return n.tryArchive(r, false) == nil && n.report().GetComplete() >= n.sealed })

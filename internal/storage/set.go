@@ -157,10 +157,10 @@ func (s *set) peers() (peers []*pb.Member) {
 }
 
 func (s *set) report() *pb.SetReport {
-	complete, held := s.completeThrough()
-	complete = s.archiver.openedThrough(complete)
+	copied, held := s.completeThrough()
+	complete := s.archiver.openedThrough(copied)
 	s.mu.Lock()
-	r := &pb.SetReport{Set: uint32(s.id), Complete: complete, Held: held, Erased: s.erasure.endedInLog(), ArchiveErased: s.erasure.archive.Load()}
+	r := &pb.SetReport{Set: uint32(s.id), Complete: complete, Copied: copied, Held: held, Erased: s.erasure.endedInLog(), ArchiveErased: s.erasure.archive.Load()}
 	if s.sealable.Index > s.chain.Sealed {
 		r.Sealable, r.SealableDigest = s.sealable.Index, s.sealable.Digest
 	}

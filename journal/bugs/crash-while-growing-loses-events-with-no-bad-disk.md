@@ -52,6 +52,6 @@ The random search now grows small clusters with servers that cannot copy bundles
 the first 300 seeds. With the fix all 23 pass. Its first version found nothing in 50 runs, because simulated windows were sealed within a second. That step now uses larger ones.
 
 A later search failed once in 202 runs (seed 5046): a learner was cut off, left set 0, and removed its runs for an erasure, as any node does that has left a set. The voters have those runs, since a node leaves
-only once a majority of the rest is whole. The simulation's check that no run leaves a sound disk already excused a leaving node. It now also excuses an added server until any server logs that it votes.
+only once a majority of the rest is whole. The simulation's check that no run leaves a sound disk already excused a leaving node. It now also excuses an added server that a leader has taken out of set 0, until any server logs that it votes.
 
 `models/logged.pml` now has learners and emptied disks. It finds each half with the flaws `EARLY_VOTE` and `NO_RESCUE`.

@@ -82,6 +82,7 @@ func (c *Controller) FreshHealth(ctx context.Context) Health {
 	if s.Leading {
 		if found, err := c.pollAfresh(ctx); err == nil {
 			health := judgeSets(found.views, votersOf(s), found.reports)
+			health.Reasons = append(health.Reasons, describeTurns(s.Members, found.views[0])...)
 			health.Programs = storagePrograms(found.views, found.reports)
 			return *health
 		}

@@ -2,8 +2,11 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
@@ -16,18 +19,37 @@ import (
 // A nomination lasts this many beats. Consensus repeats it for as long as the learner keeps up with the log.
 const nominatedBeats = 5
 
+// A learner that has had a problem for this many beats of its turn gives way to one that waits. The time doubles with each
+// turn that the waiting one has had, so that learners which all have some problem still get to finish a long copy.
+const (
+	troubledBeats = uint64(3 * time.Second / beat)
+	maxDoublings  = 20
+)
+
 type learners struct {
 	mu sync.Mutex
 	// term is the one in which this server led when it noted the rest.
 	term      uint64
 	nominated map[uint64]uint64 // the beat of each learner's last nomination
 	whole     uint64            // the learner that has the events, or 0
+	turn      turn
+	turnsHad  map[uint64]int // by learner
+}
+
+// turn is a learner's time in set 0.
+type turn struct {
+	learner uint64
+	// troubled counts the beats at which it had a problem, of which lastBeat is the latest.
+	troubled, lastBeat uint64
+	// ended says that its end has been logged.
+	ended bool
 }
 
 // begin needs l.mu.
 func (l *learners) begin(term uint64) {
 	if l.term != term {
 		l.term, l.nominated, l.whole = term, map[uint64]uint64{}, 0
+		l.turn, l.turnsHad = turn{}, map[uint64]int{}
 	}
 }
 
@@ -50,12 +72,11 @@ func (c *Controller) holdersOf(s *RaftView, views []sets.View, reports map[uint6
 		return votersOf(s)
 	}
 	l.begin(s.Term)
-	for id, at := range l.nominated {
-		if uint64(c.Nodes.beats.Load())-at > nominatedBeats {
-			delete(l.nominated, id)
-		}
+	joiner := l.joiner(uint64(c.Nodes.beats.Load()), s.Members, views, reports)
+	if id := l.turn.learner; id != 0 && id != joiner.GetId() && !l.turn.ended {
+		l.turn.ended = true
+		c.cfg.Logger.Warn("a learner fails to copy the events, and leaves set 0 until its next turn", "learner", id)
 	}
-	joiner := l.joiner(s, views[0], reports)
 	if l.whole = 0; joiner == nil {
 		return votersOf(s)
 	}
@@ -68,22 +89,62 @@ func (c *Controller) holdersOf(s *RaftView, views []sets.View, reports map[uint6
 }
 
 // joiner returns the learner that is to copy the events now, or nil. One that fails leaves the set again, since it
-// could keep the others from sealing. It needs l.mu.
-func (l *learners) joiner(s *RaftView, set sets.View, reports map[uint64]sets.Report) (next *pb.Member) {
-	if len(set.GetMembers()) == 0 { // the first members are taken to have the history
+// could keep the others from sealing, or from copying. It needs l.mu.
+func (l *learners) joiner(now uint64, servers []*pb.Member, views []sets.View, reports map[uint64]sets.Report) *pb.Member {
+	maps.DeleteFunc(l.nominated, func(_, at uint64) bool { return now-at > nominatedBeats })
+	maps.DeleteFunc(l.turnsHad, func(id uint64, _ int) bool {
+		return !slices.ContainsFunc(servers, func(m *pb.Member) bool { return m.GetId() == id })
+	})
+	if len(views[0].GetMembers()) == 0 { // the first members are taken to have the history
 		return nil
 	}
-	for _, m := range s.Members {
+	listed, next := listedLearner(servers, views[0]), (*pb.Member)(nil)
+	if id := listed.GetId(); id != l.turn.learner {
+		l.turn = turn{learner: id}
+		l.turnsHad[id]++
+	}
+	for _, m := range servers {
 		_, nominated := l.nominated[m.GetId()]
-		report, asked := reports[m.GetId()]
-		well := !asked || report.NodeReport != nil && report.GetProblem() == ""
-		switch {
-		case !m.GetLearner():
-		case sets.Find(sets.Target(set), m.GetId()) != nil && (nominated || well):
-			return m
-		case nominated && next == nil:
+		if m.GetLearner() && nominated && m != listed && (next == nil || l.turnsHad[m.GetId()] < l.turnsHad[next.GetId()]) {
 			next = m
 		}
 	}
-	return next
+	if listed == nil {
+		return next
+	}
+	report, asked := reports[listed.GetId()]
+	if asked && (report.NodeReport == nil || report.GetProblem() != "") {
+		if _, nominated := l.nominated[listed.GetId()]; !nominated {
+			return next
+		}
+		if l.turn.lastBeat != now {
+			l.turn.troubled, l.turn.lastBeat = l.turn.troubled+1, now
+		}
+	}
+	if next != nil && l.turn.troubled > troubledBeats<<min(l.turnsHad[next.GetId()], maxDoublings) &&
+		!sets.HasServersEvents(listed.GetId(), views, report) {
+		return next
+	}
+	return listed
+}
+
+// listedLearner returns the learner that set 0 lists, or nil.
+func listedLearner(servers []*pb.Member, set sets.View) *pb.Member {
+	for _, m := range servers {
+		if m.GetLearner() && sets.Find(sets.Target(set), m.GetId()) != nil {
+			return m
+		}
+	}
+	return nil
+}
+
+// describeTurns names the learners that cannot begin to copy while another does.
+func describeTurns(servers []*pb.Member, set sets.View) (reasons []string) {
+	listed := listedLearner(servers, set)
+	for _, m := range servers {
+		if listed != nil && m.GetLearner() && m != listed {
+			reasons = append(reasons, fmt.Sprintf("server %d waits for server %d to copy the events first", m.GetId(), listed.GetId()))
+		}
+	}
+	return reasons
 }

@@ -142,7 +142,8 @@ func (m mount) checkKept(name string, failure error) error {
 	}
 	m.p.w.locked(func() {
 		stray := slices.Contains(m.p.w.cancelled, path.Dir(name)) && path.Dir(name) != m.p.host.keeps
-		if m.drive.sound && !m.p.host.leaving && !m.p.host.learning && !stray {
+		left := m.p.host.leaving || m.p.host.learning && m.p.host.dropped
+		if m.drive.sound && !left && !stray {
 			m.p.w.failf("%v took away %s, though its disk is sound and has no other copy", m.p.host, name)
 		}
 	})

@@ -39,8 +39,16 @@ func (w *world) keepDown(down bool, nodes ...*node) {
 
 var votersLine = regexp.MustCompile(`"the membership is now" voters="?\[([0-9 ]*)\]`)
 
-// noteVoters ends a server's time as a learner as soon as any server logs that it votes. It needs world.mu.
+var droppedLine = regexp.MustCompile(`leaves set 0 until its next turn".* learner=([0-9]+)`)
+
+// noteVoters ends a server's time as a learner as soon as any server logs that it votes. It also notes the learners that
+// a leader takes out of set 0. It needs world.mu.
 func (c *cluster) noteVoters(line []byte) {
+	if found := droppedLine.FindSubmatch(line); found != nil {
+		for _, n := range c.servers() {
+			n.dropped = n.dropped || string(found[1]) == strconv.FormatUint(n.id, 10)
+		}
+	}
 	if found := votersLine.FindSubmatch(line); found != nil {
 		for _, n := range c.servers() {
 			n.learning = n.learning && !slices.Contains(strings.Fields(string(found[1])), strconv.FormatUint(n.id, 10))

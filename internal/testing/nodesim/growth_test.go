@@ -53,6 +53,25 @@ func TestANewServerVotesOnlyOnceItHasTheEvents(t *testing.T) {
 	})
 }
 
+func TestALearnerThatCannotCopyGivesWayToOneThatCan(t *testing.T) {
+	tellWithWindows(t, neverCut, func(w *world, d dice) {
+		c := w.cluster.connectTo(w.cluster.nodes[w.setup.Servers])
+		admin, l := operator{w: w, p: w.observer, c: c, dice: d}, w.acquire(c, probeShard, time.Minute)
+		w.passSnapshots(d, l, w.cluster.serversNow()...)
+		stuck := admin.addServer(true)
+		w.within("the learner to join set 0", func() { admin.awaitStatus(func(s driftproof.Status) bool { return lists(s, stuck) }) })
+		sound := admin.addServer(false)
+		w.assert(w.vote(30*time.Second, sound), "%v does not vote, though it can copy the events", sound)
+		w.assert(!w.vote(5*time.Second, stuck), "%v votes, and has none of the events", stuck)
+		var dropped [2]bool
+		w.locked(func() { dropped = [2]bool{stuck.dropped, sound.dropped} })
+		w.assert(dropped == [2]bool{true, false}, "of %v and %v, these have been taken out of set 0: %v", stuck, sound, dropped)
+		w.starve(false, stuck)
+		w.within("a healthy cluster", w.awaitHealth)
+		w.readProbe(c, l)
+	})
+}
+
 // The learner is then one of set 0, whose majority it must not take away.
 func TestALearnerThatDiesWhileItCopiesStopsNoSeal(t *testing.T) {
 	tellWithWindows(t, neverCut, func(w *world, d dice) {
