@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -158,13 +159,14 @@ func (c memberReplaceCmd) Run(a *app) error {
 }
 
 // isWholeServer reports whether a server votes and has copied the events. A leader of an earlier release lets it vote first.
+// While it is still joining a set, it may have yet to find that it cannot reach the archive.
 func isWholeServer(status driftproof.Status, id uint64) bool {
 	votes := slices.ContainsFunc(status.Members, func(m driftproof.MemberStatus) bool {
 		return m.ID == id && !m.Learner && m.Problem == "" && (m.Role == "follower" || m.Role == "leader")
 	})
 	return votes && len(status.Sets) > 0 && nodeOf(status.Sets[0], id) != nil && !slices.ContainsFunc(status.Sets, func(set driftproof.StorageSet) bool {
 		own := nodeOf(set, id)
-		return own != nil && lacksCopy(*own)
+		return own != nil && (lacksCopy(*own) || own.Role == pb.NodeJoining && set.State != driftproof.SetRemoving)
 	})
 }
 

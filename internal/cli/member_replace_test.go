@@ -27,3 +27,17 @@ func TestAReplacementKeepsNoDeadVoterForAProblemOfTheNewOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplacementKeepsALiveServerUntilTheNewOneHasJoinedItsSets(t *testing.T) {
+	for role, want := range map[string]bool{"joining": false, "member": true} {
+		status := driftproof.Status{
+			Members: []driftproof.MemberStatus{{Member: driftproof.Member{ID: 2}, Role: "follower"}},
+			Sets: []driftproof.StorageSet{{State: driftproof.SetActive, Nodes: []driftproof.StorageNodeStatus{
+				{StorageNode: driftproof.StorageNode{ID: 2}, Role: role, DiskFreeBytes: 1 << 30},
+			}}},
+		}
+		if isWholeServer(status, 2) != want {
+			t.Errorf("a %s node counts as whole: %v", role, !want)
+		}
+	}
+}

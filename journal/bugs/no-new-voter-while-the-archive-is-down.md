@@ -21,6 +21,9 @@ server can be stopped, still go by the opened objects. What a node reports as he
 `member replace` also waited until the new server had no problem at all. If the old server does not answer, it now removes that one as soon as the new one votes.
 It does so only from cluster version 4, since an earlier leader lets a server vote before it has the events. Until then, `member remove` does it.
 
+With the earlier vote alone, the command took the vote from a live lone server before its successor had noticed that it could not reach the archive. It freed no disk, but it left the
+cluster with the worse server. So for an old server that answers, it now also waits until the new one has finished joining its sets.
+
 ## Cost
 
 One more field in a node's report, which earlier releases ignore. A server that was started without the archive's settings now votes, as it did in earlier releases, and the status names its problem.
@@ -28,4 +31,4 @@ One more field in a node's report, which earlier releases ignore. A server that 
 ## Test
 
 `TestAServerThatCannotReachTheArchiveVotesAndFreesNoOther` in `internal/sets`, `TestANodeIsNotCompleteUntilItHasOpenedItsObjects` in `internal/storage`, and
-`TestAReplacementKeepsNoDeadVoterForAProblemOfTheNewOne` in `internal/cli`.
+`TestAReplacementKeepsNoDeadVoterForAProblemOfTheNewOne` and `TestAReplacementKeepsALiveServerUntilTheNewOneHasJoinedItsSets` in `internal/cli`.
