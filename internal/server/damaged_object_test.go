@@ -15,6 +15,19 @@ import (
 )
 
 func TestADamagedBlockOfAnObjectCostsOnlyItsOwnStreams(t *testing.T) {
+	loseOneStream(t, func(object []byte) []byte {
+		object[len(object)-20<<10] ^= 1
+		return object
+	})
+}
+
+// Its index and its footer are gone too, but each node has those.
+func TestAnObjectThatIsCutShortCostsOnlyTheStreamsAtItsEnd(t *testing.T) {
+	loseOneStream(t, func(object []byte) []byte { return object[:len(object)-20<<10] })
+}
+
+// loseOneStream requires that damage near the end of an object costs the last stream, and no other.
+func loseOneStream(t *testing.T, damage func(object []byte) []byte) {
 	dir := t.TempDir()
 	bucket, err := archive.OpenBucket(dir, "test")
 	if err != nil {
@@ -39,8 +52,7 @@ func TestADamagedBlockOfAnObjectCostsOnlyItsOwnStreams(t *testing.T) {
 	c.check(err)
 	object, err := os.ReadFile(objects[0])
 	c.check(err)
-	object[len(object)-20<<10] ^= 1
-	c.check(os.WriteFile(objects[0], object, 0o600))
+	c.check(os.WriteFile(objects[0], damage(object), 0o600))
 	for _, n := range c.holders {
 		c.start(n)
 	}

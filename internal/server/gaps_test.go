@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -66,9 +68,35 @@ func TestALostBundleCostsItsStreamsNoEarlierEvent(t *testing.T) {
 			ends[shard] = 121
 		}
 		c.wantMissed(nil, ends)
+		c.wantGroupToPassGaps(fmt.Sprint("group-", sealed))
 	}
 	c.wantAgreement()
 	if loss, err := c.client.Admin().FindLoss(c.ctx); err != nil || loss.Streams > 0 {
 		t.Errorf("afterward the loss is %+v: %v", loss, err)
 	}
+}
+
+// wantGroupToPassGaps requires that a new group stops at the gaps, until it is told to skip what is gone so far.
+func (c *historyCluster) wantGroupToPassGaps(group string) {
+	admin := c.client.Admin()
+	c.check(admin.PutGroup(c.ctx, driftproof.Group{Name: group, Shares: 1}))
+	readAll := func() (failure error) {
+		ctx, stop := context.WithCancel(c.ctx)
+		defer stop()
+		_ = c.client.Consume(ctx, group, func(share *driftproof.Share) error { // it ends with ctx
+			for page, err := range share.Pages(driftproof.PageOptions{}) {
+				if ctx.Err() == nil && (err != nil || page.CaughtUp) {
+					failure = err
+					stop()
+				}
+			}
+			return nil
+		})
+		return failure
+	}
+	if _, stopped := errors.AsType[*driftproof.TrimmedError](readAll()); !stopped {
+		c.t.Fatal("the group did not stop at the gaps")
+	}
+	c.check(admin.SkipTrimmed(c.ctx, group, false))
+	c.check(readAll())
 }

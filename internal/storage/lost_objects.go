@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
@@ -129,6 +130,10 @@ func (ar *archiver) stateOfObject(ctx context.Context, r catalog.Run, archived c
 	return NotArchived, nil
 }
 
+func isObjectDamage(err error) bool {
+	return errors.Is(err, run.ErrDamaged) || errors.Is(err, archive.ErrShort)
+}
+
 // objectState turns the outcome of reading an object into its state. It fails unless the set's own archive has given a clear
 // answer, and its listing agrees. An outage is not a loss.
 func (ar *archiver) objectState(ctx context.Context, read error) (ObjectState, error) {
@@ -137,7 +142,7 @@ func (ar *archiver) objectState(ctx context.Context, read error) (ObjectState, e
 	}
 	failed, ofRun := errors.AsType[*run.Error](read)
 	missing := errors.Is(read, fs.ErrNotExist)
-	if !ofRun || ar.set.node.archive == nil || !missing && !errors.Is(read, run.ErrDamaged) {
+	if !ofRun || ar.set.node.archive == nil || !missing && !isObjectDamage(read) {
 		return 0, read
 	}
 	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())

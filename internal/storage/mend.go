@@ -63,14 +63,14 @@ func (s *set) mend(ctx context.Context, r catalog.Run, first firstKept) error {
 }
 
 // mendTrimmed mends the runs that no peer could complete, since what they lack may have been trimmed by now.
-// The node that leads does the same for an archived run with a damaged block.
+// The node that leads does the same for an archived run whose object is damaged.
 func (r round) mendTrimmed() {
 	tried := map[run.Info]uint64{}
 	for _, in := range r.settled() {
 		damaged := r.anySuspect(catalog.Runs{in}) && r.problems.any(repairing)
 		if in.Archived {
 			failed := r.archiver.unread.failure(in)
-			damaged = r.Lead && failed != nil && failed.InBlock && errors.Is(failed, run.ErrDamaged)
+			damaged = r.Lead && failed != nil && isObjectDamage(failed)
 		}
 		if !damaged || r.awaitsErasure(in) {
 			continue

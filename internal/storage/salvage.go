@@ -172,16 +172,15 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	if damaged {
 		h.Sum, h.Object = ^r.Sum, CopyDamaged // so that it does not pass for the other nodes' copies
 	}
-	// An object with a damaged block has lost only the spans that cannot be read.
+	// The node has an index of its own, so a damaged object has lost only the spans that cannot be read.
 	lost := Holding{Extent: r.Extent, Sum: r.Sum, Object: ObjectDamaged}
-	failed := s.archiver.unread.failure(r)
-	inPart := h.Object == ObjectDamaged && failed != nil && failed.InBlock
+	inPart := h.Object == ObjectDamaged && r.Archived
 	if inPart {
 		h.Object = ObjectFound
 	}
 	for spans.Next() && ctx.Err() == nil {
 		if (damaged || inPart) && !spans.Span().Trimmed {
-			if _, err := spans.Events(); err != nil && inPart && !errors.Is(err, run.ErrDamaged) {
+			if _, err := spans.Events(); err != nil && inPart && !isObjectDamage(err) {
 				return err
 			} else if err != nil {
 				if inPart {

@@ -17,39 +17,60 @@ import (
 
 // surveyedObjects is what a set's nodes say of the archive.
 type surveyedObjects struct {
-	// unread has, for each run whose object some node cannot read, where each of its streams ends.
-	unread map[run.Extent]map[wire.ShardID]wire.Seq
-	states map[run.Extent][]storage.ObjectState
+	// unread has the spans of each object that some node could not read.
+	unread map[run.Extent]map[spanID]bool
+	// rescued has those that a node can read in a damaged copy of its own.
+	rescued map[run.Extent]map[spanID]bool
+	states  map[run.Extent][]storage.ObjectState
+}
+
+type spanID struct {
+	shard      wire.ShardID
+	first, end wire.Seq
 }
 
 func (o *surveyedObjects) add(h storage.Holding) {
 	if o.states == nil {
-		o.unread, o.states = map[run.Extent]map[wire.ShardID]wire.Seq{}, map[run.Extent][]storage.ObjectState{}
+		o.unread, o.rescued, o.states = map[run.Extent]map[spanID]bool{}, map[run.Extent]map[spanID]bool{}, map[run.Extent][]storage.ObjectState{}
 	}
 	if h.Bundle {
 		return
 	}
 	o.states[h.Extent] = append(o.states[h.Extent], h.Object)
-	if h.Object != storage.ObjectMissing && h.Object != storage.ObjectDamaged {
+	spans := o.unread
+	if h.Object == storage.CopyDamaged {
+		spans = o.rescued
+	} else if h.Object != storage.ObjectMissing && h.Object != storage.ObjectDamaged {
 		return
 	}
-	if o.unread[h.Extent] == nil {
-		o.unread[h.Extent] = map[wire.ShardID]wire.Seq{}
+	if spans[h.Extent] == nil {
+		spans[h.Extent] = map[spanID]bool{}
 	}
 	for _, span := range h.Spans {
-		o.unread[h.Extent][span.Shard] = max(o.unread[h.Extent][span.Shard], span.End)
+		spans[h.Extent][spanID{span.Shard, span.First, span.End}] = true
 	}
+}
+
+// unreadEnds returns, for each stream, where the last span of an object ends that no node could read.
+func (o *surveyedObjects) unreadEnds(extent run.Extent) map[wire.ShardID]wire.Seq {
+	ends := map[wire.ShardID]wire.Seq{}
+	for span := range o.unread[extent] {
+		if !o.rescued[extent][span] {
+			ends[span.shard] = max(ends[span.shard], span.end)
+		}
+	}
+	return ends
 }
 
 // lost returns the events of the objects that are lost, as trimmed spans. One node that finds an object shows that the others
 // only look in the wrong place. But a node knows of damage only if it has read those bytes.
 func (o *surveyedObjects) lost() (all storage.Holding) {
-	for extent, ends := range o.unread {
+	for extent := range o.unread {
 		states := o.states[extent]
 		if slices.Contains(states, storage.NotArchived) || slices.Contains(states, storage.ObjectFound) && !slices.Contains(states, storage.ObjectDamaged) {
 			continue
 		}
-		for id, end := range ends {
+		for id, end := range o.unreadEnds(extent) {
 			all.Spans = append(all.Spans, run.Span{Shard: id, End: end, Trimmed: true})
 		}
 	}
@@ -59,7 +80,8 @@ func (o *surveyedObjects) lost() (all storage.Holding) {
 // showDamage has each of a set's nodes read a lost event of each damaged object. Only the node that leads writes such a run again,
 // and it knows of the damage only if it has met it.
 func (c *Controller) showDamage(ctx context.Context, src query.Source, o *surveyedObjects) {
-	for extent, ends := range o.unread {
+	for extent := range o.unread {
+		ends := o.unreadEnds(extent)
 		if len(ends) == 0 || !slices.Contains(o.states[extent], storage.ObjectDamaged) {
 			continue
 		}

@@ -65,6 +65,7 @@ func (f *feedPage) nameStream(m *state.Machine) {
 
 // Stretch implements storage.PageSink.
 func (f *feedPage) Stretch(after, through uint64, serviceMilli int64) {
+	f.stretchEnd = max(through, after+1)
 	if f.limit > 0 && f.cut == nil {
 		f.stretch, f.beforeStretch = place{After: after, Milli: max(serviceMilli, f.at.At.Milli), Through: through}, f.contents()
 	}
@@ -115,13 +116,14 @@ func (f *feedPage) Gone(id wire.ShardID, before wire.Seq) {
 		return
 	}
 	trim, list := f.lastTrimOf(id), &f.missed
-	if before > f.kept { // they were lost, and the trim that admits it is still to come
-		trim = f.index + 1
+	lost := before > f.kept // no trim admits it, and there may never be one
+	if lost {
+		trim = f.stretchEnd // so a skip of all that is gone so far covers it
 	}
 	if f.group != nil && f.group.SkipsTrim(trim) {
 		list = &f.skipped
 	}
-	if trim > f.at.Began {
+	if lost || trim > f.at.Began {
 		list.raise(id, max(before, f.kept))
 	}
 }

@@ -33,6 +33,9 @@ const (
 	cachedChunks = 32
 )
 
+// ErrShort says that an object ends before the bytes that were asked for. A reply that is only cut short does not match it.
+var ErrShort = fmt.Errorf("the object is shorter than it should be: %w", io.ErrUnexpectedEOF)
+
 // Bucket is a flat set of objects. A missing one gives an error that matches fs.ErrNotExist.
 type Bucket interface {
 	// Put stores an object whole or not at all.
@@ -88,7 +91,7 @@ func (a *Archive) call(ctx context.Context, what string, tries int, timeout time
 		if err == nil {
 			return nil
 		}
-		again := try < tries && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrPermission)
+		again := try < tries && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) && !errors.Is(err, ErrShort) && !errors.Is(err, fs.ErrPermission)
 		if again && try >= quickTries {
 			again = !timedOut && clock.Sleep(ctx, a.clock, pause) == nil
 			pause = min(2*pause, longestPause)
@@ -185,7 +188,10 @@ func (o object) ReadAt(b []byte, offset int64) (n int, _ error) {
 		data, ok := o.archive.chunks.Get(key)
 		if !ok {
 			data = make([]byte, min(chunkSize, o.size-key.offset))
-			if err := o.archive.get(o.ctx, o.name, patientTries, data, key.offset); err != nil {
+			if err := o.archive.get(o.ctx, o.name, patientTries, data, key.offset); errors.Is(err, ErrShort) {
+				o.scan = false // the wanted bytes may lie before its end
+				return o.ReadAt(b, offset)
+			} else if err != nil {
 				return n, err
 			}
 			o.archive.chunks.Add(key, data)

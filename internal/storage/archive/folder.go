@@ -79,6 +79,9 @@ func (f Folder) Get(_ context.Context, name string, b []byte, offset int64) erro
 	}
 	defer file.Close()
 	_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(len(b))), b)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return ErrShort
+	}
 	return err
 }
 

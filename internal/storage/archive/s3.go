@@ -148,7 +148,7 @@ func (s *s3) Get(ctx context.Context, name string, b []byte, offset int64) error
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return fs.ErrNotExist
 	} else if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
-		return errShortObject
+		return ErrShort
 	} else if err != nil {
 		return err
 	}

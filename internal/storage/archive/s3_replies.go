@@ -51,16 +51,13 @@ func rootElement(document io.Reader) (string, error) {
 	}
 }
 
-// errShortObject is what a folder gives too. A reply that is only cut short does not match it.
-var errShortObject = fmt.Errorf("the object is shorter than it should be: %w", io.ErrUnexpectedEOF)
-
 // checkRange refuses a reply whose bytes begin elsewhere than was asked. HTTP lets a server or a cache ignore a range,
 // and send the whole object.
 func checkRange(reply http.Header, offset int64, length int) error {
 	got := reply.Get("Content-Range")
 	_, total, _ := strings.Cut(got, "/")
 	if size, err := strconv.ParseInt(total, 10, 64); err == nil && size < offset+int64(length) {
-		return errShortObject
+		return ErrShort
 	}
 	if got == "" && offset == 0 || strings.HasPrefix(got, fmt.Sprintf("bytes %d-", offset)) {
 		return nil
