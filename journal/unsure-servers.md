@@ -38,6 +38,8 @@ So a late acknowledgement from the member's former run cannot wedge it.
   freshest log lacks it, or a majority of the voters know that they have lost writes, the census does not end. See
   [the bugs that led to this](bugs/two-empty-disks-and-a-lagging-server-reuse-numbers.md).
 - **The census hears more than the log's voters.** An old log has [an old list of members](bugs/two-old-disks-of-five-bring-back-the-old-members.md).
+- **A removed server's id is retired,** since [an old disk cannot know that it came back](bugs/reused-id-is-not-heard.md).
+- **A vouch does not skip the copy.** It only [does without what no disk has](bugs/vouch-during-the-copy-drops-the-freshest-log.md).
 - **The witness names the next run before that run writes.** Otherwise a crash between a run's first write and
   its witness would make a good disk look old.
 - **A snapshot records a term in which it was known to be committed.** Its receiver adopts that term, or it could

@@ -92,6 +92,8 @@ known=(RULE=CHOSEN N=3 TERMS=2 CANDIDATES=2 ROLLBACKS=2 REBOOTS=0 IN_ORDER WIPES
 expect safe unsure "${known[@]}"
 expect unsafe unsure "${known[@]}" ANY_LOSS
 expect unsafe unsure "${known[@]}" NO_TERM
+expect safe unsure "${known[@]}" VOUCH FALLIBLE=3
+expect unsafe unsure "${known[@]}" VOUCH FALLIBLE=3 AT_ONCE
 
 # Two wipes among five. Up to symmetry they hit the two candidates (3), one of them and another
 # server (5), or two others (12).

@@ -21,10 +21,14 @@
  * -DSELF_COUNT with LATE_SYNC, a rejected rule: the leader counts itself before it has synced
  * -DFIRST      the cluster begins with so many voters, and leaders add the others in order. A change takes effect
  *              once it is in the log. Every config lists all N. Without KNOWN, no disk goes back until all N vote
- * -DLOG_ONLY   with FIRST, a rejected rule: a recovery hears only the voters of the freshest log so far
+ * -DLOG_ONLY   with FIRST, a rejected rule: a recovery hears only the voters of the freshest log so far.
+ *              That is also how an old disk would treat removed servers if their ids could be added again
  * -DKNOWN      a server knows that its disk went back, and its witness may know how far its log had come
  * -DANY_LOSS   with KNOWN, a rejected rule: a recovery ends unless every voter has lost writes
  * -DNO_TERM    with KNOWN, a rejected rule: the witness does not keep the term
+ * -DVOUCH      with KNOWN, an operator vouches for each server that has lost writes, which then ends its recovery
+ *              in spite of them. Disks go back only while the last server has the latest entry, so nothing may be lost
+ * -DAT_ONCE    with VOUCH, a rejected rule: a vouch takes effect before the freshest log is copied
  * -DONLY_LEADERS  check only that no term has two leaders
  */
 #define CHOSEN    0 /* two rounds of every member; a leader does not answer */
@@ -49,6 +53,8 @@ bit grown;                          /* an entry at which all N vote is committed
 
 #if defined(FIRST) && !defined(KNOWN)
 #define MAY_GO_BACK grown
+#elif defined(VOUCH)
+#define MAY_GO_BACK (log[N - 1] >= MAX(last[1], last[TERMS]))
 #else
 #define MAY_GO_BACK true
 #endif
@@ -97,7 +103,9 @@ byte lost;        /* a bit for each server that has lost writes */
 byte witness[N];  /* such a server's last entry when it was last sure */
 byte witnessTerm[N], kept;
 byte saidLost[N]; /* whose reports said so, in this round */
-#ifdef ANY_LOSS
+#ifdef VOUCH
+#define PROVEN true
+#elif defined(ANY_LOSS)
 #define PROVEN (COUNT(saidLost[me] | lost & BIT(me)) < N)
 #else
 #define PROVEN !MOST(saidLost[me] | lost & BIT(me), FRESHEST)
@@ -288,6 +296,10 @@ end:	do
 	:: d_step { PROPOSES(2) -> propose(2) }
 	:: d_step { nonce[me] > 0 && committed[TERM(nonce[me])] >= nonce[me] && log[me] >= nonce[me] ->
 		voted[me] = MAX(voted[me], term[me]); setUnsure(me, false) }
+#endif
+
+#ifdef AT_ONCE
+	:: d_step { lost & BIT(me) -> voted[me] = MAX(voted[me], term[me]); setUnsure(me, false) }
 #endif
 
 #ifndef NO_RECOVERY

@@ -120,6 +120,21 @@ func TestAServerThatWasReplacedUnderItsIDIsUnsure(t *testing.T) {
 	s.ok("verify")
 }
 
+// After a power cut, the cluster would wait for the server that was never added.
+func TestEnrollListsNoServerThatWasOnlyEnrolled(t *testing.T) {
+	s := newShell(t)
+	s.ok("init", "h", "--server", "db1,db2,db3")
+	s.ok("enroll", "h", "--server", "mistyped")
+	s.ok("enroll", "h", "--server", "db5")
+	names, err := filepath.Glob(filepath.Join(s.dir, "h", "server-5", "*.toml"))
+	s.equal(err, nil)
+	config, err := os.ReadFile(names[0])
+	s.equal(err, nil)
+	for host, listed := range map[string]bool{"1=db1": true, "3=db3": true, "mistyped": false, "5=db5": true} {
+		s.equal(strings.Contains(string(config), host), listed)
+	}
+}
+
 func TestEnrollGivesOutNoIDTwice(t *testing.T) {
 	s := newShell(t)
 	remove := func(name string) { s.equal(os.RemoveAll(filepath.Join(s.dir, "h", name)), nil) }

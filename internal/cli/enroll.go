@@ -60,13 +60,32 @@ func (c enrollCmd) Run(a *app) error {
 		return c.enrollStorage(a, m, id)
 	}
 	member := c.Server.member(id)
+	first, err := c.firstServer(last)
+	if err != nil {
+		return err
+	}
+	// A recovery waits for each listed server, and one that an earlier `enroll` listed may never have been added.
 	// A former member at the same address is of no use as a seed.
-	m.shared.Member = append(slices.DeleteFunc(m.shared.Member, func(old string) bool { return strings.HasSuffix(old, ","+member.door) }), member.String())
+	m.shared.Member = append(slices.DeleteFunc(m.shared.Member, func(old string) bool {
+		return !slices.Contains(first.Member, old) || strings.HasSuffix(old, ","+member.door)
+	}), member.String())
 	dir, err := m.server(member.id, *c.Server, nodeConfig{})
 	if err == nil {
 		a.out.printf("Copy %s to its machine, and run `driftproof server` with its config file, but not `driftproof found`. Then:\n\n  driftproof member add %s\n", dir, shellWords(member.String()))
 	}
 	return err
+}
+
+// firstServer returns the config of the server with the lowest id that still has a folder.
+func (c enrollCmd) firstServer(last uint64) (config nodeConfig, err error) {
+	first := last
+	for _, name := range c.nodes() {
+		if id := highest("server", []string{name}); id != 0 {
+			first = min(first, id)
+		}
+	}
+	err = configFile(filepath.Join(c.Dir, fmt.Sprintf("server-%d", first), nodeConfigFile)).decode(&config)
+	return config, err
 }
 
 func (c enrollCmd) enrollStorage(a *app, m nodeMaker, first uint64) error {

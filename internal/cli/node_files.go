@@ -22,7 +22,7 @@ type nodeConfig struct {
 	PeerAddr     string   `toml:"peer_addr,omitempty"`
 	PeerListen   string   `toml:"peer_listen,omitempty"`
 	Advertise    string   `toml:"advertise,omitempty"`
-	Member       []string `toml:"member,multiline" comment:"ID=PEER_ADDR,DOOR_ADDR. A running cluster knows of later changes by itself."`
+	Member       []string `toml:"member,multiline" comment:"ID=PEER_ADDR,DOOR_ADDR. After a change of servers, list the present ones."`
 	TLSCert      string   `toml:"tls_cert" comment:"Paths are relative to this file."`
 	TLSKey       string   `toml:"tls_key"`
 	TLSCA        string   `toml:"tls_ca"`

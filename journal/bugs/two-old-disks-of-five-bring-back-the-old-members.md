@@ -22,6 +22,7 @@ wait for. Reports name those as learners.
 Waiting for every server in the config would stop a cluster whose configs still list a removed one, and the log forgets a removal
 at its next snapshot. So removals are kept in the roster, which is on every disk and in every message. For removals that an earlier
 release made, the term of the server's entry in the roster shows that a later leader did not have it as a member.
+This holds only if [a removed id never comes back](reused-id-is-not-heard.md).
 
 If no config names a newer server and none speaks up in time, nothing tells the old disks from a power cut before the change.
 

@@ -15,7 +15,8 @@ import (
 //   - those that a voter's report names, which are the ones that the voter would wait for;
 //   - those that have lately sent this server anything.
 //
-// It does without one that is known to have been removed, since a config may list that for good.
+// It does without a removed server, since a config may list that for good. An old disk cannot know
+// whether a server has come back, so a removal retires the id, and a retired id is never added again.
 
 // strangerFor is how long a message from a server that nobody lists makes a recovery wait for it.
 const strangerFor = time.Second
@@ -24,27 +25,33 @@ const strangerFor = time.Second
 func (s *recovery) expected(c *Core, best Message) []*pb.Member {
 	others := c.candidates()
 	for _, m := range best.Members {
-		others = union(others, s.named[m.Id])
+		// The voters in a report are only those of its sender's log, which the freshest log overrules.
+		others = union(others, without(s.named[m.Id], func(m *pb.Member) bool { return !m.Learner && c.seemsRemoved(m.Id, best.position()) }))
 	}
-	return union(best.Members, without(others, func(m *pb.Member) bool { return c.wasRemoved(m.Id, best.position()) }))
+	return union(best.Members, without(others, func(m *pb.Member) bool {
+		recovers := c.speaks(m.Id) && c.peer(m.Id).unsure // an earlier release may have added it again
+		return c.leftForGood(m.Id, best.position()) && !recovers
+	}))
 }
 
 // candidates returns the servers that could be members, for all that this one knows outside its log.
 func (c *Core) candidates() []*pb.Member {
 	var strangers []*pb.Member
 	for _, id := range slices.Sorted(maps.Keys(c.peers)) {
-		if p := c.peers[id]; p.member != nil && c.time.since(p.heardAt) < strangerFor {
+		if p := c.peers[id]; p.member != nil && c.speaks(id) {
 			strangers = append(strangers, p.member)
 		}
 	}
 	return union(c.seeds, strangers)
 }
 
+func (c *Core) speaks(id uint64) bool { return c.time.since(c.peer(id).heardAt) < strangerFor }
+
 // nameCandidates adds to a report, as learners, the other servers that its receiver should hear.
 func (c *Core) nameCandidates(r *Message) {
 	var others []*pb.Member
 	for _, m := range c.candidates() {
-		if m.Id != r.To && m.Id != c.id && !c.wasRemoved(m.Id, r.position()) {
+		if m.Id != r.To && m.Id != c.id && !c.leftForGood(m.Id, r.position()) {
 			others = append(others, &pb.Member{Id: m.Id, PeerAddr: m.PeerAddr, DoorAddr: m.DoorAddr, Learner: true})
 		}
 	}
@@ -55,28 +62,55 @@ func (c *Core) nameCandidates(r *Message) {
 // under this id, which no server has. Its Serial is the index of a committed membership without that server.
 func removalOf(server uint64) uint64 { return server | dummyID }
 
-// noteRemovals enters the servers that earlier memberships named and the present one does not.
+// noServer is the first id that a leader retires, which tells the others that it keeps that rule.
+const noServer = 0
+
+// noteRemovals retires the ids of servers that have left. It begins once there has been a leader that refuses
+// retired ids. Until then the log may be from before an earlier release added one of them again.
 func (s *recovery) noteRemovals(c *Core) {
-	if c.members == nil || c.members == s.noted {
+	if c.membersSettled() && !c.isRetired(noServer) {
+		c.retireID(noServer)
+	}
+	if c.members == nil || !c.isRetired(noServer) {
 		return
 	}
-	for _, earlier := range append([]*pb.Membership{s.noted}, c.log.memberships...) {
-		for _, m := range earlier.GetMembers() {
-			if earlier.Index < c.members.Index && find(c.members.Members, m.Id) == nil && c.incarnations.of(removalOf(m.Id)).Serial <= earlier.Index {
-				c.incarnations.put(Incarnation{Server: removalOf(m.Id), Serial: c.members.Index, Name: 1})
-				c.incarnations.save(c)
+	if c.members != s.noted {
+		for _, earlier := range append([]*pb.Membership{s.noted}, c.log.memberships...) {
+			for _, m := range earlier.GetMembers() {
+				if earlier.Index < c.members.Index && find(c.members.Members, m.Id) == nil && c.incarnations.of(removalOf(m.Id)).Serial <= earlier.Index {
+					c.retireID(m.Id)
+				}
+			}
+		}
+		s.noted = c.members
+	}
+	if c.membersSettled() { // the log may have forgotten those that an earlier release removed
+		for _, in := range c.incarnations.Known {
+			if in.Server < dummyID && find(c.members.Members, in.Server) == nil && !c.isRetired(in.Server) && c.seemsRemoved(in.Server, c.log.last()) {
+				c.retireID(in.Server)
 			}
 		}
 	}
-	s.noted = c.members
 }
 
-// wasRemoved reports whether a server had left by the end of a log that does not have it as a voter.
-func (c *Core) wasRemoved(id uint64, end position) bool {
-	if removal := c.incarnations.of(removalOf(id)); removal.Serial != 0 {
-		return removal.Serial <= end.index
+func (c *Core) retireID(id uint64) {
+	c.incarnations.put(Incarnation{Server: removalOf(id), Serial: c.members.Index, Name: 1})
+	c.incarnations.save(c)
+}
+
+func (c *Core) isRetired(id uint64) bool { return c.incarnations.of(removalOf(id)).Serial != 0 }
+
+// leftForGood reports whether an id was retired by the end of a log that does not have it as a voter.
+func (c *Core) leftForGood(id uint64, end position) bool {
+	return c.isRetired(id) && c.incarnations.of(removalOf(id)).Serial <= end.index
+}
+
+// seemsRemoved also counts a server that may have come back since. Earlier releases retired no ids, but each
+// leader enters all its members anew, in its own term.
+func (c *Core) seemsRemoved(id uint64, end position) bool {
+	if c.isRetired(id) {
+		return c.leftForGood(id, end)
 	}
-	// Earlier releases noted no removals. But each leader enters all its members anew, in its own term.
 	last := c.incarnations.of(id)
 	return last.Name != 0 && last.Term < end.term
 }

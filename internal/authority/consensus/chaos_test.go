@@ -118,7 +118,11 @@ func (c *chaos) strike(s *server) {
 			return
 		}
 		if find(leader.core.members.Members, s.id) == nil {
-			_, _ = leader.core.AddMember(member(s.id))
+			if _, err := leader.core.AddMember(member(s.id)); err != nil && leader.core.membersSettled() { // an earlier release takes a retired id
+				learner := member(s.id)
+				learner.Learner = true
+				leader.core.proposeMembers(union(leader.core.members.Members, []*pb.Member{learner}))
+			}
 		} else if len(votersOf(leader.core.members.Members)) > 2 {
 			_, _ = leader.core.RemoveMember(s.id)
 		}

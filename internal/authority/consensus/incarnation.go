@@ -188,7 +188,7 @@ func (c *Core) distrust() {
 		job.trusts = false
 	}
 	c.nonce = c.rand.Uint64() | 1 // no earlier answer may make it sure
-	c.recovery = recovery{askedAt: never, earlier: map[uint64]bool{}}
+	c.recovery = newRecovery()
 	if c.role != raft.StateFollower {
 		c.adoptTerm(c.state.Term + 1)
 	}

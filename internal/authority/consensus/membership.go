@@ -176,8 +176,11 @@ func (c *Core) AddMember(m *pb.Member) (done bool, err error) {
 		case old.Id == m.Id && old.PeerAddr == m.PeerAddr && old.DoorAddr == m.DoorAddr:
 			return c.membersRecorded(), nil
 		case old.Id == m.Id || old.PeerAddr == m.PeerAddr:
-			return false, pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "server %d at %s is a member: remove it first, or choose another id and address", old.Id, old.PeerAddr)
+			return false, pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "server %d at %s is a member: choose another id, and remove that server first if the address is to be the same", old.Id, old.PeerAddr)
 		}
+	}
+	if c.recovery.noteRemovals(c); c.isRetired(m.Id) {
+		return false, pb.Errorf(pb.Code_CODE_INVALID, "server %d was removed, and its id cannot be used again: give the server a new id and an empty folder", m.Id)
 	}
 	if len(members) >= maxMembers {
 		return false, pb.Errorf(pb.Code_CODE_INVALID, "a cluster has at most %d members: remove one first", maxMembers)
@@ -209,6 +212,7 @@ func (c *Core) RemoveMember(id uint64) (done bool, err error) {
 		return false, pb.Errorf(pb.Code_CODE_REFUSED, "server %d was not removed, because the rest would have no working majority (%s): "+
 			"repair or remove the failed members first", id, strings.Join(reasons, ", "))
 	}
+	c.recovery.noteRemovals(c) // so that all who hear of the change know that it retires the id
 	c.proposeMembers(rest)
 	return false, nil
 }

@@ -328,9 +328,9 @@ func (n *Node) Transfer(ctx context.Context, id uint64) error {
 func (n *Node) Vouch() error {
 	return n.awaitRetrying(n.ctx, func() (bool, error) {
 		switch c := n.core; {
-		case c.sure() || !c.writer.stuck(c):
+		case c.sure() || !c.writer.stuck(c) && !c.recovery.vouch.isLate(c):
 			return c.sure(), c.Vouch()
-		case c.trust.pending:
+		case c.trust.pending || c.recovery.vouch.given:
 			return false, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the vouch takes effect later: %s", c.problem())
 		default:
 			return false, pb.Errorf(pb.Code_CODE_REFUSED, "server %d cannot record a vouch: %s", c.id, c.problem())

@@ -121,7 +121,7 @@ func newCore(cfg CoreConfig) *Core {
 		time:     timekeeper{tickedAt: -1 << 62, pulsedAt: -1 << 62},
 		writer:   writer{stuckAt: never},
 		repair:   repair{lacking: map[uint64]bool{}},
-		recovery: recovery{askedAt: never, earlier: map[uint64]bool{}},
+		recovery: newRecovery(),
 	}
 }
 

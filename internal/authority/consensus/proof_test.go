@@ -211,6 +211,37 @@ func TestRecoveryDoesWithoutARemovedServerThatConfigsList(t *testing.T) {
 	w.settle()
 }
 
+// A disk from after the removal would not wait for that server.
+func TestRemovedIDIsNotAddedAgain(t *testing.T) {
+	w := newWorld(t, 3, 15)
+	gone := w.followers()[0]
+	w.discharge(gone)
+	for range 2 {
+		if err := w.add(member(gone.id)); pb.CodeOf(err) != pb.Code_CODE_INVALID {
+			t.Fatalf("adding a removed server gave %v", err)
+		}
+		w.blackout()
+		each(slices.DeleteFunc(slices.Clone(w.all()), func(s *server) bool { return s == gone }), (*server).start)
+		w.settle()
+	}
+}
+
+// An earlier release retires no id, and so may have added a removed server again.
+func TestRecoveryWaitsForAServerThatAnEarlierReleaseRemoved(t *testing.T) {
+	w := newWorld(t, 3, 16)
+	first, rebuilt := w.leader(), w.followers()
+	each(rebuilt, func(s *server) { w.must(w.remove(s.id)) }, (*server).losePower, (*server).wipe)
+	w.run(10 * ms)
+	each([]*server{first}, (*server).kill, (*server).start) // for a new term
+	w.settle()
+	first.losePower()
+	first.start()
+	l := &first.core.incarnations // as that release leaves it
+	l.Known = slices.DeleteFunc(slices.Clone(l.Known), func(in Incarnation) bool { return in.Server >= dummyID })
+	w.expectNoLeader(2 * time.Second)
+	first.expectProblem("waits for " + servers([]uint64{rebuilt[0].id, rebuilt[1].id}))
+}
+
 func TestLoneServerNoticesThatItsLogEndsEarly(t *testing.T) {
 	w := newWorld(t, 1, 9)
 	s := w.servers[1]

@@ -46,6 +46,11 @@ type recovery struct {
 	// obstacle says why the round that ended at obstacleAt did not suffice.
 	obstacle   string
 	obstacleAt time.Duration
+	vouch      vouch
+}
+
+func newRecovery() recovery {
+	return recovery{askedAt: never, earlier: map[uint64]bool{}, vouch: vouch{ends: map[uint64]position{}, damaged: map[uint64]bool{}}}
 }
 
 func (s *recovery) runs(c *Core) bool { return c.trust.doubting() && c.leader == 0 }
@@ -53,6 +58,7 @@ func (s *recovery) runs(c *Core) bool { return c.trust.doubting() && c.leader ==
 func (s *recovery) tick(c *Core) {
 	s.noteRemovals(c)
 	c.trust.regain(c)
+	s.vouch.tick(c)
 	switch {
 	case !s.runs(c):
 		s.reports, s.source, s.obstacle = nil, 0, ""
@@ -111,6 +117,9 @@ func (c *Core) answerRecovery(m *Message) {
 }
 
 func (s *recovery) takeReport(c *Core, m *Message) {
+	if m.Echo == c.nonce && !m.Reject {
+		s.vouch.ends[m.From] = m.position()
+	}
 	switch {
 	case !s.runs(c) || s.reports == nil || s.source != 0 || m.Echo != c.nonce || m.Round != s.round:
 	case m.Reject:
@@ -195,9 +204,9 @@ func (s *recovery) decide(c *Core) {
 		s.beginRound(c)
 	case !deciding || s.announced != c.incarnations.of(c.id):
 		s.beginRound(c)
+	case best.From != c.id && s.vouch.given: // it chooses the source, since it can do without a damaged log
 	case best.From != c.id:
-		s.source, s.copied = cmp.Or(other, best.From), c.state.Commit
-		s.copyNext(c)
+		s.beginCopy(c, cmp.Or(other, best.From))
 	case missing != "":
 		s.obstacle = missing + remedy
 	case s.synced != s.announced:
@@ -207,6 +216,11 @@ func (s *recovery) decide(c *Core) {
 	default:
 		c.trust.begin(c, "nobody leads, every voter has answered, and none has a fresher log")
 	}
+}
+
+func (s *recovery) beginCopy(c *Core, source uint64) {
+	s.reports, s.source, s.copied = nil, source, c.state.Commit
+	s.copyNext(c)
 }
 
 func (s *recovery) copyNext(c *Core) {
@@ -229,6 +243,7 @@ func (s *recovery) takeCopy(c *Core, m *Message) {
 		c.snapshot.startFetch(c, m.From, m.Index+1)
 		s.askedAt = never
 	case len(m.Entries) == 0 || !c.log.holds(m.position()) || c.log.weightAfter(c.writer.synced) > maxBacklog:
+		s.vouch.damaged[m.From] = len(m.Entries) == 0 && m.Hint != 0
 		s.source = 0 // the next round shows what is left
 	default:
 		m.Kind = KindAppend

@@ -114,6 +114,8 @@ func (t *trust) problem(c *Core) string {
 		return "and is recording that it can trust it again"
 	case c.leader != 0:
 		return fmt.Sprintf("and waits to catch up with an entry that server %d commits without it", c.leader)
+	case s.vouch.problem(c) != "":
+		return s.vouch.problem(c)
 	case s.source != 0:
 		return fmt.Sprintf("and with no leader is copying the freshest log from server %d", s.source)
 	case s.obstacle != "" && c.time.since(s.obstacleAt) < time.Second:

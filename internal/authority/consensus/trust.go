@@ -1,10 +1,6 @@
 package consensus
 
-import (
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/driftproof/driftproof/internal/pb"
-)
+import "go.etcd.io/raft/v3/raftpb"
 
 // trust says whether a server may rely on its disk.
 //
@@ -18,7 +14,7 @@ import (
 //  2. It holds a committed entry that the leader proposed after hearing its nonce. A majority took
 //     that entry without it, and so no earlier run's vote or acknowledgement can matter any more.
 //  3. Nobody leads, and it holds a log as fresh as any member's (recovery.go).
-//  4. An operator vouches.
+//  4. An operator vouches, and it holds a log as fresh as any that it has heard of (vouch.go).
 //
 // In all but the first case it then votes only in later terms. That floor is synced, with the
 // entries, before the witness is written and before the server counts. Those cases also retire any
@@ -71,18 +67,4 @@ func (t *trust) checkNonce(c *Core, heartbeat *Message) {
 	if t.doubting() && heartbeat.Echo == c.nonce && heartbeat.Index <= c.state.Commit && c.incarnations.entered(c) {
 		t.begin(c, "the others committed an entry without this server, and it holds that entry")
 	}
-}
-
-// Vouch takes the operator's word that the disk holds all that this server ever acknowledged.
-// The server is sure once the next write has finished.
-func (c *Core) Vouch() error {
-	if c.repair.abstains {
-		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is damaged, which no word can mend (%s): start a server that has the data, "+
-			"or empty this one's folder, or restore a backup", c.id, c.problem())
-	}
-	if c.trust.doubting() {
-		c.incarnations.enterByVouch(c)
-		c.trust.begin(c, "an operator vouched for it")
-	}
-	return nil
 }

@@ -27,11 +27,44 @@ func TestServerStopsWhenItsSnapshotIsOfAHistoryThatWasGivenUp(t *testing.T) {
 	}
 	w.committed = c.applied
 	w.must(b.core.Vouch())
-	w.until("the others have a leader", func() bool { return c.core.leading() })
+	w.until("the others have a leader", func() bool { return w.leader() != nil })
 	clear(w.history)
 	a.start()
 	w.until("the server that knows better stops", func() bool { clear(w.history); return a.err != nil })
 	if !strings.Contains(a.err.Error(), "lacks entries committed here") || c.applied >= base {
 		t.Errorf("with a snapshot past entry %d, it gave %v when the others were at %d", base, a.err, c.applied)
 	}
+}
+
+// oldMajority starts most servers on old disks, and returns those and one that has every commit.
+func (w *world) oldMajority() (stale []*server, sound *server) {
+	old := w.images()
+	w.run(time.Second)
+	w.blackout()
+	all := w.all()
+	stale, sound = all[:len(all)/2+1], all[len(all)/2+1]
+	each(stale, old, (*server).start)
+	sound.start()
+	return stale, sound
+}
+
+func TestVouchKeepsTheFreshestLog(t *testing.T) {
+	for _, size := range []int{3, 5} { // of five, the last stays down, so no round is ever complete
+		w := newWorld(t, size, 17)
+		stale, _ := w.oldMajority()
+		each(stale, func(s *server) { w.must(s.core.Vouch()) })
+		w.settle()
+	}
+}
+
+func TestVouchWaitsForAFresherLogThatHasFallenSilent(t *testing.T) {
+	w := newWorld(t, 5, 18)
+	stale, sound := w.oldMajority()
+	w.run(time.Second)
+	sound.kill()
+	each(stale, func(s *server) { w.must(s.core.Vouch()) })
+	w.expectNoLeader(3 * time.Second)
+	stale[0].expectProblem("server 4, which had a fresher log")
+	sound.start()
+	w.settle()
 }

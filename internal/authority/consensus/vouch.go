@@ -1,0 +1,80 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// vouchWait is how long the other servers have to report after a vouch.
+const vouchWait = 500 * time.Millisecond
+
+// vouch lets a recovery end without the servers that do not answer, and in spite of lost writes. It gives up
+// nothing that another disk still has: the server first copies the freshest log that it has heard of.
+// Otherwise a majority of vouched servers could elect one of themselves, and overwrite that log.
+type vouch struct {
+	given            bool
+	givenAt, retryAt time.Duration
+	// ends has where each server's log ended in its latest report, of whatever round.
+	ends map[uint64]position
+	// damaged has the servers whose logs have been copied up to an entry that they cannot read.
+	damaged map[uint64]bool
+}
+
+// Vouch takes the operator's word that the cluster may do without whatever this disk has lost.
+// The server is sure once no other is known to have a fresher log, and a write has finished.
+func (c *Core) Vouch() error {
+	if c.repair.abstains {
+		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is damaged, which no word can mend (%s): start a server that has the data, "+
+			"or empty this one's folder, or restore a backup", c.id, c.problem())
+	}
+	if v := &c.recovery.vouch; c.trust.doubting() && !v.given {
+		v.given, v.givenAt, v.retryAt = true, c.time.age, c.time.age+vouchWait
+	}
+	return nil
+}
+
+func (v *vouch) tick(c *Core) {
+	s := &c.recovery
+	switch {
+	case !v.given:
+	case !c.trust.doubting():
+		v.given = false
+	case c.leader != 0: // which either admits this server, or steps down
+		v.retryAt = c.time.age + vouchWait
+	case c.time.age < v.retryAt || s.source != 0 || c.snapshot.busy || c.repair.abstains:
+	case v.fresher(c) != 0:
+		if v.retryAt = c.time.age + 2*recoveryEvery; c.present(v.fresher(c)) {
+			s.beginCopy(c, v.fresher(c))
+		}
+	case !slices.ContainsFunc(s.unheard(c), func(id uint64) bool { _, reported := v.ends[id]; return !reported && c.present(id) }):
+		c.incarnations.enterByVouch(c)
+		c.trust.begin(c, "an operator vouched for it")
+	}
+}
+
+// isLate reports whether the operator should be told what the vouch waits for.
+func (v *vouch) isLate(c *Core) bool { return v.given && c.time.since(v.givenAt) >= refusalTimeout }
+
+// fresher returns the server with the freshest log that is left to copy, or zero.
+func (v *vouch) fresher(c *Core) (id uint64) {
+	best := c.log.last()
+	for _, from := range slices.Sorted(maps.Keys(v.ends)) {
+		if end := v.ends[from]; !v.damaged[from] && (end.fresherThan(best) || id != 0 && end == best && !c.present(id)) {
+			id, best = from, end
+		}
+	}
+	return id
+}
+
+// problem says why a vouch has had no effect, if only the operator can change that.
+func (v *vouch) problem(c *Core) string {
+	if id := v.fresher(c); v.given && id != 0 && !c.present(id) {
+		return fmt.Sprintf("and though it is vouched for, it waits for server %d, which had a fresher log and no longer answers. "+
+			"If that disk is gone for good, restart this server and vouch again", id)
+	}
+	return ""
+}
