@@ -78,11 +78,14 @@ func TestCrashWhileStoringSortingAndMerging(t *testing.T) {
 		prepare: func(n *node, _ *record) { n.history.grow(55) },
 		work: func(n *node, _ *record, stopped func() bool) {
 			n.send()
+			// The node names only its first problem, which can change, so the answer is kept.
+			cutShort := false
 			n.until("the work ends", func() bool {
 				_ = n.tryReclaim(true)
-				return stopped() || n.allSealed() && n.merged()
+				cutShort = stopped()
+				return cutShort || n.allSealed() && n.merged()
 			})
-			if !stopped() && n.catalog.Runs()[0].Level < topLevel {
+			if !cutShort && n.catalog.Runs()[0].Level < topLevel {
 				n.t.Error("the story is too short to reach a full merge")
 			}
 		},
