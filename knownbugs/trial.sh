@@ -1,0 +1,61 @@
+#!/usr/bin/env bash
+# Runs one trial, such as core/throttled-leader-is-not-replaced, in namespaces of its own.
+# It exits 1 if the bug shows, 0 if it does not, and 2 if the set-up failed. With --vet it only checks the trial's Go code.
+set -u
+cd "$(dirname "$0")/.." || exit 2
+verb=build
+[ "${1:-}" != --vet ] || { verb=vet && shift; }
+trial=$PWD/knownbugs/testdata/${1:?name a trial}
+lib=$(dirname "$trial")/lib
+work=$(mktemp -d) && witness=$(mktemp -d -p /dev/shm) || exit 2
+trap 'rm -rf "$work" "$witness"' EXIT
+tools=${XDG_CACHE_HOME:-$HOME/.cache}/driftproof-ci
+python=python3
+
+unready() {
+  echo "set-up failed: $*"
+  exit 2
+}
+
+# The Go files of the trial and of its area make one program, which is a client of a Python trial or else the trial itself.
+compile() {
+  local file files=("$trial"/*.go) pairs='' output=(-o "$work/program")
+  [ -f "${files[0]}" ] || return 0
+  for file in "$lib"/*.go; do
+    [ -f "$file" ] || continue
+    files+=("$trial/${file##*/}")
+    pairs+="${pairs:+,}\"$trial/${file##*/}\":\"$file\""
+  done
+  echo "{\"Replace\":{$pairs}}" >"$work/overlay.json"
+  [ $verb = build ] || output=()
+  go $verb -overlay "$work/overlay.json" "${output[@]}" "${files[@]}"
+}
+
+# The trials of the clients use what .ci/python.sh and .ci/typescript.sh have installed.
+find_clients() {
+  local checkout
+  checkout=$(pwd | cksum | cut -d ' ' -f 1)
+  python=$tools/python-env/$checkout/bin/python3
+  export NODE_PROJECT=$tools/typescript/$checkout
+  [ -x "$python" ] && [ -d "$NODE_PROJECT" ] && go build -C examples/nats -o "$work/nats" .
+}
+
+compile || unready "the trial does not build"
+[ $verb = build ] || exit 0
+if [ -n "${DP:-}" ]; then cp "$DP" "$work/driftproof"; else go build -o "$work/driftproof" ./cmd/driftproof; fi || unready "the program does not build"
+[[ $1 != clients/* ]] || find_clients || unready "source .ci/python.sh and .ci/typescript.sh first"
+
+command=("$work/program")
+[ ! -f "$trial/trial.py" ] || command=("$python" -u "$trial/trial.py")
+user=(--user --map-root-user)
+((EUID)) || user=()
+for name in "${!DRIFTPROOF_@}"; do unset "$name"; done
+DP=$work/driftproof PROGRAM=$work/program WORK=$work WITNESS=$witness TMPDIR=$work PYTHONPATH=$lib PYTHONDONTWRITEBYTECODE=1 \
+  PATH=$PATH:$tools/bin:/usr/sbin:/sbin timeout -s KILL 200 \
+  unshare "${user[@]}" --net --mount --pid --fork --kill-child --mount-proc \
+  sh -c 'ip link set lo up && mount -t tmpfs none /run || exit 2; "$@"' sh "${command[@]}" </dev/null
+case $? in
+0) exit 0 ;;
+1 | 10) exit 1 ;;
+*) exit 2 ;;
+esac
