@@ -97,6 +97,7 @@ func TestFeedsWorkOnlyInTurnsAndNeverHoldUpAppends(t *testing.T) {
 	go func() { page <- must(r.try(r.root, feed(&pb.FeedRequest{}))) }()
 	r.until("the feed has come", func() bool { return r.readers.Feeds() == 1 })
 	r.append(l, 1, "stored while every turn is taken")
+	r.acquire("b") // feeds are woken after the append is answered, but before the next entry is applied
 	r.call(&pb.Request{Body: &pb.Request_Read{Read: &pb.ReadRequest{Shard: "a", From: 2}}})
 	close(release)
 	if got := (<-page).GetFeed().GetStreams(); len(got) != 1 {
