@@ -104,17 +104,26 @@ var rootKey = key("root", pb.Role_ROLE_ADMIN, "")
 
 // start runs server 1 of a new cluster. Any other members never start.
 func start(t *testing.T, size uint64, keys ...*pb.Key) *rig {
+	return startAmong(t, size, true, keys...)
+}
+
+// startAmong is start. Unless server 1 is a founder, its disk has the others' state from before it was added.
+func startAmong(t *testing.T, size uint64, founder bool, keys ...*pb.Key) *rig {
 	t.Parallel()
 	members := []*pb.Member{{Id: 1, PeerAddr: "self"}}
 	for id := uint64(2); id <= size; id++ {
 		members = append(members, &pb.Member{Id: id, PeerAddr: "no address"})
+	}
+	founders := members
+	if !founder {
+		founders = members[1:]
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	r := &rig{t: t, ctx: ctx}
 	fs := lowDisk{disk.Dir(t.TempDir()), &r.low}
 	snapshot := state.New(&pb.Genesis{DriftPpm: 100_000, Keys: keys}).BeginSnapshot()
-	must(0, consensus.Found(fs, members, state.Origin, func(w io.Writer) (err error) {
+	must(0, consensus.Found(fs, founders, state.Origin, func(w io.Writer) (err error) {
 		_, err = (&Replica{ctx: ctx}).stream(snapshot, w)
 		return err
 	}))

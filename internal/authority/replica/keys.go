@@ -3,8 +3,10 @@ package replica
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -84,9 +86,17 @@ func (a asked) barredDurably() error {
 	return refusal
 }
 
+// hasEveryRevoke reports whether the state has got as far as a membership with this server in it. A revoke is confirmed
+// once all members have it, so a server that is still copying the log from before it was added may lack some.
+func (r *Replica) hasEveryRevoke(v consensus.View) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return v.MembersIndex != 0 && r.index >= v.MembersIndex && slices.ContainsFunc(v.Members, func(m *pb.Member) bool { return m.GetId() == r.cfg.ID })
+}
+
 var noSecret = sha256.Sum256(nil)
 
-// authenticate answers from the present state if it can. With no leader it accepts the keys that it knows, so that
+// authenticate answers from the present state if it can. With no leader a member accepts the keys that it knows, so that
 // status, vouching and stale reads work then, and refuses only those that it knows to be revoked. A state with no keys
 // may date from before the first key was made, so it must not treat a caller who shows a key as anonymous.
 func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
@@ -94,7 +104,7 @@ func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 	if err := a.peek(func(m *state.Machine) error { return m.BarredSecret(hash) }); err != nil {
 		return nil, err
 	}
-	if a.raft.Load().Leader == 0 {
+	if s := a.raft.Load(); s.Leader == 0 && a.hasEveryRevoke(s.View) {
 		resp, err := a.readers.LookUp(req)
 		keyless := resp.GetKey() != nil && bytes.Equal(hash, noSecret[:])
 		if err != nil || resp.GetKey().GetId() != 0 || keyless {

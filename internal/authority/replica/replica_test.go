@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/authority/query"
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -128,6 +129,21 @@ func TestAServerThatMayBeBehindJudgesNoUnknownKey(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAServerThatIsStillJoiningHonoursNoKeyByItself(t *testing.T) {
+	r := startAmong(t, 3, false, rootKey)
+	r.until("it has replayed its log", func() bool {
+		_, err := r.view(func(*state.Machine) error { return nil })
+		return err == nil
+	})
+	r.until("it says that it cannot tell", func() bool {
+		k, err := r.door.Authenticate(r.ctx, "root")
+		if pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
+			t.Fatalf("a key that may have been revoked since got %v, %v", k, err)
+		}
+		return strings.Contains(err.Error(), "cannot confirm with a majority")
+	})
 }
 
 func TestManyReadsAtOnceDoNotOverflowASlowDoor(t *testing.T) {
