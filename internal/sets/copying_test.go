@@ -76,3 +76,21 @@ func TestOnlyANodeThatIsWellIsGivenTimeForTheLatestVerdicts(t *testing.T) {
 		}
 	}
 }
+
+func TestALostObjectHoldsUpTheReplacementOfALiveNodeOnly(t *testing.T) {
+	v := View{ID: 1, SetState: &pb.SetState{Members: listed(1, 2, 4), Next: listed(1, 2, 3)}, ChangeBegan: 50, Due: 40}
+	reports := completeThrough(10, 10, 10, 10)
+	ends := func() bool { return len(Decide([]View{v}, nil, reports).GetCopied()) > 0 }
+	for _, r := range reports {
+		r.Sets[0].Copied = 50
+	}
+	if ends() {
+		t.Error("a node that answers was dropped before the others had opened the archived runs")
+	}
+	if reports[4] = (Report{}); !ends() {
+		t.Error("a dead node is not replaced")
+	}
+	if reports[2].Sets[0].Copied, reports[3].Sets[0].Copied = 10, 10; ends() {
+		t.Error("the change ended though only one node has the events")
+	}
+}

@@ -12,7 +12,10 @@ import (
 // endingChanges returns a step for each change of members that can end now.
 func endingChanges(views []View, reports map[uint64]Report) (steps []*pb.SetSteps_Reached) {
 	var ending, staying []View
-	copied := func(v View) *pb.SetSteps_Reached { return v.reached(v.ChangeBegan, reports, v.hasCopied) }
+	copied := func(v View) *pb.SetSteps_Reached {
+		deadOnly := v.dropsOnlySilent(reports)
+		return v.reached(v.ChangeBegan, reports, func(s *pb.SetReport) bool { return v.hasCopied(s) || deadOnly && s.GetCopied() >= v.ChangeBegan })
+	}
 	for _, v := range views {
 		switch {
 		case len(v.GetNext()) == 0:
@@ -35,6 +38,14 @@ func endingChanges(views []View, reports map[uint64]Report) (steps []*pb.SetStep
 		steps = append(steps, copied(v))
 	}
 	return steps
+}
+
+// dropsOnlySilent reports whether a change replaces a minority of a set's own nodes, none of which answers. It then does not wait for
+// the others to open the archived runs: one may be lost, and a loss cannot be accepted while a dead node is a member.
+func (v View) dropsOnlySilent(reports map[uint64]Report) bool {
+	leaving := slices.DeleteFunc(slices.Clone(v.GetMembers()), func(m *pb.SetMember) bool { return !v.drops(m) })
+	mayAnswer := func(m *pb.SetMember) bool { r, asked := reports[m.GetId()]; return !asked || r.NodeReport != nil }
+	return !v.OnServers && !v.Removing && len(leaving) > 0 && 2*len(leaving) < len(v.GetMembers()) && !slices.ContainsFunc(leaving, mayAnswer)
 }
 
 // waitsFor reports whether the set's change must not end before that of another set does.

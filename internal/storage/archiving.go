@@ -31,6 +31,9 @@ type archiver struct {
 	set    *set
 	unread unreadObjects
 	opened openedObjects
+	probe  lateProbe
+	// marked says that this process has seen the set's marker.
+	marked atomic.Bool
 	// leads says that this node led the latest round.
 	leads atomic.Bool
 	// failedBlocks has, for the objects that last failed verifyObject, the offset of the block.
@@ -39,7 +42,6 @@ type archiver struct {
 	// working keeps a former leader's call from overlapping the present one's. It guards the rest.
 	working   sync.Mutex
 	collector collector
-	marked    bool
 	// otherSets is what the latest round was given of SignsForFirstRun.
 	otherSets []string
 }
@@ -232,10 +234,13 @@ func (ar *archiver) upload(ctx context.Context, r catalog.Run) error {
 			err = ar.checkHolds(ctx, r.Info)
 		}
 	}
+	if err == nil { // the archive may have been swapped since the first check
+		err = ar.checkDestination(ctx, r)
+	}
 	if err != nil {
 		return err
 	}
-	return ar.mark(ctx)
+	return ar.mark(ctx, r.Info)
 }
 
 func (ar *archiver) put(ctx context.Context, r catalog.Run) error {
@@ -248,7 +253,7 @@ func (ar *archiver) put(ctx context.Context, r catalog.Run) error {
 	if err := h.Verify(ctx, h.File); err != nil {
 		return err
 	}
-	return ar.set.node.archive.Put(ctx, ar.objectName(r.Info), io.NewSectionReader(ar.guardUpload(ctx, r, h.File), 0, r.Bytes))
+	return ar.set.node.archive.PutClaimed(ctx, ar.objectName(r.Info), io.NewSectionReader(ar.guardUpload(ctx, r, h.File), 0, r.Bytes))
 }
 
 // collector is what the node that leads knows of the objects that are no longer needed.
@@ -277,7 +282,7 @@ func (ar *archiver) collect(ctx context.Context, committed []string, archived ca
 		for _, name := range names {
 			info, ours := ar.parseObject(name)
 			if ours && isProbe(info) {
-				needless[name] = cmp.Or(c.needless[name], now+deleteGrace.Milliseconds()) // its node may still be using it
+				needless[name] = cmp.Or(c.needless[name], now+probeGrace.Milliseconds()) // its node may still be using it
 			}
 			// Other names with a committed run's stem are left over from broken uploads.
 			if a, ok := archived.Next(info.After); ours && ok && name != ar.objectName(a.Info) && (a.Info == info || ar.replaces(a.Info, info)) {
@@ -288,6 +293,9 @@ func (ar *archiver) collect(ctx context.Context, committed []string, archived ca
 			}
 		}
 		c.listedAt, c.listedMilli, c.needless = committed, now, needless
+		if ar.spareLastCopies(names, archived) {
+			c.listedAt = nil // the successor may be put back
+		}
 	}
 	for name, since := range c.needless {
 		if now-since >= grace.Milliseconds() {
@@ -298,6 +306,18 @@ func (ar *archiver) collect(ctx context.Context, committed []string, archived ca
 		}
 	}
 	return nil
+}
+
+// spareLastCopies takes the objects whose successors a listing lacks off the collector's list, and reports whether there were any.
+func (ar *archiver) spareLastCopies(names []string, archived catalog.Runs) (spared bool) {
+	for name := range ar.collector.needless {
+		info, _ := ar.parseObject(name)
+		if a, _ := archived.Next(info.After); info.Events > 0 && a.Events > 0 && name == ar.objectName(info) && !slices.Contains(names, ar.objectName(a.Info)) {
+			delete(ar.collector.needless, name)
+			spared = true
+		}
+	}
+	return spared
 }
 
 // replaces reports whether a committed run makes an object needless. Log indexes do not show that, since an object that

@@ -26,7 +26,7 @@ func (ar *archiver) endInArchive(ctx context.Context, index uint64) error {
 	var names []string
 	var err error
 	if ar.set.node.archive != nil {
-		if err = ar.checkSameArchive(ctx, archived); err == nil {
+		if err = ar.checkArchiveToErase(ctx, archived); err == nil {
 			err = ar.set.node.archive.AbortUploads(ctx, dirty)
 		}
 		if err == nil {

@@ -266,7 +266,7 @@ func TestAProbeThatIsLeftOverIsCollected(t *testing.T) {
 	if must(t, n.tryArchive(r, true)); !slices.Contains(objects.Files(), name) {
 		t.Fatal("a probe was deleted while it may have been in use")
 	}
-	n.archiver.collector.needless[name] -= deleteGrace.Milliseconds()
+	n.archiver.collector.needless[name] -= probeGrace.Milliseconds()
 	if must(t, n.tryArchive(r, true)); slices.Contains(objects.Files(), name) {
 		t.Error("the probe is still there")
 	}

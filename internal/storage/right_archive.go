@@ -20,15 +20,41 @@ import (
 
 func (ar *archiver) markerName() string { return ar.objectPrefix() + "marker" }
 
-// mark leaves the marker in a bucket that has just been found to hold a run.
-func (ar *archiver) mark(ctx context.Context) error {
-	if ar.marked || ar.set.node.archive.IsFolder() {
+// mark leaves the marker in a bucket that has just been found to hold a run, and to have no marker.
+func (ar *archiver) mark(ctx context.Context, held run.Info) error {
+	if ar.marked.Load() || ar.set.node.archive.IsFolder() {
 		return nil
 	}
 	text := strings.NewReader("Driftproof keeps old runs here. Do not delete this object.\n")
-	err := ar.set.node.archive.Put(ctx, ar.markerName(), io.NewSectionReader(text, 0, text.Size()))
-	ar.marked = err == nil
-	return err
+	if err := ar.set.node.archive.Put(ctx, ar.markerName(), io.NewSectionReader(text, 0, text.Size())); err != nil {
+		return err
+	}
+	return ar.checkListed(ctx, held)
+}
+
+// checkListed fails unless one listing shows both a run's object and that this is the set's archive. Two requests may reach two places.
+//
+// An upload that has gone astray leaves a copy in the wrong bucket, and its name is committed once it has reached the right one too.
+// So one committed run does not prove a bucket with no marker. It must have all that this run does not replace.
+func (ar *archiver) checkListed(ctx context.Context, info run.Info) error {
+	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
+	names, err := ar.set.node.archive.List(ctx)
+	if err != nil {
+		return err
+	} else if !slices.Contains(names, ar.objectName(info)) {
+		return fmt.Errorf("the archive does not list %s: check that it is the right one, and is mounted", ar.objectName(info))
+	} else if ar.set.node.archive.IsFolder() {
+		return nil // the listing was of the cluster's own folder
+	} else if slices.Contains(names, ar.markerName()) {
+		ar.marked.Store(true)
+		return nil
+	}
+	signs := signsAmong(archived)
+	others := slices.DeleteFunc(slices.Clone(signs), func(a catalog.Run) bool { return info.Supersedes(a.Info) })
+	if len(signs) > 0 && (ar.marked.Load() || !ar.listsAny(names, signs) || !ar.listsAll(names, others)) {
+		return fmt.Errorf("the archive lacks the set's marker: check that it is the right one. If it is, create an object named %q under the cluster's id in it", ar.markerName())
+	}
+	return nil
 }
 
 // claimArchive has a node with no peers, which can ask nobody whether they see its uploads, make sure of the archive before the first.
@@ -115,6 +141,26 @@ func SignsForFirstRun(set wire.SetID, committed []*pb.ArchivedRun) []string {
 		return withEvents
 	}
 	return empty[:min(len(empty), few)]
+}
+
+// checkArchiveToErase is checkSameArchive for an erasure, which must also end in an archive that is too full for a probe.
+// There this node must list every committed run, and a majority must find the latest.
+func (ar *archiver) checkArchiveToErase(ctx context.Context, archived catalog.Runs) error {
+	err := ar.checkSameArchive(ctx, archived)
+	if signs := signsAmong(archived); errors.Is(err, errNoProbe) && len(signs) > 0 {
+		if names, failed := ar.set.node.archive.List(ctx); failed == nil && ar.listsAll(names, signs) {
+			return ar.askMajorityToFind(ctx, signs[len(signs)-1].Info)
+		}
+	}
+	return err
+}
+
+func (ar *archiver) listsAll(names []string, runs catalog.Runs) bool {
+	sorted := slices.Sorted(slices.Values(names))
+	return !slices.ContainsFunc(runs, func(r catalog.Run) bool {
+		_, listed := slices.BinarySearch(sorted, ar.objectName(r.Info))
+		return !listed
+	})
 }
 
 func (ar *archiver) listsAny(names []string, runs catalog.Runs) bool {

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/rpc"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -16,6 +19,14 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/varint"
 )
+
+// probeGrace is how long the collector spares a probe. It is well above the time for which a share's clients cache a listing.
+const probeGrace = time.Hour
+
+// lateProbe is a probe that the peers did not find at once. It stays in the archive, and serves for as long as this node finds it.
+type lateProbe = atomic.Pointer[run.Info]
+
+var errNoProbe = errors.New("cannot write to the archive")
 
 // checkShared fails unless a majority of the set has the same archive as this node.
 //
@@ -29,14 +40,28 @@ func (ar *archiver) checkShared(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	name, makesFolder := ar.objectName(probe), ar.set.node.archive.CheckPresent() != nil
-	if err := ar.set.node.archive.Put(ctx, name, data); err != nil {
+	store, late := ar.set.node.archive, ar.probe.Load()
+	if late != nil {
+		if err := ar.find(ctx, *late); err == nil {
+			return ar.askMajorityToFind(ctx, *late)
+		} else if !errors.Is(err, fs.ErrNotExist) && !isObjectDamage(err) {
+			return fmt.Errorf("looking for this node's probe: %v", err) //nolint:errorlint // no run is to blame
+		}
+		_ = ar.set.deleteObject(ctx, ar.objectName(*late)) // a store that only fails to show it would gain one in each round
+	}
+	name, put, makesFolder := ar.objectName(probe), store.PutClaimed, false
+	if len(ar.set.layout.Load().state.GetArchived()) == 0 && store.CheckPresent() != nil {
+		put, makesFolder = store.Put, true
+	}
+	if err := put(ctx, name, data); err != nil {
+		return fmt.Errorf("%w: %w", errNoProbe, err)
+	}
+	if err = ar.askMajorityToFind(ctx, probe); err != nil && store.IsRemote() && ar.probe.CompareAndSwap(late, &probe) {
 		return err
 	}
-	err = ar.askMajorityToFind(ctx, probe)
 	_ = ar.set.deleteObject(ctx, name) // or else the collector does
 	if err != nil && makesFolder {
-		ar.set.node.archive.Unclaim()
+		store.Unclaim()
 	}
 	return err
 }
@@ -128,7 +153,8 @@ func (ar *archiver) verifyObject(ctx context.Context, info run.Info) error {
 }
 
 // checkHolds fails unless a run's object can be trusted with the only copy of its events: a majority of the set has this
-// node's archive and finds it there, and this node has just read all of it. The cheap checks come first.
+// node's archive and finds it there, this node has just read all of it, and it is the set's own archive.
+// The cheap checks come first.
 func (ar *archiver) checkHolds(ctx context.Context, info run.Info) error {
 	if err := ar.find(ctx, info); err != nil {
 		return unsound(err)
@@ -139,5 +165,8 @@ func (ar *archiver) checkHolds(ctx context.Context, info run.Info) error {
 	if err := ar.checkShared(ctx); err != nil {
 		return err
 	}
-	return ar.verifyObject(ctx, info)
+	if err := ar.verifyObject(ctx, info); err != nil {
+		return err
+	}
+	return ar.checkListed(ctx, info)
 }

@@ -41,7 +41,11 @@ func (f Folder) Put(ctx context.Context, name string, data *io.SectionReader) er
 	if err := f.checkMounted(); err != nil {
 		return err
 	}
-	if err := errors.Join(f.FS.MkdirAll(f.path(".")), ctx.Err()); err != nil {
+	prepare := f.checkPresent
+	if !needsClaim(ctx) {
+		prepare = func() error { return f.FS.MkdirAll(f.path(".")) }
+	}
+	if err := errors.Join(prepare(), ctx.Err()); err != nil {
 		return err
 	}
 	// An old leader and a new one may upload the same run at once, so each needs its own temporary file.

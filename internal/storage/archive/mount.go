@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,7 +18,8 @@ import (
 const mountTable = "/proc/self/mounts"
 
 // networkTypes are the file systems that cannot be the machine's own disk.
-var networkTypes = []string{"nfs", "nfs4", "cifs", "smb3", "ceph", "lustre", "fuse.ceph-fuse", "fuse.glusterfs", "fuse.sshfs"}
+var networkTypes = []string{"nfs", "nfs4", "cifs", "smb3", "ceph", "lustre", "fuse.ceph-fuse", "fuse.glusterfs", "fuse.sshfs",
+	"fuse.rclone", "fuse.s3fs", "fuse.gcsfuse", "fuse.juicefs"}
 
 // Claim sees that the cluster's own folder is in the archive, which CheckPresent demands. It makes that folder only on a share.
 // On a local disk nothing tells an archive from a mount point, so there the operator does.
@@ -57,6 +60,25 @@ func (a *Archive) CheckPresent() error {
 	if !ok {
 		return nil
 	}
+	return f.checkPresent()
+}
+
+// IsRemote reports whether the archive is known not to be on this machine's own disks.
+func (a *Archive) IsRemote() bool {
+	f, ok := a.bucket.(Folder)
+	return !ok || f.Local != nil && !f.Local()
+}
+
+type claimed struct{}
+
+func needsClaim(ctx context.Context) bool { return ctx.Value(claimed{}) != nil }
+
+// PutClaimed is Put, but it never makes the cluster's own folder. The share may have been unmounted since CheckPresent.
+func (a *Archive) PutClaimed(ctx context.Context, name string, data *io.SectionReader) error {
+	return a.Put(context.WithValue(ctx, claimed{}, true), name, data)
+}
+
+func (f Folder) checkPresent() error {
 	_, err := f.FS.List(f.path("."))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the archive no longer has the cluster's folder %q: check that it is mounted. If it is a new archive, or all of it is lost, create that folder in it", f.Dir)

@@ -1,0 +1,181 @@
+package storage
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+// hooked is a bucket that calls before ahead of each upload, which fails if that does.
+type hooked struct {
+	archive.Bucket
+	before func(name string) error
+}
+
+func (h *hooked) Put(ctx context.Context, name string, data *io.SectionReader) error {
+	if h.before != nil {
+		if err := h.before(name); err != nil {
+			return err
+		}
+	}
+	return h.Bucket.Put(ctx, name, data)
+}
+
+func TestAnUploadThatLandsInAnEmptyBucketCountsForNothing(t *testing.T) {
+	t.Parallel()
+	h, proper, empty, r := newHistory(1, 40), newMem(9), newMem(8), new(record)
+	store := &volume{mem: proper}
+	bucket := &hooked{Bucket: store}
+	n := setWith(t, h, bucket)[0]
+	must(t, n.tryArchive(r, true))
+	keepsItsRuns := func() {
+		t.Helper()
+		before := slices.Clone(r.runs)
+		if err := n.tryArchive(r, true); err == nil || !slices.Equal(r.runs, before) || n.countRuns(isDue) == 0 {
+			t.Fatalf("the ledger went from %v to %v (%v)", before, r.runs, err)
+		}
+	}
+	h.grow(400)
+	n.settle()
+	bucket.before = func(string) error { store.swap(empty); return nil }
+	keepsItsRuns()
+	bucket.before = nil
+	store.swap(proper)
+	must(t, n.tryArchive(r, true))
+
+	// The stray copy now has a committed name, and must not pass for a sign, even to a new process.
+	store.swap(empty)
+	n.shut()
+	n.open()
+	h.grow(400)
+	n.settle()
+	keepsItsRuns()
+	store.swap(proper)
+	must(t, n.tryArchive(r, true))
+	n.check()
+}
+
+// unmounting is a share that gives way to its mount point once a run's object has been looked for.
+type unmounting struct {
+	disk.FS
+	point disk.FS
+}
+
+func (u *unmounting) Open(name string) (disk.File, error) {
+	file, err := u.FS.Open(name)
+	if u.point != nil && err != nil {
+		u.FS = u.point
+	}
+	return file, err
+}
+
+func TestAnUploadDoesNotMakeTheClustersFolderUnderAMountPoint(t *testing.T) {
+	t.Parallel()
+	share, point, r := t.TempDir(), t.TempDir(), new(record)
+	must(t, os.Mkdir(filepath.Join(share, "c"), 0o700))
+	path := &unmounting{disk.Dir(share), disk.Dir(point)}
+	n := setWith(t, newHistory(1, 40), archive.Folder{FS: path, Dir: "c", Local: func() bool { return true }})[0]
+	err := n.tryArchive(r, true)
+	if left, _ := os.ReadDir(point); err == nil || len(r.runs) > 0 || len(left) > 0 {
+		t.Fatalf("the ledger has %v, and the mount point %v (%v)", r.runs, left, err)
+	}
+}
+
+func TestAnObjectStaysWhileItsSuccessorIsMissing(t *testing.T) {
+	t.Parallel()
+	h, objects, r := newHistory(1, 40), newMem(9), new(record)
+	n := setWith(t, h, archive.Folder{FS: objects})[0]
+	must(t, n.tryArchive(r, true))
+	old := n.runs()[0].Info
+	heir := old
+	heir.Events--
+	committed := append([]string{heir.Name()}, r.runs[1:]...)
+	archived, _ := splitArchived(committed)
+	must(t, n.archiver.collect(t.Context(), committed, archived))
+	if _, doomed := n.archiver.collector.needless[n.archiver.objectName(old)]; doomed || !slices.Contains(objects.Files(), n.archiver.objectName(old)) {
+		t.Error("the only object with these events is to be deleted")
+	}
+}
+
+// lagging is a bucket that shows other nodes' objects only once its cache has been refreshed.
+type lagging struct {
+	archive.Bucket
+	known sync.Map
+}
+
+func (l *lagging) Put(ctx context.Context, name string, data *io.SectionReader) error {
+	l.known.Store(name, true)
+	return l.Bucket.Put(ctx, name, data)
+}
+
+func (l *lagging) Get(ctx context.Context, name string, b []byte, offset int64) error {
+	if _, ok := l.known.Load(name); !ok {
+		return fs.ErrNotExist
+	}
+	return l.Bucket.Get(ctx, name, b, offset)
+}
+
+func TestAnArchiveThatShowsObjectsLateTakesRuns(t *testing.T) {
+	t.Parallel()
+	objects, r := newMem(9), new(record)
+	views := []*lagging{{Bucket: archive.Folder{FS: objects}}, {Bucket: archive.Folder{FS: objects}}}
+	nodes := setWith(t, newHistory(1, 40), views[0], views[1])
+	for range 3 * nodes[0].countRuns(isDue) {
+		for i, n := range nodes {
+			_ = n.tryArchive(r, i == 0) // it fails until the other's cache is refreshed
+			for _, name := range objects.Files() {
+				views[1-i].known.Store(name, true)
+			}
+		}
+	}
+	for _, n := range nodes {
+		if n.countRuns(isDue) > 0 {
+			t.Fatalf("a node is left with %v: %s", n.catalog.Runs(), n.problem())
+		}
+	}
+}
+
+func TestProbesThatNobodyFindsDoNotPileUp(t *testing.T) {
+	t.Parallel()
+	objects := newMem(9)
+	blind := &lagging{Bucket: archive.Folder{FS: objects}}
+	n := setWith(t, newHistory(1, 40), blind, &lagging{Bucket: blind.Bucket})[0]
+	for range 3 {
+		if blind.known.Clear(); n.archiver.checkShared(t.Context()) == nil || len(objects.Files()) != 1 {
+			t.Fatalf("the archive has %v", objects.Files())
+		}
+	}
+}
+
+func TestAFullArchiveDoesNotHoldUpAnErasure(t *testing.T) {
+	t.Parallel()
+	var full atomic.Bool
+	objects, r := newMem(9), new(record)
+	bucket := &hooked{archive.Folder{FS: objects}, func(string) error {
+		if full.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}
+	n := setWith(t, newHistory(1, 40), bucket, bucket)[0]
+	must(t, n.tryArchive(r, true))
+	full.Store(true)
+	n.beginErasure()
+	n.poll()
+	must(t, n.archiver.endInArchive(t.Context(), 1))
+	must(t, objects.Remove(r.runs[0]+".run"))
+	if err := n.archiver.endInArchive(t.Context(), 1); err == nil || !strings.Contains(err.Error(), "space") {
+		t.Errorf("with no probe, and only some of the runs, an erasure gave %v", err)
+	}
+}
