@@ -48,7 +48,10 @@ func (d *delivery) endAtLine(resuming bool) error {
 		return err
 	}
 	file, err := os.Open(fmt.Sprint("/dev/fd/", d.file.Fd())) // the output itself is open only for writing
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) {                     // another user has opened it for this process
+		notef("the output file may not be read, so a half-written line at its end would stay")
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("looking at the end of the output file: %w", err)
 	}
 	defer file.Close()

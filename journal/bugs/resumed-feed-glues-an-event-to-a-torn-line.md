@@ -22,7 +22,7 @@ which `--json` avoids.
 
 ## Cost
 
-With a position file, `feed` must be able to read its output file.
+With a position file, `feed` reads the end of its output file.
 
 ## Test
 
