@@ -68,7 +68,8 @@ const noServer = 0
 // noteRemovals retires the ids of servers that have left. It begins once there has been a leader that refuses
 // retired ids. Until then the log may be from before an earlier release added one of them again.
 func (s *recovery) noteRemovals(c *Core) {
-	if c.membersSettled() && !c.isRetired(noServer) {
+	begins := c.membersSettled() && !c.isRetired(noServer)
+	if begins {
 		c.retireID(noServer)
 	}
 	if c.members == nil || !c.isRetired(noServer) {
@@ -86,7 +87,9 @@ func (s *recovery) noteRemovals(c *Core) {
 	}
 	if c.membersSettled() { // the log may have forgotten those that an earlier release removed
 		for _, in := range c.incarnations.Known {
-			if in.Server < dummyID && find(c.members.Members, in.Server) == nil && !c.isRetired(in.Server) && c.seemsRemoved(in.Server, c.log.last()) {
+			// A leader enters only members, but any server can enter itself.
+			wasMember := in.Server < dummyID && (begins || in.Serial < ownSerial)
+			if wasMember && find(c.members.Members, in.Server) == nil && !c.isRetired(in.Server) && c.seemsRemoved(in.Server, c.log.last()) {
 				c.retireID(in.Server)
 			}
 		}

@@ -226,6 +226,19 @@ func TestRemovedIDIsNotAddedAgain(t *testing.T) {
 	}
 }
 
+// A server that is vouched for enters itself in the roster, even if its addition never committed.
+func TestIDThatWasNeverAMemberIsNotRetired(t *testing.T) {
+	w := newWorld(t, 3, 17)
+	for _, s := range w.all() {
+		s.core.incarnations.enter(s.core, 4, 1, ownSerial)
+	}
+	each([]*server{w.leader()}, (*server).kill, (*server).start) // for a new term
+	w.settle()
+	if err := w.add(member(4)); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // An earlier release retires no id, and so may have added a removed server again.
 func TestRecoveryWaitsForAServerThatAnEarlierReleaseRemoved(t *testing.T) {
 	w := newWorld(t, 3, 16)
