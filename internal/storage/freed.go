@@ -9,11 +9,13 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // Entries that the log has lost may have trimmed events that it still counts, and the runs have freed those. Nothing is
 // missing then that a node would notice. So once in each incarnation it holds its runs' trimmed spans against the state.
+// It does so again for an archived run that takes another's place, since that may be an heir which those entries wrote.
 // See journal/bugs/backup-hides-events-lost-with-a-vouched-trim.md.
 
 const (
@@ -27,7 +29,13 @@ const (
 type freedSearch struct {
 	incarnation, reached, limit uint64
 	// ends has where each stream's trimmed spans end, until the state is seen to have trimmed as much.
-	ends  map[wire.ShardID]wire.Seq
+	ends map[wire.ShardID]freedEnd
+	// read has the runs whose spans have been noted.
+	read map[run.Info]bool
+}
+
+type freedEnd struct {
+	seq   wire.Seq
 	since clock.Instant
 }
 
@@ -37,7 +45,7 @@ func (r round) findFreed() {
 	if len(runs) == 0 || r.First == nil {
 		return
 	} else if f.incarnation != r.incarnation {
-		*f = freedSearch{incarnation: r.incarnation, reached: catalog.Origin, limit: r.known(), ends: map[wire.ShardID]wire.Seq{}}
+		*f = freedSearch{incarnation: r.incarnation, reached: catalog.Origin, limit: r.known(), ends: map[wire.ShardID]freedEnd{}, read: map[run.Info]bool{}}
 	}
 	for _, in := range runs.Overlap(f.reached, f.limit) {
 		if f.reached >= f.limit || in.After > f.reached {
@@ -45,21 +53,32 @@ func (r round) findFreed() {
 		} else if r.cfg.Clock.Now().Sub(began) >= freedSearchLasts || r.noteFreed(in) != nil {
 			return
 		}
-		f.reached, f.since = in.Through, r.cfg.Clock.Now()
+		f.reached = in.Through
 	}
-	heldBack := false
-	maps.DeleteFunc(f.ends, func(id wire.ShardID, end wire.Seq) bool {
+	for _, in := range runs.Overlap(catalog.Origin, min(f.reached, f.limit)) {
+		if in.Archived && !f.read[in.Info] && r.cfg.Clock.Now().Sub(began) < freedSearchLasts {
+			_ = r.noteFreed(in) // or else the next round tries again
+		}
+	}
+	if len(f.read) > 2*len(runs) {
+		maps.DeleteFunc(f.read, func(info run.Info, _ bool) bool {
+			in, _ := runs.Next(info.After)
+			return in.Info != info
+		})
+	}
+	heldBack, overdue, now := false, false, r.cfg.Clock.Now()
+	maps.DeleteFunc(f.ends, func(id wire.ShardID, end freedEnd) bool {
 		first := r.First(id)
-		heldBack = heldBack || first == 0
-		return end <= first
+		heldBack, overdue = heldBack || first == 0, overdue || end.seq > first && now.Sub(end.since) >= freedGrace
+		return end.seq <= first
 	})
 	if len(f.ends) == 0 {
-		f.ends = map[wire.ShardID]wire.Seq{} // a map does not shrink
+		f.ends = map[wire.ShardID]freedEnd{} // a map does not shrink
 		_ = r.problems.report(findingFreed, nil)
-	} else if !heldBack && r.cfg.Clock.Now().Sub(f.since) >= freedGrace {
+	} else if !heldBack && overdue {
 		id := slices.Min(slices.Collect(maps.Keys(f.ends)))
 		_ = r.problems.report(findingFreed, fmt.Errorf("events of stream %d below %d were freed for a trim that the log has lost (such streams: %d): see `driftproof set accept-loss`",
-			id, f.ends[id], len(f.ends)))
+			id, f.ends[id].seq, len(f.ends)))
 	}
 }
 
@@ -69,10 +88,13 @@ func (r round) noteFreed(in catalog.Run) error {
 		return err
 	}
 	defer spans.Close()
+	now := r.cfg.Clock.Now()
 	for spans.Next() && r.ctx.Err() == nil {
-		if span := spans.Span(); span.Trimmed {
-			r.freed.ends[span.Shard] = max(r.freed.ends[span.Shard], span.End)
+		if span := spans.Span(); span.Trimmed && span.End > r.freed.ends[span.Shard].seq {
+			r.freed.ends[span.Shard] = freedEnd{span.End, now}
 		}
 	}
-	return cmp.Or(spans.Err(), r.ctx.Err())
+	err = cmp.Or(spans.Err(), r.ctx.Err())
+	r.freed.read[in.Info] = err == nil
+	return err
 }

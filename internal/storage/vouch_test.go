@@ -33,6 +33,10 @@ func TestARewrittenObjectTakesThePlaceOfOneThatLostEntriesDeleted(t *testing.T) 
 	n.fs, n.archived = oldDisk, old.runs
 	n.open()
 	n.seal()
+	untrimmed := Trims{First: func(wire.ShardID) wire.Seq { return 1 }}
+	for range 10 { // by when the old indexes have been searched for freed events
+		must(t, n.tidy(untrimmed, JobReclaim))
+	}
 	if _, err := n.objectStates(); err == nil {
 		t.Error("a survey took the objects for lost")
 	}
@@ -42,6 +46,10 @@ func TestARewrittenObjectTakesThePlaceOfOneThatLostEntriesDeleted(t *testing.T) 
 	})
 	must(t, n.tryArchive(old, true))
 	n.check()
+	n.until("the events that the rewritten objects lack are reported", func() bool {
+		must(t, n.tidy(untrimmed, JobReclaim))
+		return strings.Contains(n.problem(), "were freed for a trim")
+	})
 }
 
 func TestEventsThatWereFreedForALostTrimAreReported(t *testing.T) {
