@@ -46,10 +46,12 @@ func TestABlockThatIsDamagedOnEveryNodeCostsOnlyItsOwnEvents(t *testing.T) {
 	t.Parallel()
 	nodes, r := damagedEverywhere(t, true)
 	n := nodes[0]
-	held := map[run.Span]bool{}
+	must(t, n.net.Versions().Learn(unreadSince, ""))
+	held, unread := map[run.Span]bool{}, map[run.Span]bool{}
 	must(t, n.remote.Survey(t.Context(), 0, 0, func(h Holding) {
 		for _, span := range h.Spans {
-			held[span] = held[span] || h.Extent == r.Extent
+			held[span] = held[span] || h.Extent == r.Extent && h.Object != CopyUnread
+			unread[span] = unread[span] || h.Object == CopyUnread
 		}
 	}))
 	spans, err := n.seek(t.Context(), r, 0, 0)
@@ -59,7 +61,8 @@ func TestABlockThatIsDamagedOnEveryNodeCostsOnlyItsOwnEvents(t *testing.T) {
 	for spans.Next() {
 		s := spans.Span()
 		_, err := spans.Events()
-		if listed := held[run.Span{Shard: s.Shard, First: s.First, End: s.End}]; listed != (err == nil) {
+		bare := run.Span{Shard: s.Shard, First: s.First, End: s.End}
+		if listed := held[bare]; listed != (err == nil) || listed == unread[bare] {
 			t.Fatalf("the survey has %+v: %v, and reading it gives %v", s, listed, err)
 		} else if !listed {
 			lost[s.Shard] = s.End

@@ -86,8 +86,17 @@ func (s *set) storeAllRebuilt(bundles rebuiltBundles) error {
 	for _, index := range slices.Sorted(maps.Keys(bundles)) {
 		var builder wire.BundleBuilder
 		b := bundles[index]
-		for _, e := range slices.Concat(b.standIns, b.events) {
-			addRebuilt(&builder, b.Verdict, e.shard, e.Event)
+		for left := slices.Concat(b.standIns, b.events); len(left) > 0; {
+			e, n := left[0], 1
+			if e.Token != goneToken {
+				addRebuilt(&builder, b.Verdict, e.shard, e.Event)
+			} else {
+				for n < len(left) && left[n].Token == goneToken && left[n].shard == e.shard && left[n].Seq == e.Seq+wire.Seq(n) {
+					n++
+				}
+				addGap(&builder, b.Verdict, e.shard, e.Seq, e.Seq+wire.Seq(n))
+			}
+			left = left[n:]
 		}
 		if err := s.storeRebuilt(b.Verdict, &builder); err != nil {
 			return err

@@ -49,12 +49,20 @@ type Holding struct {
 // CopyDamaged says that a node's own copy of a run is damaged. The Spans are then only those that it can read.
 const CopyDamaged ObjectState = 16
 
+// CopyUnread follows CopyDamaged at least once, with the Spans that the node cannot read.
+const CopyUnread ObjectState = 17
+
+// unreadSince is the first version of the cluster at which no asker takes the Spans of CopyUnread for held.
+const unreadSince = 4
+
 const (
 	// spansAtOnce keeps a Holding well within a frame.
 	spansAtOnce = 16 << 10
 	// A tiny run takes its time in waiting for the disk and the archive, so many are read at once. Others are read in order,
 	// which lets the asker join each stream's stretches as they come.
 	tinyRunsAtOnce = 16
+	// marksAtOnce is how many marks of a gap share an append.
+	marksAtOnce = 4 << 10
 )
 
 // Survey implements Salvager.
@@ -183,9 +191,7 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 			if _, err := spans.Events(); err != nil && inPart && !isObjectDamage(err) {
 				return err
 			} else if err != nil {
-				if inPart {
-					lost.Spans = append(lost.Spans, spans.Span())
-				}
+				lost.Spans = append(lost.Spans, spans.Span())
 				continue
 			}
 		}
@@ -197,7 +203,13 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	if err := errors.Join(spans.Err(), ctx.Err()); err != nil {
 		return err
 	}
-	yield(h)
+	if yield(h); damaged {
+		if s.cfg.Net == nil || s.cfg.Net.Versions().Current() < unreadSince {
+			return nil
+		} else if lost.Sum, lost.Object = h.Sum, CopyUnread; len(lost.Spans) == 0 {
+			yield(lost)
+		}
+	}
 	for some := range slices.Chunk(lost.Spans, spansAtOnce) {
 		lost.Spans = some
 		yield(lost)
@@ -255,9 +267,7 @@ func (s *set) standInForBundle(lost Holding) error {
 			addRebuilt(&b, v, span.Shard, Event{Seq: span.End - 1, Token: 1})
 			continue
 		}
-		for seq := span.First; seq < span.End; seq++ {
-			addRebuilt(&b, v, span.Shard, Event{Seq: seq, Token: goneToken})
-		}
+		addGap(&b, v, span.Shard, span.First, span.End)
 	}
 	return s.storeRebuilt(v, &b)
 }
@@ -364,10 +374,24 @@ func (n *Node) serveSalvage(ctx context.Context, c *rpc.Conn, t wire.Type, reque
 
 // addRebuilt adds an event to a bundle that stands in for a verdict's, at a place that the verdict does not skip.
 func addRebuilt(b *wire.BundleBuilder, v *pb.Verdict, shard wire.ShardID, e Event) {
+	passSkipped(b, v)
+	b.Add(&wire.Append{Shard: shard, Token: e.Token, Seq: e.Seq, Count: 1}, wire.AppendEvent(nil, e.Data))
+}
+
+// addGap is addRebuilt for the marks of the numbers from first up to end. Many share an append, so that each takes only a byte.
+func addGap(b *wire.BundleBuilder, v *pb.Verdict, shard wire.ShardID, first, end wire.Seq) {
+	mark := wire.AppendEvent(nil, nil)
+	for ; first < end; first += marksAtOnce {
+		count := min(end-first, marksAtOnce)
+		passSkipped(b, v)
+		b.Add(&wire.Append{Shard: shard, Token: goneToken, Seq: first, Count: uint32(count)}, slices.Repeat(mark, int(count)))
+	}
+}
+
+func passSkipped(b *wire.BundleBuilder, v *pb.Verdict) {
 	for _, skipped := slices.BinarySearch(v.GetSkipped(), uint32(b.Len())); skipped; _, skipped = slices.BinarySearch(v.GetSkipped(), uint32(b.Len())) {
 		b.Add(new(wire.Append), nil)
 	}
-	b.Add(&wire.Append{Shard: shard, Token: e.Token, Seq: e.Seq, Count: 1}, wire.AppendEvent(nil, e.Data))
 }
 
 func (s *set) storeRebuilt(v *pb.Verdict, b *wire.BundleBuilder) error {

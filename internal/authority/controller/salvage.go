@@ -65,6 +65,7 @@ type survey struct {
 	gone         []wire.Seq
 	lastAppends  []uint64
 	mayLeaveGaps bool
+	damage       damage
 	sets         [sets.Max]inventory
 }
 
@@ -194,9 +195,10 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 			return v.sets[src.Set].take(asking, src, c.salvager, func(h storage.Holding) {
 				adding.Lock()
 				defer adding.Unlock()
-				v.add(src.Set, h)
-				v.noteFreed(v.freed, h)
-				v.noteDamage(h)
+				if v.damage.note(src.Set, h); h.Object != storage.CopyUnread {
+					v.add(src.Set, h)
+					v.noteFreed(v.freed, h)
+				}
 			})
 		})
 	}

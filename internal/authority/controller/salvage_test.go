@@ -54,3 +54,53 @@ func TestAGapIsLeftOnlyInTheWindowThatHeldItsEvents(t *testing.T) {
 		}
 	}
 }
+
+// withAGap returns a survey of a stream that has events 1 to 7, and has lost those from 8 up to end with three bundles.
+func withAGap(end wire.Seq) *survey {
+	v := &survey{ends: []wire.Seq{end}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{30}, mayLeaveGaps: true}
+	for index := uint64(20); index < 23; index++ {
+		v.lost = append(v.lost, lostPiece{Holding: storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}})
+	}
+	v.add(0, storage.Holding{Extent: run.Extent{After: 1, Through: 10}, Spans: []run.Span{{First: 1, End: 8}}})
+	return v
+}
+
+func TestALargeGapIsSpreadOverTheLostBundles(t *testing.T) {
+	for _, end := range []wire.Seq{600_000, 2*maxMarks + 100} {
+		v, next := withAGap(end), wire.Seq(8)
+		after := v.leaveGaps(0, []wire.SetID{0}, 1)
+		for _, p := range v.lost {
+			for _, span := range p.Spans {
+				if span.First == next && span.End-span.First <= maxMarks {
+					next = span.End
+				}
+			}
+		}
+		if whole, _ := v.lastStretch(0); after != end || next != end || whole.first != 1 || len(v.lost[2].Spans) != 1 {
+			t.Errorf("a gap up to %d ends at %d, the stream is whole from %d, and the pieces are %+v", end, after, whole.first, v.lost)
+		}
+	}
+	if v := withAGap(4 * maxMarks); v.leaveGaps(0, []wire.SetID{0}, 1) != 0 || v.lost[2].Spans != nil {
+		t.Errorf("a gap that does not fit has left %+v", v.lost)
+	}
+}
+
+func TestADamagedRunRulesOutOnlyTheGapsWhoseNumbersItHas(t *testing.T) {
+	for name, c := range map[string]struct {
+		unread []run.Span
+		after  wire.Seq
+	}{
+		"another stream's events": {[]run.Span{{Shard: 1, First: 1, End: 20}}, 13},
+		"events that a peer has":  {[]run.Span{{First: 1, End: 8}}, 13},
+		"some of the gap":         {[]run.Span{{First: 8, End: 9}}, 0},
+		"the node does not say":   {nil, 0},
+	} {
+		v, extent := withAGap(13), run.Extent{After: 1, Through: 10}
+		if v.damage.note(0, storage.Holding{Extent: extent, Object: storage.CopyDamaged}); c.unread != nil {
+			v.damage.note(0, storage.Holding{Extent: extent, Object: storage.CopyUnread, Spans: c.unread})
+		}
+		if after := v.leaveGaps(0, []wire.SetID{0}, 1); after != c.after {
+			t.Errorf("%s: the gap ends at %d", name, after)
+		}
+	}
+}
