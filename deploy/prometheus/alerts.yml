@@ -18,7 +18,7 @@ groups:
       # Learners count on neither side. A server that does not say who votes is taken to have none.
       - alert: DriftproofNoSpareServer
         expr: >-
-          sum by (job) (driftproof_sure * driftproof_has_leader > 0 unless driftproof_voter == 0)
+          sum by (job) (driftproof_sure * driftproof_has_leader > 0 unless driftproof_voter == 0 unless driftproof_disk_unwritable == 1)
           <= floor(max by (job) ((driftproof_voters or driftproof_members) > 1) / 2) + 1
         for: 10m
         labels: {severity: page}

@@ -54,6 +54,29 @@ tests:
               summary: "One more failure would leave the cluster without a majority."
               runbook: docs/runbook.md#driftproofnospareserver
 
+  - name: NoSpareServer, with a disk that hangs
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_sure{job="driftproof",instance="a"}', values: '1x90'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="a"}', values: '1x90'}
+      - {series: 'driftproof_members{job="driftproof",instance="a"}', values: '3x90'}
+      - {series: 'driftproof_sure{job="driftproof",instance="b"}', values: '1x90'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="b"}', values: '1x90'}
+      - {series: 'driftproof_members{job="driftproof",instance="b"}', values: '3x90'}
+      - {series: 'driftproof_sure{job="driftproof",instance="c"}', values: '1x90'}
+      - {series: 'driftproof_disk_unwritable{job="driftproof",instance="c"}', values: '0x29 1x60'}
+      - {series: 'driftproof_has_leader{job="driftproof",instance="c"}', values: '1x90'}
+      - {series: 'driftproof_members{job="driftproof",instance="c"}', values: '3x90'}
+    alert_rule_test:
+      - {alertname: DriftproofNoSpareServer, eval_time: 29m}
+      - alertname: DriftproofNoSpareServer
+        eval_time: 41m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: page}
+            exp_annotations:
+              summary: "One more failure would leave the cluster without a majority."
+              runbook: docs/runbook.md#driftproofnospareserver
+
   - name: NoSpareServer, with two of three voters and an unsure learner
     interval: 1m
     input_series:

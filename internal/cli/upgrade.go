@@ -34,6 +34,9 @@ func (upgradeFinishCmd) Run(a *app) error {
 			return errors.New("no server has said which release it runs: see `driftproof status`")
 		}
 		to := slices.MaxFunc(status.Programs, func(a, b driftproof.NodeProgram) int { return a.NewestVersion - b.NewestVersion }).NewestVersion
+		if err := checkStrayGateways(status, to); err != nil {
+			return err
+		}
 		if err := client.Admin().RaiseVersion(ctx, to); err != nil {
 			return err
 		}
@@ -44,6 +47,18 @@ func (upgradeFinishCmd) Run(a *app) error {
 		}
 		return nil
 	})
+}
+
+// checkStrayGateways covers the gateways that only followers know. The leader checks all other nodes.
+func checkStrayGateways(s driftproof.Status, to int) error {
+	for _, p := range s.Programs {
+		addr, isGateway := strings.CutPrefix(p.Node, "gateway ")
+		if isGateway && to > s.ClusterVersion && p.NewestVersion < to && !slices.Contains(s.Gateways, addr) {
+			return fmt.Errorf("the cluster stays at version %d, because not every node is known to support version %d: %s runs release %s",
+				s.ClusterVersion, to, p.Node, p.Release)
+		}
+	}
+	return nil
 }
 
 // printPrograms gives a line for each release, with the nodes that run it.

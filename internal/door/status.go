@@ -90,7 +90,7 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 		status.Health = "degraded"
 	}
 
-	voters, behindLeader := 0, 0
+	voters, behindLeader, writing := 0, 0, 0
 	for i, m := range own {
 		if views[i] != nil {
 			m.Lag = furthest - min(m.GetAppliedIndex(), furthest)
@@ -111,7 +111,10 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 		if !m.GetMember().GetLearner() {
 			voters++
 			if leader != nil && views[i].GetLeader() == status.GetLeader() && m.GetRole() != "unsure" {
-				behindLeader++
+				// A server whose disk hangs still answers heartbeats, but helps to commit nothing.
+				if behindLeader++; m.GetProblem() != sets.DiskHangs && problemInSets(status.GetSets(), m.GetMember().GetId()) != sets.DiskHangs {
+					writing++
+				}
 			}
 		}
 	}
@@ -124,6 +127,8 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 		if status.GetTotals() == pb.TotalsCurrent { // the others may have gone on under another
 			status.Totals = pb.TotalsLastKnown
 		}
+	case 2*writing <= voters:
+		down = fmt.Sprintf("only %d of the %d voting servers are with the leader and have a disk that answers", writing, voters)
 	case diskFull:
 		down = "appends are refused for lack of disk space: trim streams or add space"
 	case slices.ContainsFunc(status.GetSets(), sets.Stopped):

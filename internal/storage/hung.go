@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -16,7 +17,7 @@ const (
 	hungLooks     = 7
 )
 
-var errHung = errors.New("its disk has left a call unanswered for more than 3 s")
+var errHung = errors.New(sets.DiskHangs)
 
 func (n *Node) watchDisk() {
 	clock.Every(n.ctx, n.cfg.Clock, diskLookEvery, func() {

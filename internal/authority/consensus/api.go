@@ -3,6 +3,7 @@ package consensus
 import (
 	"io"
 	"log/slog"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/blob"
 	"github.com/driftproof/driftproof/internal/net/transport"
@@ -54,6 +55,8 @@ type Status struct {
 	Last, Commit, Applied uint64
 	// SavedCommit is the commit index on the disk, which a restart replays the log to.
 	SavedCommit uint64
+	// StuckFor is how long the log's present write has taken, once that is unusually long.
+	StuckFor time.Duration
 	// Problem says what is wrong or what the server waits for. It is empty if all is well.
 	Problem string
 	// Match holds, on the leader, the last index that each member is known to have synced.

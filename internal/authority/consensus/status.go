@@ -37,6 +37,9 @@ func (c *Core) publishView() {
 func (c *Core) Status() Status {
 	s := Status{View: c.View(), Role: "follower", Last: c.log.last().index, Commit: c.state.Commit, Applied: c.applier.applied,
 		SavedCommit: c.writer.saved.Commit, Problem: c.problem()}
+	if c.writer.stuck(c) {
+		s.StuckFor = c.time.since(c.writer.startedAt)
+	}
 	switch self := find(c.members.GetMembers(), c.id); {
 	case c.leading():
 		s.Role, s.Match = "leader", map[uint64]uint64{}

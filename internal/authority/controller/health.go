@@ -29,14 +29,16 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 	h := &Health{Judged: true, Sets: sets.Describe(views), MergeBacklogs: sets.MergeBacklogs(views, reports)}
 	for i, v := range views {
 		set := h.Sets[i]
-		var answering, roomy []*pb.SetMember
+		var answering, roomy, storing []*pb.SetMember
 		for j, m := range sets.Nodes(v) {
 			node, report := set.Nodes[j], reports[m.GetId()]
 			node.Problem, node.DiskFreeBytes = v.Trouble(m, report), monitor.Unclaimed(report.NodeReport)
 			node.SealedBytes, node.SealedEvents = report.Of(v.ID).GetRunBytes(), report.Of(v.ID).GetRunEvents()
 			// A new leader does not give up on a node before it has asked.
 			if _, asked := reports[m.GetId()]; report.NodeReport != nil || !asked {
-				answering = append(answering, m)
+				if answering = append(answering, m); !v.CannotStore(report) {
+					storing = append(storing, m)
+				}
 			}
 			if report.NodeReport != nil && node.DiskFreeBytes < monitor.Reserve {
 				node.Problem = monitor.LacksReserve
@@ -54,6 +56,11 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 			}
 		case !v.OnServers && !v.Drained && !q.Met(sets.Receipts(roomy)):
 			set.Problem, h.Full = sets.NoSpace, append(h.Full, uint32(v.ID))
+		case !v.OnServers && !v.Drained && !q.Met(sets.Receipts(storing)):
+			// Doors are not told, and so keep trying: a node may need a write to find that its disk works again.
+			set.Problem = sets.NoMajority
+			h.Reasons = append(h.Reasons, fmt.Sprintf("set %d: %s", v.ID, set.Problem))
+			continue
 		case len(v.GetNext()) > 0 || v.OnServers && !sets.SameNodes(v.GetMembers(), voters):
 			set.Problem = v.DescribeChange(reports)
 		default:

@@ -7,6 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/monitor"
 )
 
@@ -55,7 +56,8 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Flag("leader", "1 on the leader.", node.Leading)
 		m.Flag("has_leader", "1 if the server knows of a leader.", node.Leader != 0)
 		m.Flag("sure", "1 if the server trusts its disk, and so votes.", node.Sure)
-		monitor.CollectHealth(m, node.Problem != "" || stored.Problem != "", node.Slow)
+		monitor.CollectHealth(m, r.ownProblem(node, stored) != "", node.Slow)
+		m.Flag("disk_unwritable", "1 if the server's disk hangs or is down to its reserve.", r.storage.Hung() || node.StuckFor > sets.DiskHangsAfter || r.diskFull())
 		m.Counter("terms_total", "The Raft term, which rises with each election.", node.Term)
 		m.Counter("applied_entries_total", "The last log index applied.", node.Applied)
 		m.Gauge("unapplied_entries", "Entries that are committed and wait to be applied.", float64(node.Commit-min(node.Applied, node.Commit)))

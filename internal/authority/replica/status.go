@@ -34,11 +34,8 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	node, stored := r.node.Status(), r.stored()
 	own := &pb.MemberStatus{
 		Role: node.Role, Term: node.Term, LastIndex: node.Last, AppliedIndex: node.Applied,
-		Problem: cmp.Or(node.Problem, stored.Problem), DiskFreeBytes: r.free.Load(),
+		Problem: r.ownProblem(node, stored), DiskFreeBytes: r.free.Load(),
 		SealedBytes: stored.Bytes, SealedEvents: stored.Events, Version: r.versions().Program.Release,
-	}
-	if r.diskFull() {
-		own.Problem = monitor.LacksReserve
 	}
 	if node.Leading && !health.Judged {
 		health.Reasons = []string{"the leader has yet to hear from the storage nodes"}
@@ -59,6 +56,17 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: health.Sets, Slow: slow,
 		ClusterVersion: r.clusterVersion().GetVersion(), Programs: programs,
 	}}}
+}
+
+// ownProblem is what the server finds wrong with itself, for both the status and the metrics.
+func (r *Replica) ownProblem(node consensus.Status, stored monitor.Stored) string {
+	if r.diskFull() {
+		return monitor.LacksReserve
+	}
+	if node.StuckFor > sets.DiskHangsAfter {
+		return sets.DiskHangs
+	}
+	return cmp.Or(node.Problem, stored.Problem)
 }
 
 // stored sums up the sets on this server's own disk.
