@@ -25,6 +25,9 @@ cluster down after any power cut. The second let only sure servers retire ids, w
 A leader of an earlier release still accepts a retired id, during a rolling upgrade or after one is undone. The loss remains possible
 for such an id, with a disk from between the two changes, if the server that came back does not reach it in time.
 
+A later test found a second way, which is open too. If the id was reused under b4c77bc, such a disk retires the live members
+from its own old log as soon as it hears an upgraded peer. The trial `core2/old-disk-retires-live-members` shows it.
+
 ## Cost
 
 A server that was removed needs a new id to join again. The roster has one more entry. If all machines reboot before the upgraded
