@@ -59,8 +59,10 @@ func (f Folder) Put(ctx context.Context, name string, data *io.SectionReader) er
 			}
 		}
 	})
-	if err == nil && keepsExisting(ctx) && f.has(name) {
-		err = f.FS.Remove(own)
+	if err == nil && keepsExisting(ctx) {
+		if err = disk.RenameNew(f.FS, own, f.path(name)); errors.Is(err, fs.ErrExist) {
+			err = f.FS.Remove(own)
+		}
 	} else if err == nil {
 		err = f.FS.Rename(own, f.path(name))
 	}
@@ -68,11 +70,6 @@ func (f Folder) Put(ctx context.Context, name string, data *io.SectionReader) er
 		return err
 	}
 	return f.FS.SyncDir(f.path("."))
-}
-
-func (f Folder) has(name string) bool {
-	file, err := f.FS.Open(f.path(name))
-	return err == nil && file.Close() == nil
 }
 
 // Get implements Bucket.
