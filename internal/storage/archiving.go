@@ -34,6 +34,8 @@ type archiver struct {
 	probe  lateProbe
 	// marked says that this process has seen the set's marker.
 	marked atomic.Bool
+	// firstHeld is the first run that this process has read back from a bucket with no marker.
+	firstHeld atomic.Pointer[run.Info]
 	// leads says that this node led the latest round.
 	leads atomic.Bool
 	// failedBlocks has, for the objects that last failed verifyObject, the offset of the block.

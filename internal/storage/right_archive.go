@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"strings"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -18,41 +16,31 @@ import (
 // uploads only to a place that shows a sign of that: a committed run, or a marker. So no other place ever comes to show one.
 // In a folder, the cluster's own folder is the marker. See journal/archive-checks.md.
 
-func (ar *archiver) markerName() string { return ar.objectPrefix() + "marker" }
-
-// mark leaves the marker in a bucket that has just been found to hold a run, and to have no marker.
-func (ar *archiver) mark(ctx context.Context, held run.Info) error {
-	if ar.marked.Load() || ar.set.node.archive.IsFolder() {
-		return nil
-	}
-	text := strings.NewReader("Driftproof keeps old runs here. Do not delete this object.\n")
-	if err := ar.set.node.archive.Put(ctx, ar.markerName(), io.NewSectionReader(text, 0, text.Size())); err != nil {
-		return err
-	}
-	return ar.checkListed(ctx, held)
-}
-
-// checkListed fails unless one listing shows both a run's object and that this is the set's archive. Two requests may reach two places.
+// checkListed fails unless one listing shows a run's object, any others that are named, and that this is the set's archive. Two requests may reach two places.
 //
 // An upload that has gone astray leaves a copy in the wrong bucket, and its name is committed once it has reached the right one too.
 // So one committed run does not prove a bucket with no marker. It must have all that this run does not replace.
-func (ar *archiver) checkListed(ctx context.Context, info run.Info) error {
+func (ar *archiver) checkListed(ctx context.Context, info run.Info, also ...string) error {
 	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
 	names, err := ar.set.node.archive.List(ctx)
 	if err != nil {
 		return err
-	} else if !slices.Contains(names, ar.objectName(info)) {
-		return fmt.Errorf("the archive does not list %s: check that it is the right one, and is mounted", ar.objectName(info))
-	} else if ar.set.node.archive.IsFolder() {
+	}
+	for _, name := range append(also, ar.objectName(info)) {
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("the archive does not list %s: check that it is the right one, and is mounted", name)
+		}
+	}
+	if ar.set.node.archive.IsFolder() {
 		return nil // the listing was of the cluster's own folder
-	} else if slices.Contains(names, ar.markerName()) {
+	} else if ar.listsMarker(names) {
 		ar.marked.Store(true)
 		return nil
 	}
 	signs := signsAmong(archived)
 	others := slices.DeleteFunc(slices.Clone(signs), func(a catalog.Run) bool { return info.Supersedes(a.Info) })
 	if len(signs) > 0 && (ar.marked.Load() || !ar.listsAny(names, signs) || !ar.listsAll(names, others)) {
-		return fmt.Errorf("the archive lacks the set's marker: check that it is the right one. If it is, create an object named %q under the cluster's id in it", ar.markerName())
+		return ar.errNoMarker()
 	}
 	return nil
 }
@@ -71,6 +59,11 @@ func (ar *archiver) checkDestination(ctx context.Context, r catalog.Run) error {
 	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
 	if len(ar.set.peers()) == 0 || len(archived) > 0 {
 		if err := ar.set.node.archive.CheckPresent(); err != nil {
+			return err
+		}
+	}
+	if len(archived) == 0 {
+		if err := ar.checkFirstPlace(ctx); err != nil {
 			return err
 		}
 	}
@@ -104,8 +97,11 @@ func (ar *archiver) listOwnArchive(ctx context.Context, archived catalog.Runs) (
 	case err != nil:
 	case store.IsFolder():
 		err = store.CheckPresent()
-	case !slices.Contains(names, ar.markerName()) && !ar.listsAny(names, signsAmong(archived)):
+	case ar.listsMarker(names):
+	case !ar.listsAny(names, signsAmong(archived)):
 		err = fmt.Errorf("%w. If all of it is lost, create an object named %q under the cluster's id in it", errOtherArchive, ar.markerName())
+	case ar.marked.Load(): // those runs may be uploads that went astray
+		err = ar.errNoMarker()
 	}
 	if err != nil {
 		return nil, err

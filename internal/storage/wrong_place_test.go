@@ -179,3 +179,65 @@ func TestAFullArchiveDoesNotHoldUpAnErasure(t *testing.T) {
 		t.Errorf("with no probe, and only some of the runs, an erasure gave %v", err)
 	}
 }
+
+// astray returns a hook that swaps a volume's storage at the nth upload whose name matches.
+func astray(v *volume, to *disk.Mem, nth int, match func(name string) bool) func(string) error {
+	return func(name string) error {
+		if match(name) {
+			if nth--; nth == 0 {
+				v.swap(to)
+			}
+		}
+		return nil
+	}
+}
+
+func isMarker(name string) bool { return strings.HasPrefix(name, "marker") }
+
+func TestAStrayMarkerAndAStrayRunDoNotMakeABucketTheArchive(t *testing.T) {
+	t.Parallel()
+	for nth := 1; nth <= 2; nth++ {
+		h, proper, wrong, r := newHistory(1, 40), newMem(9), newMem(8), new(record)
+		store := &volume{mem: proper}
+		bucket := &hooked{Bucket: store}
+		n := setWith(t, h, bucket)[0]
+		must(t, n.tryArchive(r, true))
+		for _, name := range proper.Files() {
+			if isMarker(name) { // as an earlier release leaves a bucket
+				must(t, proper.Remove(name))
+			}
+		}
+		for _, before := range []func(string) error{astray(store, wrong, nth, isMarker), astray(store, wrong, 1, objectHasEvents), astray(store, wrong, 1, objectHasEvents)} {
+			n.shut()
+			n.open()
+			h.grow(400)
+			n.settle()
+			bucket.before = before
+			_ = n.tryArchive(r, true) // the reads below show what it has dropped
+			bucket.before = nil
+			store.swap(proper)
+			must(t, n.tryArchive(r, true))
+		}
+		n.check()
+
+		store.swap(wrong)
+		if states, err := n.objectStates(); err == nil {
+			t.Errorf("a survey of the wrong bucket gave %v", states)
+		}
+	}
+}
+
+func TestABucketThatIsSwappedInAtTheFirstMarkerTakesNoRun(t *testing.T) {
+	t.Parallel()
+	proper, r := newMem(9), new(record)
+	store := &volume{mem: proper}
+	n := setWith(t, newHistory(1, 40), &hooked{store, astray(store, newMem(8), 1, isMarker)})[0]
+	for range 3 {
+		if n.tryArchive(r, true) == nil || len(r.runs) > 0 {
+			t.Fatalf("the ledger has %v", r.runs)
+		}
+	}
+	store.swap(proper)
+	must(t, n.tryArchive(r, true))
+	n.check()
+}

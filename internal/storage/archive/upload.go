@@ -66,7 +66,16 @@ func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) 
 	if inParts && data.Size() > partSize {
 		return a.putInParts(ctx, b, name, data)
 	}
-	return a.call(ctx, "writing "+name, quickTries, uploadTimeout(data.Size()), func(ctx context.Context) error {
+	return a.putWhole(ctx, name, quickTries, data)
+}
+
+// PutOnce uploads a small object in one request, which it does not repeat. So the object cannot land in two places.
+func (a *Archive) PutOnce(ctx context.Context, name string, data *io.SectionReader) error {
+	return a.putWhole(ctx, name, 1, data)
+}
+
+func (a *Archive) putWhole(ctx context.Context, name string, tries int, data *io.SectionReader) error {
+	return a.call(ctx, "writing "+name, tries, uploadTimeout(data.Size()), func(ctx context.Context) error {
 		return a.bucket.Put(ctx, name, io.NewSectionReader(data, 0, data.Size()))
 	})
 }
