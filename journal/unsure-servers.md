@@ -37,9 +37,11 @@ So a late acknowledgement from the member's former run cannot wedge it.
 - **Known loss waits for an operator.** The witness also holds the last committed entry, and reports pass it on. If the
   freshest log lacks it, or a majority of the voters know that they have lost writes, the census does not end. See
   [the bugs that led to this](bugs/two-empty-disks-and-a-lagging-server-reuse-numbers.md).
+- **So does a possible loss.** If a witness knows of an entry that no log has, the census [does not end](bugs/witness-misses-the-last-append.md) while that server and those without a witness are a majority.
 - **The census hears more than the log's voters.** An old log has [an old list of members](bugs/two-old-disks-of-five-bring-back-the-old-members.md).
 - **A removed server's id is retired,** since [an old disk cannot know that it came back](bugs/reused-id-is-not-heard.md).
 - **A vouch does not skip the copy.** It only [does without what no disk has](bugs/vouch-during-the-copy-drops-the-freshest-log.md).
+- **A vouch makes the term leap,** so that [the history that it gives up](bugs/given-up-history-overwrites-the-new-one.md) is never the fresher one.
 - **The witness names the next run before that run writes.** Otherwise a crash between a run's first write and
   its witness would make a good disk look old.
 - **A snapshot records a term in which it was known to be committed.** Its receiver adopts that term, or it could

@@ -46,6 +46,11 @@ for flaw in NO_DISK NO_WAIT SAME_ROUND; do
   expect unsafe incarnation FLAW=$flaw SERIALS=2 REBOOTS=2
 done
 
+expect safe retired FLAW=NONE CHANGES=6
+for flaw in REUSE NO_MARK ANY_LOG; do
+  expect unsafe retired FLAW=$flaw CHANGES=6
+done
+
 # Each rejected rule is checked within bounds at which the chosen one is safe.
 one_set=(APPENDS=2 CUTS=2 RESTARTS=2 CHANGES=0)
 expect safe storage FLAW=NONE "${one_set[@]}"
@@ -94,6 +99,9 @@ expect unsafe unsure "${known[@]}" ANY_LOSS
 expect unsafe unsure "${known[@]}" NO_TERM
 expect safe unsure "${known[@]}" VOUCH FALLIBLE=3
 expect unsafe unsure "${known[@]}" VOUCH FALLIBLE=3 AT_ONCE
+# One of the two does not know it.
+expect safe unsure "${known[@]}" FALLIBLE=3 SILENT=2
+expect unsafe unsure "${known[@]}" FALLIBLE=3 SILENT=2 NO_VOW
 
 # Two wipes among five. Up to symmetry they hit the two candidates (3), one of them and another
 # server (5), or two others (12).

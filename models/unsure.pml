@@ -26,6 +26,9 @@
  * -DKNOWN      a server knows that its disk went back, and its witness may know how far its log had come
  * -DANY_LOSS   with KNOWN, a rejected rule: a recovery ends unless every voter has lost writes
  * -DNO_TERM    with KNOWN, a rejected rule: the witness does not keep the term
+ * -DSILENT     with KNOWN, a bit for each server that loses its witness with its writes, and so knows of no loss. The
+ *              others keep theirs. A leader's witness knows what it has committed, and need not wait for more
+ * -DNO_VOW     with SILENT, a rejected rule: a server with no witness is taken to have all that it acknowledged
  * -DVOUCH      with KNOWN, an operator vouches for each server that has lost writes, which then ends its recovery
  *              in spite of them. Disks go back only while the last server has the latest entry, so nothing may be lost
  * -DAT_ONCE    with VOUCH, a rejected rule: a vouch takes effect before the freshest log is copied
@@ -103,12 +106,17 @@ byte lost;        /* a bit for each server that has lost writes */
 byte witness[N];  /* such a server's last entry when it was last sure */
 byte witnessTerm[N], kept;
 byte saidLost[N]; /* whose reports said so, in this round */
+#if defined(SILENT) && !defined(NO_VOW)
+#define SUSPECT (lost | unsure & SILENT)
+#else
+#define SUSPECT lost
+#endif
 #ifdef VOUCH
 #define PROVEN true
 #elif defined(ANY_LOSS)
 #define PROVEN (COUNT(saidLost[me] | lost & BIT(me)) < N)
 #else
-#define PROVEN !MOST(saidLost[me] | lost & BIT(me), FRESHEST)
+#define PROVEN !MOST(saidLost[me] | SUSPECT & BIT(me), FRESHEST)
 #endif
 #else
 #define PROVEN true
@@ -216,7 +224,7 @@ inline hear(o) {
 	topTerm[me] = MAX(topTerm[me], term[o % N]); topLog[me] = MAX(topLog[me], log[o % N]);
 #ifdef KNOWN
 	adopt(me, topTerm[me]);
-	saidLost[me] = (secondRound & BIT(me) -> saidLost[me] | lost & BIT(o) : 0);
+	saidLost[me] = (secondRound & BIT(me) -> saidLost[me] | SUSPECT & BIT(o) : 0);
 #endif
 	if
 	:: TWO_ROUNDS && !(secondRound & BIT(me)) ->
@@ -263,12 +271,22 @@ end:	do
 	:: atomic { /* the disk goes back to the start of any term, or to an entry before its last */
 		rollbacks < ROLLBACKS && (FALLIBLE & BIT(me)) && term[me] > 0 && MAY_GO_BACK -> rollbacks++;
 #ifdef KNOWN
+#ifdef SILENT
+		if
+		:: SILENT & BIT(me) -> witness[me] = NO_WITNESS
+		:: !(SILENT & BIT(me)) && SURE(me) -> witness[me] = (LEADS(me) && committed[term[me]] > 0 -> committed[term[me]] : log[me])
+		:: else
+		fi;
+		lost = lost | BIT(me) & ~SILENT;
+#else
 		if
 		:: SURE(me) -> witness[me] = log[me]
 		:: !SURE(me)
 		:: witness[me] = NO_WITNESS
 		fi;
-		lost = lost | BIT(me); kept = (witness[me] == NO_WITNESS -> 0 : (SURE(me) -> term[me] : witnessTerm[me]));
+		lost = lost | BIT(me);
+#endif
+		kept = (witness[me] == NO_WITNESS -> 0 : (SURE(me) -> term[me] : witnessTerm[me]));
 #endif
 #ifdef WIPES
 		term[me] = 0; log[me] = 0;

@@ -25,8 +25,7 @@ cluster down after any power cut. The second let only sure servers retire ids, w
 A leader of an earlier release still accepts a retired id, during a rolling upgrade or after one is undone. The loss remains possible
 for such an id, with a disk from between the two changes, if the server that came back does not reach it in time.
 
-A later test found a second way, which is open too. If the id was reused under b4c77bc, such a disk retires the live members
-from its own old log as soon as it hears an upgraded peer. The trial `core2/old-disk-retires-live-members` shows it.
+A later test found [a second way](old-disk-retires-live-members.md), which is fixed.
 
 ## Cost
 

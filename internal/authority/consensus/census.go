@@ -29,9 +29,15 @@ func (s *recovery) expected(c *Core, best Message) []*pb.Member {
 		others = union(others, without(s.named[m.Id], func(m *pb.Member) bool { return !m.Learner && c.seemsRemoved(m.Id, best.position()) }))
 	}
 	return union(best.Members, without(others, func(m *pb.Member) bool {
-		recovers := c.speaks(m.Id) && c.peer(m.Id).unsure // an earlier release may have added it again
-		return c.leftForGood(m.Id, best.position()) && !recovers
+		return c.leftForGood(m.Id, best.position()) && !c.mayHaveReturned(m.Id, best.position())
 	}))
+}
+
+// mayHaveReturned reports whether a removed server acts like one that an earlier release has added again:
+// it is recovering too, or campaigns with a fresher log.
+func (c *Core) mayHaveReturned(id uint64, end position) bool {
+	p := c.peer(id)
+	return c.speaks(id) && (p.unsure || p.campaignedWith.fresherThan(end))
 }
 
 // candidates returns the servers that could be members, for all that this one knows outside its log.
@@ -66,13 +72,14 @@ func removalOf(server uint64) uint64 { return server | dummyID }
 const noServer = 0
 
 // noteRemovals retires the ids of servers that have left. It begins once there has been a leader that refuses
-// retired ids. Until then the log may be from before an earlier release added one of them again.
+// retired ids, and this log has reached that leader's members. An earlier log may be from before an earlier
+// release added one of them again.
 func (s *recovery) noteRemovals(c *Core) {
 	begins := c.membersSettled() && !c.isRetired(noServer)
 	if begins {
 		c.retireID(noServer)
 	}
-	if c.members == nil || !c.isRetired(noServer) {
+	if !c.membersSettled() && !c.leftForGood(noServer, position{index: c.members.GetIndex()}) {
 		return
 	}
 	if c.members != s.noted {

@@ -66,6 +66,7 @@ type Core struct {
 
 	incarnations     incarnations
 	keepIncarnations func(incarnations) error
+	keepLead         func(position) error
 
 	woken bool // the Proposer may have something
 	view  View // as last told to the Proposer
@@ -111,6 +112,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	case KindAppended, KindHeartbeatReply:
 		c.fromFollower(&m)
 	case KindPreVote, KindVote:
+		c.peer(m.From).campaignedWith = m.position()
 		c.election.fromCandidate(c, &m)
 	case KindPreVoteReply, KindVoteReply:
 		c.election.fromVoter(c, &m)
@@ -136,8 +138,11 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	case KindRecovery:
 		c.answerRecovery(&m)
 	case KindReport:
-		c.learnCommit(&m)
-		c.recovery.takeReport(c, &m)
+		if m.Echo == 0 {
+			c.learnCommit(&m)
+		} else {
+			c.recovery.takeReport(c, &m)
+		}
 	case KindWant:
 		c.supply(&m)
 	case KindSupply:
@@ -188,7 +193,7 @@ func (c *Core) send(m Message) {
 	}
 	m.From, m.Unfit, m.Lost, m.Frozen = c.id, c.unfit(), c.state.Lost, c.time.frozen
 	m.Roster = c.incarnations.Roster
-	if m.Kind != KindHeartbeat {
+	if m.Kind != KindHeartbeat && m.Kind != KindReport {
 		m.Snapshot = c.snapshot.index
 	}
 	if !c.sure() {
@@ -234,7 +239,10 @@ func (c *Core) drain() {
 	term, vote, role, leader := c.state.Term, c.state.Vote, c.role, c.leader
 	for c.raft.HasReady() {
 		rd := c.raft.Ready()
-		committed := c.state.Commit
+		committed, ledIn := c.state.Commit, uint64(0)
+		if c.leading() {
+			ledIn = c.state.Term
+		}
 		if hard := rd.HardState; hard != nil {
 			c.state.Term, c.state.Vote, c.state.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
 		}
@@ -246,6 +254,9 @@ func (c *Core) drain() {
 		}
 		if len(rd.Entries) > 0 {
 			c.appendLog(rd.Entries)
+		}
+		if commit := (position{c.state.Commit, ledIn}); commit.index > committed && c.log.holds(commit) {
+			c.noteLead(commit)
 		}
 		// While later entries are under way, a commit is not worth a message to each follower and a reply
 		// from each. The next append carries it, or the commit of those entries, or else a heartbeat.
@@ -362,7 +373,9 @@ type peer struct {
 	heardAt       time.Duration
 	incarnation   uint64
 	unsure, unfit bool
-	speed         peerSpeed
+	// campaignedWith is where its log ended when it last asked for a vote.
+	campaignedWith position
+	speed          peerSpeed
 	follower
 }
 

@@ -199,7 +199,7 @@ func TestAVouchOutbidsTheIncarnationBefore(t *testing.T) {
 	w.run(10 * time.Millisecond)
 	s.losePower()
 	s.start()
-	w.must(s.core.Vouch())
+	s.vouch()
 	w.run(time.Second)
 	w.route = nil
 	w.settle()

@@ -46,7 +46,8 @@ const (
 	// KindReport has the sender's Term, last entry (Index, LogTerm), Lost, and voters in Members. Matched
 	// is the name of the receiver's incarnation, once the sender has synced that.
 	// Members also has, as learners, others who may have become voters. Entry Commit, of term Beat if that
-	// is not zero, was committed before the sender's disk went back.
+	// is not zero, was committed before the sender's disk went back. No commit rests on the sender's word for
+	// an entry after Snapshot, of term Hint. Both are zero if it has no witness to tell.
 	// With Reject set it is no report: the sender leads, and the receiver is not a member.
 	// With no Echo it was not asked for, and only says that entry Commit, of term Hint, is committed.
 	KindReport

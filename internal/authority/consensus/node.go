@@ -329,7 +329,7 @@ func (n *Node) Vouch() error {
 	return n.awaitRetrying(n.ctx, func() (bool, error) {
 		switch c := n.core; {
 		case c.sure() || !c.writer.stuck(c) && !c.recovery.vouch.isLate(c):
-			return c.sure(), c.Vouch()
+			return c.sure(), c.Vouch(n.config.Clock.Wall())
 		case c.trust.pending || c.recovery.vouch.given:
 			return false, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the vouch takes effect later: %s", c.problem())
 		default:

@@ -82,7 +82,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 		c.trust.doubt, err = w.checkDisk(c, record, l)
 	}
 	if err == nil {
-		c.keepIncarnations = w.keepIncarnations
+		c.keepIncarnations, c.keepLead = w.keepIncarnations, w.keepLead
 		c.incarnations, err = w.openIncarnations(c.id, c.nonce, l.Mark(), c.writer.savedRoster)
 	}
 	if c.incarnations.superseded {

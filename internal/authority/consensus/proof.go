@@ -9,6 +9,22 @@ import (
 // The freshest log holds every commit only if each majority has a server that still has what it acknowledged.
 // Where the disks themselves say otherwise, a recovery does not end.
 
+// vowed returns the last entry for which a commit may rest on this server's word. It is zero if the witness is gone.
+func (c *Core) vowed() position {
+	if c.trust.doubting() {
+		return c.trust.vowed
+	}
+	return c.log.last()
+}
+
+// noteLead tells the witness what this server has committed as the leader, before anyone else can learn of it.
+// If the disk is then lost, the later entries of that term need not be waited for. It writes to memory.
+func (c *Core) noteLead(commit position) {
+	if err := c.keepLead(commit); err != nil {
+		c.fail(err)
+	}
+}
+
 // missing says why this server's log, which is the freshest, may lack a committed entry, or returns nothing.
 func (s *recovery) missing(c *Core, voters []*pb.Member) string {
 	for _, m := range voters {
@@ -32,6 +48,32 @@ func (s *recovery) missing(c *Core, voters []*pb.Member) string {
 				}
 			}
 			return fmt.Sprintf("writes were lost on %s, so no log may be left that has all that was committed", servers(ids))
+		}
+		if doubt := s.lostVow(c, membership.GetMembers()); doubt != "" {
+			return doubt
+		}
+	}
+	return ""
+}
+
+// lostVow says which server has acknowledged an entry that no log has, if that may have been committed. A follower learns
+// of a commit only after the client, and a server without a witness cannot show that it never had the entry.
+func (s *recovery) lostVow(c *Core, members []*pb.Member) string {
+	vowed := func(id uint64) position {
+		if id == c.id {
+			return c.vowed()
+		}
+		return position{s.reports[id].Snapshot, s.reports[id].Hint}
+	}
+	last := c.log.last()
+	mayHaveHad := func(id uint64) bool {
+		r, answered := s.reports[id]
+		return vowed(id).fresherThan(last) || vowed(id).term == 0 && (!answered || r.Nonce != 0)
+	}
+	for _, m := range votersOf(members) {
+		if vowed(m.Id).fresherThan(last) && majority(members, mayHaveHad) {
+			return fmt.Sprintf("writes were lost on server %d, which had acknowledged entry %d. The freshest log ends at %d, "+
+				"and too few servers have a witness to show that the entry was not committed", m.Id, vowed(m.Id).index, last.index)
 		}
 	}
 	return ""

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -342,4 +343,83 @@ func TestWitnessKeepsATermThatTheDiskLost(t *testing.T) {
 	if s.core.state.Term != term {
 		t.Errorf("it was in term %d, and starts in term %d", term, s.core.state.Term)
 	}
+}
+
+// An earlier release removed two servers and added them again. A later leader began to retire ids.
+func TestOldDiskRetiresNobodyFromItsOwnLog(t *testing.T) {
+	w := newWorld(t, 3, 18)
+	first, returned := w.leader(), w.followers()
+	each(returned, func(s *server) { w.must(w.remove(s.id)) })
+	first.losePower()
+	first.start()
+	l := &first.core.incarnations // as that release leaves it
+	l.Known = slices.DeleteFunc(slices.Clone(l.Known), func(in Incarnation) bool { return in.Server >= dummyID })
+	each(returned, (*server).losePower)
+	w.run(10 * ms)
+	mark := Incarnation{Server: removalOf(noServer), Serial: first.core.log.last().index + 100, Name: 1}
+	first.core.Step(Message{Kind: KindHello, From: returned[0].id, To: first.id, Roster: Roster{Self: l.of(returned[0].id).Name, Known: []Incarnation{mark}}}, first.now())
+	w.expectNoLeader(2 * time.Second)
+	first.expectProblem("waits for " + servers([]uint64{returned[0].id, returned[1].id}))
+}
+
+// A leader of an earlier release may add a retired id again.
+func TestRecoveryHearsARetiredServerThatHasAFresherLog(t *testing.T) {
+	w := newWorld(t, 2, 19)
+	first, returned := w.leader(), w.followers()[0]
+	w.must(w.remove(returned.id))
+	w.run(10 * ms)
+	old := w.images()
+	first.core.proposeMembers(union(first.core.members.Members, []*pb.Member{{Id: returned.id, PeerAddr: member(returned.id).PeerAddr, Learner: true}}))
+	w.until("it votes again", func() bool {
+		return len(votersOf(returned.core.members.Members)) == 2 && returned.applied > first.core.members.Index+100
+	})
+	first.losePower()
+	w.run(time.Second)
+	each([]*server{first}, old, (*server).start)
+	w.settle()
+}
+
+// The leader and one follower commit an entry as their last act. One is emptied and keeps its witness, and the other goes back.
+func TestOneWitnessProtectsTheLastCommit(t *testing.T) {
+	for i, name := range []string{"the leader's", "the follower's"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, 20)
+			pair, behind := []*server{w.leader(), w.followers()[0]}, w.followers()[1]
+			w.load = 0
+			w.run(100 * ms)
+			old, before := w.images(), w.committed
+			behind.kill()
+			w.load = 1
+			w.step()
+			w.load = 0
+			w.until("the entry is committed", func() bool { return w.committed > before })
+			emptied, rolledBack := pair[i], pair[1-i]
+			emptied.kill()
+			rolledBack.losePower()
+			w.run(10 * ms)
+			right := w.images()
+			emptied.wipe()
+			old(rolledBack)
+			each(w.all(), (*server).start)
+			w.expectNoLeader(3 * time.Second)
+			rolledBack.expectProblem(fmt.Sprint("entry ", w.committed))
+			each([]*server{rolledBack}, (*server).kill, right, (*server).start)
+			w.load = 1
+			w.settle()
+		})
+	}
+}
+
+func TestRecoveryDoesWithoutWhatALeaderNeverCommitted(t *testing.T) {
+	w := newWorld(t, 3, 21)
+	leader, others := w.leader(), w.followers()
+	leader.cut = true
+	w.run(100 * ms)
+	leader.kill()
+	each(others, (*server).losePower)
+	w.run(10 * ms)
+	leader.cut = false
+	leader.wipe()
+	each(w.all(), (*server).start)
+	w.settle()
 }

@@ -50,7 +50,7 @@ type recovery struct {
 }
 
 func newRecovery() recovery {
-	return recovery{askedAt: never, earlier: map[uint64]bool{}, vouch: vouch{ends: map[uint64]position{}, damaged: map[uint64]bool{}}}
+	return recovery{askedAt: never, earlier: map[uint64]bool{}, vouch: vouch{ends: map[uint64]position{}, damaged: map[uint64]unreadable{}}}
 }
 
 func (s *recovery) runs(c *Core) bool { return c.trust.doubting() && c.leader == 0 }
@@ -108,6 +108,7 @@ func (c *Core) answerRecovery(m *Message) {
 		r := c.report()
 		r.To, r.Echo, r.Round, r.Reject = m.From, m.Echo, m.Round, c.leading()
 		r.Commit, r.Beat = c.state.FloorIndex, c.trust.floorTerm
+		r.Snapshot, r.Hint = c.vowed().index, c.vowed().term
 		c.nameCandidates(&r)
 		if in := c.incarnations.of(m.From); slices.Contains(c.writer.savedRoster.Known, in) {
 			r.Matched = in.Name
@@ -243,7 +244,7 @@ func (s *recovery) takeCopy(c *Core, m *Message) {
 		c.snapshot.startFetch(c, m.From, m.Index+1)
 		s.askedAt = never
 	case len(m.Entries) == 0 || !c.log.holds(m.position()) || c.log.weightAfter(c.writer.synced) > maxBacklog:
-		s.vouch.damaged[m.From] = len(m.Entries) == 0 && m.Hint != 0
+		s.vouch.noteDamage(m)
 		s.source = 0 // the next round shows what is left
 	default:
 		m.Kind = KindAppend

@@ -135,7 +135,7 @@ func TestCommittedEntryIsNeverSkipped(t *testing.T) {
 	b.start()
 	c.cut = false
 	w.expectNoLeader(3 * time.Second)
-	if b.expectProblem("waits for a server that has them"); b.core.Vouch() == nil {
+	if b.expectProblem("waits for a server that has them"); b.core.Vouch(time.Time{}) == nil {
 		t.Error("a vouch was taken for a damaged disk")
 	}
 	a.start()
@@ -357,7 +357,7 @@ func TestADamagedEntryThatWipedServersMayHaveHad(t *testing.T) {
 						if !strings.Contains(advice, fmt.Sprint("server ", s.id, " ")) || strings.Count(advice, "server ") != len(wiped) {
 							t.Fatalf("the leader does not name just the wiped servers: %s", leader.core.Status().Problem)
 						}
-						w.must(s.core.Vouch())
+						s.vouch()
 					}
 				}
 				w.settle()

@@ -26,6 +26,8 @@ type trust struct {
 	doubt string
 	// witnessed is how far the log had come by the witness's word, if the disk does not agree with that.
 	witnessed extent
+	// vowed is the last entry for which a commit may rest on this server's word, by the witness, or zero.
+	vowed position
 	// floorTerm is the term of the state's FloorIndex, or zero if that is not known.
 	floorTerm uint64
 }
@@ -39,6 +41,7 @@ func (t *trust) begin(c *Core, reason string) {
 	c.logger.Info("the disk can be trusted", "because", reason, "term", c.state.Term, "last", c.log.last().index)
 	c.state.TermFloor, c.state.FloorIndex, c.state.Lost = c.state.Term, 0, false
 	t.pending, t.floorTerm, c.writer.next.trusts = true, 0, true
+	c.noteLead(position{}) // it may be of another history
 }
 
 func (t *trust) finish(c *Core) {

@@ -235,7 +235,7 @@ func TestVouchStandsInForALostMember(t *testing.T) {
 	}
 	w.expectNoLeader(time.Second)
 	for _, s := range w.all()[:2] {
-		w.must(s.core.Vouch())
+		s.vouch()
 	}
 	w.settle()
 }
@@ -254,7 +254,7 @@ func TestServerStopsWhenAWrongVouchLostItsEntries(t *testing.T) {
 	for index := c.applied + 1; index <= w.committed; index++ { // the operator accepts the loss
 		delete(w.history, index)
 	}
-	w.must(b.core.Vouch())
+	b.vouch()
 	w.settle()
 	clear(w.history)
 	a.start()

@@ -12,27 +12,56 @@ import (
 // vouchWait is how long the other servers have to report after a vouch.
 const vouchWait = 500 * time.Millisecond
 
+// termLeap is more terms than a history that is given up can have gone through.
+const termLeap = 1 << 20
+
 // vouch lets a recovery end without the servers that do not answer, and in spite of lost writes. It gives up
 // nothing that another disk still has: the server first copies the freshest log that it has heard of.
 // Otherwise a majority of vouched servers could elect one of themselves, and overwrite that log.
+//
+// A server that is away may have a history that the vouch gives up, in terms that no disk here knows of. To Raft its log
+// would be the fresher one, and would replace the new history. So the term leaps, as the vouch takes effect.
 type vouch struct {
 	given            bool
 	givenAt, retryAt time.Duration
+	// wallTerm is the time of the vouch in milliseconds. A higher term is always safe, and this one also passes
+	// the leap of an earlier vouch that these disks do not know of.
+	wallTerm uint64
 	// ends has where each server's log ended in its latest report, of whatever round.
 	ends map[uint64]position
 	// damaged has the servers whose logs have been copied up to an entry that they cannot read.
-	damaged map[uint64]bool
+	damaged map[uint64]unreadable
+}
+
+type unreadable struct {
+	index     uint64
+	committed bool // as far as its server knows
+}
+
+// noteDamage takes the answer at which a copy has ended.
+func (v *vouch) noteDamage(m *Message) {
+	if delete(v.damaged, m.From); len(m.Entries) == 0 && m.Hint != 0 {
+		v.damaged[m.From] = unreadable{m.Index + 1, m.Commit > m.Index}
+	}
+}
+
+// givesUp reports whether the vouch does without the rest of a server's log. It never drops what that knows to be committed.
+func (v *vouch) givesUp(id uint64) bool {
+	d, damaged := v.damaged[id]
+	return damaged && !d.committed
 }
 
 // Vouch takes the operator's word that the cluster may do without whatever this disk has lost.
 // The server is sure once no other is known to have a fresher log, and a write has finished.
-func (c *Core) Vouch() error {
+func (c *Core) Vouch(wall time.Time) error {
 	if c.repair.abstains {
 		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is damaged, which no word can mend (%s): start a server that has the data, "+
 			"or empty this one's folder, or restore a backup", c.id, c.problem())
 	}
 	if v := &c.recovery.vouch; c.trust.doubting() && !v.given {
 		v.given, v.givenAt, v.retryAt = true, c.time.age, c.time.age+vouchWait
+		v.wallTerm = uint64(max(wall.UnixMilli(), 0))
+		clear(v.damaged) // it may have been repaired
 	}
 	return nil
 }
@@ -51,6 +80,7 @@ func (v *vouch) tick(c *Core) {
 			s.beginCopy(c, v.fresher(c))
 		}
 	case !slices.ContainsFunc(s.unheard(c), func(id uint64) bool { _, reported := v.ends[id]; return !reported && c.present(id) }):
+		c.adoptTerm(max(c.log.last().term+termLeap, v.wallTerm))
 		c.incarnations.enterByVouch(c)
 		c.trust.begin(c, "an operator vouched for it")
 	}
@@ -63,7 +93,7 @@ func (v *vouch) isLate(c *Core) bool { return v.given && c.time.since(v.givenAt)
 func (v *vouch) fresher(c *Core) (id uint64) {
 	best := c.log.last()
 	for _, from := range slices.Sorted(maps.Keys(v.ends)) {
-		if end := v.ends[from]; !v.damaged[from] && (end.fresherThan(best) || id != 0 && end == best && !c.present(id)) {
+		if end := v.ends[from]; !v.givesUp(from) && (end.fresherThan(best) || id != 0 && end == best && !c.present(id)) {
 			id, best = from, end
 		}
 	}
@@ -72,9 +102,15 @@ func (v *vouch) fresher(c *Core) (id uint64) {
 
 // problem says why a vouch has had no effect, if only the operator can change that.
 func (v *vouch) problem(c *Core) string {
-	if id := v.fresher(c); v.given && id != 0 && !c.present(id) {
+	switch id := v.fresher(c); {
+	case !v.given || id == 0:
+	case !c.present(id):
 		return fmt.Sprintf("and though it is vouched for, it waits for server %d, which had a fresher log and no longer answers. "+
 			"If that disk is gone for good, restart this server and vouch again", id)
+	case v.damaged[id].index > c.state.Commit:
+		return fmt.Sprintf("and though it is vouched for, it waits for server %d, whose committed entry %d is damaged. Start a server that has that entry, "+
+			"or restore a backup. To give up entries %[2]d to %[3]d and their confirmed events, stop server %[1]d, restart this server and vouch again",
+			id, v.damaged[id].index, v.ends[id].index)
 	}
 	return ""
 }

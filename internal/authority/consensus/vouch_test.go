@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -26,7 +28,7 @@ func TestServerStopsWhenItsSnapshotIsOfAHistoryThatWasGivenUp(t *testing.T) {
 		delete(w.history, index)
 	}
 	w.committed = c.applied
-	w.must(b.core.Vouch())
+	b.vouch()
 	w.until("the others have a leader", func() bool { return w.leader() != nil })
 	clear(w.history)
 	a.start()
@@ -52,7 +54,7 @@ func TestVouchKeepsTheFreshestLog(t *testing.T) {
 	for _, size := range []int{3, 5} { // of five, the last stays down, so no round is ever complete
 		w := newWorld(t, size, 17)
 		stale, _ := w.oldMajority()
-		each(stale, func(s *server) { w.must(s.core.Vouch()) })
+		each(stale, func(s *server) { s.vouch() })
 		w.settle()
 	}
 }
@@ -62,9 +64,90 @@ func TestVouchWaitsForAFresherLogThatHasFallenSilent(t *testing.T) {
 	stale, sound := w.oldMajority()
 	w.run(time.Second)
 	sound.kill()
-	each(stale, func(s *server) { w.must(s.core.Vouch()) })
+	each(stale, func(s *server) { s.vouch() })
 	w.expectNoLeader(3 * time.Second)
 	stale[0].expectProblem("server 4, which had a fresher log")
 	sound.start()
+	w.settle()
+}
+
+func (s *server) vouch() {
+	s.w.t.Helper()
+	s.w.must(s.core.Vouch(time.Time{}))
+}
+
+// giveUpHistory has the world forget what was committed after an index.
+func (w *world) giveUpHistory(after uint64) {
+	maps.DeleteFunc(w.history, func(index uint64, _ uint32) bool { return index > after })
+	w.committed = after
+	clear(w.leaders)
+}
+
+// The third server has later terms than the old disks, and no longer has the entries at which the histories part.
+func TestHistoryThatWasGivenUpNeverReplacesTheNewOne(t *testing.T) {
+	for _, name := range []string{"after a power cut", "beside running servers", "that began with a vouch too"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, 19)
+			kept, away := w.all()[:2], w.servers[3]
+			w.load = 0
+			w.run(100 * ms)
+			old, parted := w.images(), w.committed
+			var wall time.Time // wrong, unless it is needed
+			if w.load = 1; name == "that began with a vouch too" {
+				wall = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+				w.blackout()
+				each(w.all()[1:], (*server).start, func(s *server) { w.must(s.core.Vouch(wall)) })
+				w.settle()
+				w.servers[1].start()
+				wall = wall.Add(time.Minute)
+			}
+			for range 8 {
+				w.settle()
+				each([]*server{w.leader()}, (*server).kill, (*server).start)
+			}
+			w.run(5 * time.Second)
+			each(w.all(), (*server).takeSnapshot)
+			w.until("the log begins late", func() bool { return away.core.log.base.index > parted+3000 })
+			w.run(100 * ms)
+			away.kill()
+			each(kept, (*server).losePower, old)
+			w.run(10 * ms)
+			w.giveUpHistory(parted)
+			each(kept, (*server).start, func(s *server) { w.must(s.core.Vouch(wall)) })
+			w.settle()
+
+			if name == "after a power cut" {
+				w.blackout()
+				each(kept, (*server).start)
+			}
+			away.ownHistory = true
+			away.start()
+			w.until("the server with the old history stops", func() bool { return away.err != nil })
+			if !strings.Contains(away.err.Error(), "lacks entries committed here") {
+				t.Error(away.err)
+			}
+			w.settle()
+			each(kept, func(s *server) { w.must(s.err) })
+		})
+	}
+}
+
+func TestVouchDoesNotDropCommitsBehindADamagedEntry(t *testing.T) {
+	w := newWorld(t, 3, 20)
+	old := w.images()
+	w.run(time.Second)
+	w.blackout()
+	stale, source, damaged := w.all()[:2], w.servers[3], w.committed-500
+	source.damageEntry(damaged)
+	each(stale, old)
+	each(w.all(), (*server).start)
+	each(stale, (*server).vouch)
+	w.expectNoLeader(3 * time.Second)
+	stale[0].expectProblem(fmt.Sprintf("To give up entries %d to %d", damaged, source.core.log.last().index))
+
+	source.kill()
+	w.run(10 * ms)
+	w.giveUpHistory(damaged - 1)
+	each(stale, (*server).kill, (*server).start, (*server).vouch)
 	w.settle()
 }

@@ -17,11 +17,16 @@ import (
 //	commit's term, last's index and term, term and founding as u64, CRC-32C of both lines u32
 //
 // Earlier releases read and write only the first line, which makes a second one fail its checksum.
+//
+// A third line is written apart from those, whenever the server commits as the leader:
+//
+//	that commit's index and term as u64, CRC-32C u32
 const (
 	witnessName    = "witness"
 	witnessVersion = 1
 	firstLineSize  = 1 + 4*8 + 4
 	witnessSize    = firstLineSize + 5*8 + 4
+	leadSize       = 2*8 + 4
 )
 
 // witnessRecord names the last synced write that the server may have told anyone about. It outlives the
@@ -65,9 +70,10 @@ func (t witnessRecord) agrees(m wal.Mark) bool {
 }
 
 type witness struct {
-	fs     disk.FS
-	file   disk.File
-	roster disk.File // nil until it is first written
+	fs       disk.FS
+	file     disk.File
+	roster   disk.File      // nil until it is first written
+	leadLine [leadSize]byte // keepLead's buffer
 }
 
 func (w *witness) close() error {
@@ -129,14 +135,28 @@ func (w *witness) record(t witnessRecord) error {
 		}
 		b = le.AppendUint32(b, witnessSum(b))
 	}
-	return w.write(b)
+	return w.write(b, 0)
+}
+
+func (w *witness) keepLead(commit position) error {
+	b := le.AppendUint64(le.AppendUint64(w.leadLine[:0], commit.index), commit.term)
+	return w.write(le.AppendUint32(b, crc32.Checksum(b, castagnoli)), witnessSize)
+}
+
+// lead returns what keepLead was last given, or zero.
+func (w *witness) lead() position {
+	var b [leadSize]byte
+	if n, _ := w.file.ReadAt(b[:], witnessSize); n < leadSize || le.Uint32(b[16:]) != crc32.Checksum(b[:16], castagnoli) {
+		return position{}
+	}
+	return position{le.Uint64(b[:]), le.Uint64(b[8:])}
 }
 
 // forget leaves the next run unsure.
-func (w *witness) forget() error { return w.write(make([]byte, witnessSize)) }
+func (w *witness) forget() error { return w.write(make([]byte, witnessSize), 0) }
 
-func (w *witness) write(b []byte) error {
-	if _, err := w.file.WriteAt(b, 0); err != nil {
+func (w *witness) write(b []byte, at int64) error {
+	if _, err := w.file.WriteAt(b, at); err != nil {
 		return fmt.Errorf("writing the witness: %v", err) //nolint:errorlint // must not pass for a full log, which is retried
 	}
 	return nil
@@ -169,6 +189,13 @@ func (w *witness) checkDisk(c *Core, record *witnessRecord, log *wal.Log) (doubt
 	}
 	if record == nil {
 		return doubt, w.forget()
+	}
+	c.trust.vowed = record.last
+	if lead := w.lead(); lead.term != 0 && lead.term == record.last.term {
+		c.trust.vowed = lead
+		if lead.index > record.commit.index {
+			record.commit = lead
+		}
 	}
 	c.trust.witnessed, state.Founding = record.extent, cmp.Or(state.Founding, record.founding)
 	if record.term > state.Term { // a candidate and its voter may both have lost the term, and it must not be won again

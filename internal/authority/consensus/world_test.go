@@ -67,6 +67,7 @@ type server struct {
 
 	cut, mute, paused, frozen bool
 	syncFails                 bool // one was set to, so one start may fail
+	ownHistory                bool // what it applies was given up, and is not compared
 	delay, syncTime           time.Duration
 	fetchTime, applyTime      time.Duration
 	drift                     time.Duration // what the clock gains in a step
@@ -467,6 +468,9 @@ func (s *server) Apply(entries []Entry) {
 
 func (s *server) checkHistory() {
 	w := s.w
+	if s.ownHistory {
+		return
+	}
 	if digest, known := w.history[s.applied]; known && digest != s.digest {
 		w.t.Fatalf("server %d has another history at entry %d", s.id, s.applied)
 	}
