@@ -47,11 +47,11 @@ func (t *track) unequalCopies(victims []*process) {
 	const most = fillerStreams * 3 / 4
 	eachStream(0, fillerStreams, writeFiller)
 	time.Sleep(2 * time.Second)
-	freeze(victims)
+	resume := freeze(victims)
 	eachStream(0, most, trim)
 	time.Sleep(rewriteTime)
 	eachStream(most, most+1, trim)
-	t.restart(syscall.SIGKILL, victims) // after so long a pause, old heartbeats would make them say that they are ready
+	resume()
 	time.Sleep(rewriteTime)
 	t.restart(syscall.SIGKILL, t.peers())
 	t.linger()

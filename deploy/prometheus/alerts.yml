@@ -35,8 +35,12 @@ groups:
           summary: "Storage set {{ $labels.set }} has stopped, so its shards take no appends."
           runbook: docs/runbook.md#driftproofsetstopped
 
+      # A leader that does not count the spare nodes is taken to need a majority of all that the set lists.
       - alert: DriftproofNoSpareStorageNode
-        expr: max by (job, set) (driftproof_set_nodes_well) <= floor(max by (job, set) (driftproof_set_nodes{set!="0"} > 1) / 2) + 1
+        expr: >-
+          (max by (job, set) (driftproof_set_spare_nodes)
+          or max by (job, set) (driftproof_set_nodes_well) - floor(max by (job, set) (driftproof_set_nodes) / 2) - 1) <= 0
+          and max by (job, set) (driftproof_set_nodes{set!="0"}) > 1
         for: 10m
         labels: {severity: page}
         annotations:

@@ -452,6 +452,22 @@ tests:
               summary: "One more failure would leave storage set 1 without a majority."
               runbook: docs/runbook.md#driftproofnosparestoragenode
 
+  - name: NoSpareStorageNodeDuringAReplacement
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_set_nodes{job="driftproof",instance="a",set="1"}', values: '4x90'}
+      - {series: 'driftproof_set_nodes_well{job="driftproof",instance="a",set="1"}', values: '3x29 2x60'}
+      - {series: 'driftproof_set_spare_nodes{job="driftproof",instance="a",set="1"}', values: '1x29 0x60'}
+    alert_rule_test:
+      - {alertname: DriftproofNoSpareStorageNode, eval_time: 29m}
+      - alertname: DriftproofNoSpareStorageNode
+        eval_time: 41m
+        exp_alerts:
+          - exp_labels: {job: driftproof, set: "1", severity: page}
+            exp_annotations:
+              summary: "One more failure would leave storage set 1 without a majority."
+              runbook: docs/runbook.md#driftproofnosparestoragenode
+
   - name: ShardsUnownedAndConsumersBehind
     interval: 1m
     input_series:

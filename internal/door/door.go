@@ -60,7 +60,7 @@ type Voter interface {
 	KeepPassSecret(secret []byte)
 	// Overloaded reports whether the server has lately been short of time to apply the log.
 	Overloaded() bool
-	// Whole says why the server still lacks events from before it started, or returns nil.
+	// Whole says why the server may lack what the cluster had a moment ago, or returns nil. It may wait for the leader.
 	Whole() error
 }
 

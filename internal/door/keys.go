@@ -72,6 +72,15 @@ func (d *Door) AuthenticateAfresh(ctx context.Context, secret string) (*pb.Key, 
 	return d.keys.ask(ctx, sha256.Sum256([]byte(secret)))
 }
 
+// Remembers reports whether a secret was good when the door last checked it, and has not been barred since.
+// That proves nothing: the key may have been revoked while the door heard no server.
+func (d *Door) Remembers(secret string) bool {
+	d.keys.mu.Lock()
+	defer d.keys.mu.Unlock()
+	known, ok := d.keys.known[sha256.Sum256([]byte(secret))]
+	return ok && d.checkNotBarred(known.key) == nil
+}
+
 func (k *keys) ask(ctx context.Context, hash [sha256.Size]byte) (*pb.Key, error) {
 	d := k.door
 	req := &pb.Request{Body: &pb.Request_Authenticate{Authenticate: &pb.AuthenticateRequest{Hash: hash[:]}}}
@@ -105,9 +114,13 @@ func (k *keys) forget(hash [sha256.Size]byte) {
 }
 
 func (k *keys) expire(now int64) {
+	inTouch := k.door.InTouch()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(k.known) <= maxKeptKeys {
+		if !inTouch { // it could not learn them again, and a scrape needs one to find that out
+			return
+		}
 		now -= keptKeyBeats
 	}
 	maps.DeleteFunc(k.known, func(_ [sha256.Size]byte, known knownKey) bool { return now > known.until })

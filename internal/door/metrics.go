@@ -17,7 +17,7 @@ func (d *Door) Metrics() metrics.Collector {
 		conns := len(d.conns)
 		d.mu.Unlock()
 
-		m.Flag("door_in_touch", "1 if the door has lately heard from a leader.", d.InTouch())
+		d.CollectInTouch(m)
 		m.Flag("door_slow", "1 if the door is much slower than its peers, and tells its clients to leave.", d.LeaveWithinMs() > 0)
 		m.Gauge("door_connections", "Clients' connections.", float64(conns))
 		m.Gauge("door_connections_limit", "The most connections that the door takes.", float64(d.maxConns))
@@ -26,4 +26,9 @@ func (d *Door) Metrics() metrics.Collector {
 		m.Counter("door_datagrams_total", datagrams, d.strayDatagrams.Load(), "pass", "invalid")
 		d.bundler.Collect(m)
 	}
+}
+
+// CollectInTouch gives the one figure that is no secret.
+func (d *Door) CollectInTouch(m metrics.Sink) {
+	m.Flag("door_in_touch", "1 if the door has lately heard from a leader.", d.InTouch())
 }

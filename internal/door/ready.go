@@ -2,18 +2,31 @@ package door
 
 import (
 	"errors"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/door/upstream"
 )
 
-var errNoLeader = errors.New("the door is not in touch with a leader")
+var (
+	errNoLeader = errors.New("the door is not in touch with a leader")
+	errJustWoke = errors.New("the node has just woken from a pause, and has yet to hear from a leader")
+)
 
 // InTouch reports whether the door has lately heard from a leader.
 func (d *Door) InTouch() bool { return d.upstream.InTouch() }
+
+// ReachesAServer reports whether the door has lately heard from any server.
+func (d *Door) ReachesAServer() bool {
+	return slices.ContainsFunc(d.upstream.View().Links, func(l upstream.LinkView) bool { return l.Alive })
+}
 
 // Ready says why clients should not be sent to this door now, or a restart not go on to the next node, or returns nil.
 func (d *Door) Ready() error {
 	switch {
 	case !d.InTouch():
 		return errNoLeader
+	case d.upstream.JustWoke():
+		return errJustWoke
 	case d.cfg.Server != 0 && !d.upstream.View().Serves(d.cfg.Server):
 		return errors.New("the server has not caught up with the leader")
 	case d.cfg.Voter != nil:
@@ -27,6 +40,9 @@ func (d *Door) Lists(node uint64) (bool, error) {
 	listed, known := d.bundler.Lists(node)
 	if !known || !d.InTouch() {
 		return false, errNoLeader
+	}
+	if d.upstream.JustWoke() {
+		return false, errJustWoke
 	}
 	return listed, nil
 }

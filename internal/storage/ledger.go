@@ -29,6 +29,7 @@ type ledger struct {
 	windows      []*heldWindow
 	term         uint64
 	fedAt        clock.Instant
+	recent       recentEnds
 	// Every bundle that counted through this index has been synced here, or is in a run.
 	logged uint64
 	// sealable is the planner's latest word.
@@ -108,6 +109,7 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 		// Runs of version 1 become known to be of this history as the log is replayed.
 		changed = changed || len(s.catalog.Runs().From(undigested)) > len(s.catalog.Runs().From(s.chain.Undigested))
 	}
+	s.recent.note(s.chain.Known, s.cfg.Clock.Boot())
 	if state != nil {
 		s.erasure.follow(state.GetErasure(), false)
 		s.state, s.chain.Sealed, s.chain.Cuts[state.GetSealed()] = state, state.GetSealed(), state.GetSealedDigest()

@@ -19,6 +19,8 @@ type Health struct {
 	Full    []uint32 // the sets with no majority that has disk space
 	Stopped []uint32 // those, and the others that cannot take their shards' appends
 	Reasons []string // about sets, and about nodes that are not servers
+	// Spare says for each of Sets how many more of its nodes may fail, whichever they are.
+	Spare []int
 	// MergeBacklogs is by set, or nil.
 	MergeBacklogs []uint32
 	// Programs is set only for a status.
@@ -49,6 +51,7 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 				h.Reasons = append(h.Reasons, fmt.Sprintf("storage node %d of set %d: %s", m.GetId(), v.ID, node.Problem))
 			}
 		}
+		h.Spare = append(h.Spare, spareNodes(v, set, reports))
 		switch q := sets.QuorumOf(v); {
 		case !v.OnServers && !q.Met(sets.Receipts(answering)):
 			if set.Problem = sets.NoMajority; v.Drained {
@@ -72,6 +75,20 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 		h.Reasons = append(h.Reasons, fmt.Sprintf("set %d: %s", v.ID, set.Problem))
 	}
 	return h
+}
+
+// spareNodes goes by the rule for appends, which need a majority of the members and one of the next members.
+// A node that is joining stores bundles while it copies. It is negative if a majority is already lost.
+func spareNodes(v sets.View, set *pb.StorageSet, reports map[uint64]sets.Report) int {
+	counts := map[uint64]bool{}
+	for i, m := range sets.Nodes(v) {
+		node, r := set.Nodes[i], reports[m.GetId()]
+		counts[m.GetId()] = node.GetProblem() == "" || node.GetRole() == pb.NodeJoining && node.GetProblem() != monitor.LacksReserve && v.OnlyCopies(m, r)
+	}
+	beyondMajority := func(list []*pb.SetMember) int {
+		return len(slices.DeleteFunc(slices.Clone(list), func(m *pb.SetMember) bool { return !counts[m.GetId()] })) - (len(list)/2 + 1)
+	}
+	return min(beyondMajority(v.GetMembers()), beyondMajority(sets.Target(v)))
 }
 
 // isNewsAfter reports whether doors must be told. old may be nil.
@@ -100,7 +117,7 @@ func (c *Controller) FreshHealth(ctx context.Context) Health {
 
 // Collect gives the figures that only the leader has, since it polls every node.
 func (h *Health) Collect(m metrics.Sink) {
-	for _, set := range h.Sets {
+	for i, set := range h.Sets {
 		id := fmt.Sprint(set.GetId())
 		whole, bytes := 0, uint64(0)
 		for _, node := range set.GetNodes() {
@@ -110,6 +127,9 @@ func (h *Health) Collect(m metrics.Sink) {
 		}
 		m.Gauge("set_nodes", "Nodes that a storage set lists. Only the leader reports on sets.", float64(len(set.GetNodes())), "set", id)
 		m.Gauge("set_nodes_well", "Those of a set's nodes that are whole and working copies.", float64(whole), "set", id)
+		if h.Judged {
+			m.Gauge("set_spare_nodes", "How many more of a set's nodes may fail before it loses a majority.", float64(max(h.Spare[i], 0)), "set", id)
+		}
 		m.Gauge("set_slots", "How many of the 256 slots send their appends to a set.", float64(set.GetSlots()), "set", id)
 		m.Gauge("set_sealed_bytes", "Size of one copy of a set's sealed history.", float64(bytes), "set", id)
 		m.Flag("set_stopped", "1 if a set cannot take its shards' appends, for lack of nodes or of disk space.", sets.Stopped(set), "set", id)

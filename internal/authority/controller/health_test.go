@@ -24,3 +24,38 @@ func TestASetWithFailedDisksIsCalledStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestSpareNodesGoByBothListsOfMembers(t *testing.T) {
+	for name, c := range map[string]struct {
+		members, next []uint64
+		dead          uint64
+		want          int
+	}{
+		"sound":                     {[]uint64{1, 2, 3}, nil, 0, 1},
+		"one dead":                  {[]uint64{1, 2, 3}, nil, 1, 0},
+		"five with one dead":        {[]uint64{1, 2, 3, 4, 5}, nil, 1, 1},
+		"replacing a live node":     {[]uint64{1, 2, 3}, []uint64{2, 3, 11}, 0, 1},
+		"replacing a dead node":     {[]uint64{1, 2, 3}, []uint64{2, 3, 11}, 1, 0},
+		"replacing with a dead one": {[]uint64{1, 2, 3}, []uint64{2, 3, 11}, 11, 0},
+		"removing":                  {[]uint64{1, 2, 3}, []uint64{11, 12, 13}, 0, 1},
+	} {
+		v, reports := sets.View{ID: 1, SetState: new(pb.SetState)}, map[uint64]sets.Report{}
+		list := func(ids []uint64) (members []*pb.SetMember) {
+			for _, id := range ids {
+				report := &pb.NodeReport{Incarnation: 1, FreeBytes: 1 << 40}
+				if id < 10 { // the others have yet to copy the set
+					report.Sets = []*pb.SetReport{{Set: 1}}
+				}
+				if id == c.dead {
+					report = nil
+				}
+				members, reports[id] = append(members, &pb.SetMember{Id: id, Incarnation: 1}), sets.Report{NodeReport: report}
+			}
+			return members
+		}
+		v.Members, v.Next = list(c.members), list(c.next)
+		if got := judgeSets([]sets.View{v}, nil, reports).Spare[0]; got != c.want {
+			t.Errorf("%s: %d nodes are spare, and not %d", name, got, c.want)
+		}
+	}
+}

@@ -108,6 +108,8 @@ type Replica struct {
 	backups           atomic.Uint64 // sent in full
 	replayed          atomic.Uint64 // the commit index that the disk had at the start
 	beats, freshUntil atomic.Int64  // the second is the beat until which the last barrier counts as recent
+
+	barrierBegan atomic.Pointer[clock.Instant] // of the last that passed, by the clock that counts suspension
 }
 
 // Start opens the replica's files and joins the cluster. It registers its services on cfg.Net.

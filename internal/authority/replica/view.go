@@ -54,20 +54,21 @@ func (r *Replica) barrier(ctx context.Context) error {
 	}
 	ctx, cancel := clock.WithTimeout(ctx, r.cfg.Clock, catchUpTimeout)
 	defer cancel()
-	began := r.beats.Load()
+	began, beganAt := r.beats.Load(), r.cfg.Clock.Boot()
 	index, err := r.node.ReadIndex(ctx)
 	if err != nil {
 		return r.unavailable("cannot confirm with a majority that it is up to date: see `driftproof status`")
 	}
 	if err = r.waitApplied(ctx, index); err == nil {
 		r.freshUntil.Store(began + freshBeats)
+		r.barrierBegan.Store(&beganAt)
 	}
 	return err
 }
 
 // keepingUp reports whether a barrier has passed lately.
 func (r *Replica) keepingUp() bool {
-	return r.raft.Load().Serving() && r.beats.Load() < r.freshUntil.Load()
+	return r.raft.Load().Serving() && r.beats.Load() < r.freshUntil.Load() && r.passedLately()
 }
 
 func (r *Replica) waitApplied(ctx context.Context, index uint64) error {

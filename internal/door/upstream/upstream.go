@@ -66,6 +66,7 @@ type Upstream struct {
 	numbers  atomic.Uint64
 	diskFull atomic.Bool
 	load     atomic.Uint64
+	pauses   pauses
 	// appliedVersion is the highest that a leader's state has had, and barredKeys are those of the latest leader.
 	appliedVersion atomic.Uint32
 	barredKeys     atomic.Pointer[[]uint64]
@@ -226,6 +227,7 @@ func (u *Upstream) checkDisks() {
 // OnBeat must be called once in each wire.Beat, with the count of beats so far.
 func (u *Upstream) OnBeat(now int64) {
 	u.beats.Store(now)
+	u.pauses.onBeat(u.cfg.Clock.Boot())
 	u.mu.Lock()
 	for _, l := range u.links {
 		l.onBeat()

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
@@ -8,11 +9,40 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/driftproof/driftproof/internal/metrics"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
 )
 
 // maxScrapes bounds the scrapes that are served at once.
 const maxScrapes = 4
+
+// unchecked stands for a key that no server could check.
+var unchecked = new(pb.Key)
+
+// metricsPage checks the key with a server at each scrape. A door that is cut off cannot know that a key is still good.
+// So it gives one that it remembers only the fact that it is cut off, which /readyz tells anyone.
+func (c Config) metricsPage() http.Handler {
+	whole, cutOff := serveMetrics(c.Metrics), prometheus.NewRegistry()
+	cutOff.MustRegister(metrics.Collector(c.Door.CollectInTouch))
+	authenticate := func(ctx context.Context, secret string) (*pb.Key, error) {
+		if !c.Door.ReachesAServer() && c.Door.Remembers(secret) { // the scrape may not wait for the check to fail
+			return unchecked, nil
+		}
+		key, err := c.Door.AuthenticateAfresh(ctx, secret)
+		if pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE && !c.Door.InTouch() && c.Door.Remembers(secret) {
+			return unchecked, nil
+		}
+		return key, err
+	}
+	return authenticated(authenticate, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if keyOf(r.Context()) == unchecked {
+			promhttp.HandlerFor(cutOff, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+			return
+		}
+		whole.ServeHTTP(w, r)
+	}))
+}
 
 // serveMetrics shows each key the series that are within its prefix.
 func serveMetrics(all prometheus.Gatherer) http.Handler {

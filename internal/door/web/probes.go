@@ -7,7 +7,7 @@ import (
 
 // serveProbes adds what every kind of node shows of itself.
 func (c Config) serveProbes(mux *http.ServeMux, ready func() error) {
-	mux.Handle("GET /metrics", authenticated(c.Door.AuthenticateAfresh, serveMetrics(c.Metrics)))
+	mux.Handle("GET /metrics", c.metricsPage())
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("alive\n")) })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := ready(); err != nil {

@@ -57,10 +57,13 @@ func (mon *Monitor) free() uint64 {
 func (mon *Monitor) Ready(listed func() (bool, error)) error {
 	report, _ := mon.node.Report(context.Background())
 	problem := cmp.Or(mon.network.Problem(), report.GetProblem(), mon.node.Lack())
-	if problem == "" && len(report.GetSets()) == 0 {
-		if is, err := listed(); err != nil {
+	if problem == "" {
+		switch is, err := listed(); {
+		case err != nil && len(report.GetSets()) > 0: // its ledger may be of any age
+			problem = "cannot tell whether it has all its events: " + err.Error()
+		case err != nil:
 			problem = "has no events, and cannot tell whether it should: " + err.Error()
-		} else if is {
+		case is && len(report.GetSets()) == 0:
 			problem = "has yet to copy the events of its set"
 		}
 	}

@@ -1,0 +1,15 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAServerIsNotReadyOnWhatItHeardBeforeAPause(t *testing.T) {
+	r := startAlone(t)
+	must(0, r.node.Stop()) // from here on it hears nothing new, and keeps its last view of Raft
+	r.barrierBegan.Store(new(r.cfg.Clock.Boot().Add(-8 * time.Second)))
+	if r.Whole() == nil {
+		t.Error("the server is ready, and has not heard from a majority for 8 s")
+	}
+}
