@@ -129,6 +129,8 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 		}
 	case 2*writing <= voters:
 		down = fmt.Sprintf("only %d of the %d voting servers are with the leader and have a disk that answers", writing, voters)
+	case leader.GetProblem() == sets.CommitsNothing:
+		down = "the leader can commit nothing"
 	case diskFull:
 		down = "appends are refused for lack of disk space: trim streams or add space"
 	case slices.ContainsFunc(status.GetSets(), sets.Stopped):

@@ -22,3 +22,13 @@ func TestTheStatusIsDownWhileMostDisksHang(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStatusIsDownWhileTheLeaderCommitsNothing(t *testing.T) {
+	var views []*pb.ClusterStatus
+	for _, problem := range []string{sets.CommitsNothing, "", ""} {
+		views = append(views, &pb.ClusterStatus{Leader: 1, Term: 4, Members: []*pb.MemberStatus{{Term: 4, Problem: problem}}})
+	}
+	if got := judge([]*pb.Member{{Id: 1}, {Id: 2}, {Id: 3}}, views, false).GetHealth(); got != "down" {
+		t.Errorf("the cluster is %s", got)
+	}
+}

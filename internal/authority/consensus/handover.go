@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (
@@ -32,6 +34,7 @@ type handover struct {
 	nextAt    time.Duration
 	backoff   time.Duration
 	retiring  bool
+	progress  progress
 }
 
 // mustHandOver reports whether this server cannot go on leading.
@@ -50,7 +53,7 @@ func (a *applier) backlog(c *Core) uint64 {
 
 // unfit reports whether others should rather lead.
 func (c *Core) unfit() bool {
-	return c.mustHandOver() || c.handover.retiring || c.speed.rating.Slow ||
+	return c.mustHandOver() || c.handover.retiring || c.speed.rating.Slow || c.handover.progress.gaveUpWithin(c, discreditFor) ||
 		c.time.since(c.writer.stuckAt) < time.Second || c.applier.backlog(c) > unfitBacklog
 }
 
@@ -77,19 +80,41 @@ func (h *handover) tick(c *Core) {
 	if to == 0 || c.writer.stuck(c) && c.match(to) <= c.writer.synced {
 		return
 	}
+	h.startAndBackOff(c, to, rest, cmp.Or(c.problem(), "it is much slower than its peers"))
+}
+
+func (h *handover) startAndBackOff(c *Core, to uint64, rest time.Duration, because string) {
 	if c.time.since(h.nextAt) > maxBackoff {
 		h.backoff = 0
 	}
 	h.backoff = min(max(2*h.backoff, firstBackoff), maxBackoff)
 	h.nextAt = c.time.age + h.backoff
-	c.logger.Warn("handing leadership over", "to", to, "because", cmp.Or(c.problem(), "it is much slower than its peers"))
+	c.logger.Warn("handing leadership over", "to", to, "because", because)
 	h.start(c, to, rest)
 }
 
+// GiveWay starts a handover to one of the servers that the application finds better placed to lead, if any is
+// eligible. It backs off as an unfit leader does, so call it for as long as the reason holds.
+func (c *Core) GiveWay(better []uint64, because string) {
+	if h := &c.handover; c.leading() && h.to == 0 && c.time.age >= h.nextAt {
+		voters := slices.DeleteFunc(c.otherVoters(), func(id uint64) bool { return !slices.Contains(better, id) || c.whyUnreliable(id) != "" })
+		if to := c.successorAmong(voters); to != 0 {
+			h.startAndBackOff(c, to, 0, because)
+		}
+	}
+}
+
+// GiveWay is Core.GiveWay. It does not wait for the handover.
+func (n *Node) GiveWay(better []uint64, because string) {
+	n.run(func(clock.Instant) { n.core.GiveWay(better, because) })
+}
+
 // successor returns the eligible voter with the longest log, or zero.
-func (c *Core) successor() (best uint64) {
+func (c *Core) successor() uint64 { return c.successorAmong(c.otherVoters()) }
+
+func (c *Core) successorAmong(voters []uint64) (best uint64) {
 	var longest uint64
-	for _, id := range c.otherVoters() {
+	for _, id := range voters {
 		if match := c.match(id); c.eligible(id) && match > longest {
 			best, longest = id, match
 		}

@@ -45,3 +45,29 @@ func (h *leaderOverhead) explains(mean, peers time.Duration, rate float64, slow 
 	}
 	return explained
 }
+
+// excusedPeriods is how long one leader's word counts for what leading costs.
+const excusedPeriods = int(time.Minute / speedPeriod)
+
+// excuse puts the allowance to the test. A fault that begins in a surge looks just like the cost of leading, and only
+// another leader can show which it is. So an allowance that one leader alone has needed runs out. If the next needs it too, it stands.
+type excuse struct {
+	leader uint64
+	needed int  // how far this leader's periods that were late but for the allowance are ahead of its others
+	shared bool // an earlier leader needed it too
+	calm   int  // periods since one last did
+}
+
+// stands takes a period, and reports whether the allowance holds for it.
+func (e *excuse) stands(leader uint64, needed bool) bool {
+	if leader != e.leader {
+		*e = excuse{leader: leader, shared: e.shared || e.needed >= excusedPeriods/2}
+	}
+	if !needed {
+		e.needed, e.calm = max(e.needed-1, 0), e.calm+1
+		e.shared = e.shared && e.calm < excusedPeriods
+		return true
+	}
+	e.needed, e.calm = min(e.needed+1, excusedPeriods+2*ratingPeriods), 0
+	return e.shared || e.needed < excusedPeriods
+}

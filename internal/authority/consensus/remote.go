@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -32,6 +33,7 @@ type remote struct {
 	cancel        context.CancelFunc
 	inbound       map[transport.Service]net.Conn
 	unanswered    int // ticks since the first message that nothing has followed; zero if there is none
+	watch         bulkWatch
 }
 
 // remote needs n.mu.
@@ -50,7 +52,7 @@ func (n *Node) remote(id uint64) *remote {
 
 func (r *remote) send(m *Message) {
 	r.unanswered = max(r.unanswered, 1)
-	if m.Bulk() {
+	if r.watch.sent(m); m.Bulk() {
 		r.bulk.send(m)
 	} else {
 		r.control.send(m)
@@ -67,6 +69,7 @@ func (n *Node) updateRemotes() {
 		}
 	}
 	for id, r := range n.remotes {
+		r.redialStalledBulk()
 		member := find(members, id) != nil
 		if r.unanswered > 0 || !member && len(r.inbound) == 0 {
 			r.unanswered++
@@ -81,6 +84,16 @@ func (n *Node) updateRemotes() {
 			r.cancel()
 			delete(n.remotes, id)
 		}
+	}
+}
+
+func (r *remote) redialStalledBulk() {
+	out, in := r.watch.tick()
+	if out {
+		r.bulk.hangUp()
+	}
+	if conn := r.inbound[transport.RaftBulk]; in && conn != nil {
+		go conn.Close() // closing TLS may block
 	}
 }
 
@@ -100,7 +113,11 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 		if old != nil {
 			go old.Close() // closing TLS may block
 		}
-		if err := n.receive(newDecoder(conn), from, r); errors.Is(err, wire.ErrGarbled) || errors.Is(err, wire.ErrVersion) {
+		var source io.Reader = conn
+		if service == transport.RaftBulk {
+			source = notingReader{conn, &r.watch.arrived}
+		}
+		if err := n.receive(newDecoder(source), from, r); errors.Is(err, wire.ErrGarbled) || errors.Is(err, wire.ErrVersion) {
 			n.config.Logger.Warn("dropped a connection", "from", from, "err", err)
 		}
 		n.run(func(clock.Instant) {
@@ -135,6 +152,7 @@ func (n *Node) receive(d decoder, from uint64, r *remote) error {
 			r.control.redialNow()
 			r.bulk.redialNow()
 			for i := range batch {
+				r.watch.received(&batch[i])
 				n.core.Step(batch[i], now)
 			}
 		}) {

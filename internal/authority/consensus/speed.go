@@ -39,6 +39,7 @@ type peerSpeed struct {
 	// The probe of this round is unanswered since askedAt. The round is zero if none is.
 	round   uint64
 	askedAt time.Duration
+	unsent  bool          // the probe has yet to leave the Core
 	waited  time.Duration // for this period's answers
 	answers int
 	mean    time.Duration // of the last period; zero if there is none
@@ -67,6 +68,7 @@ type speed struct {
 	busy           bool
 	weight         uint64 // of the log when the period began
 	leaderOverhead leaderOverhead
+	excuse         excuse
 	// rating is that of most other voters on this server.
 	rating Rating
 }
@@ -90,7 +92,7 @@ func (s *speed) tick(c *Core) {
 	s.round, s.logEnd, s.probedAt = s.round+1, last, s.elapsed
 	for _, id := range c.otherVoters() {
 		if p := &c.peer(id).speed; p.round == 0 || s.elapsed-p.askedAt >= probeTimeout {
-			p.round, p.askedAt = s.round, s.elapsed
+			p.round, p.askedAt, p.unsent = s.round, s.elapsed, true
 			c.send(Message{Kind: KindProbe, To: id, Round: s.round})
 		}
 	}
@@ -111,12 +113,16 @@ func (s *speed) takeProbe(c *Core, m *Message) {
 	p.silent, p.owed, p.toSync, p.toApply = 0, m.Round, last, min(c.state.Commit, last)
 }
 
-// answer answers the probes for which the server has come far enough.
+// answer answers the probes for which the server has come far enough. It also times this server's own from now, when they
+// leave: the tick that called for one may be a skipped one, which has a past time.
 func (s *speed) answer(c *Core) {
 	for _, m := range c.members.GetMembers() {
 		peer := c.peers[m.Id]
 		if peer == nil {
 			continue
+		}
+		if p := &peer.speed; p.unsent {
+			p.askedAt, p.unsent = s.elapsed, false
 		}
 		if p := &peer.speed; p.owed != 0 && c.writer.synced >= min(p.toSync, c.log.last().index) && c.applier.applied >= p.toApply {
 			if c.time.frozen { // its periods do not end
@@ -158,7 +164,8 @@ func (s *speed) endPeriod(c *Core) {
 		case len(means) <= needed || p.mean == 0 || c.behind():
 			p.judge(false)
 		case id == c.leader:
-			p.judge(!s.leaderOverhead.explains(p.mean, means[needed-1], rate, p.ours.Slow))
+			explained := s.leaderOverhead.explains(p.mean, means[needed-1], rate, p.ours.Slow)
+			p.judge(!s.excuse.stands(id, explained && late(p.mean, means[needed-1])) || !explained)
 		default:
 			p.judge(late(p.mean, means[needed-1]))
 		}

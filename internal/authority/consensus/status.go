@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/driftproof/driftproof/internal/sets"
 )
 
 // View returns what the server believes now.
@@ -83,6 +85,8 @@ func (c *Core) problem() string {
 		return c.electionProblem()
 	case c.time.frozen:
 		return "its clock stands still"
+	case c.handover.progress.stalled(c):
+		return sets.CommitsNothing
 	case c.leading() && c.behindItsTerm():
 		return fmt.Sprintf("it has yet to apply %d MiB of the log", c.applier.backlog(c)>>20)
 	case c.behind():

@@ -84,6 +84,7 @@ func (c *Core) pass(d time.Duration) {
 	} else {
 		c.election.tick(c)
 	}
+	c.handover.progress.tick(c)
 	c.speed.tick(c)
 	c.recovery.tick(c)
 	c.repair.tick(c)

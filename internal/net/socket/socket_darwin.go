@@ -2,6 +2,7 @@ package socket
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,6 +14,9 @@ func Wrap(conn net.Conn) net.Conn { return conn }
 
 // Unacknowledged returns 0, which means that it cannot tell.
 func Unacknowledged(net.Conn) int { return 0 }
+
+// LimitRetransmission does nothing.
+func LimitRetransmission(net.Conn, time.Duration) {}
 
 // Poller exists only on Linux.
 type Poller struct{}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -41,6 +42,13 @@ func Unacknowledged(conn net.Conn) (n int) {
 		}
 	}
 	return n
+}
+
+// LimitRetransmission makes a connection fail once bytes have been unacknowledged for so long. It does nothing to one that is not TCP's.
+func LimitRetransmission(conn net.Conn, limit time.Duration) {
+	_ = control(innermost(conn), func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
+	})
 }
 
 type socket struct {

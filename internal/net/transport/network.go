@@ -195,6 +195,10 @@ func (n *Network) Dial(ctx context.Context, to *pb.Member, svc Service) (net.Con
 	return n.dialAddr(ctx, to, svc)
 }
 
+// retransmitFor is how long a connection for Raft may go unacknowledged. It carries messages one way, so its sender may
+// hear the other end on another while this one is blocked. TCP would then take up to minutes to notice the repair.
+const retransmitFor = 4 * time.Second
+
 func (n *Network) dialAddr(ctx context.Context, to *pb.Member, svc Service) (net.Conn, error) {
 	addr := to.GetPeerAddr()
 	ctx, cancel := clock.WithTimeout(ctx, n.config.Clock, handshakeTimeout)
@@ -203,6 +207,9 @@ func (n *Network) dialAddr(ctx context.Context, to *pb.Member, svc Service) (net
 	raw, err := n.config.Faults.Dial(ctx, n.config.Sockets, addr, fault.Servers)
 	if err != nil {
 		return nil, err
+	}
+	if svc == Raft || svc == RaftBulk {
+		socket.LimitRetransmission(raw, retransmitFor)
 	}
 	raw = socket.Wrap(raw)
 	conn, err := n.establish(ctx, raw, func() (net.Conn, error) { return n.greet(raw, to, svc) })

@@ -1,0 +1,65 @@
+package consensus
+
+import "time"
+
+// Heartbeats are small and have a connection of their own, so they may pass where entries do not.
+// A leader is therefore also judged by whether its entries are committed.
+const (
+	// A leader whose entries have got no further for stalledAfter says so, and after giveUpAfter lets the others try.
+	stalledAfter = 2 * time.Second
+	giveUpAfter  = 3 * time.Second
+	// It has the longest log, and would win the election. So it does not campaign for this long,
+	abstainFor = 3 * time.Second
+	// and is unfit for this long, which also keeps its successor from giving up in turn.
+	discreditFor = 30 * time.Second
+)
+
+// progress times the standstill of the commit index.
+type progress struct {
+	reached uint64
+	movedAt time.Duration
+	commit  uint64 // at the last tick, under any leader
+
+	gaveUp   bool // until a successor has shown that it does better
+	gaveUpAt time.Duration
+	rest     time.Duration // before it gives up again; it doubles while every leader has the same fault
+}
+
+func (p *progress) tick(c *Core) {
+	if c.state.Commit != p.commit {
+		before := p.commit
+		p.commit = c.state.Commit
+		if p.gaveUp && c.time.since(p.gaveUpAt) >= discreditFor && c.log.holds(position{before, c.state.Term}) { // more than a term's first entry, which is small
+			p.gaveUp, p.rest = false, 0
+		}
+	}
+	if !c.leading() || c.writer.synced <= c.state.Commit {
+		p.movedAt = c.time.age
+		return
+	}
+	// A follower that is catching up brings the next commit nearer too.
+	reached, able := c.state.Commit, 0
+	others := c.otherVoters()
+	for _, id := range others {
+		if reached += min(c.match(id), c.state.Commit+1); c.eligible(id) {
+			able++
+		}
+	}
+	if reached != p.reached {
+		p.reached, p.movedAt = reached, c.time.age
+	}
+	// Followers whose own disks are the trouble say that they are unfit. The others must make a majority without this server.
+	if c.time.since(p.movedAt) < giveUpAfter || 2*able <= len(others)+1 || c.time.since(p.gaveUpAt) < p.rest {
+		return
+	}
+	p.gaveUp, p.gaveUpAt, p.rest = true, c.time.age, min(max(2*p.rest, discreditFor), longestRest)
+	c.stepDown("its entries do not reach the others, although they answer its heartbeats")
+}
+
+func (p *progress) stalled(c *Core) bool {
+	return c.leading() && c.time.since(p.movedAt) >= stalledAfter
+}
+
+func (p *progress) gaveUpWithin(c *Core, d time.Duration) bool {
+	return p.gaveUp && c.time.since(p.gaveUpAt) < d
+}
