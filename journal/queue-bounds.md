@@ -81,6 +81,8 @@ connections that are within the share B, so that one client's flood does not shu
 | What | Limit | Past it |
 | --- | --- | --- |
 | Entries waiting at the leader | 1 GiB | doors push back long before |
+| Appends in the log that are not yet applied | what it commits in about 100 ms, from 128 KiB to 16 MiB | they wait at the leader |
+| Ticks in the log that are not yet applied | one, or an eighth of the shortest lease up to 2 s | service time falls behind |
 | Entries on their way to one follower | 4,096 messages, 16 MiB | the leader waits for it |
 | Reads, feeds and lists that are building a page | one for every two cores | the rest wait, and connections get equal time |
 | Reads that wait for object storage | 64 | unavailable; other reads go on |

@@ -3,6 +3,7 @@
 package lanes
 
 import (
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -11,12 +12,6 @@ import (
 )
 
 const (
-	// TickEvery is the least time between ticks.
-	TickEvery = 50 * time.Millisecond
-	// With no session to run out, ticks are rare. One that comes 70 ms late still counts in full.
-	idleTickEvery = wire.TickCap - 70*time.Millisecond
-	// maxAppendsInFlight bounds the bytes of appends between proposal and apply. A renewal waits behind no more.
-	maxAppendsInFlight = 16 << 20
 	// One step of dealing follows another at once when that is applied. If commits are slow, a few go
 	// side by side, this far apart, or a million grants would wait for 500 round trips.
 	dealSpacing, maxDeals = 3 * time.Millisecond, 3
@@ -29,27 +24,26 @@ const (
 // yet applied, so a backlog in one delays the others by at most that much. The zero value leads in no term.
 type Lanes struct {
 	term              uint64
+	ticks             tickLane
 	renewals          renewalLane
 	appends, commands [][]byte
 	queued            int // bytes in those two
 
 	// What was proposed in this term and is not yet applied.
 	appendBytes, deals int
-	command, tick      bool
+	command            bool
 
+	depth depth         // bounds appendBytes
 	dealt clock.Instant // when the last step of dealing entered the log
 
-	// ticked is when the last tick entered the log, or else when Next was first called in this term.
-	ticked  clock.Instant
-	started bool
-	// Idle says that there are no sessions. Lead clears it.
-	Idle bool
+	// ShortestLease is at most that of any session, or 0 if there are none. Lead clears it.
+	ShortestLease time.Duration
 }
 
 // Lead drops everything and starts afresh in a term, or in none if it is 0. Doors send again what was dropped.
 func (l *Lanes) Lead(term uint64) {
 	if term != l.term {
-		*l = Lanes{term: term}
+		*l = Lanes{term: term, depth: depth{bytes: firstDepth}}
 	}
 }
 
@@ -58,6 +52,9 @@ func (l *Lanes) Term() uint64 { return l.term }
 
 // Unapplied returns the bytes that wait in the lanes, and those of appends that have left them and are not yet applied.
 func (l *Lanes) Unapplied() int { return l.queued + l.renewals.waitingBytes + l.appendBytes }
+
+// Backlogged reports whether more appends wait than the log has room for when it is empty.
+func (l *Lanes) Backlogged() bool { return len(l.appends) > 0 && l.queued >= l.depth.bytes }
 
 // Add queues an entry of one of the kinds that doors make. It reports false if there is no room.
 func (l *Lanes) Add(kind wire.Kind, entry []byte) bool {
@@ -83,6 +80,18 @@ func (l *Lanes) Add(kind wire.Kind, entry []byte) bool {
 	return true
 }
 
+// Withdraw removes and returns the waiting entries that carry events.
+func (l *Lanes) Withdraw() (entries [][]byte) {
+	l.appends = slices.DeleteFunc(l.appends, func(data []byte) bool {
+		e, _ := wire.ParseEntry(data)
+		if e.Kind == wire.KindAppends {
+			entries, l.queued = append(entries, data), l.queued-len(data)
+		}
+		return e.Kind == wire.KindAppends
+	})
+	return entries
+}
+
 // Next returns the entries to propose. They must enter the log at once, in the term given to Lead.
 // dealing says that the state machine has grants to make.
 //
@@ -94,16 +103,12 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 		return nil
 	}
 	var out [][]byte
-	if !l.started || now < l.ticked {
-		l.started, l.ticked = true, now
-	}
-	// No tick passes renewals that are held up, since it might end their sessions.
-	if moved := now.Sub(l.ticked); !l.tick && !l.renewals.heldUp() && moved >= TickEvery && (!l.Idle || moved >= idleTickEvery) {
-		out = append(out, wire.TickEntry(moved))
-		l.tick, l.ticked = true, now
+	l.ticks.measure(now, &l.depth)
+	if !l.renewals.heldUp() { // no tick passes them, since it might end their sessions
+		out = l.ticks.take(out, now, l.ShortestLease, l.appendBytes)
 	}
 	out = l.renewals.take(out)
-	for len(l.appends) > 0 && l.appendBytes < maxAppendsInFlight {
+	for len(l.appends) > 0 && l.appendBytes < l.depth.bytes {
 		entry := l.pop(&l.appends)
 		l.appendBytes += len(entry)
 		out = append(out, entry)
@@ -151,7 +156,7 @@ func (l *Lanes) Applied(term uint64, kind wire.Kind, size int) {
 	case wire.KindCommands:
 		l.command = false
 	case wire.KindTick:
-		l.tick = false
+		l.ticks.applied = min(l.ticks.applied+1, len(l.ticks.proposed))
 	case wire.KindDeal:
 		l.deals--
 	}

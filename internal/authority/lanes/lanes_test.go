@@ -24,9 +24,10 @@ func kinds(entries [][]byte) (out []wire.Kind) {
 func TestABacklogOfAppendsStarvesNoLane(t *testing.T) {
 	var l Lanes
 	l.Lead(1)
+	l.ShortestLease = time.Second
 	l.Next(0, false)
 	for range 3 {
-		add(&l, wire.KindAppends, maxAppendsInFlight)
+		add(&l, wire.KindAppends, mostDepth)
 		add(&l, wire.KindCommands, 100)
 	}
 	add(&l, wire.KindRenewals, 100)
@@ -40,7 +41,7 @@ func TestABacklogOfAppendsStarvesNoLane(t *testing.T) {
 	}
 	add(&l, wire.KindRenewals, 100)
 	l.Applied(1, wire.KindCommands, 100)
-	l.Applied(7, wire.KindAppends, maxAppendsInFlight) // another term's entry opens nothing
+	l.Applied(7, wire.KindAppends, mostDepth) // another term's entry opens nothing
 	want = []wire.Kind{wire.KindRenewals, wire.KindCommands}
 	if got := kinds(l.Next(clock.Instant(time.Second), true)); !slices.Equal(got, want) {
 		t.Fatalf("with full windows: got %v, want %v", got, want)
@@ -88,6 +89,7 @@ func TestTicksCountOnlyCappedTimeAsLeader(t *testing.T) {
 		{0, 3 * time.Minute, 0},
 	} {
 		l.Lead(step.term)
+		l.ShortestLease = time.Second
 		var got time.Duration
 		for _, data := range l.Next(clock.Instant(step.now), false) {
 			got, _ = wire.ParseTick(data[wire.EntryHeader:])
@@ -114,12 +116,11 @@ func TestOtherEntriesCannotTakeTheRoomOfRenewals(t *testing.T) {
 func TestTicksAreRareWithoutSessionsAndLoseNoTime(t *testing.T) {
 	var l Lanes
 	l.Lead(1)
-	l.Idle = true
 	l.Next(0, false)
-	if got := l.Next(clock.Instant(idleTickEvery-1), false); len(got) != 0 {
+	if got := l.Next(clock.Instant(rareTickEvery-1), false); len(got) != 0 {
 		t.Fatalf("an idle leader proposed %v", kinds(got))
 	}
-	if got := l.Next(clock.Instant(idleTickEvery), false); len(got) != 1 || !slices.Equal(got[0], wire.TickEntry(idleTickEvery)) {
+	if got := l.Next(clock.Instant(rareTickEvery), false); len(got) != 1 || !slices.Equal(got[0], wire.TickEntry(rareTickEvery)) {
 		t.Fatalf("the tick is %v", got)
 	}
 }

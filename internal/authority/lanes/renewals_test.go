@@ -3,6 +3,7 @@ package lanes
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,7 @@ func renewal(key, secret, number uint64) *pb.Request {
 func heldUpLanes() (*Lanes, []byte) {
 	l := new(Lanes)
 	l.Lead(1)
+	l.ShortestLease = time.Second
 	add(l, wire.KindRenewals, maxRenewalsInFlight)
 	return l, l.Next(0, false)[0]
 }

@@ -81,10 +81,12 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		setsChanged, grew = setsChanged || out.Sets, grew || out.Verdicts || out.Sets
 	}
 	r.leader.dealing.Store(r.machine.HasWork())
-	r.leader.idle.Store(!r.machine.HasSessions())
+	r.leader.shortestLease.Store(int64(r.machine.ShortestLease()))
 	r.lastTrim.Store(r.machine.LastTrim())
+	var erasureCut bool
 	if setsChanged {
-		r.layout.Store(r.machine.Layout())
+		layout := r.machine.Layout()
+		erasureCut = r.layout.Swap(layout).GetErasureCut() < layout.GetErasureCut()
 		r.logNeededAfter.Store(r.machine.LogNeededAfter())
 	}
 	clusterVersion, raised, barred := r.machine.Version(), outcomes[0].Raised, outcomes[0].Barred // a command is a batch by itself
@@ -93,6 +95,9 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 	}
 	r.mu.Unlock()
 
+	if erasureCut {
+		r.turnBackWaiting()
+	}
 	if err := r.noteVersion(clusterVersion, raised.GetRelease()); err != nil {
 		r.fail(err)
 		return false

@@ -65,9 +65,27 @@ func (r *Replica) turnBackErased(door *doorLink, entry []byte) bool {
 	e, _ := wire.ParseEntry(entry) // enqueue reports any error
 	appends := e.PredatesErasure(r.layout.Load().GetErasureCut())
 	if appends > 0 {
-		door.sendStatuses(e.Number, slices.Repeat([]wire.Status{wire.Busy}, appends), true)
+		door.turnBack(e.Number, appends)
 	}
 	return appends > 0
+}
+
+// turnBackWaiting follows an erasure's second cut. The bundles that wait for room in the log may be from before the erasure too.
+func (r *Replica) turnBackWaiting() {
+	r.leader.mu.Lock()
+	waiting := r.leader.lanes.Withdraw()
+	r.leader.mu.Unlock()
+	for _, entry := range waiting {
+		var b wire.Bundle
+		e, _ := wire.ParseEntry(entry)
+		if door := r.doors.get(e.Link); door != nil && b.Parse(e.Body) == nil {
+			door.turnBack(e.Number, len(b.Appends))
+		}
+	}
+}
+
+func (l *doorLink) turnBack(number uint64, appends int) {
+	l.sendStatuses(number, slices.Repeat([]wire.Status{wire.Busy}, appends), true)
 }
 
 // screen tells a door which of a bundle's appends must reach no disk.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/net/transport"
@@ -9,21 +10,28 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-func TestABundleFromBeforeAnErasureStaysOutOfTheLog(t *testing.T) {
-	r := startAlone(t)
-	l := r.acquire("a")
+// eraseAndCut returns the index of a new erasure, after its second cut.
+func (r *rig) eraseAndCut() uint64 {
 	erasure := r.call(&pb.Request{Body: &pb.Request_Erase{Erase: &pb.EraseRequest{}}}).GetErasure().GetIndex()
 	r.until("the second cut", func() bool { return r.layout.Load().GetErasureCut() == erasure })
+	return erasure
+}
 
+// sendSecret plays a door that knows of the given erasure. It returns the frames that the door gets.
+func (r *rig) sendSecret(l lease, erasure uint64) *wire.Reader {
 	conn := must(r.cfg.Net.Dial(r.ctx, r.cfg.Seeds[0], transport.Link))
-	defer conn.Close()
+	context.AfterFunc(r.ctx, func() { _ = conn.Close() })
 	out, frames := wire.NewOutbox(conn, 1<<20), wire.NewReader(conn)
 	out.SendMessage(wire.TypeLinkHello, &pb.LinkHello{})
 	var builder wire.BundleBuilder
 	builder.Add(&wire.Append{Shard: wire.ShardID(l.grant.ShardId), Token: wire.Token(l.grant.Token), Seq: 1, Count: 1}, []byte("\x06secret"))
 	late := builder.Finish(nil, 7)
-	wire.MarkErasure(late, erasure-1)
+	wire.MarkErasure(late, erasure)
 	out.Send(wire.TypeBundle, func(b []byte) []byte { return append(wire.AppendID(b, r.raft.Load().Term), late...) })
+	return frames
+}
+
+func wantTurnedBack(t *testing.T, frames *wire.Reader) {
 	for {
 		kind, body, err := frames.Next()
 		if must(0, err); kind != wire.TypeResults {
@@ -32,8 +40,30 @@ func TestABundleFromBeforeAnErasureStaysOutOfTheLog(t *testing.T) {
 		if want := append(wire.AppendID(nil, 7), byte(wire.Busy)); !bytes.Equal(body, want) {
 			t.Fatalf("the answer is %v, not %v", body, want)
 		}
-		break
+		return
 	}
+}
+
+func TestABundleThatWaitsForTheLogIsTurnedBackByAnErasure(t *testing.T) {
+	r := startAlone(t)
+	l := r.acquire("a")
+	r.leader.mu.Lock()
+	r.leader.lanes.Applied(r.leader.lanes.Term(), wire.KindAppends, -1<<30) // so the log seems full for good
+	r.leader.mu.Unlock()
+	frames := r.sendSecret(l, 0)
+	r.until("the bundle waits", func() bool {
+		r.leader.mu.Lock()
+		defer r.leader.mu.Unlock()
+		return r.leader.lanes.Unapplied() > 1<<30
+	})
+	r.eraseAndCut()
+	wantTurnedBack(t, frames)
+}
+
+func TestABundleFromBeforeAnErasureStaysOutOfTheLog(t *testing.T) {
+	r := startAlone(t)
+	l := r.acquire("a")
+	wantTurnedBack(t, r.sendSecret(l, r.eraseAndCut()-1))
 	if status := r.append(l, 1, "wanted"); status != wire.Stored {
 		t.Fatalf("a new append is %v", status)
 	}

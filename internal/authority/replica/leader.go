@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/controller"
@@ -27,7 +28,8 @@ type leader struct {
 	lastTerm atomic.Uint64
 	// appliedTerm is the latest such term of which it has applied an entry, and so all that came before.
 	appliedTerm   atomic.Uint64
-	dealing, idle atomic.Bool
+	dealing       atomic.Bool
+	shortestLease atomic.Int64
 
 	mu        sync.Mutex
 	lanes     lanes.Lanes
@@ -69,7 +71,7 @@ func (a app) Propose(term uint64, now clock.Instant) [][]byte {
 	if l.lanes.Term() != term {
 		return nil
 	}
-	l.lanes.Idle = l.idle.Load()
+	l.lanes.ShortestLease = time.Duration(l.shortestLease.Load())
 	return l.lanes.Next(now, l.dealing.Load())
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -23,6 +24,8 @@ type sessionTable struct {
 	ended     heap[*session] // sessions that still have to be swept, oldest first
 	overdue   int
 	oddClocks int
+	// byLease counts the sessions that have not ended, by the bits of their lease in seconds.
+	byLease [64]int
 }
 
 func newSessionTable() sessionTable {
@@ -71,6 +74,7 @@ type session struct {
 	wake                time.Duration // the key in the schedule, or in the heap of ended sessions
 	scheduleAt, endedAt int
 	odd                 bool // counted in oddClocks
+	listed              bool // counted in byLease
 	edited, noticed     bool
 }
 
@@ -131,6 +135,8 @@ func (m *Machine) indexSession(s *session) {
 	odd := !s.ended && s.rate.odd(m.drift)
 	m.oddClocks += one(odd) - one(s.odd)
 	s.odd = odd
+	m.byLease[bits.Len64(uint64(s.lease/wire.MinLease))] += one(!s.ended) - one(s.listed)
+	s.listed = !s.ended
 
 	swept := m.sessions[s.id] != s
 	m.ended.file(s, s.ended && !swept)
@@ -144,6 +150,16 @@ func (m *Machine) indexSession(s *session) {
 	for _, h := range s.holdings[1:] {
 		h.pool.file(h, m.fit(s))
 	}
+}
+
+// ShortestLease returns that of the open sessions, rounded down by less than half, or 0 if there are none.
+func (ss *sessionTable) ShortestLease() time.Duration {
+	for length, sessions := range ss.byLease[:] {
+		if sessions > 0 {
+			return wire.MinLease << length / 2
+		}
+	}
+	return 0
 }
 
 // fit says whether a pool may deal to the session.

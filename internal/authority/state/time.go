@@ -47,9 +47,6 @@ func (c *serviceClock) tick(d time.Duration, silent bool) {
 
 func (c *serviceClock) inGrace() bool { return c.holdover > 0 && c.grace > 0 }
 
-// HasSessions reports whether any session is open.
-func (ss *sessionTable) HasSessions() bool { return len(ss.bySecret) > 0 }
-
 func (ss *sessionTable) fleetIsSilent() bool {
 	fleet := len(ss.bySecret)
 	return fleet >= graceFleet && ss.overdue*100 >= fleet*gracePercent
