@@ -194,7 +194,18 @@ func (r *Replica) serveRenewals(conn net.Conn, _ uint64) {
 }
 
 func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error {
-	for beats, probesInBeat, answeredIn := r.beats.Load(), 0, int64(0); ; {
+	// The door's probes may wait behind a backlog, or behind one large bundle. If either end took that for silence, the
+	// door would dial again and resend it all.
+	var answeredIn int64
+	arriving := func() {
+		l.silent.Store(0)
+		if now := r.beats.Load(); now > answeredIn+1 {
+			answeredIn = now
+			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
+		}
+	}
+	frames.Partial = arriving
+	for beats, probesInBeat := r.beats.Load(), 0; ; {
 		t, body, err := frames.Next()
 		if err != nil {
 			return err
@@ -222,11 +233,7 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 				return err
 			}
 			r.node.Wake()
-			// The door's probes may wait behind a backlog. If it took that for silence, it would dial again and resend it all.
-			if now := r.beats.Load(); now > answeredIn+1 {
-				answeredIn = now
-				l.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
-			}
+			arriving()
 		default:
 			return fmt.Errorf("%w: a door sent a frame of type %d", wire.ErrGarbled, t)
 		}

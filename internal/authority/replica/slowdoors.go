@@ -7,11 +7,20 @@ import (
 )
 
 // judgeDoors compares gateways with gateways, and followers' doors with each other. The leader's own has no network to cross.
+//
+// While the log is the bottleneck, trips only show which doors have bundles to send. Clients that left those would
+// gain nothing, and their appends would be logged twice.
 func (r *Replica) judgeDoors() {
+	r.leader.mu.Lock()
+	backlogged := r.leader.lanes.Backlogged()
+	r.leader.mu.Unlock()
 	s, d := r.raft.Load(), &r.doors
 	var gateways, servers []outlier.Speed
 	d.mu.RLock()
 	for _, l := range d.links {
+		if backlogged {
+			l.trips.Clear()
+		}
 		group, addr := &gateways, r.doorAddr(l)
 		if l.gateway == "" {
 			group = &servers

@@ -36,7 +36,7 @@ type link struct {
 	id       uint64
 	addr     string
 	stop     context.CancelFunc
-	silent   atomic.Int64 // beats since the last frame
+	silent   atomic.Int64 // beats since anything last arrived
 	// renewalsSilent is the same for the connection for renewals, which may be the only one that breaks.
 	renewalsSilent atomic.Int64
 	// lastTrip is that of the latest probe among the bundles. By these the leader tells a slow door from the others.
@@ -163,6 +163,7 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 	u := l.upstream
 	frames := wire.NewReader(conn)
 	frames.Limit = wire.MaxLinkFrame
+	frames.Partial = func() { silent.Store(0) }
 	for {
 		t, body, err := frames.Next()
 		if err != nil {

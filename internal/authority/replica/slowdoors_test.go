@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/outlier"
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
+
+func TestNoDoorIsSlowWhileTheLogIsTheBottleneck(t *testing.T) {
+	r := startAlone(t)
+	judge := &Replica{cfg: r.cfg} // one whose beats do not run
+	judge.raft.Store(r.raft.Load())
+	judge.controller, judge.passes = r.controller, r.passes
+	for gateway, trip := range map[string]time.Duration{"idle": time.Millisecond, "sending": time.Second} {
+		near, far := net.Pipe()
+		defer near.Close()
+		go func() { _, _ = io.Copy(io.Discard, far) }()
+		l := &doorLink{gateway: gateway, out: wire.NewOutbox(near, maxDoorSend)}
+		for range outlier.Kept {
+			l.trips.Add(trip)
+		}
+		judge.doors.add(&judge.doors.links, l)
+	}
+	if judge.judgeDoors(); len(judge.doors.slow) != 1 {
+		t.Fatalf("with room in the log, the slow doors are %v", judge.doors.slow)
+	}
+	judge.leader.lanes.Lead(1)
+	judge.leader.lanes.Add(wire.KindAppends, make([]byte, 16<<20))
+	if judge.judgeDoors(); len(judge.doors.slow) != 0 {
+		t.Errorf("with a backlog, the slow doors are %v", judge.doors.slow)
+	}
+}
