@@ -35,6 +35,7 @@ type flow struct {
 	// allowed is the client's own bound. A refusal halves it, and each batch that is stored raises it.
 	allowed  int
 	halvedAt clock.Instant
+	flight   flight
 
 	sentAt   clock.Instant // of the latest append
 	quickest time.Duration // answer
@@ -88,8 +89,9 @@ func (f *flow) newDoor() {
 }
 
 // answered takes an answer that has been through the door's queue.
-func (f *flow) answered(sentAt, now clock.Instant) {
+func (f *flow) answered(bytes int, sentAt, now clock.Instant) {
 	took := now.Sub(sentAt)
+	f.flight.answered(bytes, took, now)
 	f.quickest = min(f.quickest, took)
 	f.queued, f.passedUpTo = took-f.quickest, max(f.passedUpTo, sentAt)
 	if !f.credited { // a door that gives credit does so with its first answer
@@ -100,18 +102,25 @@ func (f *flow) answered(sentAt, now clock.Instant) {
 // maySend reports whether one more append may go now.
 func (f *flow) maySend(now clock.Instant) bool {
 	lingers := f.queued >= queueingFrom && f.inFlight < largeFlight && f.sentAt != now
-	return !f.turnedBack && (f.inFlight == 0 || f.inFlight < min(f.allowed, f.credit) && !lingers)
+	return !f.turnedBack && (f.inFlight == 0 || f.inFlight < min(f.allowed, f.credit, f.flight.bound()) && !lingers)
 }
 
 // fits reports whether the pending batches fill less than so many quarters of the flow's room. That is twice the
 // credit, which is one flight on its way and one gathering. Any further backlog stays with the caller, who
-// can make larger batches of it, and those cost everyone less.
+// can make larger batches of it, and those cost everyone less. While answers are slow, it is also no more than two flights.
 func (f *flow) fits(quarters int) bool {
-	return f.arena.used < sendBufferBytes*quarters/4 && f.pending <= 2*f.credit*quarters/4
+	room := 2 * f.credit
+	if f.flight.slow {
+		room = min(room, 2*f.flight.bound())
+	}
+	return f.arena.used < sendBufferBytes*quarters/4 && f.pending <= room*quarters/4
 }
 
 // admit reports whether the flow has room for one more batch. If not, the session is owed a Writable.
 func (f *flow) admit(s *Session) bool {
+	if f.pending == 0 {
+		f.flight.fade(s.core.now)
+	}
 	if f.fits(4) {
 		return true
 	}

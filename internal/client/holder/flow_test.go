@@ -115,3 +115,27 @@ func TestASlowCommandIsSentAgainEverLessOften(t *testing.T) {
 	copies := len(takeAll(h, (*pb.Request).GetSettle))
 	h.want("a few copies in 30 s", 2 <= copies && copies <= 6, copies)
 }
+
+// A renewal, a release or a recalled lease's last append waits for as long as the appends before it do.
+func TestASlowLinkGetsOnlyWhatItCarriesInAFewSeconds(t *testing.T) {
+	for _, batchesPerSecond := range []int{4, 40, 1000} {
+		h := newHarness(t)
+		l := h.acquire("a")
+		var onLink []wire.Ack
+		for step := range 30 * batchesPerSecond {
+			h.fill(l)
+			onLink = append(onLink, h.copies()...)
+			h.want("the link never idles", len(onLink) > 0, batchesPerSecond, step)
+			h.want("what is in flight takes at most 3 s", len(onLink) <= 3*batchesPerSecond, batchesPerSecond, len(onLink))
+			h.pass(time.Second / time.Duration(batchesPerSecond))
+			h.ack(wire.Stored, onLink[0])
+			onLink = onLink[1:]
+			for _, r := range takeAll(h, (*pb.Request).GetRenew) {
+				h.reply(r, testHold)
+			}
+			if batchesPerSecond == 40 && step > 20*batchesPerSecond {
+				h.want("and all that is pending twice that", h.session.pending <= 6*batchesPerSecond, h.session.pending)
+			}
+		}
+	}
+}

@@ -72,13 +72,13 @@ func (c *Core) Ack(ack wire.Ack) {
 	}
 	f := w.flows[b.sentBy]
 	if b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull && ack.Status != wire.SetStopped { // those skip the door's queue
-		f.answered(b.sentAt, c.now)
+		f.answered(len(b.item), b.sentAt, c.now)
 		c.delay.answered(b.sentAt, c.now)
 		w.pacing.answered(b.sentAt, c.now)
 	}
 	switch ack.Status {
 	case wire.Stored:
-		f.pause = min(f.pause, firstPause)
+		f.pause, w.storingAt = min(f.pause, firstPause), c.now
 		for b.lease != nil && !w.batches[l.head].rejected {
 			f.allowed = min(f.allowed+len(w.batches[l.head].item)/4, sendBufferBytes)
 			c.answer(l, Stored, nil)

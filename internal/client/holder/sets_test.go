@@ -108,6 +108,9 @@ func TestCreditBoundsOnlyItsOwnSet(t *testing.T) {
 	flight := h.copies()
 	h.want("the caller keeps what is beyond twice the credit", taken == 5, taken)
 	h.want("the slow set gets its credit, and less than a batch more", len(flight) == 3, len(flight))
+	h.fill(well)
+	h.answerAll(wire.Stored) // which lets its flight grow
+	h.events = nil
 	more := h.fill(well)
 	h.want("the other gets all", len(h.copies()) == more && more > wholeWindow/2, more)
 

@@ -58,6 +58,8 @@ type window struct {
 
 	inFlight int           // in all flows
 	movedAt  clock.Instant // when an append was last answered, or the first was sent
+	// storingAt is when an append was last stored, or a door with a leader said that one is arriving.
+	storingAt clock.Instant
 }
 
 // InFlight returns the bytes of the appends that were sent and await an answer.
