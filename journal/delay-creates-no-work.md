@@ -104,6 +104,7 @@ An overloaded door looks like a failed one, and anything that a client did about
   machine acknowledges no packets for 450 ms is left as soon as a request is overdue.
 - If a door cannot be reached, the client tries the next address after 250 ms. Handshakes are at least 0.5 s apart, and while they are slow or unanswered the gap doubles, to 16 s.
   A TLS session is resumed even if the door has restarted.
+- A session that is about to run out [shortens these times](bugs/client-outwaits-its-lease-at-a-hung-door.md), and has [each server tried in every half lease](bugs/long-outage-loses-default-leases.md).
 - The door gives the client *credit*: how many bytes of appends it may have unanswered in each storage set. Beyond twice that, `Send` waits, so put all that is due in one batch. A slow or stopped set holds back only its own shards.
 - When an answer takes 40 ms longer than the quickest one did, the client holds back new appends until those in flight are answered, unless they are 64 KiB or more. It then sends them together.
 - An append that is merely slow is never sent twice on one connection. If the door refuses appends, that set's leases pause, for 8 ms at first and 512 ms at most.

@@ -65,10 +65,15 @@ func (f *Finder) open(ctx context.Context, addr string, needLeader, gated bool) 
 		_ = raw.Close()
 		return nil, errNoTurn
 	}
+	return f.shakeHands(ctx, addr, raw, stream, dialled, needLeader)
+}
+
+// shakeHands greets a door on a new connection, which it closes if that fails.
+func (f *Finder) shakeHands(ctx context.Context, addr string, raw, stream net.Conn, dialled clock.Instant, needLeader bool) (*Conn, error) {
 	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), dialled: dialled}
 
 	stop := context.AfterFunc(ctx, c.Close)
-	err = c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader)
+	err := c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader)
 	if !stop() {
 		err = context.Cause(ctx)
 	}

@@ -77,6 +77,15 @@ func (g *gate) answered(now clock.Instant, took time.Duration, welcomed bool) {
 	g.gap, g.until = min(g.gap, wait), min(g.until, now.Add(wait))
 }
 
+// hold keeps the gate shut for at least so long.
+func (g *gate) hold(now clock.Instant, d time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.left(now) < d {
+		g.gap, g.until = max(g.gap, d), now.Add(d)
+	}
+}
+
 // lost opens the gate for a client whose connection has ended. All of that door's clients dial with it, so
 // its next door gets longer to answer.
 func (g *gate) lost(now clock.Instant) {

@@ -108,6 +108,8 @@ type connection struct {
 
 	search     dial.Reason // of the search that is under way, or ""
 	stopSearch context.CancelFunc
+	vigil      time.Duration // the lease time of the vigil beside it, or 0
+	stopVigil  context.CancelFunc
 }
 
 // Lock takes the lock, and tells the core the time.
@@ -149,6 +151,7 @@ func (d *Driver) release() bool {
 	if why := d.reasonToMove(); why != d.connection.search {
 		d.search(why)
 	}
+	d.keepVigil()
 	run, staged := d.owner.ClaimHooks(), d.connection.staged
 	d.connection.mayWrite, d.connection.staged = false, nil
 	d.Mu.Unlock()
@@ -207,14 +210,44 @@ func (d *Driver) search(why dial.Reason) {
 	if d.connection.search != "" {
 		d.connection.stopSearch()
 	}
+	d.endVigil()
 	if d.connection.search = why; why == "" {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	d.connection.stopSearch = cancel
+	d.move(ctx, why, func(from string) (*dial.Conn, error) { return d.cfg.Finder.Another(ctx, from, why) })
+}
+
+// keepVigil has a vigil run beside the search for as long as a session is short of time.
+func (d *Driver) keepVigil() {
+	why, lease := d.connection.search, d.Core.Haste()
+	if !why.IsFailure() {
+		lease = 0
+	}
+	if lease == d.connection.vigil {
+		return
+	}
+	if d.endVigil(); lease == 0 {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	d.connection.vigil, d.connection.stopVigil = lease, cancel
+	d.move(ctx, why, func(from string) (*dial.Conn, error) { return d.cfg.Finder.Vigil(ctx, from, why, lease), nil })
+}
+
+func (d *Driver) endVigil() {
+	if d.connection.vigil != 0 {
+		d.connection.stopVigil()
+		d.connection.vigil = 0
+	}
+}
+
+// move takes the door that find returns, unless ctx has ended or the reason has passed by then.
+func (d *Driver) move(ctx context.Context, why dial.Reason, find func(from string) (*dial.Conn, error)) {
 	from := d.connection.addr
 	go func() {
-		conn, err := d.cfg.Finder.Another(ctx, from, why)
+		conn, err := find(from)
 		d.Lock()
 		stillWanted := ctx.Err() == nil && d.reasonToMove() == why
 		switch {

@@ -31,8 +31,10 @@ type bypass struct {
 	copied  []renewal
 	request *pb.RenewRequest
 	tries   int // since the last confirmation
-	// connectedAt is when the connection last brought a confirmation.
+	// connectedAt is when the connection last brought a confirmation, moved on by the length of any outage since.
 	connectedAt clock.Instant
+	// answeredAt is when a datagram last brought one.
+	answeredAt clock.Instant
 }
 
 // UseDatagrams gives the core a way to send renewals outside of the connection. send has the rules of
@@ -53,6 +55,8 @@ func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response
 		if !c.connected { // or else it would make the client patient with a door that is silent
 			c.delay.answered(copied[i].sentAt, c.now)
 		}
+		b := &s.validity.bypass
+		b.connectedAt, b.answeredAt = c.now.Add(-s.bypassedFor()), c.now
 		s.confirm(copied[i], response.GetUpdate())
 	case err.GetCode() != pb.Code_CODE_UNAVAILABLE && isFinal(err):
 		s.end(err)
@@ -60,7 +64,14 @@ func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response
 }
 
 func (s *Session) mayBypass() bool {
-	return s.core.calls.sendDatagram != nil && s.core.now.Sub(s.validity.bypass.connectedAt) < max(longestBypass, 3*s.duration)
+	return s.core.calls.sendDatagram != nil && s.bypassedFor() < max(longestBypass, 3*s.duration)
+}
+
+// bypassedFor returns how long datagrams alone have kept the session. One that is confirmed keeps it for a lease time,
+// so an outage of any length counts for no more than that.
+func (s *Session) bypassedFor() time.Duration {
+	b := &s.validity.bypass
+	return min(s.core.now, max(b.connectedAt, b.answeredAt).Add(s.duration)).Sub(b.connectedAt)
 }
 
 // copyIfLate has a new renewal copied until it is confirmed, and at once if the connection is already late.

@@ -96,6 +96,7 @@ type Core struct {
 	settling settling
 	watch    watch
 	delay    delay
+	haste    haste
 }
 
 // New returns a Core that is not connected. It draws only jitter from random.
@@ -171,7 +172,7 @@ func (c *Core) Connected() {
 	if c.aborted != nil {
 		return
 	}
-	c.connected = true
+	c.connected, c.haste.moved = true, c.haste.sessions > 0
 	c.watch.progressAt = c.now
 	c.window.pacing = pacing{}
 	c.stop(&c.window.nextPacket)

@@ -66,7 +66,7 @@ func (c *Core) Open(secret wire.Secret, duration time.Duration, worker string, o
 		return s
 	}
 	s.validity.renewal.fire, s.validity.expiry.fire, s.commandTimer.fire = s.renew, s.suspend, s.sendCommand
-	s.validity.bypass.timer.fire = s.sendCopy
+	s.validity.bypass.timer.fire, s.validity.shortage.timer.fire = s.sendCopy, s.beginShortage
 	c.sessions, c.bySecret[secret] = append(c.sessions, s), s
 
 	sent := s.stamp(0)
@@ -161,6 +161,7 @@ func (s *Session) stopCalls() {
 	s.stopCopies(s.validity.number)
 	s.core.stop(&s.validity.renewal)
 	s.core.stop(&s.validity.expiry)
+	s.endShortage()
 }
 
 func (s *Session) end(cause error) {

@@ -31,12 +31,14 @@ type validity struct {
 	// steps counts backward steps. What was sent before one was sent at a time that is now unknown.
 	steps uint64
 
+	hold          time.Duration // of the latest confirmation that gave any
 	number, heard uint64
 	unanswered    []renewal
 	waiting       []confirmation
 
 	renewal, expiry timer
 	bypass          bypass
+	shortage        shortage
 }
 
 type renewal struct {
@@ -133,6 +135,7 @@ func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
 		if len(v.waiting) == keptRenewals {
 			v.waiting = v.waiting[:keptRenewals-1]
 		}
+		v.hold = hold
 		v.waiting = append(v.waiting, confirmation{version: u.GetVersion(), until: r.sentAt.Add(hold)})
 		next = c.onGrid(r.sentAt.Add(c.jitter(min(s.duration/3, hold/2))), s.duration/renewalSlots)
 	}
@@ -154,6 +157,7 @@ func (s *Session) extend() {
 		}
 		return conf.version <= s.have
 	})
+	s.expectShortage()
 	if v.deadline <= c.now {
 		s.suspend()
 		return

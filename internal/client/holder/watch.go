@@ -9,7 +9,7 @@ import (
 
 // A door is probed only while a request is overdue, and answers by itself. That tells a door that
 // is paused or unreachable from one that waits for an election, which a client should sit out.
-// These times are for a calm service, and all but unreachableAfter grow with the delay.
+// These times are for a calm service. All but unreachableAfter grow with the delay, as far as haste.go lets them.
 const (
 	overdueAfter = 150 * time.Millisecond
 	probeEvery   = 200 * time.Millisecond
@@ -82,7 +82,7 @@ func (c *Core) probed(answer wire.Probed) {
 		c.delay.atLeast(c.now.Sub(w.probedAt), c.now)
 	}
 	if !hasLeader {
-		c.delay.outageAt = c.now
+		c.delay.outageAt, c.haste.moved = c.now, false
 	}
 	if w.leaderless && hasLeader {
 		w.ledAt = c.now
@@ -132,7 +132,7 @@ func (c *Core) resetWatch() {
 
 // unwatchIfIdle spares a client whose appends are answered in time from any wake-up.
 func (c *Core) unwatchIfIdle() {
-	if c.window.inFlight == 0 && c.calls.overdue == 0 {
+	if c.window.inFlight == 0 && c.calls.overdue == 0 && !c.haste.hurries() {
 		c.resetWatch()
 	}
 }
@@ -144,7 +144,7 @@ func (c *Core) checkDoor() {
 		c.sweepForgotten()
 	}
 	appendsDue := c.window.movedAt.Add(c.overdueAfter())
-	if c.calls.overdue == 0 && (c.window.inFlight == 0 || c.now < appendsDue) {
+	if c.calls.overdue == 0 && !c.haste.hurries() && (c.window.inFlight == 0 || c.now < appendsDue) {
 		c.resetWatch()
 		if c.window.inFlight > 0 {
 			c.set(&w.timer, appendsDue)
@@ -155,7 +155,11 @@ func (c *Core) checkDoor() {
 		w.overdue, w.overdueSince = true, c.now
 		c.probe()
 	}
-	every, slack := probeEvery, 3*c.delay.is
+	slack, turn := c.patience()
+	every, stuck := probeEvery, stuckAfter+slack
+	if c.haste.hurries() {
+		stuck = stuckAfter
+	}
 	if c.now.Sub(w.overdueSince) > 2*cutOffAfter {
 		every = probeEveryInOutage
 	}
@@ -165,13 +169,13 @@ func (c *Core) checkDoor() {
 		c.probe()
 	}
 
-	silentAt := max(w.probedAt, w.heardAt).Add(silentAfter + slack + w.turn)
+	silentAt := max(w.probedAt, w.heardAt).Add(silentAfter + slack + turn)
 	unreachableAt := max(w.overdueSince.Add(-c.overdueAfter()), w.heardAt).Add(unreachableAfter)
 	switch {
 	case w.probing && (c.now >= silentAt || c.now >= unreachableAt && c.host.Unreachable()):
 		w.verdict = DoorSilent
 	case w.leaderless && w.probedAt.Sub(w.overdueSince) >= cutOffAfter-probeEvery/2+slack,
-		c.now.Sub(max(w.overdueSince, w.progressAt, w.ledAt)) >= stuckAfter+slack:
+		c.now.Sub(max(w.overdueSince, w.progressAt, w.ledAt)) >= stuck:
 		w.verdict = DoorCutOff
 	default:
 		w.verdict = DoorWell
