@@ -27,7 +27,7 @@ None but the last was built.
 - A connection is dead when it brings no byte for 10 s, pings included. A slow link brings window updates, so it is kept. This cures the second row.
   The price: if only the connection for appends dies, and in silence, the client notices after 10 to 15 s, and not 2.
 - Renewals go out every third of the lease, however late the answers are. One that is on its way outlasts a move, or a slow service would never confirm any.
-- Dials pass the Go client's gate, with one difference. These clients have no datagrams, so while the lease is at stake no gap is longer than half a lease.
+- Dials pass the Go client's gate. These clients have no datagrams, so whenever their door renews nothing they also [try each server in every half lease](bugs/outage-costs-python-and-typescript-leases.md).
 - A door that the leader finds slow says so in a header, and the client leaves it at a random time within the span that the header gives.
 
 The door still ends a request that takes over 60 s to arrive, so the largest append needs about 0.6 Mbit/s.

@@ -3,9 +3,11 @@ package conformance
 import (
 	"crypto/rand"
 	"encoding/base64"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -75,6 +77,41 @@ func silentGatewaysCostNoLease(w *world) {
 	}
 	time.Sleep(2 * lease)
 	d.append("dock", "", "a").succeeds()
+}
+
+// Most doors hang for good. The two servers that come back were killed, so no handshake is waiting there for them.
+func anOutageCostsNoLease(w *world) {
+	const lease = longLease / 3
+	cluster, err := local.Open(local.Config{Dir: w.TempDir(), Servers: 3, Gateways: 8})
+	w.must(err)
+	w.Cleanup(func() { _ = cluster.Close() })
+	w.must(cluster.Start(w.ctx))
+	var drivers []*driver
+	for i := range 4 {
+		d := w.driver(lease, "DRIVER_DISCOVER=1", "DRIVER_NO_UDP=1", "DRIFTPROOF_EXPECT_CLUSTER=", "DRIFTPROOF_ADDR="+cluster.Addrs()[0])
+		d.acquire(fmt.Sprint("dock-", i))
+		drivers = append(drivers, d)
+	}
+	for _, node := range cluster.Nodes() {
+		w.must(node.Signal(syscall.SIGSTOP))
+		defer func() { _ = node.Signal(syscall.SIGCONT) }()
+	}
+	for _, server := range cluster.Servers[:2] {
+		server.Kill()
+	}
+	time.Sleep(3 * lease)
+	var starts sync.WaitGroup
+	for _, server := range cluster.Servers[:2] {
+		starts.Go(func() {
+			if err := server.Start(w.ctx); err != nil {
+				w.Error(err)
+			}
+		})
+	}
+	starts.Wait()
+	for i, d := range drivers {
+		d.append(fmt.Sprint("dock-", i), "", "a").succeeds()
+	}
 }
 
 // noise returns text that does not compress.

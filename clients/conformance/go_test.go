@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strconv"
 	"sync"
@@ -91,7 +92,11 @@ func (d *goDriver) run() {
 		if d.clock.rate, err = strconv.ParseFloat(cmp.Or(os.Getenv("DRIVER_CLOCK_RATE"), "1"), 64); err != nil {
 			return nil, err
 		}
-		return driftproof.Dial(clock.NewContext(context.Background(), &d.clock), driftproof.Config{Lease: lease, NoDiscovery: os.Getenv("DRIVER_DISCOVER") == ""})
+		config := driftproof.Config{Lease: lease, NoDiscovery: os.Getenv("DRIVER_DISCOVER") == ""}
+		if os.Getenv("DRIVER_NO_UDP") != "" {
+			config.DatagramDialer = func(context.Context, string) (net.Conn, error) { return nil, errors.ErrUnsupported }
+		}
+		return driftproof.Dial(clock.NewContext(context.Background(), &d.clock), config)
 	})
 	for in := json.NewDecoder(os.Stdin); ; {
 		var c command

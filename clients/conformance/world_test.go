@@ -52,6 +52,7 @@ var rules = []struct {
 	{"AStoppedSetHoldsUpNoOtherShard", single, aStoppedSetHoldsUpNoOtherShard},
 	{"ASilentDoorIsLeft", driftprooftest.Options{}, aSilentDoorIsLeft},
 	{"SilentGatewaysCostNoLease", single, silentGatewaysCostNoLease},
+	{"AnOutageCostsNoLease", single, anOutageCostsNoLease},
 	{"ASlowDoorIsLeft", single, aSlowDoorIsLeft},
 	{"ASlowLinkCarriesEverythingOnce", single, aSlowLinkCarriesEverythingOnce},
 	{"LateAnswersCreateNoWork", driftprooftest.Options{}, lateAnswersCreateNoWork},

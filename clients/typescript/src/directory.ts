@@ -3,6 +3,7 @@ import type { Settings } from "./settings.js";
 
 export const CLUSTER_HEADER = "driftproof-cluster";
 const GATEWAYS_IN_A_ROUND = 3;
+const MOST_SERVERS = 5;
 
 /** What a client knows of its cluster: the id, the doors' addresses, and how to be let in. */
 export class Directory {
@@ -33,6 +34,14 @@ export class Directory {
     const usable = (addr: string) => addrs.includes(addr) || (discover && !this.settings.objection(addr));
     this.gateways = status.gateways.filter(usable);
     this.#servers = serversOf(status).filter(usable);
+  }
+
+  /** Lists the servers, or what may be servers, and a few other doors. */
+  vigil(): { servers: string[]; others: string[] } {
+    const { addrs } = this.settings;
+    const servers = this.#servers.length > 0 ? shuffled(this.#servers) : shuffled(addrs).slice(0, MOST_SERVERS);
+    const others = [...new Set([...this.gateways, ...addrs])].filter((addr) => !servers.includes(addr));
+    return { servers, others: shuffled(others).slice(0, GATEWAYS_IN_A_ROUND) };
   }
 
   /**

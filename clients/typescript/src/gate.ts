@@ -18,12 +18,11 @@ export class Gate {
   #until = 0;
   #opened = new AbortController();
 
-  /** Waits until a dial may start, but not past `longestMs` after the last one. It returns the time. */
-  async enter(signal: AbortSignal, longestMs = LONGEST_SHUT_MS): Promise<number> {
-    const mostMs = lessUpToAQuarter(longestMs);
+  /** Waits until a dial may start, and returns the time. */
+  async enter(signal: AbortSignal): Promise<number> {
     for (;;) {
       signal.throwIfAborted();
-      const earlyMs = Math.min(this.#until, this.#shutAt + mostMs) - performance.now();
+      const earlyMs = this.#until - performance.now();
       if (earlyMs <= 0) break;
       await pause(earlyMs, signal, this.#opened.signal);
     }

@@ -14,9 +14,12 @@ const HANDSHAKE_LIMIT_MS = 10_000;
 const LONGEST_ROUND_PAUSE_MS = 1000;
 const LONGEST_LEADER_PAUSE_MS = 4000;
 const WARN_AFTER_MS = 5000;
+// Within the limit on a handshake, TCP repeats its first packet at least this often.
+const LONGEST_SYN_GAP_MS = 4000;
+const SHORTEST_PACE_MS = 500;
 
 export type Kind = "renewals" | "sessions" | "appends" | "reads";
-type Job = "examine" | "search" | "leave slow" | "to a gateway";
+type Job = "examine" | "search" | "vigil" | "leave slow" | "to a gateway";
 
 /** What is known of the present door. */
 class Stay {
@@ -37,6 +40,11 @@ class Stay {
 
   get lost(): boolean {
     return this.silent || this.health === "dead";
+  }
+
+  stop(job: Job): void {
+    this.jobs.get(job)?.abort();
+    this.jobs.delete(job);
   }
 }
 
@@ -218,12 +226,11 @@ export class Watch {
   }
 
   #reconsider(stay: Stay): void {
-    if (stay.lost || stay.cutOff || stay.stuck.size > 0) {
-      this.#start(stay, "search", this.#search);
-    } else {
-      stay.jobs.get("search")?.abort();
-      stay.jobs.delete("search");
-    }
+    const failed = stay.lost || stay.cutOff;
+    if (failed || stay.stuck.size > 0) this.#start(stay, "search", this.#search);
+    else stay.stop("search");
+    if (failed || stay.stuck.has("renewals")) this.#start(stay, "vigil", this.#keepVigil);
+    else stay.stop("vigil");
   }
 
   /** Starts one attempt after another, as the gate allows. An earlier one that is slow can still win. */
@@ -242,9 +249,7 @@ export class Watch {
       if (stay.lost || addrs.length === 0) addrs.push(leaving.addr);
       for (const addr of addrs) {
         if (trying.has(addr)) continue;
-        // This client renews over its connection alone, so the gate must not outlast a lease.
-        const urgent = stay.lost || stay.cutOff || stay.stuck.has("renewals");
-        const entered = await this.#gate.enter(signal, urgent ? this.#leaseMs / 2 : undefined);
+        const entered = await this.#gate.enter(signal);
         trying.add(addr);
         void this.#attempt(stay, addr, entered, false, signal).then(() => trying.delete(addr));
       }
@@ -253,16 +258,49 @@ export class Watch {
     }
   }
 
+  /**
+   * Tries each server, and one other door, once in half a lease, whatever the gate says.
+   *
+   * This client renews over its connection alone, and service time runs again as soon as an outage ends. The gate may
+   * then stay shut for longer than a session has left. Only an attempt that has ended is followed by another.
+   */
+  async #keepVigil(stay: Stay, signal: AbortSignal): Promise<void> {
+    const paceMs = Math.max(this.#leaseMs / 2, SHORTEST_PACE_MS);
+    const limitMs = paceMs >= LONGEST_SYN_GAP_MS ? HANDSHAKE_LIMIT_MS : paceMs;
+    const stand = async (addr: string, firstMs: number, everyMs: number) => {
+      await pause(firstMs, signal);
+      while (!signal.aborted) {
+        const began = performance.now();
+        if (addr !== stay.door.addr || stay.lost) await this.#attempt(stay, addr, began, false, signal, limitMs);
+        await pause(began + everyMs * (1 - Math.random() / 8) - performance.now(), signal);
+      }
+    };
+    await pause(this.#leaseMs / 6, signal); // no session is at stake yet, and most often the search finds a door
+    const { servers, others } = this.#directory.vigil();
+    const stepMs = paceMs / (servers.length + 2);
+    await Promise.all([
+      ...servers.map((addr, i) => stand(addr, (i + 1 + Math.random()) * stepMs, paceMs)),
+      ...others.map((addr, i) => stand(addr, (i + 1) * paceMs - Math.random() * stepMs, others.length * paceMs)),
+    ]);
+  }
+
   /** Dials a door, and moves there if it is better. One that has no leader is asked again on the same connection. */
-  async #attempt(stay: Stay, addr: string, entered: number, byChoice: boolean, signal: AbortSignal): Promise<void> {
+  async #attempt(
+    stay: Stay,
+    addr: string,
+    entered: number,
+    byChoice: boolean,
+    signal: AbortSignal,
+    limitMs = HANDSHAKE_LIMIT_MS,
+  ): Promise<void> {
     const door = new Door(addr, this.#directory);
     const stopListening = onAbort(signal, () => door.leave());
     let health: Health;
     for (let pauseMs = LEAST_PATIENCE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_LEADER_PAUSE_MS)) {
       const probe = door.probe();
-      health = (await within(HANDSHAKE_LIMIT_MS, probe)) ? await probe : "dead";
+      health = (await within(limitMs, probe)) ? await probe : "dead";
       if (health !== "leaderless" || byChoice || stay.lost) break;
-      await pause(jitter(pauseMs), signal);
+      await pause(jitter(Math.min(pauseMs, this.#leaseMs / 2)), signal);
     }
     stopListening();
     if (signal.aborted) return;

@@ -8,7 +8,7 @@ from ._errors import InvalidError
 from ._settings import Access
 from .v1 import driftproof_pb2 as pb
 
-_GATEWAYS_IN_A_ROUND = 3
+_GATEWAYS_IN_A_ROUND, _MOST_SERVERS = 3, 5
 
 
 def _shuffled(addrs: Iterable[str]) -> list[str]:
@@ -43,6 +43,11 @@ class Directory:
             return {a for a in addrs if a in self.access.addrs or (self.discover and not self.access.objection(a))}
 
         self.gateways, self._servers = usable(status.gateways), usable(m.member.door_addr for m in status.members)
+
+    def vigil(self) -> tuple[list[str], list[str]]:
+        """List the servers, or what may be servers, and a few other doors."""
+        servers = _shuffled(self._servers) or _shuffled(self.access.addrs)[:_MOST_SERVERS]
+        return servers, _shuffled(self.addrs - set(servers))[:_GATEWAYS_IN_A_ROUND]
 
     def round(self, leaving: str) -> list[str]:
         """List the addresses to try after a door has failed.

@@ -16,10 +16,9 @@ class Gate:
         self._gap = self._shut_at = self._until = 0.0
         self._shortened = Signal()
 
-    async def enter(self, longest: float = _LONGEST_SHUT) -> float:
-        """Wait until a dial may start, but not past `longest` seconds after the last one. Return the time."""
-        longest *= random.uniform(0.75, 1)
-        while (early := min(self._until, self._shut_at + longest) - now()) > 0:
+    async def enter(self) -> float:
+        """Wait until a dial may start, and return the time."""
+        while (early := self._until - now()) > 0:
             await wait_up_to(early, self._shortened)
         self._fade()
         # From calm the first two gaps are alike, since whatever silenced one door may have silenced another.

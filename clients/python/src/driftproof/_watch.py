@@ -23,6 +23,8 @@ _STUCK_AFTER = 2.0  # besides the patience, for a kind of call that keeps failin
 _HANDSHAKE_LIMIT = 10.0
 _LONGEST_ROUND_PAUSE, _LONGEST_LEADER_PAUSE = 1.0, 4.0
 _WARN_AFTER = 5.0
+_LONGEST_SYN_GAP = 4.0  # within the limit on a handshake, TCP repeats its first packet at least this often
+_SHORTEST_PACE = 0.5
 
 
 class Watch:
@@ -171,7 +173,16 @@ class Watch:
     def _lost(self) -> bool:
         return self._silent or self._health is Health.DEAD
 
+    @property
+    def _urgent(self) -> bool:
+        """Whether the present door renews no session."""
+        return self._lost or self._cut_off or "Renew" in self._stuck
+
     def _reconsider(self, door: Door) -> None:
+        if self._urgent:
+            self._start("vigil", self._keep_vigil, door)
+        elif vigil := self._running.pop("vigil", None):
+            vigil.cancel()
         if self._lost or self._cut_off or self._stuck:
             self._start("search", self._search, door)
         elif search := self._running.pop("search", None):
@@ -190,9 +201,7 @@ class Watch:
                     addrs.append(leaving.addr)
                 for addr in addrs:
                     if addr not in attempts or attempts[addr].done():
-                        # These clients renew over their connection alone, so the gate must not outlast a lease.
-                        urgent = self._lost or self._cut_off or "Renew" in self._stuck
-                        entered = await (self._gate.enter(self._lease / 2) if urgent else self._gate.enter())
+                        entered = await self._gate.enter()
                         attempts[addr] = self._tasks.start(self._attempt(leaving, addr, entered, by_choice=False))
                 await asyncio.sleep(random.uniform(pause / 2, pause))
                 pause = min(2 * pause, _LONGEST_ROUND_PAUSE, self._lease / 6)
@@ -201,20 +210,51 @@ class Watch:
             for attempt in attempts.values():
                 attempt.cancel()
 
+    async def _keep_vigil(self, leaving: Door) -> None:
+        """Try each server, and one other door, once in half a lease, whatever the gate says.
+
+        This client renews over its connection alone, and service time runs again as soon as an outage ends. The gate
+        may then stay shut for longer than a session has left. Only an attempt that has ended is followed by another.
+        """
+        pace = max(self._lease / 2, _SHORTEST_PACE)
+        limit = _HANDSHAKE_LIMIT if pace >= _LONGEST_SYN_GAP else pace
+
+        async def stand(addr: str, wait: float, every: float) -> None:
+            while True:
+                await asyncio.sleep(wait)
+                began = now()
+                if addr != leaving.addr or self._lost:
+                    await self._attempt(leaving, addr, began, by_choice=False, limit=limit)
+                wait = began + every * random.uniform(0.875, 1) - now()
+
+        await asyncio.sleep(self._lease / 6)  # no session is at stake yet, and most often the search finds a door
+        servers, others = self._directory.vigil()
+        step, stands = pace / (len(servers) + 2), Tasks()
+        try:
+            for i, addr in enumerate(servers):
+                stands.start(stand(addr, (i + 1 + random.random()) * step, pace))
+            for i, addr in enumerate(others):
+                stands.start(stand(addr, (i + 1) * pace - random.random() * step, len(others) * pace))
+            await stands.wait()
+        finally:
+            stands.cancel()
+
     def _warn(self) -> None:
         log.warning("no door answers, and the client keeps trying: %s", self.obstacle)
 
-    async def _attempt(self, leaving: Door, addr: str, entered: float, by_choice: bool) -> None:
+    async def _attempt(
+        self, leaving: Door, addr: str, entered: float, by_choice: bool, limit: float = _HANDSHAKE_LIMIT
+    ) -> None:
         """Dial a door, and move there if it is better. One that has no leader is asked again on the same connection."""
         door, pause = self.open(addr), _LEAST_PATIENCE
         try:
             while True:
-                async with asyncio.timeout(_HANDSHAKE_LIMIT):
+                async with asyncio.timeout(limit):
                     health = await door.probe()
                 if health is not Health.LEADERLESS or by_choice or self._lost:
                     break
                 await asyncio.sleep(random.uniform(pause / 2, pause))
-                pause = min(2 * pause, _LONGEST_LEADER_PAUSE)
+                pause = min(2 * pause, _LONGEST_LEADER_PAUSE, self._lease / 2)
             if health is Health.DEAD:
                 self.obstacle = f"{addr}: {door.obstacle}"
                 self._gate.refused(entered)
@@ -222,7 +262,7 @@ class Watch:
                 self._gate.welcomed(entered)
                 self.adopt(door)
         except TimeoutError:
-            self.obstacle = f"{addr}: no answer within {_HANDSHAKE_LIMIT:g} s"
+            self.obstacle = f"{addr}: no answer within {limit:g} s"
         finally:
             if door is not self._door:
                 door.leave()
