@@ -2,7 +2,9 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -44,13 +46,20 @@ func TestARunThatIsDamagedInAnotherPlaceOnEachNodeIsMended(t *testing.T) {
 
 func TestABlockThatIsDamagedOnEveryNodeCostsOnlyItsOwnEvents(t *testing.T) {
 	t.Parallel()
+	for _, version := range []uint8{unreadSince - 1, unreadSince} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { testBlockDamagedEverywhere(t, version) })
+	}
+}
+
+func testBlockDamagedEverywhere(t *testing.T, version uint8) {
+	t.Parallel()
 	nodes, r := damagedEverywhere(t, true)
 	n := nodes[0]
-	must(t, n.net.Versions().Learn(unreadSince, ""))
+	must(t, n.net.Versions().Learn(version, ""))
 	held, unread := map[run.Span]bool{}, map[run.Span]bool{}
 	must(t, n.remote.Survey(t.Context(), 0, 0, func(h Holding) {
 		for _, span := range h.Spans {
-			held[span] = held[span] || h.Extent == r.Extent && h.Object != CopyUnread
+			held[span] = held[span] || h.Extent == r.Extent && (h.Object != CopyUnread || version < unreadSince) // as an earlier release takes them
 			unread[span] = unread[span] || h.Object == CopyUnread
 		}
 	}))
@@ -62,7 +71,7 @@ func TestABlockThatIsDamagedOnEveryNodeCostsOnlyItsOwnEvents(t *testing.T) {
 		s := spans.Span()
 		_, err := spans.Events()
 		bare := run.Span{Shard: s.Shard, First: s.First, End: s.End}
-		if listed := held[bare]; listed != (err == nil) || listed == unread[bare] {
+		if listed := held[bare]; listed != (err == nil) || unread[bare] != (!listed && version >= unreadSince) {
 			t.Fatalf("the survey has %+v: %v, and reading it gives %v", s, listed, err)
 		} else if !listed {
 			lost[s.Shard] = s.End
@@ -80,6 +89,24 @@ func TestABlockThatIsDamagedOnEveryNodeCostsOnlyItsOwnEvents(t *testing.T) {
 			return n.sound()
 		})
 		n.check()
+	}
+}
+
+func TestANodeFindsTheDamageThatKeepsItsPeersFromCopyingARun(t *testing.T) {
+	t.Parallel()
+	h := newHistory(3, 40)
+	h.grow(300)
+	n := newNode(t, h, newMem(1), small)
+	n.settle()
+	r := n.runs()[0]
+	must(t, n.fs.(*disk.Mem).Corrupt(fileOf(r), 0, 1))
+	n.voter.add(newMem(2), small)
+	n.voter.add(newMem(3), small)
+	n.until("it reports the damage", func() bool { return strings.Contains(n.problem(), r.Name()) })
+	damaged := false
+	must(t, n.remote.Survey(t.Context(), 0, 0, func(h Holding) { damaged = damaged || h.Object == CopyDamaged }))
+	if !damaged {
+		t.Error("a survey misses it")
 	}
 }
 

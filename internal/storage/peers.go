@@ -81,7 +81,7 @@ func (n *Node) openRun(_ context.Context, path string) (*io.SectionReader, func(
 		s.repairer.suspect(failed)
 		return nil, nil, err
 	}
-	return h.File, h.Release, nil
+	return s.resent.watch(r, h.File), h.Release, nil
 }
 
 // list says what this node has and does in a stretch of the log. If that is as the asker knows, it waits a while for news.

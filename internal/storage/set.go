@@ -57,6 +57,7 @@ type set struct {
 	erasure  erasure
 	archiver archiver
 	repairer repairer
+	resent   resentRuns
 	watcher  peerWatcher
 }
 
@@ -76,6 +77,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(), tails: make(chan *tailsQuestion),
 		problems: problems{logger: logger}}
 	s.archiver.init(s)
+	s.resent.init(s)
 	s.repairer.set, s.repairer.wake = s, wake.NewBell()
 	s.resting, s.watcher = map[plan.Task]rest{}, peerWatcher{s, map[uint64]*watch{}}
 	s.layout.Store(new(layout))
@@ -96,7 +98,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	}
 	s.setFloor(disk.ReadNumber(s.fs, floorFile))
 	s.ctx, s.stop = context.WithCancel(n.ctx)
-	for _, task := range []func(){s.indexAll, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub, s.archiver.openObjects, s.archiver.scrubObjects} {
+	for _, task := range []func(){s.indexAll, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub, s.resent.check, s.archiver.openObjects, s.archiver.scrubObjects} {
 		s.tasks.Go(task)
 	}
 	return s, nil
