@@ -168,4 +168,4 @@ The server then has one turn for readers, and a read of the local disk holds it.
 Our first guess, that pages had been sized down to one event, was wrong: they held 951 and 3,527. The cure is to give up the turn while a read waits for the disk, as reads of the archive do. It is not built, and the check is unchanged.
 
 **Seed 900263 failed once in a search of 330 runs at f1c3830:** an erasure waited for an operator. A power cut came between a run's rewrite and the removal of the old file, and the new file was then damaged.
-The node could not tell that the old run had been replaced, and moved it to `abandoned`, which holds up erasures. The cure is to delete such a run once the repaired one shows its end. It is not built, and the check is unchanged.
+The node could not tell that the old run had been replaced, and moved it to `abandoned`, which holds up erasures. An erasure [now deletes such a run](bugs/erasure-waits-for-a-run-that-was-replaced.md) once the repaired one shows its end.

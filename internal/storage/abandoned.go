@@ -1,12 +1,28 @@
 package storage
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
+
+// isReplaced reports whether a run that was set aside is of this history, and sealed runs that read back sound have taken its place.
+func (s *set) isReplaced(ctx context.Context, r catalog.Run) bool {
+	current := s.settled().Overlap(r.After, r.Through)
+	if current.Reach(r.After) < r.Through || !s.catalog.IsPartOf(r, current[len(current)-1]) {
+		return false
+	}
+	return !slices.ContainsFunc(current, func(c catalog.Run) bool {
+		if s.catalog.Verify(ctx, c, nil) != nil {
+			s.repairer.suspect(&run.Error{Run: c.Info})
+			return true
+		}
+		return c.Archived && c.Events > 0 && s.archiver.verifyObject(ctx, c.Info) != nil
+	})
+}
 
 // noneAbandoned holds an erasure up while the disk has runs of a lost history. They may be last copies, and they may be copies of
 // erased events. That history gave its streams ids and numbers of its own, so only an operator can tell.

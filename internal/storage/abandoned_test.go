@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"io"
 	"path"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -68,5 +70,36 @@ func TestAnErasureFromBeforeTheHistoriesPartedLeavesTheLostOneAlone(t *testing.T
 	aside := n.setAside()
 	if n.eraseDisk(); len(aside) == 0 || !slices.Equal(n.setAside(), aside) {
 		t.Errorf("of the runs %v, the erasure has left %v", aside, n.setAside())
+	}
+}
+
+func TestAnErasureDeletesARunThatACrashAndADamagedReplacementHadSetAside(t *testing.T) {
+	t.Parallel()
+	h := newHistory(3, 40)
+	h.grow(300)
+	n := three(t, h, small)[0]
+	mem := n.fs.(*disk.Mem)
+	n.seal()
+	before, old := mem.Clone(), n.runs()[0]
+	n.settle()
+	merged := n.runs()[0]
+	n.shut()
+	file, err := disk.ReadFile(before, fileOf(old))
+	must(t, err)
+	must(t, disk.Replace(mem, fileOf(old), func(w io.Writer) error { _, err := w.Write(file); return err }))
+	must(t, mem.Corrupt(fileOf(merged), merged.Bytes-1, 1))
+	if n.open(); len(n.setAside()) != 1 {
+		t.Fatalf("it has set aside %v", n.setAside())
+	}
+	n.repairer.suspect(&run.Error{Run: merged.Info})
+	n.until("the run is repaired", n.sound)
+	n.beginErasure()
+	index := n.voter.erasure.GetIndex()
+	n.until("the erasure has come to its last step", func() bool {
+		_ = n.tidy(Trims{First: h.first, Erase: index}, JobErase) // the node reports it
+		return n.report().GetErased() == index || strings.Contains(n.problem(), catalog.AbandonedDir)
+	})
+	if n.check(); len(n.setAside()) > 0 {
+		t.Errorf("the erasure has left %v: %s", n.setAside(), n.problem())
 	}
 }

@@ -211,6 +211,9 @@ func (s *set) purge(ctx context.Context, e *pb.ErasureState, below uint64, stays
 	}
 	err := s.purgeFiles(ctx, e, below)
 	if err == nil {
+		err = s.removeReplaced(ctx, index)
+	}
+	if err == nil {
 		err = s.noneAbandoned(index)
 	}
 	if err == nil {

@@ -119,6 +119,19 @@ func (s *set) purgeFiles(ctx context.Context, e *pb.ErasureState, below uint64) 
 	return s.catalog.Sweep(index)
 }
 
+// removeReplaced deletes, for an erasure, the runs that were set aside only because those in their place could not be read then.
+func (s *set) removeReplaced(ctx context.Context, index uint64) error {
+	aside, err := s.catalog.Abandoned()
+	for _, r := range aside {
+		if err == nil && s.isReplaced(ctx, r.Run) {
+			if err = s.allowErasure(index); err == nil {
+				err = s.catalog.RemoveAbandoned(r.Run)
+			}
+		}
+	}
+	return err
+}
+
 // removeRunsBefore removes, for an erasure, the runs of a set that this node has left. The set's members have sealed them.
 func (s *set) removeRunsBefore(index uint64) error {
 	err := s.allowErasure(index)

@@ -25,12 +25,25 @@ func (c *Catalog) endsOf(r Run, name string) ([]run.Cut, error) {
 	return append(slices.Clone(h.Cuts()), run.Cut{Index: r.Through, Digest: r.Digest}), nil
 }
 
+func (r Run) endsAmong(ends []run.Cut) bool {
+	return r.Digest != 0 && slices.ContainsFunc(ends, func(end run.Cut) bool { return end.Index == r.Through && end.Digest == r.Digest })
+}
+
+// IsPartOf reports whether the digests show that a run ends where a current one does, or one that was merged into that.
+func (c *Catalog) IsPartOf(part, current Run) bool {
+	ends, _ := c.endsOf(current, path.Join(Dir, current.File())) // one that cannot be read has none
+	return part.endsAmong(ends)
+}
+
+// RemoveAbandoned deletes a run in AbandonedDir. That is durable once Abandoned has been called.
+func (c *Catalog) RemoveAbandoned(r Run) error { return c.fs.Remove(path.Join(AbandonedDir, r.File())) }
+
 // retire disposes of a run that others have replaced, given their ends. Log indexes do not show that they hold its events,
 // since a log can lose entries and use their indexes again. So it is deleted only if a digest shows that, and otherwise
 // set aside. A run of format version 1 has no digest.
 func (c *Catalog) retire(r Run, ends []run.Cut) (err error) {
 	name := path.Join(Dir, r.File())
-	if slices.ContainsFunc(ends, func(end run.Cut) bool { return r.Digest == 0 || end.Index == r.Through && end.Digest == r.Digest }) {
+	if r.Digest == 0 && len(ends) > 0 || r.endsAmong(ends) {
 		err = c.fs.Remove(name)
 	} else if err = c.moveAside(name); err == nil {
 		c.logger.Warn("a run was replaced by one that may not hold its events, and was set aside", "run", r.Name(), "folder", AbandonedDir)
