@@ -92,7 +92,7 @@ func (ar *archiver) archiveOnce(ctx context.Context, lead bool, signs []string) 
 		if failed == nil {
 			failed = ar.collect(ctx, names, archived)
 		}
-		if failed == nil && len(superseded) > 0 {
+		if superseded = ar.collected(names, superseded); failed == nil && len(superseded) > 0 {
 			change = &pb.ArchiveChange{Add: change.GetAdd(), Remove: superseded}
 		}
 		err = cmp.Or(err, failed, ar.deleteLateVersions(ctx))
@@ -147,6 +147,12 @@ func splitArchived(names []string) (archived catalog.Runs, superseded []string) 
 		}
 	}
 	return archived, superseded
+}
+
+// CountingRuns returns those of a set's committed runs that no other supersedes.
+func CountingRuns(committed []string) catalog.Runs {
+	archived, _ := splitArchived(committed)
+	return archived
 }
 
 // improves reports whether a local run should take an archived one's place in object storage.
@@ -308,6 +314,16 @@ func (ar *archiver) collect(ctx context.Context, committed []string, archived ca
 		}
 	}
 	return nil
+}
+
+// collected returns those of the superseded runs that the collector has seen to. The ledger names the others until then,
+// or else their objects would pass for late ones.
+func (ar *archiver) collected(committed, superseded []string) []string {
+	return slices.DeleteFunc(superseded, func(name string) bool {
+		info, _ := run.ParseName(name)
+		_, waits := ar.collector.needless[ar.objectName(info)]
+		return waits || !slices.Equal(committed, ar.collector.listedAt)
+	})
 }
 
 // spareLastCopies takes the objects whose successors a listing lacks off the collector's list, and reports whether there were any.

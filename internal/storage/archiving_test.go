@@ -259,7 +259,7 @@ func TestASupersededObjectOutlivesItsReaders(t *testing.T) {
 	must(t, leader.tryArchive(r, true))
 	follower.apply()
 	follower.check() // from the old objects
-	if len(objects.Files()) <= len(r.runs) {
+	if archived, _ := splitArchived(r.runs); len(objects.Files()) <= len(archived) {
 		t.Fatalf("nothing was superseded: the bucket has %v", objects.Files())
 	}
 	h.grow(100)

@@ -213,3 +213,34 @@ func TestANodeThatMissedAnErasureUploadsNoOldRun(t *testing.T) {
 		t.Errorf("the upload gave %v, and the archive holds %v", err, objects.Files())
 	}
 }
+
+func TestAnObjectThatAPlainTrimReplacesAfterAnErasureIsNotLate(t *testing.T) {
+	t.Parallel()
+	n, objects, r := withArchivedRuns(t)
+	n.eraseDiskFirst()
+	n.eraseArchive(r)
+	e := n.voter.erasure
+	n.voter.erasure = &pb.ErasureState{Index: e.Index, Cut: e.Cut, Disks: e.Index, Done: e.Index}
+	n.options.KeepLocal = time.Hour
+	restart := func() {
+		n.shut()
+		n.open()
+		n.apply()
+	}
+	restart()
+	n.history.trimAll()
+	n.apply()
+	n.reclaim(true)
+	must(t, n.tryArchive(r, true))
+	restart()
+	if must(t, n.tryArchive(r, true)); len(n.archiver.collector.needless) == 0 || len(n.archiver.collector.late) > 0 {
+		t.Fatalf("of the needless objects %v, these count as late: %v", n.archiver.collector.needless, n.archiver.collector.late)
+	}
+	n.mu.Lock()
+	n.serviceMilli += time.Minute.Milliseconds()
+	n.mu.Unlock()
+	change, err := n.archiver.archiveOnce(t.Context(), true, nil)
+	if left := len(r.runs) - len(change.GetRemove()); err != nil || left != len(objects.Files()) || slices.ContainsFunc(objects.Files(), objectHasEvents) {
+		t.Errorf("after the grace the ledger names %d runs, and the archive holds %v (%v)", left, objects.Files(), err)
+	}
+}
