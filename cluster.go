@@ -270,25 +270,40 @@ type Loss struct {
 	// Streams counts them. Lost has the first 1,000, each with the number from which it is whole.
 	Streams int
 	Lost    []Missed
+	// TrimmedStreams counts those that are trimmed, and so lose their earlier events too. The others only get gaps.
+	// Trimmed has the first 1,000, each with its new first number. They come first in Lost.
+	TrimmedStreams int
+	Trimmed        []Missed
+	// Absent has the storage nodes that were not asked, since they do not answer and are being replaced. Their disks may have the events.
+	Absent []uint64
 }
 
-// FindLoss says what AcceptLoss would give up, and changes nothing. It fails with ErrRefused unless every node of every set answers.
+// FindLoss says what AcceptLoss would give up, and changes nothing. It fails with ErrRefused unless every node of every set answers,
+// apart from those in Loss.Absent.
 func (a Admin) FindLoss(ctx context.Context) (Loss, error) {
 	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_FIND_LOSS)
 }
 
 // AcceptLoss gives up the events that are gone from every disk of their set, so that the set goes on. Events that were lost
 // before they were sealed usually leave a gap, at which a read ends with a TrimmedError. Otherwise it trims the stream through its
-// last lost event: that deletes the earlier ones too. If it fails, call it again.
+// last lost event: that deletes the earlier ones too. It fails with ErrRefused if it would give up more than this leader's last
+// FindLoss has listed. If it fails, call FindLoss and then AcceptLoss again.
 func (a Admin) AcceptLoss(ctx context.Context) (Loss, error) {
 	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS)
 }
 
 func (a Admin) loss(ctx context.Context, action pb.ChangeSetsRequest_Action) (Loss, error) {
 	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_ChangeSets{ChangeSets: &pb.ChangeSetsRequest{Action: action}}})
-	loss := Loss{Streams: int(reply.GetSet().GetLostStreams())}
-	for _, m := range reply.GetSet().GetLost() {
-		loss.Lost = append(loss.Lost, Missed{Shard: m.GetShard(), Before: Seq(m.GetBefore())})
+	set := reply.GetSet()
+	loss := Loss{Streams: int(set.GetLostStreams()), TrimmedStreams: int(set.GetLostStreams() - set.GetUntrimmedStreams()), Absent: set.GetAbsentNodes()}
+	for i, m := range set.GetLost() {
+		missed := Missed{Shard: m.GetShard(), Before: Seq(m.GetBefore())}
+		if loss.Lost = append(loss.Lost, missed); i < len(set.GetTrimmedBefore()) {
+			missed.Before = Seq(set.GetTrimmedBefore()[i])
+		}
+		if missed.Before != 0 {
+			loss.Trimmed = append(loss.Trimmed, missed)
+		}
 	}
 	return loss, err
 }

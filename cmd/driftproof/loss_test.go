@@ -36,7 +36,7 @@ func TestASetGoesOnOnceTheLossOfAllItsDisksIsAccepted(t *testing.T) {
 			}
 		}
 	}
-	v.pipe("", "set", "accept-loss").exits(0, "kept/3", "lost events: 4. Nothing was changed")
+	v.pipe("", "set", "accept-loss").exits(0, "kept/3", "every event before 4", "earlier events: 4.", "lost events: 4. Nothing was changed")
 	wantFirst(1)
 	v.pipe("", "set", "accept-loss", "--accept-risk").exits(0, "kept/3", "lost events: 4. They have been trimmed")
 	wantFirst(4)

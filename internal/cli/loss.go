@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/driftproof/driftproof"
 )
 
@@ -9,12 +11,13 @@ type acceptLossCmd struct {
 }
 
 func (acceptLossCmd) Help() string {
-	return `Use it only if most of a set's disks are lost for good, and the status says that a bundle or a run is missing. Every node must be running, if need be on an empty folder.
+	return `Use it only if most of a set's disks are lost for good, and the status says that a bundle or a run is missing. Every node must be running, if need be on an empty folder, unless ` + "`set replace`" + ` is replacing it.
 
-Events that were not yet sealed usually leave a gap, which readers are told of as if it had been trimmed. For any other loss, the stream is trimmed through its last lost event, which deletes its earlier events too. It reads the index of all history, and has no timeout.
+Events that were not yet sealed usually leave a gap, which readers are told of as if it had been trimmed. For any other loss, the stream is trimmed through its last lost event, which deletes its earlier events too. Run it first without --accept-risk: it lists which streams those are, and the leader then refuses to give up more. It reads the index of all history, and has no timeout.
 
 Example:
 
+    driftproof set accept-loss
     driftproof set accept-loss --accept-risk`
 }
 
@@ -31,11 +34,19 @@ func (c acceptLossCmd) Run(a *app) error {
 			a.out.printf("No stream lacks an event that it should hold.\n")
 			return nil
 		}
-		rows := [][]any{{"SHARD", "WHOLE_FROM"}}
-		for _, m := range loss.Lost {
-			rows = append(rows, []any{m.Shard, m.Before})
+		rows := [][]any{{"SHARD", "WHOLE_FROM", "DELETES"}}
+		for i, m := range loss.Lost {
+			deletes := "nothing, and leaves a gap"
+			if i < len(loss.Trimmed) {
+				deletes = fmt.Sprint("every event before ", loss.Trimmed[i].Before)
+			}
+			rows = append(rows, []any{m.Shard, m.Before, deletes})
 		}
 		a.out.table(rows)
+		for _, node := range loss.Absent {
+			a.out.printf("Node %d does not answer, and may have the last copy of these events. If it can be started, it puts them back.\n", node)
+		}
+		a.out.printf("Streams that also lose any earlier events: %d.\n", loss.TrimmedStreams)
 		a.out.printf("Streams that have lost events: %d. %s\n", loss.Streams, outcome)
 		return nil
 	})

@@ -4299,8 +4299,14 @@ type StorageSet struct {
 	// The set whose nodes hold the events, or are to. It is `id` until the set is removed, and 0 for the servers.
 	HeldBy uint32 `protobuf:"varint,6,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
 	// The answer to finding or accepting a loss has only these: how many streams have lost events, and the first 1,000 of them.
-	LostStreams   uint64          `protobuf:"varint,20,opt,name=lost_streams,json=lostStreams,proto3" json:"lost_streams,omitempty"`
-	Lost          []*MissedEvents `protobuf:"bytes,21,rep,name=lost,proto3" json:"lost,omitempty"`
+	LostStreams uint64          `protobuf:"varint,20,opt,name=lost_streams,json=lostStreams,proto3" json:"lost_streams,omitempty"`
+	Lost        []*MissedEvents `protobuf:"bytes,21,rep,name=lost,proto3" json:"lost,omitempty"`
+	// How many of those streams only get gaps, and so keep every event that can be read. They come last in `lost`.
+	UntrimmedStreams uint64 `protobuf:"varint,22,opt,name=untrimmed_streams,json=untrimmedStreams,proto3" json:"untrimmed_streams,omitempty"`
+	// For each of `lost`, the number before which the stream is trimmed, or 0. An earlier release gives none, and trims each before its `before`.
+	TrimmedBefore []uint64 `protobuf:"varint,23,rep,packed,name=trimmed_before,json=trimmedBefore,proto3" json:"trimmed_before,omitempty"`
+	// The nodes that were not asked, since they do not answer and are being replaced.
+	AbsentNodes   []uint64 `protobuf:"varint,24,rep,packed,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4387,6 +4393,27 @@ func (x *StorageSet) GetLostStreams() uint64 {
 func (x *StorageSet) GetLost() []*MissedEvents {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *StorageSet) GetUntrimmedStreams() uint64 {
+	if x != nil {
+		return x.UntrimmedStreams
+	}
+	return 0
+}
+
+func (x *StorageSet) GetTrimmedBefore() []uint64 {
+	if x != nil {
+		return x.TrimmedBefore
+	}
+	return nil
+}
+
+func (x *StorageSet) GetAbsentNodes() []uint64 {
+	if x != nil {
+		return x.AbsentNodes
 	}
 	return nil
 }
@@ -5831,7 +5858,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x04 \x01(\x04R\rdiskFreeBytes\x12!\n" +
 	"\fsealed_bytes\x18\x05 \x01(\x04R\vsealedBytes\x12#\n" +
-	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\"\x87\x02\n" +
+	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\"\xfe\x02\n" +
 	"\n" +
 	"StorageSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -5841,7 +5868,10 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x17\n" +
 	"\aheld_by\x18\x06 \x01(\rR\x06heldBy\x12!\n" +
 	"\flost_streams\x18\x14 \x01(\x04R\vlostStreams\x12/\n" +
-	"\x04lost\x18\x15 \x03(\v2\x1b.driftproof.v1.MissedEventsR\x04lost\"\x11\n" +
+	"\x04lost\x18\x15 \x03(\v2\x1b.driftproof.v1.MissedEventsR\x04lost\x12+\n" +
+	"\x11untrimmed_streams\x18\x16 \x01(\x04R\x10untrimmedStreams\x12%\n" +
+	"\x0etrimmed_before\x18\x17 \x03(\x04R\rtrimmedBefore\x12!\n" +
+	"\fabsent_nodes\x18\x18 \x03(\x04R\vabsentNodes\"\x11\n" +
 	"\x0fListSetsRequest\"A\n" +
 	"\x10ListSetsResponse\x12-\n" +
 	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\x99\x03\n" +

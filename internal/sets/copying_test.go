@@ -77,20 +77,23 @@ func TestOnlyANodeThatIsWellIsGivenTimeForTheLatestVerdicts(t *testing.T) {
 	}
 }
 
-func TestALostObjectHoldsUpTheReplacementOfALiveNodeOnly(t *testing.T) {
+func TestALostObjectHoldsUpTheReplacementOfASilentNodeToo(t *testing.T) {
 	v := View{ID: 1, SetState: &pb.SetState{Members: listed(1, 2, 4), Next: listed(1, 2, 3)}, ChangeBegan: 50, Due: 40}
 	reports := completeThrough(10, 10, 10, 10)
-	ends := func() bool { return len(Decide([]View{v}, nil, reports).GetCopied()) > 0 }
+	check := func(when string, leftOut int) {
+		t.Helper()
+		if len(Decide([]View{v}, nil, reports).GetCopied()) > 0 {
+			t.Errorf("%s, the node was dropped before the others had opened the archived runs", when)
+		} else if ids := v.SilentLeavers(reports); len(ids) != leftOut {
+			t.Errorf("%s, a survey may leave out %v", when, ids)
+		}
+	}
 	for _, r := range reports {
 		r.Sets[0].Copied = 50
 	}
-	if ends() {
-		t.Error("a node that answers was dropped before the others had opened the archived runs")
-	}
-	if reports[4] = (Report{}); !ends() {
-		t.Error("a dead node is not replaced")
-	}
-	if reports[2].Sets[0].Copied, reports[3].Sets[0].Copied = 10, 10; ends() {
-		t.Error("the change ended though only one node has the events")
-	}
+	check("while it answers", 0)
+	reports[4] = Report{}
+	check("while it is silent", 1)
+	reports[2].Sets[0].Copied, reports[3].Sets[0].Copied = 10, 10
+	check("while only one node has the events", 0)
 }

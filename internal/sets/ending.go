@@ -12,10 +12,7 @@ import (
 // endingChanges returns a step for each change of members that can end now.
 func endingChanges(views []View, reports map[uint64]Report) (steps []*pb.SetSteps_Reached) {
 	var ending, staying []View
-	copied := func(v View) *pb.SetSteps_Reached {
-		deadOnly := v.dropsOnlySilent(reports)
-		return v.reached(v.ChangeBegan, reports, func(s *pb.SetReport) bool { return v.hasCopied(s) || deadOnly && s.GetCopied() >= v.ChangeBegan })
-	}
+	copied := func(v View) *pb.SetSteps_Reached { return v.reached(v.ChangeBegan, reports, v.hasCopied) }
 	for _, v := range views {
 		switch {
 		case len(v.GetNext()) == 0:
@@ -40,12 +37,22 @@ func endingChanges(views []View, reports map[uint64]Report) (steps []*pb.SetStep
 	return steps
 }
 
-// dropsOnlySilent reports whether a change replaces a minority of a set's own nodes, none of which answers. It then does not wait for
-// the others to open the archived runs: one may be lost, and a loss cannot be accepted while a dead node is a member.
-func (v View) dropsOnlySilent(reports map[uint64]Report) bool {
-	leaving := slices.DeleteFunc(slices.Clone(v.GetMembers()), func(m *pb.SetMember) bool { return !v.drops(m) })
-	mayAnswer := func(m *pb.SetMember) bool { r, asked := reports[m.GetId()]; return !asked || r.NodeReport != nil }
-	return !v.OnServers && !v.Removing && len(leaving) > 0 && 2*len(leaving) < len(v.GetMembers()) && !slices.ContainsFunc(leaving, mayAnswer)
+// SilentLeavers returns the nodes that a change drops, if they are a minority of a set's own, none of them answers, and the others
+// have copied all that is on disks. The change then waits only for an object of the archive. It must: a node that is only paused
+// may have the last copy, and put it back. But an operator may accept that object's loss without those nodes.
+func (v View) SilentLeavers(reports map[uint64]Report) (ids []uint64) {
+	for _, m := range v.GetMembers() {
+		if r, asked := reports[m.GetId()]; v.drops(m) && (!asked || r.NodeReport != nil) {
+			return nil
+		} else if v.drops(m) {
+			ids = append(ids, m.GetId())
+		}
+	}
+	copied := v.reached(v.ChangeBegan, reports, func(s *pb.SetReport) bool { return s.GetCopied() >= v.ChangeBegan })
+	if v.OnServers || v.Removing || 2*len(ids) >= len(v.GetMembers()) || !Majority(Receipts(v.GetNext()), Receipts(copied.GetNodes())) {
+		return nil
+	}
+	return ids
 }
 
 // waitsFor reports whether the set's change must not end before that of another set does.

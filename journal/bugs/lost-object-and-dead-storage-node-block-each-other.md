@@ -14,14 +14,12 @@ A change of members ended only on the word of nodes that had opened every archiv
 
 ## Fix
 
-If a change drops only a minority of a set, and none of those nodes answers, it is enough that a majority has copied all that is on disks. We did not count a missing object as opened, since a live node that leaves may have the last copy, and be about to put it back.
-
-The set now drops the dead node, so `set accept-loss` works. The command `set replace` still waits, and names the lost object, until that object is back or its loss is accepted.
+At first the set dropped a node that did not answer. That [could lose the last copy](replaced-node-never-puts-back-the-last-copy.md), so now `set accept-loss` leaves such a node out.
 
 ## Cost
 
-None. A node that is only paused counts as dead here, so keep its folder until the status is healthy.
+None.
 
 ## Test
 
-`TestALostObjectHoldsUpTheReplacementOfALiveNodeOnly` in `internal/sets`.
+`TestALostObjectCanBeGivenUpWithoutADeadNodeThatIsBeingReplaced` in `internal/server`.

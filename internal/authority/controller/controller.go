@@ -73,6 +73,9 @@ type Config struct {
 type Controller struct {
 	Nodes *Nodes
 
+	// listedLoss is what the latest dry run of AcceptLoss has found, until a loss is accepted.
+	listedLoss atomic.Pointer[lossPlan]
+
 	cfg    Config
 	server Server
 	ctx    context.Context

@@ -29,8 +29,6 @@ const (
 	// Nodes answer at different moments, while runs take the place of bundles. So a piece is lost only if two surveys
 	// miss it, with enough time between them for a node to sort what it has.
 	surveyPause = 3 * time.Second
-	// An answer names at most so many streams.
-	maxLostNamed = 1000
 )
 
 // lostPiece is a run or a bundle that no node has. Its Spans are what feeds must be told there.
@@ -53,6 +51,7 @@ type heldStretch struct {
 // survey is what all nodes hold, as against one state.
 type survey struct {
 	sources []query.Source
+	absent  []uint64   // the nodes that are left out of sources
 	ends    []wire.Seq // by stream
 	held    [][]heldStretch
 	lost    []lostPiece
@@ -76,35 +75,23 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	if err != nil {
 		return nil, err
 	}
-	answer, trims := new(pb.StorageSet), new(pb.TrimMany)
-	for id := range wire.ShardID(len(found.ends)) {
-		first, afterGaps := c.server.FirstKept(id), wire.Seq(0)
-		if found.holes[id] != 0 {
-			if afterGaps = found.leaveGaps(id, c.holders(id), first); afterGaps != 0 {
-				whole, _ := found.lastStretch(id)
-				found.holes[id] = max(whole.first, found.gone[id])
-			}
-		}
-		before := max(c.markGap(ctx, found, id), found.holes[id])
-		if max(before, afterGaps) <= first {
-			continue
-		}
-		name := c.nameOf(id)
-		if answer.LostStreams++; answer.LostStreams <= maxLostNamed {
-			answer.Lost = append(answer.Lost, &pb.MissedEvents{Shard: name, Before: uint64(max(before, afterGaps))})
-		}
-		if afterGaps != 0 && !dryRun {
-			c.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream has a gap", "shard", name, "before", afterGaps)
-		}
-		if before <= first {
-			continue
-		}
-		if trims.ShardIds, trims.Before = append(trims.ShardIds, uint32(id)), append(trims.Before, uint64(before)); !dryRun {
-			c.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream is trimmed", "shard", name, "before", before)
-		}
-	}
+	plan := c.planLoss(ctx, found)
+	answer, trims := plan.describe(c.nameOf), new(pb.TrimMany)
 	if dryRun {
+		c.listedLoss.Store(plan)
 		return answer, nil
+	} else if err := plan.checkListed(c.listedLoss.Load(), c.nameOf); err != nil {
+		return nil, err
+	}
+	for _, id := range plan.ids() {
+		loss := plan.streams[id]
+		if loss.whole > loss.trim {
+			c.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream has a gap", "shard", c.nameOf(id), "before", loss.whole)
+		}
+		if loss.trim != 0 {
+			trims.ShardIds, trims.Before = append(trims.ShardIds, uint32(id)), append(trims.Before, uint64(loss.trim))
+			c.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream is trimmed", "shard", c.nameOf(id), "before", loss.trim)
+		}
 	}
 	for i := 0; i < len(trims.ShardIds); i += trimBatch {
 		end := min(i+trimBatch, len(trims.ShardIds))
@@ -132,7 +119,28 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 			}
 		}
 	}
+	c.listedLoss.Store(nil)
 	return answer, nil
+}
+
+// planLoss works out what each stream loses, and adds its gaps and marks to the survey's lost pieces.
+func (c *Controller) planLoss(ctx context.Context, found *survey) *lossPlan {
+	plan := &lossPlan{streams: map[wire.ShardID]streamLoss{}, absent: found.absent}
+	for id := range wire.ShardID(len(found.ends)) {
+		first, afterGaps := c.server.FirstKept(id), wire.Seq(0)
+		if found.holes[id] != 0 {
+			if afterGaps = found.leaveGaps(id, c.holders(id), first); afterGaps != 0 {
+				whole, _ := found.lastStretch(id)
+				found.holes[id] = max(whole.first, found.gone[id])
+			}
+		}
+		if before := max(c.markGap(ctx, found, id), found.holes[id]); before > first {
+			plan.streams[id] = streamLoss{max(before, afterGaps), before}
+		} else if afterGaps > first {
+			plan.streams[id] = streamLoss{whole: afterGaps}
+		}
+	}
+	return plan
 }
 
 func (c *Controller) nameOf(id wire.ShardID) string {
@@ -148,7 +156,11 @@ func (c *Controller) holders(id wire.ShardID) []wire.SetID {
 }
 
 func (c *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, error) {
-	v := new(survey)
+	absent, err := c.absentNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	v := &survey{absent: absent}
 	if err := c.survey(ctx, s, v); err != nil || len(v.lost)+len(v.holes) == 0 {
 		v.ends = nil // no stream needs a look
 		return v, err
@@ -160,7 +172,10 @@ func (c *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, err
 	if err := c.survey(ctx, s, v); err != nil {
 		return nil, err
 	}
-	if !slices.EqualFunc(lost, v.lost, func(a, b lostPiece) bool { return a.set == b.set && a.Extent == b.Extent }) {
+	if absent, err = c.absentNodes(ctx); err != nil {
+		return nil, err
+	}
+	if !slices.Equal(absent, v.absent) || !slices.EqualFunc(lost, v.lost, func(a, b lostPiece) bool { return a.set == b.set && a.Extent == b.Extent }) {
 		return nil, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the nodes are still finding events: try again")
 	}
 	maps.DeleteFunc(v.holes, func(id wire.ShardID, before wire.Seq) bool { return holes[id] != before })
@@ -180,7 +195,7 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 				v.lastAppends[id] = m.LastAppend(wire.ShardID(id))
 			}
 		}
-		v.sources = query.AllSources(m)
+		v.sources = without(v.absent, query.AllSources(m))
 		for _, src := range v.sources {
 			verdicts, archived = append(verdicts, m.Verdicts(src.Set, 0)), append(archived, ArchivedRuns(m, src.Set))
 		}
@@ -211,10 +226,9 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 		found := &v.sets[set]
 		v.noteFreed(v.gone, found.objects.lost())
 		v.findLost(src, found.extents(), found.bundles, verdicts[set])
-		for _, name := range archived[set] {
-			info, _ := run.ParseName(name)
+		for _, info := range storage.CountingRuns(archived[set]) {
 			if !found.objects.goneWhole(info.Extent, len(sets.Nodes(src.State))) && slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.Set && p.After < info.Through && info.After < p.Through }) {
-				return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the archive has the run %s, which the nodes of set %d have yet to fetch", name, set)
+				return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the archive has the run %s, which the nodes of set %d have yet to fetch", info.Name(), set)
 			}
 		}
 	}

@@ -1,0 +1,93 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/authority/query"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// An operator accepts the loss that a dry run has listed. So the leader remembers that, and refuses to give up more.
+// See journal/bugs/accept-loss-gives-up-more-than-it-listed.md.
+
+// An answer names at most so many streams.
+const maxLostNamed = 1000
+
+// lossPlan is what accepting a loss gives up.
+type lossPlan struct {
+	streams map[wire.ShardID]streamLoss
+	// absent are the nodes that have not been asked.
+	absent []uint64
+}
+
+// streamLoss has the number from which a stream is whole, and the one before which it is trimmed, or 0 if it only gets gaps.
+type streamLoss struct{ whole, trim wire.Seq }
+
+func (p *lossPlan) ids() []wire.ShardID { return slices.Sorted(maps.Keys(p.streams)) }
+
+// describe names the streams that are trimmed before those that are not.
+func (p *lossPlan) describe(name func(wire.ShardID) string) *pb.StorageSet {
+	answer := &pb.StorageSet{LostStreams: uint64(len(p.streams)), AbsentNodes: p.absent}
+	var trimmed, untrimmed []wire.ShardID
+	for _, id := range p.ids() {
+		if p.streams[id].trim != 0 {
+			trimmed = append(trimmed, id)
+		} else {
+			untrimmed = append(untrimmed, id)
+		}
+	}
+	answer.UntrimmedStreams = uint64(len(untrimmed))
+	for _, id := range append(trimmed, untrimmed...)[:min(len(p.streams), maxLostNamed)] {
+		answer.Lost = append(answer.Lost, &pb.MissedEvents{Shard: name(id), Before: uint64(p.streams[id].whole)})
+		answer.TrimmedBefore = append(answer.TrimmedBefore, uint64(p.streams[id].trim))
+	}
+	return answer
+}
+
+// checkListed fails if the plan goes beyond that of the latest dry run. With no dry run, every node must have been asked.
+func (p *lossPlan) checkListed(listed *lossPlan, name func(wire.ShardID) string) error {
+	refuse := func(format string, args ...any) error {
+		return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because %s: run `driftproof set accept-loss` without --accept-risk, and read what it lists", fmt.Sprintf(format, args...))
+	}
+	for _, node := range p.absent {
+		if len(p.streams) > 0 && (listed == nil || !slices.Contains(listed.absent, node)) {
+			return refuse("node %d does not answer, and may have the last copy of some events", node)
+		}
+	}
+	if listed == nil {
+		return nil
+	}
+	for _, id := range p.ids() {
+		if now, then := p.streams[id], listed.streams[id]; now.whole > then.whole || now.trim > then.trim {
+			return refuse("%q would lose more than was last listed", name(id))
+		}
+	}
+	return nil
+}
+
+// absentNodes returns the nodes that a survey leaves out.
+func (c *Controller) absentNodes(ctx context.Context) (absent []uint64, _ error) {
+	found, err := c.pollAfresh(ctx)
+	for _, v := range found.views {
+		absent = append(absent, v.SilentLeavers(found.reports)...)
+	}
+	slices.Sort(absent)
+	return slices.Compact(absent), err
+}
+
+// without takes some nodes out of the sets that are dropping them.
+func without(absent []uint64, sources []query.Source) []query.Source {
+	for i, src := range sources {
+		if len(absent) > 0 && len(src.State.GetNext()) > 0 {
+			sources[i].State = proto.CloneOf(src.State)
+			sources[i].State.Members = slices.DeleteFunc(sources[i].State.Members, func(m *pb.SetMember) bool { return slices.Contains(absent, m.GetId()) })
+		}
+	}
+	return sources
+}

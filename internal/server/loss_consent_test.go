@@ -1,0 +1,123 @@
+package server_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/storage/archive"
+)
+
+func (c *historyCluster) findLoss() (loss driftproof.Loss) {
+	c.t.Helper()
+	c.until("the loss is listed", func() bool {
+		var err error
+		loss, err = c.client.Admin().FindLoss(c.ctx)
+		return err == nil
+	})
+	return loss
+}
+
+// wantLossRefused waits for the refusal that has some words, and fails if the loss is accepted.
+func (c *historyCluster) wantLossRefused(words string) {
+	c.t.Helper()
+	c.until("the refusal says "+words, func() bool {
+		loss, err := c.client.Admin().AcceptLoss(c.ctx)
+		if err == nil && loss.Streams > 0 {
+			c.t.Fatalf("it gave up %+v", loss)
+		}
+		return errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), words)
+	})
+}
+
+// loseFolders deletes folders of the set from all its nodes.
+func (c *historyCluster) loseFolders(names ...string) {
+	for _, n := range c.holders {
+		c.stop(n)
+	}
+	for _, n := range c.holders {
+		for _, name := range names {
+			c.check(os.RemoveAll(filepath.Join(n.Dir, c.setDir, name)))
+		}
+		c.start(n)
+	}
+}
+
+func TestNoMoreIsGivenUpThanWasListed(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.useStorageNodes()
+	c.check(c.write(100))
+	c.check(c.client.Admin().Erase(c.ctx)) // which seals
+	c.check(c.write(20))
+	c.loseFolders("bundles")
+	if loss := c.findLoss(); loss.Streams != historyStreams || loss.TrimmedStreams != 0 || len(loss.Trimmed) != 0 {
+		t.Fatalf("with only bundles lost, the loss is %+v", loss)
+	}
+	c.loseFolders("runs")
+	c.wantLossRefused("more than was last listed")
+	loss := c.findLoss()
+	if c.first(0) != 1 || loss.TrimmedStreams != historyStreams || loss.Trimmed[0].Before != 121 {
+		t.Fatalf("with the runs lost too, the loss is %+v", loss)
+	}
+	if _, err := c.client.Admin().AcceptLoss(c.ctx); err != nil || c.first(0) != 121 {
+		t.Fatalf("the stream begins at %d (%v)", c.first(0), err)
+	}
+}
+
+// replaceLastCopy has a stopped node replaced, which alone has the runs whose objects are lost.
+func replaceLastCopy(t *testing.T) (_ *historyCluster, stopped *local.Node) {
+	bucket, err := archive.OpenBucket(t.TempDir(), "test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := startHistoryCluster(t, bucket)
+	c.useStorageNodes()
+	stopped = c.holders[2]
+	c.stop(stopped)
+	c.options.Bucket, err = archive.OpenBucket(filepath.Join(t.TempDir(), "unmounted"), "test")
+	c.check(err)
+	c.start(stopped)
+	c.options.Bucket = bucket
+	c.until("a run is archived", func() bool { return len(c.files(c.holders[0], "*.index")) > 0 || c.write(10) != nil })
+	index := filepath.Base(c.files(c.holders[0], "*.index")[0])
+	whole := strings.TrimSuffix(index, "index") + "run"
+	c.until("only one node has all of it", func() bool { return len(c.files(c.holders[1], index)) > 0 && len(c.files(stopped, whole)) > 0 })
+	c.stop(stopped)
+	c.check(bucket.Delete(c.ctx, "set1-"+whole))
+	for _, n := range c.holders[:2] {
+		c.stop(n)
+		c.start(n)
+	}
+	fresh, err := c.layout.AddStorage()
+	c.check(err)
+	c.start(fresh)
+	_, err = c.client.Admin().ReplaceStorageNode(c.ctx, stopped.ID, driftproof.StorageNode{ID: fresh.ID, PeerAddr: fresh.Peer})
+	c.check(err)
+	c.wantLossRefused("may have the last copy")
+	return c, stopped
+}
+
+func TestANodeThatWasStoppedWhileItWasReplacedPutsTheLastCopyBack(t *testing.T) {
+	c, stopped := replaceLastCopy(t)
+	c.start(stopped)
+	c.awaitHealth()
+	if c.readBack(); c.first(0) != 1 {
+		t.Errorf("the stream begins at %d", c.first(0))
+	}
+}
+
+func TestALostObjectCanBeGivenUpWithoutADeadNodeThatIsBeingReplaced(t *testing.T) {
+	c, dead := replaceLastCopy(t)
+	if loss := c.findLoss(); loss.Streams == 0 || !slices.Equal(loss.Absent, []uint64{dead.ID}) {
+		t.Fatalf("the loss is %+v", loss)
+	}
+	_, err := c.client.Admin().AcceptLoss(c.ctx)
+	c.check(err)
+	c.awaitHealth()
+	c.readBack()
+}
