@@ -25,6 +25,13 @@ func (c *Core) Skippable() int {
 	return min(max(int(until/TickEvery)-1, 0), maxSkipped)
 }
 
+// tickLate is Tick for one that was skipped.
+func (c *Core) tickLate(at clock.Instant) {
+	c.speed.replaying = true
+	c.Tick(at)
+	c.speed.replaying = false
+}
+
 // sleep is a Node's stretch from one real tick to the next.
 type sleep struct {
 	skipped int    // ticks that the timer leaves out, and the Core has not been given
@@ -48,7 +55,7 @@ func (n *Node) arm(now clock.Instant) {
 func (n *Node) catchUp(now clock.Instant) {
 	for ; n.sleep.skipped > 0 && now.Sub(n.armedAt) >= TickEvery; n.sleep.skipped-- {
 		n.armedAt = n.armedAt.Add(TickEvery)
-		n.core.Tick(n.armedAt)
+		n.core.tickLate(n.armedAt)
 		n.updateRemotes()
 	}
 }

@@ -77,17 +77,23 @@ func TestALeaderStaysWhenTheOthersCouldDoNoBetter(t *testing.T) {
 	}
 }
 
-func TestAProbeFromASkippedTickIsTimedFromWhenItLeaves(t *testing.T) {
-	w := newLightWorld(t, 3)
-	w.run(time.Second)
-	s := w.followers()[0]
-	p := &s.core.peer(w.leader().id).speed
-	w.until("no probe is out", func() bool { return p.round == 0 })
-	s.core.speed.logEnd, s.core.speed.probedAt = 0, -probeEvery
-	s.core.Tick(s.now().Add(ms))
-	s.clock = s.clock.Add(40 * ms)
-	if s.advance(); p.round == 0 || s.core.speed.elapsed != p.askedAt {
-		t.Errorf("the probe of round %d is %v old as it leaves", p.round, s.core.speed.elapsed-p.askedAt)
+func TestASkippedTickSendsNoProbe(t *testing.T) {
+	c := newCluster(t, 3, Limits{})
+	for _, a := range c.running() {
+		c.until("a server that knows its leader skips ticks", func() bool {
+			a.Node.mu.Lock()
+			defer a.Node.mu.Unlock()
+			s := &a.core.speed
+			if a.sleep.skipped == 0 || a.core.leader == 0 {
+				return false
+			}
+			round := s.round
+			s.logEnd, s.probedAt = a.core.log.last().index+1, s.elapsed-probeEvery // one is due
+			if a.catchUp(a.armedAt.Add(TickEvery)); s.round != round {
+				t.Error("a probe was sent, with a time that is past")
+			}
+			return true
+		})
 	}
 }
 

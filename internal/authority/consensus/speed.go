@@ -39,7 +39,6 @@ type peerSpeed struct {
 	// The probe of this round is unanswered since askedAt. The round is zero if none is.
 	round   uint64
 	askedAt time.Duration
-	unsent  bool          // the probe has yet to leave the Core
 	waited  time.Duration // for this period's answers
 	answers int
 	mean    time.Duration // of the last period; zero if there is none
@@ -61,6 +60,9 @@ type speed struct {
 
 	round, logEnd uint64
 	probedAt      time.Duration
+	// replaying is set during a skipped tick, which sends no probe. Its time is past, which would make every peer look late.
+	// And it runs when a message has just come, which would make a leader that runs in bursts look quick.
+	replaying bool
 
 	periodAt, applying time.Duration // when the period began, and how much of it apply has worked
 	applyOut           bool          // a job was out at the end of the last Advance
@@ -86,13 +88,13 @@ func (s *speed) tick(c *Core) {
 		s.endPeriod(c)
 	}
 	last := c.log.last().index
-	if c.leader == 0 || s.elapsed-s.probedAt < probeEvery || last >= s.logEnd && last < s.logEnd+probeEntries {
+	if c.leader == 0 || s.replaying || s.elapsed-s.probedAt < probeEvery || last >= s.logEnd && last < s.logEnd+probeEntries {
 		return
 	}
 	s.round, s.logEnd, s.probedAt = s.round+1, last, s.elapsed
 	for _, id := range c.otherVoters() {
 		if p := &c.peer(id).speed; p.round == 0 || s.elapsed-p.askedAt >= probeTimeout {
-			p.round, p.askedAt, p.unsent = s.round, s.elapsed, true
+			p.round, p.askedAt = s.round, s.elapsed
 			c.send(Message{Kind: KindProbe, To: id, Round: s.round})
 		}
 	}
@@ -113,16 +115,12 @@ func (s *speed) takeProbe(c *Core, m *Message) {
 	p.silent, p.owed, p.toSync, p.toApply = 0, m.Round, last, min(c.state.Commit, last)
 }
 
-// answer answers the probes for which the server has come far enough. It also times this server's own from now, when they
-// leave: the tick that called for one may be a skipped one, which has a past time.
+// answer answers the probes for which the server has come far enough.
 func (s *speed) answer(c *Core) {
 	for _, m := range c.members.GetMembers() {
 		peer := c.peers[m.Id]
 		if peer == nil {
 			continue
-		}
-		if p := &peer.speed; p.unsent {
-			p.askedAt, p.unsent = s.elapsed, false
 		}
 		if p := &peer.speed; p.owed != 0 && c.writer.synced >= min(p.toSync, c.log.last().index) && c.applier.applied >= p.toApply {
 			if c.time.frozen { // its periods do not end
