@@ -38,10 +38,7 @@ func (b *Batch) code(t *bundler.Tagged, buf []byte, binding wire.Binding) []byte
 		head := s.Head(nil, b.Items)
 		s.Sum = xxhash.Sum64(head.Cursor)
 		head = s.Head(head.Cursor[:0], b.Items)
-		t.Seq, t.Cursor = head.Seq, head.Cursor
+		t.Seq, t.Cursor, b.sum = head.Seq, head.Cursor, s.Sum
 	}
 	return buf
 }
-
-// needsComparing is false for a save, which apply compares by its sum.
-func (b *Batch) needsComparing() bool { return b.Status == wire.Repeated && b.Save == 0 }

@@ -27,6 +27,7 @@ type Batch struct {
 	// Save is the number of a save, which has Items or none in place of Events.
 	Save  uint64
 	Items []wire.Item
+	sum   uint64 // of a save, once it is coded
 
 	// Status and Err are what Door.Append would return. A batch that already has an Err is not sent.
 	Status wire.Status
@@ -172,9 +173,9 @@ func (a *Appends) Wait(ctx context.Context) {
 	var comparisons errgroup.Group
 	comparisons.SetLimit(comparisonsAtOnce)
 	for i := range a.batches {
-		if b := &a.batches[i]; b.needsComparing() {
+		if b := &a.batches[i]; b.Status == wire.Repeated {
 			comparisons.Go(func() error {
-				b.Status, b.Err = s.door.compare(ctx, s.key, &b.Append, b.Events)
+				b.Status, b.Err = s.door.compare(ctx, s.key, b)
 				return nil
 			})
 		}

@@ -12,10 +12,20 @@ import (
 
 // compare asks a server whether an append whose numbers were taken already is the one that took them. Go clients
 // need no such check, since they bind each batch to its numbers for good. The answer is Busy if no server can tell now.
-func (d *Door) compare(ctx context.Context, key *pb.Key, a *wire.Append, events [][]byte) (wire.Status, error) {
-	question := &pb.CompareRequest{Shard: uint32(a.Shard), Token: uint64(a.Token), Seq: uint64(a.Seq), Cursor: a.Cursor, Sums: make([]uint64, len(events))}
-	for i, e := range events {
-		question.Sums[i] = xxhash.Sum64(e)
+func (d *Door) compare(ctx context.Context, key *pb.Key, b *Batch) (wire.Status, error) {
+	question := &pb.CompareRequest{Shard: uint32(b.Shard), Token: uint64(b.Token)}
+	switch {
+	case b.Save == 0:
+		question.Seq, question.Cursor = uint64(b.Seq), b.Cursor
+		for _, e := range b.Events {
+			question.Sums = append(question.Sums, xxhash.Sum64(e))
+		}
+	case len(b.Items) == 0:
+		return wire.Stored, nil // it only sets the cursor, which a later save has replaced
+	case d.cfg.Net.Versions().Current() < wire.FingerprintsSince:
+		return wire.Repeated, nil
+	default:
+		question.Save = &pb.ComparedSave{Number: b.Save, Sum: b.sum, PoolIndex: uint32(b.Items[0].Shard)}
 	}
 	req := &pb.Request{Body: &pb.Request_Compare{Compare: question}}
 	d.sign(req, key)

@@ -104,8 +104,8 @@ func (d *Door) Append(ctx context.Context, key *pb.Key, b *Batch) (wire.Status, 
 			return refused, nil
 		}
 		status, err := receive(ctx, d, answer)
-		if b.Status = status; b.needsComparing() {
-			status, err = d.compare(ctx, key, &b.Append, b.Events)
+		if b.Status = status; status == wire.Repeated {
+			status, err = d.compare(ctx, key, b)
 		}
 		if status != wire.Busy && status != wire.SetStopped || pause > lastRepeatPause || clock.Sleep(ctx, d.cfg.Clock, pause) != nil {
 			return status, err

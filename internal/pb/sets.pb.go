@@ -663,7 +663,9 @@ type CompareRequest struct {
 	Sums   []uint64 `protobuf:"fixed64,3,rep,packed,name=sums,proto3" json:"sums,omitempty"`
 	Cursor []byte   `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The append's token, or 0 from a door of an earlier release.
-	Token         uint64 `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
+	Token uint64 `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
+	// From version 4, for a block's batch, in place of its seq, sums and cursor.
+	Save          *ComparedSave `protobuf:"bytes,6,opt,name=save,proto3" json:"save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +735,75 @@ func (x *CompareRequest) GetToken() uint64 {
 	return 0
 }
 
+func (x *CompareRequest) GetSave() *ComparedSave {
+	if x != nil {
+		return x.Save
+	}
+	return nil
+}
+
+// ComparedSave is a block's batch that a later one has followed.
+type ComparedSave struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Sum    uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The shard of its first part.
+	PoolIndex     uint32 `protobuf:"varint,3,opt,name=pool_index,json=poolIndex,proto3" json:"pool_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComparedSave) Reset() {
+	*x = ComparedSave{}
+	mi := &file_driftproof_internal_sets_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComparedSave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComparedSave) ProtoMessage() {}
+
+func (x *ComparedSave) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_sets_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComparedSave.ProtoReflect.Descriptor instead.
+func (*ComparedSave) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_sets_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ComparedSave) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ComparedSave) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *ComparedSave) GetPoolIndex() uint32 {
+	if x != nil {
+		return x.PoolIndex
+	}
+	return 0
+}
+
 // A node's incarnation changes, if it still is what it was before the leader asked for the report.
 type SetSteps_Restart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -747,7 +818,7 @@ type SetSteps_Restart struct {
 
 func (x *SetSteps_Restart) Reset() {
 	*x = SetSteps_Restart{}
-	mi := &file_driftproof_internal_sets_proto_msgTypes[7]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +830,7 @@ func (x *SetSteps_Restart) String() string {
 func (*SetSteps_Restart) ProtoMessage() {}
 
 func (x *SetSteps_Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_sets_proto_msgTypes[7]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +886,7 @@ type SetSteps_Reached struct {
 
 func (x *SetSteps_Reached) Reset() {
 	*x = SetSteps_Reached{}
-	mi := &file_driftproof_internal_sets_proto_msgTypes[8]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +898,7 @@ func (x *SetSteps_Reached) String() string {
 func (*SetSteps_Reached) ProtoMessage() {}
 
 func (x *SetSteps_Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_sets_proto_msgTypes[8]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +953,7 @@ type SetRecord_Window struct {
 
 func (x *SetRecord_Window) Reset() {
 	*x = SetRecord_Window{}
-	mi := &file_driftproof_internal_sets_proto_msgTypes[9]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +965,7 @@ func (x *SetRecord_Window) String() string {
 func (*SetRecord_Window) ProtoMessage() {}
 
 func (x *SetRecord_Window) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_sets_proto_msgTypes[9]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1028,7 @@ type SetsRecord_ReleasedWindow struct {
 
 func (x *SetsRecord_ReleasedWindow) Reset() {
 	*x = SetsRecord_ReleasedWindow{}
-	mi := &file_driftproof_internal_sets_proto_msgTypes[10]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1040,7 @@ func (x *SetsRecord_ReleasedWindow) String() string {
 func (*SetsRecord_ReleasedWindow) ProtoMessage() {}
 
 func (x *SetsRecord_ReleasedWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_sets_proto_msgTypes[10]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1093,7 @@ type Layout_Set struct {
 
 func (x *Layout_Set) Reset() {
 	*x = Layout_Set{}
-	mi := &file_driftproof_internal_sets_proto_msgTypes[11]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1105,7 @@ func (x *Layout_Set) String() string {
 func (*Layout_Set) ProtoMessage() {}
 
 func (x *Layout_Set) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_sets_proto_msgTypes[11]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1172,7 @@ type Layout_Extent struct {
 
 func (x *Layout_Extent) Reset() {
 	*x = Layout_Extent{}
-	mi := &file_driftproof_internal_sets_proto_msgTypes[12]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1184,7 @@ func (x *Layout_Extent) String() string {
 func (*Layout_Extent) ProtoMessage() {}
 
 func (x *Layout_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_sets_proto_msgTypes[12]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,13 +1339,19 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x12\n" +
 	"\x04pool\x18\x04 \x01(\rR\x04pool\x12\x14\n" +
 	"\x05block\x18\x05 \x01(\rR\x05block\x12\x16\n" +
-	"\x06shares\x18\x06 \x01(\bR\x06shares\"z\n" +
+	"\x06shares\x18\x06 \x01(\bR\x06shares\"\xb1\x01\n" +
 	"\x0eCompareRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04sums\x18\x03 \x03(\x06R\x04sums\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x14\n" +
-	"\x05token\x18\x05 \x01(\x04R\x05tokenB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"\x05token\x18\x05 \x01(\x04R\x05token\x125\n" +
+	"\x04save\x18\x06 \x01(\v2!.driftproof.internal.ComparedSaveR\x04save\"W\n" +
+	"\fComparedSave\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x1d\n" +
+	"\n" +
+	"pool_index\x18\x03 \x01(\rR\tpoolIndexB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_internal_sets_proto_rawDescOnce sync.Once
@@ -1289,7 +1366,7 @@ func file_driftproof_internal_sets_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_internal_sets_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_driftproof_internal_sets_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_driftproof_internal_sets_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_driftproof_internal_sets_proto_goTypes = []any{
 	(SetRequest_Action)(0),            // 0: driftproof.internal.SetRequest.Action
 	(*SetRequest)(nil),                // 1: driftproof.internal.SetRequest
@@ -1299,39 +1376,41 @@ var file_driftproof_internal_sets_proto_goTypes = []any{
 	(*SetsRecord)(nil),                // 5: driftproof.internal.SetsRecord
 	(*Layout)(nil),                    // 6: driftproof.internal.Layout
 	(*CompareRequest)(nil),            // 7: driftproof.internal.CompareRequest
-	(*SetSteps_Restart)(nil),          // 8: driftproof.internal.SetSteps.Restart
-	(*SetSteps_Reached)(nil),          // 9: driftproof.internal.SetSteps.Reached
-	(*SetRecord_Window)(nil),          // 10: driftproof.internal.SetRecord.Window
-	(*SetsRecord_ReleasedWindow)(nil), // 11: driftproof.internal.SetsRecord.ReleasedWindow
-	(*Layout_Set)(nil),                // 12: driftproof.internal.Layout.Set
-	(*Layout_Extent)(nil),             // 13: driftproof.internal.Layout.Extent
-	(*SetMember)(nil),                 // 14: driftproof.internal.SetMember
-	(*SetState)(nil),                  // 15: driftproof.internal.SetState
-	(*ErasureState)(nil),              // 16: driftproof.internal.ErasureState
+	(*ComparedSave)(nil),              // 8: driftproof.internal.ComparedSave
+	(*SetSteps_Restart)(nil),          // 9: driftproof.internal.SetSteps.Restart
+	(*SetSteps_Reached)(nil),          // 10: driftproof.internal.SetSteps.Reached
+	(*SetRecord_Window)(nil),          // 11: driftproof.internal.SetRecord.Window
+	(*SetsRecord_ReleasedWindow)(nil), // 12: driftproof.internal.SetsRecord.ReleasedWindow
+	(*Layout_Set)(nil),                // 13: driftproof.internal.Layout.Set
+	(*Layout_Extent)(nil),             // 14: driftproof.internal.Layout.Extent
+	(*SetMember)(nil),                 // 15: driftproof.internal.SetMember
+	(*SetState)(nil),                  // 16: driftproof.internal.SetState
+	(*ErasureState)(nil),              // 17: driftproof.internal.ErasureState
 }
 var file_driftproof_internal_sets_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.SetRequest.action:type_name -> driftproof.internal.SetRequest.Action
-	14, // 1: driftproof.internal.SetRequest.members:type_name -> driftproof.internal.SetMember
-	8,  // 2: driftproof.internal.SetSteps.restarts:type_name -> driftproof.internal.SetSteps.Restart
-	14, // 3: driftproof.internal.SetSteps.voters:type_name -> driftproof.internal.SetMember
-	9,  // 4: driftproof.internal.SetSteps.sealed:type_name -> driftproof.internal.SetSteps.Reached
-	9,  // 5: driftproof.internal.SetSteps.copied:type_name -> driftproof.internal.SetSteps.Reached
-	15, // 6: driftproof.internal.SetRecord.state:type_name -> driftproof.internal.SetState
-	10, // 7: driftproof.internal.SetRecord.windows:type_name -> driftproof.internal.SetRecord.Window
+	15, // 1: driftproof.internal.SetRequest.members:type_name -> driftproof.internal.SetMember
+	9,  // 2: driftproof.internal.SetSteps.restarts:type_name -> driftproof.internal.SetSteps.Restart
+	15, // 3: driftproof.internal.SetSteps.voters:type_name -> driftproof.internal.SetMember
+	10, // 4: driftproof.internal.SetSteps.sealed:type_name -> driftproof.internal.SetSteps.Reached
+	10, // 5: driftproof.internal.SetSteps.copied:type_name -> driftproof.internal.SetSteps.Reached
+	16, // 6: driftproof.internal.SetRecord.state:type_name -> driftproof.internal.SetState
+	11, // 7: driftproof.internal.SetRecord.windows:type_name -> driftproof.internal.SetRecord.Window
 	3,  // 8: driftproof.internal.SetsRecord.sets:type_name -> driftproof.internal.SetRecord
 	4,  // 9: driftproof.internal.SetsRecord.owners:type_name -> driftproof.internal.SlotOwners
-	11, // 10: driftproof.internal.SetsRecord.released:type_name -> driftproof.internal.SetsRecord.ReleasedWindow
-	16, // 11: driftproof.internal.SetsRecord.erasure:type_name -> driftproof.internal.ErasureState
-	12, // 12: driftproof.internal.Layout.sets:type_name -> driftproof.internal.Layout.Set
-	13, // 13: driftproof.internal.Layout.extents:type_name -> driftproof.internal.Layout.Extent
-	14, // 14: driftproof.internal.SetSteps.Reached.nodes:type_name -> driftproof.internal.SetMember
-	14, // 15: driftproof.internal.Layout.Set.members:type_name -> driftproof.internal.SetMember
-	14, // 16: driftproof.internal.Layout.Set.next:type_name -> driftproof.internal.SetMember
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 10: driftproof.internal.SetsRecord.released:type_name -> driftproof.internal.SetsRecord.ReleasedWindow
+	17, // 11: driftproof.internal.SetsRecord.erasure:type_name -> driftproof.internal.ErasureState
+	13, // 12: driftproof.internal.Layout.sets:type_name -> driftproof.internal.Layout.Set
+	14, // 13: driftproof.internal.Layout.extents:type_name -> driftproof.internal.Layout.Extent
+	8,  // 14: driftproof.internal.CompareRequest.save:type_name -> driftproof.internal.ComparedSave
+	15, // 15: driftproof.internal.SetSteps.Reached.nodes:type_name -> driftproof.internal.SetMember
+	15, // 16: driftproof.internal.Layout.Set.members:type_name -> driftproof.internal.SetMember
+	15, // 17: driftproof.internal.Layout.Set.next:type_name -> driftproof.internal.SetMember
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_sets_proto_init() }
@@ -1346,7 +1425,7 @@ func file_driftproof_internal_sets_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_sets_proto_rawDesc), len(file_driftproof_internal_sets_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,7 +47,9 @@ type Verdict struct {
 	// For each save whose parts counted, as uvarints: its place in the bundle, then each part's shard id and first number.
 	Parts []byte `protobuf:"bytes,11,opt,name=parts,proto3" json:"parts,omitempty"`
 	// At a cut, the slack of the window that follows: see SetRecord.Window.
-	Slack         uint64 `protobuf:"varint,12,opt,name=slack,proto3" json:"slack,omitempty"`
+	Slack uint64 `protobuf:"varint,12,opt,name=slack,proto3" json:"slack,omitempty"`
+	// From version 4: the bundle's events have fingerprints, which runs keep.
+	Fingerprinted bool `protobuf:"varint,13,opt,name=fingerprinted,proto3" json:"fingerprinted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,13 @@ func (x *Verdict) GetSlack() uint64 {
 		return x.Slack
 	}
 	return 0
+}
+
+func (x *Verdict) GetFingerprinted() bool {
+	if x != nil {
+		return x.Fingerprinted
+	}
+	return false
 }
 
 // SetMember is a storage node as its set lists it.
@@ -1111,6 +1120,8 @@ type HistoryCall struct {
 	Index    uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
 	Token    uint64                 `protobuf:"varint,8,opt,name=token,proto3" json:"token,omitempty"`
 	Lead     bool                   `protobuf:"varint,9,opt,name=lead,proto3" json:"lead,omitempty"`
+	// Of a read, from version 4: each event is to be followed by its fingerprint.
+	Fingerprints bool `protobuf:"varint,54,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// Of a page of the feed.
 	Place       *FeedPlace `protobuf:"bytes,10,opt,name=place,proto3" json:"place,omitempty"`
 	Share       uint32     `protobuf:"varint,11,opt,name=share,proto3" json:"share,omitempty"`
@@ -1224,6 +1235,13 @@ func (x *HistoryCall) GetToken() uint64 {
 func (x *HistoryCall) GetLead() bool {
 	if x != nil {
 		return x.Lead
+	}
+	return false
+}
+
+func (x *HistoryCall) GetFingerprints() bool {
+	if x != nil {
+		return x.Fingerprints
 	}
 	return false
 }
@@ -1351,7 +1369,7 @@ var File_driftproof_internal_storage_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\n" +
-	"!driftproof/internal/storage.proto\x12\x13driftproof.internal\"\x97\x02\n" +
+	"!driftproof/internal/storage.proto\x12\x13driftproof.internal\"\xbd\x02\n" +
 	"\aVerdict\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x1d\n" +
@@ -1366,7 +1384,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x06digest\x18\n" +
 	" \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05parts\x18\v \x01(\fR\x05parts\x12\x14\n" +
-	"\x05slack\x18\f \x01(\x04R\x05slack\"Z\n" +
+	"\x05slack\x18\f \x01(\x04R\x05slack\x12$\n" +
+	"\rfingerprinted\x18\r \x01(\bR\rfingerprinted\"Z\n" +
 	"\tSetMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\x12 \n" +
@@ -1451,7 +1470,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\asorting\x18\x03 \x03(\x04R\asorting\x12\x18\n" +
 	"\amerging\x18\x04 \x03(\x04R\amerging\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12!\n" +
-	"\ferased_disks\x18\x06 \x01(\x04R\verasedDisks\"\xac\x05\n" +
+	"\ferased_disks\x18\x06 \x01(\x04R\verasedDisks\"\xd0\x05\n" +
 	"\vHistoryCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x19\n" +
 	"\bat_index\x18\x02 \x01(\x04R\aatIndex\x12\x1b\n" +
@@ -1461,7 +1480,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x03end\x18\x06 \x01(\x04R\x03end\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12\x14\n" +
 	"\x05token\x18\b \x01(\x04R\x05token\x12\x12\n" +
-	"\x04lead\x18\t \x01(\bR\x04lead\x124\n" +
+	"\x04lead\x18\t \x01(\bR\x04lead\x12\"\n" +
+	"\ffingerprints\x186 \x01(\bR\ffingerprints\x124\n" +
 	"\x05place\x18\n" +
 	" \x01(\v2\x1e.driftproof.internal.FeedPlaceR\x05place\x12\x14\n" +
 	"\x05share\x18\v \x01(\rR\x05share\x12\x16\n" +

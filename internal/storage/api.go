@@ -44,9 +44,9 @@ type History interface {
 	Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error
 	// Ended returns the stream's ended range with the highest token up to the given one, or the zero Range.
 	Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (wire.Range, error)
-	// Cursor returns the cursor of the append that has the numbers from `from` to just before end, at a log index. Runs keep
-	// no cursors, so found is false once the bundle is gone. An append with other bounds gives CODE_CONFLICT. An earlier
-	// release asks with a from of 0, which is not checked.
+	// Cursor returns the cursor of the append that has the numbers from `from` to just before end, at a log index. It serves events
+	// that have no fingerprint. Runs keep no cursors, so found is false once the bundle is gone. An append with other bounds gives
+	// CODE_CONFLICT. An earlier release asks with a from of 0, which is not checked.
 	Cursor(ctx context.Context, at At, index uint64, id wire.ShardID, from, end wire.Seq) (cursor []byte, found bool, _ error)
 	// Page yields one page of the set's part of the feed, and returns the place after it.
 	Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error)

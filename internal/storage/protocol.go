@@ -55,6 +55,14 @@ func parseEvent(r *varint.Reader) Event {
 		ServiceMilli: int64(r.Next()), Data: r.Bytes(r.Next())}
 }
 
+func appendFingerprint(b []byte, f wire.Fingerprint) []byte {
+	return varint.Append(b, f.Save, uint64(f.Sum))
+}
+
+func parseFingerprint(r *varint.Reader) wire.Fingerprint {
+	return wire.Fingerprint{Save: r.Next(), Sum: uint32(r.Next())}
+}
+
 // row is what a long call needs to know of one stream: its first kept number, and then what the call adds.
 type row [4]uint64
 

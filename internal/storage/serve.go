@@ -116,7 +116,9 @@ func (c *historyCall) short(ctx context.Context, t wire.Type) error {
 	switch t {
 	case typeRead:
 		err := c.Read(ctx, c.at, id, wire.Seq(a.GetFrom()), wire.Seq(a.GetEnd()), a.GetIndex(), func(e Event) bool {
-			c.result = appendEvent(c.result, &e)
+			if c.result = appendEvent(c.result, &e); a.GetFingerprints() {
+				c.result = appendFingerprint(c.result, e.Batch)
+			}
 			return len(c.result) < frameBytes
 		})
 		if len(c.result) > 0 {

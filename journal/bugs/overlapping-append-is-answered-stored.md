@@ -17,8 +17,8 @@ Apply takes any range within a token's numbers for a repeat, and the comparison 
 The events must all be from one log entry. While their bundle exists, the append in it must also have exactly those
 numbers.
 
-Runs keep no bounds of batches. Once the events are only there, a part of one entry's events with the same bytes still
-counts as a repeat. The stream then does hold exactly those events at those numbers.
+Runs kept no bounds of batches, so once the events were only there, a part of one entry's events with the same bytes still
+counted as a repeat. [Fingerprints](late-retry-is-answered-trimmed.md) have since closed that.
 
 ## Cost
 

@@ -17,6 +17,9 @@ import (
 // are known to match, Conflict if one is known to differ, and Repeated if what they would be compared with is gone for good.
 // It is Fenced if the token has ended since the append was applied, because the stream's cursor may then be another's.
 func (a Call) Compare(req *pb.CompareRequest) (*pb.Response, error) {
+	if req.GetSave() != nil {
+		return a.compareSave(req)
+	}
 	var s stream
 	var latest []byte
 	var replaced, fenced bool
@@ -35,14 +38,14 @@ func (a Call) Compare(req *pb.CompareRequest) (*pb.Response, error) {
 	var status wire.Status
 	a.nodes.AwaitOwn(a.ctx, s.sources[0])
 	err = a.admittedTo(s.sources).InTurn(responseRead, func(ctx context.Context) (err error) {
-		var lastIndex uint64
-		if status, lastIndex, err = a.compareEvents(ctx, s, req); err != nil || status == wire.Conflict {
+		var last storage.Event
+		if status, last, err = a.compareEvents(ctx, s, req); err != nil || status == wire.Conflict || last.Batch.Known() {
 			return err
 		}
 		var cursor []byte
 		var known bool
-		if lastIndex != 0 {
-			cursor, known, err = a.storedCursor(ctx, s, lastIndex, wire.Seq(req.GetSeq()), end)
+		if last.Index != 0 { // it was stored before version 4
+			cursor, known, err = a.storedCursor(ctx, s, last.Index, wire.Seq(req.GetSeq()), end)
 		}
 		if !known { // a stream that has no cursor has had none under this token
 			cursor, known = latest, len(latest) == 0 || end == s.end && !replaced
@@ -63,28 +66,30 @@ func compared(status wire.Status) *pb.Response {
 	return &pb.Response{Body: &pb.Response_Compared{Compared: uint32(status)}}
 }
 
-// compareEvents also returns the log index of the append's last event, or 0 if that is gone.
+// compareEvents also returns the append's last event without its payload, or the zero Event if that is gone.
 // A set still gives trimmed events until their space is reclaimed.
-func (a Call) compareEvents(ctx context.Context, s stream, req *pb.CompareRequest) (status wire.Status, lastIndex uint64, _ error) {
+func (a Call) compareEvents(ctx context.Context, s stream, req *pb.CompareRequest) (status wire.Status, last storage.Event, _ error) {
 	first := wire.Seq(req.GetSeq())
 	from, end := first, first+wire.Seq(len(req.GetSums()))
+	batch := wire.AppendFingerprint(first, uint32(end-first), req.GetCursor())
 	var index uint64 // one log entry has all of an append's events
 	for status = wire.Stored; from < end && status != wire.Conflict; {
 		err := a.readEvents(ctx, s, from, end, func(stored storage.Event) bool {
-			if from = stored.Seq + 1; xxhash.Sum64(stored.Data) != req.GetSums()[stored.Seq-first] || index != 0 && stored.Index != index {
+			from = stored.Seq + 1
+			if xxhash.Sum64(stored.Data) != req.GetSums()[stored.Seq-first] || index != 0 && stored.Index != index || stored.Batch.Contradicts(batch) {
 				status = wire.Conflict
 			} else if index = stored.Index; from == end {
-				lastIndex = stored.Index
+				last, last.Data = stored, nil
 			}
 			return status != wire.Conflict
 		})
 		if gone, _ := errors.AsType[*pb.Error](err); gone.GetCode() == pb.Code_CODE_TRIMMED {
 			status, from = wire.Repeated, max(from+1, wire.Seq(gone.GetFirst()))
 		} else if err != nil {
-			return 0, 0, err
+			return 0, last, err
 		}
 	}
-	return status, lastIndex, nil
+	return status, last, nil
 }
 
 // storedCursor looks in the bundle of a log index for the cursor of the append that has exactly these numbers.

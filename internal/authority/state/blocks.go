@@ -28,6 +28,18 @@ func (ps *poolTable) blockAt(id wire.ShardID) (*pool, uint32) {
 	return nil, 0
 }
 
+// InBlock returns the stream with an index in a block's pool, if it is one of that block's.
+func (ps *poolTable) InBlock(block wire.ShardID, index uint32) (id wire.ShardID, ok bool) {
+	p, number := ps.blockAt(block)
+	if p == nil {
+		return 0, false
+	}
+	if first, end := p.span(number); index < first || index >= end {
+		return 0, false
+	}
+	return p.id(index), true
+}
+
 // LeaseOf returns the shard whose lease covers a stream: its block in a pool with partitions, or else itself.
 func (ps *poolTable) LeaseOf(id wire.ShardID) wire.ShardID {
 	if p, index := ps.poolOf(id); p != nil && p.inner != nil {

@@ -164,6 +164,7 @@ func (ap *appender) recordAppends(l *ledger, size int) *pb.Verdict {
 	if len(ap.numbered) > 0 {
 		v.Parts = slices.Clone(ap.numbered)
 	}
+	v.Fingerprinted = ap.m.version >= wire.FingerprintsSince
 	v.Skipped, ap.out.Weight = skipped, size+events*eventWeight
 	return v
 }

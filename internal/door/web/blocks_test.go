@@ -42,7 +42,7 @@ func TestABlockThroughThePublicInterface(t *testing.T) {
 		}
 		apiEqual(t, "new batches", send(g.save(1, "x", "3a", "1b", "3c"), g.save(2, "y"), g.save(3, "z", "3d")), "3 stored")
 		apiEqual(t, "repeats", send(g.save(3, "z", "3d"), g.save(3, "z", "3e"), g.save(3, "z", "2d"), g.save(3, "w", "3d"), g.save(2, "y")),
-			"1 stored, 1 CODE_CONFLICT, 2 CODE_CONFLICT, 3 CODE_CONFLICT, 4 CODE_TRIMMED")
+			"2 stored, 1 CODE_CONFLICT, 2 CODE_CONFLICT, 3 CODE_CONFLICT")
 		apiEqual(t, "wrong batches", send(g.save(5, "w", "3e"), g.save(4, "w", "3e", "4e"), g.save(4, "", "3e"), g.save(0, "w", "3e"), g.item(1, "e")),
 			"0 stored, 0 CODE_OUT_OF_ORDER, 1 CODE_INVALID, 2 CODE_INVALID, 3 CODE_INVALID, 4 CODE_INVALID")
 		apiEqual(t, "the stream", apiText(apiMust(c, c.Read, &pb.ReadRequest{Shard: pool + "/3"}).GetEvents()), "a c d")

@@ -102,7 +102,8 @@ func sameEvents(got, want *stepper, end wire.Seq) (bool, error) {
 		return false, err
 	}
 	return slices.EqualFunc(has[got.at-got.span.First:end-got.span.First], wants[want.at-want.span.First:end-want.span.First], func(a, b Event) bool {
-		return a.Token == b.Token && a.Index == b.Index && a.UnixMilli == b.UnixMilli && a.ServiceMilli == b.ServiceMilli && bytes.Equal(a.Data, b.Data)
+		return a.Token == b.Token && a.Index == b.Index && a.UnixMilli == b.UnixMilli && a.ServiceMilli == b.ServiceMilli &&
+			!a.Batch.Contradicts(b.Batch) && bytes.Equal(a.Data, b.Data)
 	}), nil
 }
 

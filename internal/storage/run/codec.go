@@ -13,6 +13,8 @@ import (
 const (
 	codecMinLZ = 1 + iota
 	codecZstd
+	// codecFingerprinted is zstd for a block whose heads have fingerprints.
+	codecFingerprinted
 )
 
 func codecFor(e Extent) byte {
@@ -43,7 +45,7 @@ func must[T any](v T, err error) T {
 // compress returns a block, in buf if it fits.
 func compress(buf, raw []byte, codec byte) []byte {
 	buf = append(buf[:0], codec)
-	if codec == codecZstd {
+	if codec != codecMinLZ {
 		e := zstdEncoders.Get().(*zstd.Encoder)
 		defer zstdEncoders.Put(e)
 		return e.EncodeAll(raw, buf)
@@ -55,7 +57,7 @@ func compress(buf, raw []byte, codec byte) []byte {
 // decompress undoes compress.
 func decompress(buf, block []byte) ([]byte, error) {
 	switch {
-	case len(block) > 0 && block[0] == codecZstd:
+	case len(block) > 0 && (block[0] == codecZstd || block[0] == codecFingerprinted):
 		return zstdDecoder().DecodeAll(block[1:], buf[:0])
 	case len(block) > 0 && block[0] == codecMinLZ:
 		if n, err := minlz.DecodedLen(block[1:]); err != nil || n > maxBlock {

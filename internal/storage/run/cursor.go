@@ -164,9 +164,12 @@ func (c *FileCursor) unpack() (err error) {
 	heads := varint.Reader{Rest: payloads.Bytes(payloads.Next())}
 	c.events = c.events[:0]
 	for h := (head{}); len(heads.Rest) > 0; {
-		h = head{h.size + heads.Signed(), h.token + heads.Signed(), h.index + heads.Signed(), h.label + heads.Signed(), h.skew + heads.Signed()}
+		h = head{h.size + heads.Signed(), h.token + heads.Signed(), h.index + heads.Signed(), h.label + heads.Signed(), h.skew + heads.Signed(), h.batch}
+		if c.packed[0] == codecFingerprinted {
+			h.batch = wire.Fingerprint{Save: h.batch.Save + uint64(heads.Signed()), Sum: h.batch.Sum ^ uint32(heads.Next())}
+		}
 		c.events = append(c.events, Event{Token: wire.Token(h.token), UnixMilli: h.label, Index: uint64(h.index),
-			ServiceMilli: h.label + h.skew, Data: payloads.Bytes(uint64(h.size))})
+			ServiceMilli: h.label + h.skew, Data: payloads.Bytes(uint64(h.size)), Batch: h.batch})
 	}
 	if heads.Bad || payloads.Bad || len(payloads.Rest) > 0 {
 		return damaged("a block's heads do not match its payloads")

@@ -15,7 +15,8 @@
 //	size of the heads uvarint | heads | payloads
 //
 // A head is five varints, each the difference from the block's previous head: payload size, token,
-// log index, time label, and service time minus time label.
+// log index, time label, and service time minus time label. In a block with fingerprints, which has a codec of
+// its own, two more follow: the difference of the save's number, and as a uvarint the sum XOR the previous one.
 //
 // A span is a stream's consecutive events within one block. A span page is about 4 KiB of groups,
 // one for each block:
@@ -97,6 +98,7 @@ type Event struct {
 	Index        uint64
 	ServiceMilli int64
 	Data         []byte
+	Batch        wire.Fingerprint
 }
 
 // Span describes the events of one stream with numbers from First up to, not including, End.

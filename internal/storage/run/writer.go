@@ -92,6 +92,7 @@ type writer struct {
 	spans           []Span
 	heads, payloads []byte
 	previous        head
+	fingerprinted   bool
 
 	// Groups that have ended wait in these to be written.
 	filling     *batch
@@ -112,7 +113,10 @@ type writer struct {
 }
 
 // head is an event's fields as a block codes them.
-type head struct{ size, token, index, label, skew int64 }
+type head struct {
+	size, token, index, label, skew int64
+	batch                           wire.Fingerprint
+}
 
 var writers = sync.Pool{New: func() any { return &writer{out: bufio.NewWriterSize(nil, 256<<10)} }}
 
@@ -215,11 +219,18 @@ func (w *writer) addTrimmed(gone Span) {
 }
 
 func (w *writer) addEvent(shard wire.ShardID, e *Event) {
+	if e.Batch.Known() && !w.fingerprinted && len(w.heads) > 0 {
+		w.endGroup()
+	}
 	s := w.extend(shard, e.Seq, false)
+	w.fingerprinted = w.fingerprinted || e.Batch.Known()
 	s.End, s.LastIndex, s.Bytes = e.Seq+1, e.Index, s.Bytes+uint64(len(e.Data))
-	h, p := head{int64(len(e.Data)), int64(e.Token), int64(e.Index), e.UnixMilli, e.ServiceMilli - e.UnixMilli}, w.previous
+	h, p := head{int64(len(e.Data)), int64(e.Token), int64(e.Index), e.UnixMilli, e.ServiceMilli - e.UnixMilli, e.Batch}, w.previous
 	for _, delta := range [...]int64{h.size - p.size, h.token - p.token, h.index - p.index, h.label - p.label, h.skew - p.skew} {
 		w.heads = binary.AppendVarint(w.heads, delta)
+	}
+	if w.fingerprinted {
+		w.heads = binary.AppendUvarint(binary.AppendVarint(w.heads, int64(h.batch.Save-p.batch.Save)), uint64(h.batch.Sum^p.batch.Sum))
 	}
 	w.previous, w.payloads = h, append(w.payloads, e.Data...)
 	w.footer.Events++
@@ -237,7 +248,10 @@ func (w *writer) endGroup() {
 	if g.spans = append(g.spans, w.spans...); len(w.heads) > 0 {
 		g.raw = append(append(binary.AppendUvarint(g.raw, uint64(len(w.heads))), w.heads...), w.payloads...)
 	}
-	w.spans, w.heads, w.payloads, w.previous = w.spans[:0], w.heads[:0], w.payloads[:0], head{}
+	if g.codec = codecFor(w.footer.Extent); w.fingerprinted {
+		g.codec = codecFingerprinted
+	}
+	w.spans, w.heads, w.payloads, w.previous, w.fingerprinted = w.spans[:0], w.heads[:0], w.payloads[:0], head{}, false
 	if w.err == nil {
 		w.err = w.ctx.Err()
 	}

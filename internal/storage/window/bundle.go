@@ -17,6 +17,8 @@ type Unpacked struct {
 	bundle  wire.Bundle
 	buf     []byte
 	events  []byte
+	// fingerprinted is false for a bundle that was made again from a run, since it has lost its batches.
+	fingerprinted bool
 }
 
 // Unpack loads a verdict's bundle.
@@ -46,6 +48,7 @@ func (u *Unpacked) parse(v *pb.Verdict, load Loader) error {
 	u.verdict = v
 	body, err := load(v, &u.buf)
 	if err == nil {
+		u.fingerprinted = v.GetFingerprinted() && wire.BundleSum(body) == v.GetSum()
 		err = u.bundle.Parse(body)
 	}
 	if err == nil {
@@ -54,31 +57,31 @@ func (u *Unpacked) parse(v *pb.Verdict, load Loader) error {
 	return err
 }
 
-// Appends yields the appends that counted, in order, each with where its coded events start.
-func (u *Unpacked) Appends(yield func(*wire.Append, int) bool) {
-	eachCounted(&u.bundle, u.verdict, yield)
+// Appends yields the appends that counted, in order.
+func (u *Unpacked) Appends(yield func(*wire.Append, Place) bool) {
+	eachCounted(&u.bundle, u.verdict, u.fingerprinted, yield)
 }
 
 // Events yields the events of the streams that want accepts, in the order in which they were stored, until yield returns false.
 func (u *Unpacked) Events(want func(wire.ShardID) bool, yield func(wire.ShardID, run.Event) bool) error {
-	for a, offset := range u.Appends {
+	for a, at := range u.Appends {
 		if !want(a.Shard) {
 			continue
 		}
-		if more, err := eventsOf(u.verdict, u.events, a.Shard, countedOf(a, offset), yield); !more {
+		if more, err := eventsOf(u.verdict, u.events, a.Shard, countedOf(a, at), yield); !more {
 			return err
 		}
 	}
 	return nil
 }
 
-func countedOf(a *wire.Append, offset int) counted {
-	return counted{seq: a.Seq, token: a.Token, offset: uint32(offset), size: a.Size, count: a.Count}
+func countedOf(a *wire.Append, at Place) counted {
+	return counted{seq: a.Seq, token: a.Token, batch: at.batch, offset: uint32(at.offset), size: a.Size, count: a.Count}
 }
 
 // eventsOf yields the events of one append, out of all the coded events of its bundle.
 func eventsOf(v *pb.Verdict, all []byte, shard wire.ShardID, a counted, yield func(wire.ShardID, run.Event) bool) (more bool, _ error) {
-	e := run.Event{Seq: a.seq, Token: a.token, UnixMilli: v.GetUnixMs(), Index: v.GetIndex(), ServiceMilli: v.GetServiceMs()}
+	e := run.Event{Seq: a.seq, Token: a.token, UnixMilli: v.GetUnixMs(), Index: v.GetIndex(), ServiceMilli: v.GetServiceMs(), Batch: a.batch}
 	coded := all[a.offset : a.offset+a.size]
 	var ok bool
 	for ; e.Seq < a.seq+wire.Seq(a.count); e.Seq++ {

@@ -129,8 +129,8 @@ func (b *Cached) fill(load Loader) (err error) {
 		b.contents = nil
 		return err
 	}
-	for a, offset := range u.Appends {
-		b.shards, b.appends = append(b.shards, a.Shard), append(b.appends, countedOf(a, offset))
+	for a, at := range u.Appends {
+		b.shards, b.appends = append(b.shards, a.Shard), append(b.appends, countedOf(a, at))
 	}
 	return nil
 }
@@ -156,7 +156,7 @@ func (c *Cache) share(v *pb.Verdict, load Loader) *Cached {
 			c.lru.Remove(v)
 			return
 		}
-		const appendSize, overhead = 36 + 8*keptSplits, 512
+		const appendSize, overhead = 52 + 8*keptSplits, 512
 		b.bytes = cap(b.events) + cap(b.appends)*appendSize + len(v.GetBody()) + overhead
 		for c.bytes += b.bytes; c.bytes > c.room; {
 			c.lru.RemoveOldest()

@@ -8,35 +8,51 @@ import (
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
-// eachCounted yields the appends of a bundle that its verdict counted, in order, each with where its coded events
-// start. A block's save gives one for each of its parts, which is valid until the next.
-func eachCounted(b *wire.Bundle, v *pb.Verdict, yield func(*wire.Append, int) bool) {
+// Place says where an append's coded events start in their bundle, and which batch they are.
+type Place struct {
+	offset int
+	batch  wire.Fingerprint
+}
+
+// eachCounted yields the appends of a bundle that its verdict counted, in order, with fingerprints if they are wanted.
+// A block's save gives one for each of its parts, which is valid until the next.
+func eachCounted(b *wire.Bundle, v *pb.Verdict, fingerprinted bool, yield func(*wire.Append, Place) bool) {
 	offset, skipped := 0, skips(v.GetSkipped())
 	numbered := varint.Reader{Rest: v.GetParts()}
 	for i := range b.Appends {
 		a := &b.Appends[i]
 		if a.IsSave() {
 			if ahead := numbered; len(ahead.Rest) > 0 && ahead.Next() == uint64(i) {
-				if numbered = ahead; !yieldParts(a, &numbered, offset, yield) {
+				if numbered = ahead; !yieldParts(a, &numbered, offset, fingerprinted, yield) {
 					return
 				}
 			}
-		} else if !skipped.has(i) && !yield(a, offset) {
-			return
+		} else if !skipped.has(i) {
+			at := Place{offset: offset}
+			if fingerprinted {
+				at.batch = wire.AppendFingerprint(a.Seq, a.Count, a.Cursor)
+			}
+			if !yield(a, at) {
+				return
+			}
 		}
 		offset += int(a.Size)
 	}
 }
 
-func yieldParts(a *wire.Append, numbered *varint.Reader, offset int, yield func(*wire.Append, int) bool) bool {
+func yieldParts(a *wire.Append, numbered *varint.Reader, offset int, fingerprinted bool, yield func(*wire.Append, Place) bool) bool {
 	s, _ := a.Save() // apply has read the same bytes
-	part := &wire.Append{Token: a.Token}
+	part, n := &wire.Append{Token: a.Token}, 0
 	for p := range s.Parts {
 		part.Shard, part.Seq, part.Count, part.Size = wire.ShardID(numbered.Next()), wire.Seq(numbered.Next()), p.Count, p.Size
-		if !yield(part, offset) {
+		at := Place{offset: offset}
+		if fingerprinted {
+			at.batch = s.Fingerprint(n)
+		}
+		if !yield(part, at) {
 			return false
 		}
-		offset += int(p.Size)
+		offset, n = offset+int(p.Size), n+1
 	}
 	return true
 }
@@ -44,8 +60,8 @@ func yieldParts(a *wire.Append, numbered *varint.Reader, offset int, yield func(
 // checkParts keeps a wrong size from making a reader run past the events.
 func checkParts(b *wire.Bundle, v *pb.Verdict) (err error) {
 	if len(v.GetParts()) > 0 {
-		eachCounted(b, v, func(a *wire.Append, offset int) bool {
-			if offset+int(a.Size) > b.EventBytes() {
+		eachCounted(b, v, false, func(a *wire.Append, at Place) bool {
+			if at.offset+int(a.Size) > b.EventBytes() {
 				err = fmt.Errorf("%w: a part runs past the end of its bundle", wire.ErrGarbled)
 			}
 			return err == nil

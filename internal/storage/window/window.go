@@ -104,7 +104,7 @@ func (w *Window) Index(b *wire.Bundle, size int) {
 	}
 	if b != nil {
 		w.stretches = w.stretches[:0]
-		eachCounted(b, v, func(a *wire.Append, _ int) bool {
+		eachCounted(b, v, false, func(a *wire.Append, _ Place) bool {
 			w.stretches = append(w.stretches, stretch{a.Shard, a.Count, a.Seq})
 			return true
 		})

@@ -57,3 +57,25 @@ func TestAReaderFindsAStreamWholeWhileTheIndexGrows(t *testing.T) {
 		seen = len(found)
 	}
 }
+
+// A bundle that was made again from a run has other batches than the one that its verdict counted.
+func TestOnlyTheBundleThatWasCountedHasFingerprints(t *testing.T) {
+	var builder wire.BundleBuilder
+	builder.Add(&wire.Append{Token: 1, Seq: 1, Count: 1}, wire.AppendEvent(nil, []byte("scan")))
+	body := builder.AppendStored(nil)
+	for v, want := range map[*pb.Verdict]bool{
+		{Sum: wire.BundleSum(body), Fingerprinted: true}:     true,
+		{Sum: wire.BundleSum(body) + 1, Fingerprinted: true}: false,
+		{Sum: wire.BundleSum(body)}:                          false,
+	} {
+		var u Unpacked
+		var known []bool
+		err := u.Unpack(v, func(*pb.Verdict, *[]byte) ([]byte, error) { return body, nil })
+		for _, at := range u.Appends {
+			known = append(known, at.batch.Known())
+		}
+		if err != nil || len(known) != 1 || known[0] != want {
+			t.Errorf("with the verdict %v: %v and %v", v, known, err)
+		}
+	}
+}

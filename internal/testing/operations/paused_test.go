@@ -86,10 +86,6 @@ func TestRepeatsAreComparedWhileAServerIsPausedJustAfterAnotherRestarted(t *test
 				err := postJSON(t, door, "AppendMany", req, &resp)
 				for _, f := range resp.GetFailures() {
 					switch f.GetError().GetCode() {
-					case pb.Code_CODE_TRIMMED: // a sealed window keeps no earlier cursors to compare with
-						if door == paused || int(f.GetIndex()) == len(req.Batches)-1 {
-							t.Fatalf("a new batch, or the latest, was too old to compare: %v", f)
-						}
 					case pb.Code_CODE_UNAVAILABLE, pb.Code_CODE_OUT_OF_ORDER:
 						err = f.GetError()
 					default:
