@@ -52,6 +52,9 @@ func (c *Conn) Welcome() *pb.Welcome { return c.welcome }
 // Unreachable reports whether the door's machine is known not to acknowledge what is sent to it.
 func (c *Conn) Unreachable() bool { return socket.Unreachable(c.raw) }
 
+// Backlogged reports whether bytes are known to be still on their way to the door's machine.
+func (c *Conn) Backlogged() bool { return c.Out.Unwritten() > 0 || socket.Unacknowledged(c.raw) > 0 }
+
 var errNoLeader = errors.New("the door has no leader")
 
 // open connects to one door and greets it. With needLeader, the door must be in touch with one.

@@ -51,8 +51,9 @@ type Config struct {
 
 // Driver runs one client's core.
 type Driver struct {
-	cfg   Config
-	owner Owner
+	cfg     Config
+	owner   Owner
+	detours *dial.Side
 
 	// Mu guards all that follows, and whatever the owner likes. To use the core, take it with Lock.
 	Mu         sync.Mutex
@@ -66,8 +67,9 @@ type Driver struct {
 
 // New returns a driver with no connection yet.
 func New(cfg Config, owner Owner) *Driver {
-	d := &Driver{cfg: cfg, owner: owner}
+	d := &Driver{cfg: cfg, owner: owner, detours: dial.NewSide(cfg.Finder)}
 	d.Core = holder.New(host{d, owner}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	d.Core.UseDetours(d.sendDetour)
 	d.watchAlarm.Alarm = clock.NewQuietAlarm(cfg.Clock, func() { d.wake(&d.watchAlarm) })
 	d.alarm.Alarm = clock.NewAlarm(cfg.Clock, func() { d.wake(&d.alarm) })
 	return d
@@ -295,6 +297,7 @@ func (d *Driver) Abort(cause error) {
 	if d.connection.datagrams != nil {
 		d.connection.datagrams.Close()
 	}
+	d.detours.Close()
 	d.watchAlarm.close()
 	d.alarm.close()
 	if conn := d.connection.conn; conn != nil {

@@ -64,14 +64,21 @@ func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response
 }
 
 func (s *Session) mayBypass() bool {
-	return s.core.calls.sendDatagram != nil && s.bypassedFor() < max(longestBypass, 3*s.duration)
+	return s.core.calls.sendDatagram != nil && s.bypassedFor() < s.longestBypass()
+}
+
+func (s *Session) longestBypass() time.Duration { return max(longestBypass, 3*s.duration) }
+
+// connectionWorkedAt counts appends too, since the renewals may be waiting behind them.
+func (s *Session) connectionWorkedAt() clock.Instant {
+	return max(s.validity.bypass.connectedAt, s.core.window.storingAt)
 }
 
 // bypassedFor returns how long datagrams alone have kept the session. One that is confirmed keeps it for a lease time,
 // so an outage of any length counts for no more than that.
 func (s *Session) bypassedFor() time.Duration {
-	b := &s.validity.bypass
-	return min(s.core.now, max(b.connectedAt, b.answeredAt).Add(s.duration)).Sub(b.connectedAt)
+	since := s.connectionWorkedAt()
+	return min(s.core.now, max(since, s.validity.bypass.answeredAt).Add(s.duration)).Sub(since)
 }
 
 // copyIfLate has a new renewal copied until it is confirmed, and at once if the connection is already late.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -142,4 +143,15 @@ func TestAClientsOwnBacklogDoesNotSpaceOutItsDatagrams(t *testing.T) {
 		h.pass(testHold)
 		h.want("the datagrams before the lease's end", len(h.datagrams) >= c.atLeast && len(h.datagrams) <= c.atMost, c, len(h.datagrams))
 	}
+}
+
+func TestDatagramsKeepASessionForAsLongAsItsAppendsAreStored(t *testing.T) {
+	h := newBypassHarness(t)
+	l := h.acquire("a")
+	for range 2 * longestBypass / testLease {
+		copies := h.send(l, 1)
+		h.answerFor(testLease)
+		h.ack(wire.Stored, copies...)
+	}
+	h.want("it was never suspended", h.count(Suspended) == 0)
 }

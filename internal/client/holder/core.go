@@ -97,6 +97,8 @@ type Core struct {
 	watch    watch
 	delay    delay
 	haste    haste
+	// sendDetour is nil until the host gives one.
+	sendDetour func(*pb.RenewRequest)
 }
 
 // New returns a Core that is not connected. It draws only jitter from random.

@@ -67,6 +67,7 @@ func (c *Core) Open(secret wire.Secret, duration time.Duration, worker string, o
 	}
 	s.validity.renewal.fire, s.validity.expiry.fire, s.commandTimer.fire = s.renew, s.suspend, s.sendCommand
 	s.validity.bypass.timer.fire, s.validity.shortage.timer.fire = s.sendCopy, s.beginShortage
+	s.validity.detour.timer.fire = s.sendDetour
 	c.sessions, c.bySecret[secret] = append(c.sessions, s), s
 
 	sent := s.stamp(0)

@@ -38,6 +38,7 @@ type validity struct {
 
 	renewal, expiry timer
 	bypass          bypass
+	detour          detour
 	shortage        shortage
 }
 
@@ -99,6 +100,7 @@ func (s *Session) renew() {
 	})
 	r.call.resendAfter = 0
 	v.unanswered = c.keepRenewal(v.unanswered, r)
+	s.detourIfStuck(request)
 }
 
 // keepRenewal adds to a list that awaits replies. A full one keeps the oldest, which a slow service
@@ -129,6 +131,9 @@ func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
 	c, v := s.core, &s.validity
 	v.heard = max(v.heard, r.number)
 	s.stopCopies(r.number)
+	if r.number == v.number {
+		c.stop(&v.detour.timer)
+	}
 	hold := min(time.Duration(u.GetHoldMs())*time.Millisecond, s.duration)
 	next := c.now.Add(firstRetry)
 	if hold > 0 && r.steps == v.steps {
@@ -200,4 +205,5 @@ func (s *Session) dropRenewals() {
 		s.core.Cancel(r.call)
 	}
 	s.validity.unanswered = nil
+	s.core.stop(&s.validity.detour.timer)
 }

@@ -49,6 +49,7 @@ type watch struct {
 	overdueSince clock.Instant
 	probing      bool // a probe is unanswered
 	probedAt     clock.Instant
+	arrivedUpTo  clock.Instant // when the last probe that was answered was sent
 	leaderless   bool          // a probe was told so, and no leader has answered since
 	ledAt        clock.Instant // when the door last went from leaderless to having a leader
 }
@@ -68,6 +69,9 @@ func (c *Core) Probed(hasLeader bool) { c.probed(wire.Probed{HasLeader: hasLeade
 
 func (c *Core) probed(answer wire.Probed) {
 	if answer.Receiving {
+		if answer.HasLeader {
+			c.window.storingAt = c.now
+		}
 		c.Carrying()
 		return
 	}
@@ -79,6 +83,7 @@ func (c *Core) probed(answer wire.Probed) {
 		}
 	}
 	if w.probing {
+		w.arrivedUpTo = w.probedAt
 		c.delay.atLeast(c.now.Sub(w.probedAt), c.now)
 	}
 	if !hasLeader {

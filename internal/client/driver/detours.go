@@ -1,0 +1,30 @@
+package driver
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// detourTimeout includes the wait for a free connection, and so bounds how many detours a session has under way.
+const detourTimeout = 5 * time.Second
+
+// sendDetour sends a renewal on another connection to the present door. The lock is held.
+func (d *Driver) sendDetour(r *pb.RenewRequest) {
+	if !d.connection.conn.Backlogged() {
+		return // the door is slow to read, and a handshake would slow it further
+	}
+	addr := d.connection.addr
+	go func() {
+		ctx, cancel := clock.WithTimeout(context.Background(), d.cfg.Clock, detourTimeout)
+		defer cancel()
+		if response, err := d.detours.Call(ctx, addr, &pb.Request{Body: &pb.Request_Renew{Renew: r}}); err == nil {
+			d.Lock()
+			defer d.Unlock()
+			d.Core.Detoured(wire.Secret(r.GetSession().GetSecret()), r.GetNumber(), response)
+		}
+	}()
+}
