@@ -1985,7 +1985,9 @@ type TrimMany struct {
 	ShardIds []uint32               `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
 	Before   []uint64               `protobuf:"varint,2,rep,packed,name=before,proto3" json:"before,omitempty"`
 	// The version of the rules that it worked from. The trims are refused if the rules have changed since.
-	RulesVersion  *uint64 `protobuf:"varint,3,opt,name=rules_version,json=rulesVersion,proto3,oneof" json:"rules_version,omitempty"`
+	RulesVersion *uint64 `protobuf:"varint,3,opt,name=rules_version,json=rulesVersion,proto3,oneof" json:"rules_version,omitempty"`
+	// From version 4: an operator has accepted a loss, which may leave gaps in streams.
+	LeavesGaps    bool `protobuf:"varint,4,opt,name=leaves_gaps,json=leavesGaps,proto3" json:"leaves_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2039,6 +2041,13 @@ func (x *TrimMany) GetRulesVersion() uint64 {
 		return *x.RulesVersion
 	}
 	return 0
+}
+
+func (x *TrimMany) GetLeavesGaps() bool {
+	if x != nil {
+		return x.LeavesGaps
+	}
+	return false
 }
 
 // MemberTurn asks whether the leader may act on the member request that has this key and stamp.
@@ -3252,11 +3261,13 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
 	"KeyVerdict\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
-	"\arefusal\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\arefusal\"{\n" +
+	"\arefusal\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\arefusal\"\x9c\x01\n" +
 	"\bTrimMany\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x16\n" +
 	"\x06before\x18\x02 \x03(\x04R\x06before\x12(\n" +
-	"\rrules_version\x18\x03 \x01(\x04H\x00R\frulesVersion\x88\x01\x01B\x10\n" +
+	"\rrules_version\x18\x03 \x01(\x04H\x00R\frulesVersion\x88\x01\x01\x12\x1f\n" +
+	"\vleaves_gaps\x18\x04 \x01(\bR\n" +
+	"leavesGapsB\x10\n" +
 	"\x0e_rules_version\" \n" +
 	"\n" +
 	"MemberTurn\x12\x12\n" +

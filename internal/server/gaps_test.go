@@ -33,6 +33,8 @@ func TestALostBundleCostsItsStreamsNoEarlierEvent(t *testing.T) {
 	c.check(c.write(100))
 	c.check(c.client.Admin().Erase(c.ctx)) // which seals
 	c.check(c.write(20))
+	c.check(c.client.Admin().PutGroup(c.ctx, driftproof.Group{Name: "early", Shares: 1}))
+	c.check(c.client.Admin().SkipTrimmed(c.ctx, "early", false)) // which is too early to cover the loss
 	for _, n := range c.holders {
 		c.stop(n)
 	}
@@ -49,6 +51,8 @@ func TestALostBundleCostsItsStreamsNoEarlierEvent(t *testing.T) {
 	if loss.Streams != historyStreams || loss.Lost[0].Before != 121 {
 		t.Fatalf("the loss is %+v", loss)
 	}
+	c.wantGroupToPassGaps("early")
+	c.wantGroupToPassGaps("busy")
 	c.check(c.write(200))
 	for _, sealed := range []bool{false, true} {
 		if sealed {
@@ -62,7 +66,7 @@ func TestALostBundleCostsItsStreamsNoEarlierEvent(t *testing.T) {
 					t.Fatalf("reading %s with %+v gave %d events, and then a gap up to %d", shard, o, events, after)
 				}
 			}
-			if events, after := c.readUpToGap(shard, driftproof.ReadOptions{From: 121}); events != 200 || after != 0 {
+			if events, after := c.readUpToGap(shard, driftproof.ReadOptions{From: 121}); events != int(c.leases[i].Next()-121) || after != 0 {
 				t.Fatalf("after its gap %s has %d events, and a gap up to %d", shard, events, after)
 			}
 			ends[shard] = 121
@@ -76,7 +80,7 @@ func TestALostBundleCostsItsStreamsNoEarlierEvent(t *testing.T) {
 	}
 }
 
-// wantGroupToPassGaps requires that a new group stops at the gaps, until it is told to skip what is gone so far.
+// wantGroupToPassGaps requires that a group which has read nothing stops at the gaps, until it is told to skip what is gone so far.
 func (c *historyCluster) wantGroupToPassGaps(group string) {
 	admin := c.client.Admin()
 	c.check(admin.PutGroup(c.ctx, driftproof.Group{Name: group, Shares: 1}))
@@ -98,5 +102,6 @@ func (c *historyCluster) wantGroupToPassGaps(group string) {
 		c.t.Fatal("the group did not stop at the gaps")
 	}
 	c.check(admin.SkipTrimmed(c.ctx, group, false))
+	c.check(c.write(1))
 	c.check(readAll())
 }

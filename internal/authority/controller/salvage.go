@@ -100,6 +100,11 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 			return nil, err
 		}
 	}
+	if found.mayLeaveGaps && len(plan.streams) > 0 {
+		if err := c.server.Submit(ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: &pb.TrimMany{LeavesGaps: true}}}); err != nil {
+			return nil, err
+		}
+	}
 	for _, src := range found.sources {
 		c.showDamage(ctx, src, &found.sets[src.Set].objects)
 	}

@@ -42,7 +42,6 @@ type feedPage struct {
 	// The page has so many events, and may have limit, unless that is 0. Past that, cut is the place at which it ends.
 	events, limit int
 	cut           *place
-	stretchEnd    uint64 // the last log entry of the present stretch of events
 	// Where the present stretch of events began, and what the page had then.
 	stretch       place
 	beforeStretch contents

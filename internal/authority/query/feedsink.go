@@ -65,7 +65,6 @@ func (f *feedPage) nameStream(m *state.Machine) {
 
 // Stretch implements storage.PageSink.
 func (f *feedPage) Stretch(after, through uint64, serviceMilli int64) {
-	f.stretchEnd = max(through, after+1)
 	if f.limit > 0 && f.cut == nil {
 		f.stretch, f.beforeStretch = place{After: after, Milli: max(serviceMilli, f.at.At.Milli), Through: through}, f.contents()
 	}
@@ -118,7 +117,7 @@ func (f *feedPage) Gone(id wire.ShardID, before wire.Seq) {
 	trim, list := f.lastTrimOf(id), &f.missed
 	lost := before > f.kept // no trim admits it, and there may never be one
 	if lost {
-		trim = f.stretchEnd // so a skip of all that is gone so far covers it
+		f.server.Peek(func(m *state.Machine) { trim = m.LastGap() })
 	}
 	if f.group != nil && f.group.SkipsTrim(trim) {
 		list = &f.skipped

@@ -17,6 +17,7 @@ type stream struct {
 	exists     bool
 	first, end wire.Seq
 	index      uint64 // of its last append
+	latest     wire.Range
 	sources    []Source
 	// eventSources need to have come only as far as the last append, so a read of events seldom waits for a node.
 	eventSources []Source
@@ -24,7 +25,7 @@ type stream struct {
 
 func streamOf(m *state.Machine, id wire.ShardID) stream {
 	first, end := m.Bounds(id)
-	s := stream{id: id, exists: true, first: first, end: end, index: m.LastAppend(id), sources: sourcesOf(m, id)}
+	s := stream{id: id, exists: true, first: first, end: end, index: m.LastAppend(id), latest: m.LatestRange(id), sources: sourcesOf(m, id)}
 	for _, src := range s.sources {
 		src.At = storage.At(m.Covering(src.Set, s.index))
 		s.eventSources = append(s.eventSources, src)
@@ -105,47 +106,4 @@ func (a Call) firstHeld(ctx context.Context, s stream, from, end wire.Seq) (firs
 		from = max(from+1, wire.Seq(trimmed.GetFirst()))
 	}
 	return first, false, nil
-}
-
-// endOf returns what an ended token stored, or the zero Range if it stored nothing.
-func (a Call) endOf(ctx context.Context, s stream, token wire.Token) (_ wire.Range, failure error) {
-	for _, src := range s.sources {
-		var found wire.Range
-		err := a.nodes.Ask(ctx, src, a.local, func(h storage.History) (err error) {
-			found, err = h.Ended(ctx, src.At, s.id, token)
-			return err
-		})
-		if err != nil {
-			failure = err
-		} else if found.Token == token {
-			return found, nil
-		}
-	}
-	if failure != nil {
-		return wire.Range{}, failure
-	}
-	return a.endOfEvents(ctx, s, token)
-}
-
-// endOfEvents finds a token's end from its events, since its range may have gone with a run whose loss was accepted.
-// Tokens only grow along a stream. Most that are asked about are recent, so it goes back from the end in growing steps.
-func (a Call) endOfEvents(ctx context.Context, s stream, token wire.Token) (stored wire.Range, _ error) {
-	early := func(e storage.Event) bool {
-		if e.Token == token {
-			stored.Token, stored.End = token, max(stored.End, e.Seq+1)
-		}
-		return e.Token <= token
-	}
-	for end, step := s.end, wire.Seq(1); end > s.first; step *= 2 {
-		probe := end - min(step, end-s.first)
-		e, found, err := a.firstHeld(ctx, s, probe, end)
-		if err != nil {
-			return wire.Range{}, err
-		} else if found && early(e) {
-			_, err = a.search(ctx, s, e.Seq+1, end, early)
-			return stored, err
-		}
-		end = probe
-	}
-	return stored, nil
 }

@@ -99,6 +99,23 @@ func TestAStartFromATimeSkipsNothingWhateverTheClockDid(t *testing.T) {
 	})
 }
 
+func TestAClockStepDuringWhichNothingWasStoredMovesNoGroup(t *testing.T) {
+	r := startAlone(t)
+	r.raiseTo4()
+	must(0, r.putGroup("a"))
+	l := r.acquire("a")
+	r.append(l, 1, "early")
+	r.wallAhead.Add(int64(24 * time.Hour))
+	r.append(l, 9, "out of order")
+	r.wallAhead.Add(int64(-23 * time.Hour))
+	r.append(l, 2, "early")
+	r.wallAhead.Add(int64(time.Minute))
+	r.append(l, 3, "wanted")
+	if got, _ := r.catchUp(r.seekGroup(r.call(read("a")).GetRead().GetEvents()[2].GetTimeUnixMs())); !slices.Equal(got, []uint64{3}) {
+		t.Errorf("the group got %v", got)
+	}
+}
+
 func TestAGroupThatWasMovedToATimeIsToldOfFreedEvents(t *testing.T) {
 	for _, before := range []uint64{4, 7} { // some of the events that it wants, and all
 		t.Run(fmt.Sprint(before), func(t *testing.T) {

@@ -112,9 +112,9 @@ func (b *Batch) Apply(stored func(place int, out *Outcome)) ([]Outcome, error) {
 	for _, l := range busy {
 		l.addTotals()
 	}
-	for _, entry := range b.entries {
+	for i, entry := range b.entries {
 		e, _ := wire.ParseEntry(entry.data) // workerOf has read it
-		m.noteEntry(entry.index, e)
+		m.noteEntry(entry.index, e, &outcomes[i])
 	}
 	m.index = b.entries[len(b.entries)-1].index
 	return outcomes, nil

@@ -17,7 +17,7 @@ const (
 	maxStretches = 256
 )
 
-// Stretch describes the time labels of the appends in the log above After, through Through.
+// Stretch describes the time labels of the events in the log above After, through Through.
 type Stretch struct {
 	After, Through uint64
 	// Known is false for the log from before version 4, whose labels may be in any order. It then has none of the rest.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"hash/crc32"
 	"math"
 	"slices"
@@ -48,20 +49,28 @@ type logNotes struct {
 	notedFrom uint64
 	// labelDue says that the last mark was of an entry with no label.
 	labelDue bool
+	lastGap  uint64
 }
+
+// LastGap returns the latest log index at which a stream may have got a gap that no trim accounts for: where a loss was
+// accepted, or where a leader began, perhaps after a vouch. Before version 4 that may be any time.
+func (m *Machine) LastGap() uint64 { return cmp.Or(m.lastGap, m.index+1) }
 
 // Lineage returns that of the log so far. It stays valid without the machine's lock.
 func (n *logNotes) Lineage() Lineage { return n.lineage }
 
 // noteEntry is called for each entry, in the log's order. e is zero for one of Raft's own.
-func (m *Machine) noteEntry(index uint64, e wire.Entry) {
+func (m *Machine) noteEntry(index uint64, e wire.Entry, out *Outcome) {
 	if m.version < 4 {
 		return
 	}
-	if e.Kind == wire.KindAppends || e.Kind == wire.KindHeads {
+	if out.Weight > 0 { // it has stored events
 		m.noteLabel(index, e.UnixMilli)
 	}
 	first := m.notedFrom == 0
+	if first || e.Kind == 0 {
+		m.lastGap = index
+	}
 	if first {
 		if m.notedFrom = index; m.totals.Events == 0 && len(m.stretches) == 0 { // no label is unknown
 			m.stretches = []Stretch{{After: min(Origin, index), Through: index, Known: true}}
@@ -75,7 +84,7 @@ func (m *Machine) noteEntry(index uint64, e wire.Entry) {
 }
 
 func (n *logNotes) appendNotes(b []byte) []byte {
-	b = varint.Append(b, n.notedFrom, uint64(one(n.labelDue)), uint64(len(n.lineage.marks)))
+	b = varint.Append(b, n.notedFrom, n.lastGap, uint64(one(n.labelDue)), uint64(len(n.lineage.marks)))
 	for _, mark := range n.lineage.marks {
 		b = varint.Append(b, mark.index, uint64(mark.sum))
 	}
@@ -83,7 +92,7 @@ func (n *logNotes) appendNotes(b []byte) []byte {
 }
 
 func (m *Machine) readNotes(d *decoder) {
-	m.notedFrom, m.labelDue = d.upTo(m.index), d.bool()
+	m.notedFrom, m.lastGap, m.labelDue = d.upTo(m.index), d.upTo(m.index), d.bool()
 	for range d.upTo(maxMarks) {
 		m.lineage.marks = append(m.lineage.marks, logMark{d.upTo(m.index), uint32(d.upTo(math.MaxUint32))})
 	}

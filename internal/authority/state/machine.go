@@ -170,7 +170,7 @@ func (m *Machine) Apply(index uint64, entry []byte, out *Outcome) error {
 	if e.Version > m.version {
 		m.version, out.Sets = e.Version, len(m.owners) > 0 // the layout depends on the version
 	}
-	defer m.noteEntry(index, e) // the entry may raise the version
+	defer m.noteEntry(index, e, out) // the entry may raise the version
 	defer m.closeVerdicts(&m.step, e, len(entry))
 	switch e.Kind {
 	case wire.KindAppends, wire.KindHeads:

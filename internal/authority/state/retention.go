@@ -29,6 +29,9 @@ func (m *Machine) trimMany(r *pb.TrimMany) error {
 	if r.RulesVersion != nil && r.GetRulesVersion() != m.rulesVersion {
 		return pb.Errorf(pb.Code_CODE_SUPERSEDED, "the retention rules have changed since these trims were worked out")
 	}
+	if r.GetLeavesGaps() {
+		m.lastGap = m.index
+	}
 	for i, id := range r.GetShardIds() {
 		m.trim(wire.ShardID(id), wire.Seq(r.GetBefore()[i]))
 	}

@@ -27,6 +27,12 @@ func (m *Machine) Settle(id wire.ShardID, token wire.Token) (ended bool, end wir
 	}
 }
 
+// LatestRange returns the numbers that a shard's latest token has stored so far.
+func (m *Machine) LatestRange(id wire.ShardID) wire.Range {
+	sh := m.shard(id)
+	return wire.Range{Shard: id, Token: sh.token, First: sh.before + 1, End: sh.last + 1}
+}
+
 // earlierTokens has a bit for each of up to seven tokens before a shard's latest, which says whether it
 // stored anything. The lowest bit is the newest token's, and a set bit above the oldest marks the end.
 //
