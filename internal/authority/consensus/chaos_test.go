@@ -29,7 +29,7 @@ func TestRandomFaults(t *testing.T) {
 			if seed%3 == 0 {
 				w.loss, w.jitter = 0.03, 8*ms
 			}
-			c := chaos{world: w, backups: map[uint64]*disk.Mem{}}
+			c := chaos{world: w, backups: map[uint64]*disk.Mem{}, removed: map[uint64]bool{}}
 			for range 60 {
 				c.strike(w.all()[w.rand.IntN(len(w.all()))])
 				for range w.rand.IntN(250) {
@@ -53,6 +53,7 @@ func TestRandomFaults(t *testing.T) {
 				}
 			}
 			w.settle()
+			c.checkRetired()
 		})
 	}
 }
@@ -61,6 +62,26 @@ type chaos struct {
 	*world
 	backups map[uint64]*disk.Mem
 	spoiled *server
+	removed map[uint64]bool // whose removal was ever asked for
+}
+
+// checkRetired requires that only removed ids are refused.
+func (c *chaos) checkRetired() {
+	for _, holder := range c.all() {
+		for _, s := range c.all() {
+			if holder.core != nil && holder.core.isRetired(s.id) && !c.removed[s.id] {
+				c.t.Fatalf("server %d has retired server %d, which was never removed", holder.id, s.id)
+			}
+		}
+	}
+	c.until("a new id is added", func() (done bool) {
+		if leader := c.leader(); leader != nil {
+			var err error
+			done, err = leader.core.AddMember(member(uint64(len(c.servers))))
+			c.must(err)
+		}
+		return done
+	})
 }
 
 func heal(s *server) {
@@ -118,12 +139,16 @@ func (c *chaos) strike(s *server) {
 			return
 		}
 		if find(leader.core.members.Members, s.id) == nil {
-			if _, err := leader.core.AddMember(member(s.id)); err != nil && leader.core.membersSettled() { // an earlier release takes a retired id
+			settled := leader.core.membersSettled()
+			if _, err := leader.core.AddMember(member(s.id)); settled != (err != nil) || err != nil && !strings.Contains(err.Error(), "was removed") {
+				c.t.Fatalf("adding server %d, which was removed, gave %v", s.id, err)
+			} else if settled { // an earlier release takes a retired id
 				learner := member(s.id)
 				learner.Learner = true
 				leader.core.proposeMembers(union(leader.core.members.Members, []*pb.Member{learner}))
 			}
 		} else if len(votersOf(leader.core.members.Members)) > 2 {
+			c.removed[s.id] = true
 			_, _ = leader.core.RemoveMember(s.id)
 		}
 	}

@@ -121,12 +121,17 @@ func (m mount) Rename(from, to string) error {
 	return m.do(changing, to, func() error { return m.checkKept(from, m.drive.Rename(from, to)) })
 }
 
+func isRunFile(name string) bool {
+	_, isRun := catalog.ParseFile(path.Base(name))
+	return isRun && path.Base(path.Dir(name)) == catalog.Dir
+}
+
 // checkKept follows an attempt to take a file away. A run leaves a sound disk only once another file there covers it.
 func (m mount) checkKept(name string, failure error) error {
-	gone, isRun := catalog.ParseFile(path.Base(name))
-	if failure != nil || !isRun || path.Base(path.Dir(name)) != catalog.Dir {
+	if failure != nil || !isRunFile(name) {
 		return failure
 	}
+	gone, _ := catalog.ParseFile(path.Base(name))
 	covers := func(other string) bool {
 		r, ok := catalog.ParseFile(other)
 		return ok && r.Covers(gone.Extent)
@@ -140,9 +145,11 @@ func (m mount) checkKept(name string, failure error) error {
 	if slices.ContainsFunc(left[max(place-4, 0):min(place+4, len(left))], covers) || slices.ContainsFunc(left, covers) {
 		return nil
 	}
+	emptied := !slices.ContainsFunc(m.drive.Files(), isRunFile)
 	m.p.w.locked(func() {
 		stray := slices.Contains(m.p.w.cancelled, path.Dir(name)) && path.Dir(name) != m.p.host.keeps
-		left := m.p.host.leaving || m.p.host.learning && m.p.host.dropped
+		left := m.p.host.leaving || m.p.host.learning && m.p.host.emptying
+		m.p.host.emptying = m.p.host.emptying && !emptied // what it copies in its next turn must stay
 		if m.drive.sound && !left && !stray {
 			m.p.w.failf("%v took away %s, though its disk is sound and has no other copy", m.p.host, name)
 		}

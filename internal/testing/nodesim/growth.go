@@ -46,7 +46,9 @@ var droppedLine = regexp.MustCompile(`leaves set 0 until its next turn".* learne
 func (c *cluster) noteVoters(line []byte) {
 	if found := droppedLine.FindSubmatch(line); found != nil {
 		for _, n := range c.servers() {
-			n.dropped = n.dropped || string(found[1]) == strconv.FormatUint(n.id, 10)
+			if string(found[1]) == strconv.FormatUint(n.id, 10) {
+				n.dropped, n.emptying = true, true
+			}
 		}
 	}
 	if found := votersLine.FindSubmatch(line); found != nil {

@@ -1,11 +1,13 @@
 package nodesim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"path"
-	"slices"
+	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -20,12 +22,14 @@ const logFolder = "log/"
 type oldLogs struct {
 	disks map[*node]*disk.Mem
 	was   map[string]bounds
+	// kept is an index through which the history that is lost later has the same entries. It needs world.mu.
+	kept uint64
 }
 
 // copyLogs tries until it has copies from a moment at which no disk was harmed. They may have entries that were never committed.
 func (w *world) copyLogs() {
 	for w.oldLogs == nil {
-		old := &oldLogs{map[*node]*disk.Mem{}, w.ledger.bounds()}
+		old := &oldLogs{disks: map[*node]*disk.Mem{}, was: w.ledger.bounds()}
 		w.locked(func() {
 			if len(w.cluster.harmed) > 0 {
 				return
@@ -41,6 +45,21 @@ func (w *world) copyLogs() {
 			w.sleep(500 * time.Millisecond)
 		}
 	}
+	w.followCopies(w.oldLogs)
+}
+
+var missingBundle = regexp.MustCompile(`the bundle of log entry ([0-9]+)`)
+
+// lacksOverwritten reports whether a set lacks the bundle of an entry that the lost history may have overwritten.
+// Any other bundle must be found, or be rebuilt from the runs.
+func (w *world) lacksOverwritten(status driftproof.Status) bool {
+	var kept, lowest uint64
+	w.locked(func() { kept = w.oldLogs.kept })
+	for _, found := range missingBundle.FindAllStringSubmatch(strings.Join(status.Reasons, "\n"), -1) {
+		index, _ := strconv.ParseUint(found[1], 10, 64)
+		lowest = min(index, cmp.Or(lowest, index))
+	}
+	return lowest > kept
 }
 
 // acceptUnconfirmed gives up the events of any entry that the lost history had overwritten, and whose bundle it has dropped.
@@ -53,7 +72,7 @@ func (w *world) acceptUnconfirmed(d dice) {
 		status, _ := w.cluster.askStatus(ctx, c)
 		if status.Health == driftproof.Healthy {
 			return
-		} else if slices.ContainsFunc(status.Reasons, func(why string) bool { return strings.Contains(why, "the bundle of log entry") }) {
+		} else if w.lacksOverwritten(status) {
 			break
 		}
 	}

@@ -29,7 +29,8 @@ type host struct {
 	// leaving says that the operator has asked to take it out of its set, after which an erasure may empty its disk.
 	leaving bool
 	// learning says that it is an added server which has never been a voter, and dropped that a leader has taken it out of set 0.
-	learning, dropped bool
+	// emptying says that it has yet to give up the runs that it had then.
+	learning, dropped, emptying bool
 	// keeps is the runs folder of its own set, once that set's removal has been cancelled.
 	keeps string
 }
