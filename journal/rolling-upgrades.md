@@ -47,7 +47,7 @@ It also restores a raise that was lost with the end of the log.
 
 ## What remains
 
-- A node that goes back between the leader's check and the commit stops at the raise. If a majority does, the cluster is down until they are upgraded again. No answer is wrong.
+- A node that goes back between the leader's check and the commit stops at the raise. If a majority does, the cluster is down until they are upgraded again. No answer is wrong, and [no protocol can prevent it](bugs/going-back-during-upgrade-finish-stops-a-node.md).
 - The leader knows only the gateways that are linked to it. One that is off or cut off stops when it comes back.
 - Bytes that do not parse at all are still passed over, alike on every server. A new layout of a bundle or a tick must therefore raise its entry's version, and no test can enforce that.
 - A storage node hears of the raise at the leader's next poll. A release that sends it a new format must first see the version in its report.

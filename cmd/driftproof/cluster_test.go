@@ -182,7 +182,7 @@ func TestRollingRestartAndReplacementUnderLoad(t *testing.T) {
 		s.equal(n.Start(t.Context()), nil)
 		s.healthy()
 	}
-	s.pipe("", "member", "remove", "9").exits(0, "not found")
+	s.pipe("", "member", "remove", "9").exits(1, "not found")
 	old, fresh := c.Servers[s.healthy().Leader-1], must(c.AddServer())
 	replace := s.start("member", "replace", fmt.Sprint(old.ID), fmt.Sprintf("%d=%s,%s", fresh.ID, fresh.Peer, fresh.Door))
 	replace.shows("Added server 4")

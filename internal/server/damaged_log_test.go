@@ -14,9 +14,15 @@ import (
 	"github.com/driftproof/driftproof/internal/local"
 )
 
-// damageUnsealed appends an event to a stream of its own, and waits until every snapshot covers it. Its only copies are then
-// in the logs. It damages those of some servers while all are down, and returns the event.
+// damageUnsealed damages some servers' copies of a new event, and returns it.
 func (c *historyCluster) damageUnsealed(shard string, servers []*local.Node) (event []byte) {
+	event = c.coverUnsealed(shard)
+	c.damageLogs(event, servers)
+	return event
+}
+
+// coverUnsealed appends an event to a stream of its own, and waits until every snapshot covers it. Its only copies are then in the logs.
+func (c *historyCluster) coverUnsealed(shard string) (event []byte) {
 	c.limits.SnapshotBytes, c.limits.WindowBytes = 1, 1<<20
 	for _, n := range c.layout.Servers {
 		c.stop(n)
@@ -37,6 +43,11 @@ func (c *historyCluster) damageUnsealed(shard string, servers []*local.Node) (ev
 			return len(c.filesWith(filepath.Join(n.Dir, wal.SnapshotDir, "*.snap"), []byte("new-to-the-snapshots"))) > 0
 		})
 	}
+	return event
+}
+
+// damageLogs damages an event in the logs of some servers, while all are down.
+func (c *historyCluster) damageLogs(event []byte, servers []*local.Node) {
 	c.check(c.client.Close())
 	for _, n := range c.layout.Servers {
 		c.stop(n)
@@ -58,7 +69,6 @@ func (c *historyCluster) damageUnsealed(shard string, servers []*local.Node) (ev
 		c.start(n)
 	}
 	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
-	return event
 }
 
 func (c *historyCluster) filesWith(pattern string, part []byte) []string {
@@ -82,13 +92,17 @@ func TestAnUnsealedEventSurvivesDamageToAllLogsButOne(t *testing.T) {
 	event := c.damageUnsealed("rare", c.layout.Servers[:2])
 	c.awaitHealth()
 	c.stop(c.layout.Servers[2])
+	c.wantOnly("rare", event)
+}
+
+func (c *historyCluster) wantOnly(shard string, event []byte) {
 	var got [][]byte
-	for e, err := range c.client.Read(c.ctx, "rare", driftproof.ReadOptions{}) {
+	for e, err := range c.client.Read(c.ctx, shard, driftproof.ReadOptions{}) {
 		c.check(err)
 		got = append(got, e.Data)
 	}
 	if len(got) != 1 || !bytes.Equal(got[0], event) {
-		t.Errorf("the repaired servers give %d events, or other bytes", len(got))
+		c.t.Errorf("the repaired servers give %d events, or other bytes", len(got))
 	}
 }
 
@@ -103,4 +117,18 @@ func TestAnUnsealedEventThatEveryLogHasLostCanBeGivenUp(t *testing.T) {
 		t.Fatalf("the stream is %+v: %v", info, err)
 	}
 	c.awaitHealth()
+}
+
+func TestADamagedEntryThatNoOtherLogHasIsSealedAway(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	event := c.coverUnsealed("rare")
+	for _, n := range c.layout.Servers[1:] {
+		c.stop(n)
+		c.check(os.RemoveAll(n.Dir))
+		c.start(n)
+		c.awaitHealth()
+	}
+	c.damageLogs(event, c.layout.Servers[:1])
+	c.awaitHealth()
+	c.wantOnly("rare", event)
 }

@@ -19,8 +19,7 @@ With no leader, a server now judges keys by itself only once its state has reach
 revoke that did not wait for it is before that entry.
 
 The first test used a removed server, and failed with the fix too: a server that has not saved its own removal goes
-on honouring keys that are revoked later. That is still open. So is the case of a member that is being refilled from an
-empty folder, since the old memberships list it, and its disk has no mark that it has never caught up.
+on honouring keys that are revoked later. [That case](removed-server-honours-a-revoked-key.md) has its own file, with that of a member that is being refilled.
 
 ## Cost
 

@@ -106,10 +106,14 @@ func (c *Core) Step(m Message, now clock.Instant) {
 				"tolerated", c.churn.tolerate(silenceLimit, c.time.age))
 		}
 	}
+	c.tellRemoved(&m)
 	switch m.Kind {
 	case KindAppend, KindHeartbeat:
 		c.fromLeader(&m)
-	case KindAppended, KindHeartbeatReply:
+	case KindAppended:
+		c.fromFollower(&m)
+	case KindHeartbeatReply:
+		c.peer(m.From).stranded = m.Hint
 		c.fromFollower(&m)
 	case KindPreVote, KindVote:
 		c.peer(m.From).campaignedWith = m.position()
@@ -195,6 +199,9 @@ func (c *Core) send(m Message) {
 	m.Roster = c.incarnations.Roster
 	if m.Kind != KindHeartbeat && m.Kind != KindReport {
 		m.Snapshot = c.snapshot.index
+	}
+	if m.Kind == KindHeartbeatReply {
+		m.Hint = c.repair.stranded
 	}
 	if !c.sure() {
 		m.Nonce = c.nonce
@@ -373,6 +380,7 @@ type peer struct {
 	heardAt       time.Duration
 	incarnation   uint64
 	unsure, unfit bool
+	stranded      uint64 // as in its repair
 	// campaignedWith is where its log ended when it last asked for a vote.
 	campaignedWith position
 	speed          peerSpeed

@@ -20,3 +20,18 @@ func (n *Node) ReadEntry(index uint64, buf []byte) ([]byte, error) {
 	}
 	return data, err
 }
+
+// Stranded returns the last entry that a member has damaged, and that other logs no longer have, or zero. That member is
+// whole again once the application stops needing the entry. Only a leader knows of the other members.
+func (n *Node) Stranded() uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	c := n.core
+	last := c.repair.stranded
+	for _, m := range c.members.GetMembers() {
+		if m.Id != c.id && c.present(m.Id) {
+			last = max(last, c.peer(m.Id).stranded)
+		}
+	}
+	return last
+}

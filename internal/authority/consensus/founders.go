@@ -125,7 +125,7 @@ func (f *founders) judge(c *Core, id uint64) {
 		other.differs = differs
 	}
 	if other.differs != before && other.differs != "" {
-		c.logger.Error("ignoring a server that was founded differently", "server", id, "with", other.differs, "remedy", oddRemedy)
+		c.logger.Error("ignoring a server that was founded differently", "server", id, "with", other.differs, "remedy", other.remedy(c, id))
 	}
 }
 
@@ -174,13 +174,24 @@ func (o *founder) isNews(c *Core) bool {
 	return o.differs != "" && c.time.since(o.heardAt) < reportOddFor
 }
 
-const oddRemedy = "stop the servers that were founded wrongly, move their data folders aside, and start them on empty ones, without `driftproof found`"
+// remedy never gives up the only side that has had a leader, as a server that was founded with only itself has.
+func (o *founder) remedy(c *Core, id uint64) string {
+	const foundingTerm = 1
+	switch ran, theyRan := c.log.last().term > foundingTerm, o.applied.term > foundingTerm; {
+	case ran == theyRan:
+		return "stop the servers that were founded wrongly, move their data folders aside, and start them on empty ones, without `driftproof found`"
+	case ran:
+		id = c.id
+	}
+	return fmt.Sprintf("keep the folder of server %d, whose side may have confirmed appends. Stop the servers that differ from it, move their data folders aside, "+
+		"start them on empty ones without `driftproof found`, and run `driftproof member add` for each that is not a member", id)
+}
 
 // problem names the first server that differs, or is empty.
 func (f *founders) problem(c *Core) (problem string) {
 	for _, id := range f.ids() {
 		if other := f.others[id]; other.isNews(c) {
-			problem = cmp.Or(problem, fmt.Sprintf("it ignores server %d, which was founded with %s: %s", id, other.differs, oddRemedy))
+			problem = cmp.Or(problem, fmt.Sprintf("it ignores server %d, which was founded with %s: %s", id, other.differs, other.remedy(c, id)))
 		}
 	}
 	return problem

@@ -20,6 +20,7 @@ const (
 	// is the last committed. With Echo, it is instead one that was proposed after the leader heard that
 	// nonce, and is committed.
 	KindHeartbeat
+	// KindHeartbeatReply has in Hint a damaged entry that the sender cannot repair or drop, or zero.
 	KindHeartbeatReply
 	KindPreVote
 	KindPreVoteReply

@@ -30,6 +30,8 @@ type repair struct {
 	// lacking holds the servers that have said, since there was last a leader, that they do not have
 	// the first damaged entry. The value is true for one that has lost writes, and so may have had it.
 	lacking map[uint64]bool
+	// stranded is a damaged entry behind the snapshot that the application needs, and that a peer's log begins after, or zero.
+	stranded uint64
 	// kept is the entry before those to be dropped, or nil. It is read first, since it may be damaged too.
 	kept *raftpb.Entry
 }
@@ -47,7 +49,7 @@ func (c *Core) Damaged(damage []wal.Damage) {
 		c.logger.Error("found damage on the disk", "err", &damage[0])
 	}
 	clear(r.lacking)
-	r.damage, r.askAt = damage, c.time.age
+	r.damage, r.askAt, r.stranded = damage, c.time.age, 0
 	r.abstains = r.abstains && r.blocksApply(c) || c.repair.tailDamaged(c)
 }
 
@@ -210,7 +212,7 @@ func (r *repair) takeSupply(c *Core, m *Message) {
 	r.askAt = c.time.age + repairPause
 	switch same := c.log.holds(position{m.Index + 1, m.Hint}); {
 	case m.Reject && d.First <= c.snapshot.index: // another snapshot would not help
-		r.askAt = c.time.age + repairLimit
+		r.askAt, r.stranded = c.time.age+repairLimit, min(d.Last, c.snapshot.index)
 	case m.Reject:
 		c.snapshot.startFetch(c, m.From, m.Index+1)
 	case same && len(m.Entries) > 0:

@@ -52,15 +52,26 @@ func (r *Replica) actOnMembers(ctx context.Context, req *pb.MemberRequest) error
 		}
 		return r.node.AddMember(ctx, req.GetMember())
 	case pb.MemberRequest_ACTION_REMOVE:
-		if err := r.controller.CheckRemoval(req.GetMember().GetId()); err != nil {
-			return err
-		}
-		if err := r.node.RemoveMember(ctx, req.GetMember().GetId()); err != nil {
-			return err
-		}
-		return r.controller.AwaitLeaving(ctx, req.GetMember().GetId())
+		return r.removeMember(ctx, req.GetMember().GetId())
 	case pb.MemberRequest_ACTION_TRANSFER_LEADERSHIP:
 		return r.node.Transfer(ctx, req.GetMember().GetId())
 	}
 	return pb.Errorf(pb.Code_CODE_INVALID, "a member request needs an action")
+}
+
+// removeMember can be repeated, so it also succeeds for a server that has been removed.
+func (r *Replica) removeMember(ctx context.Context, id uint64) error {
+	if err := r.controller.CheckRemoval(id); err != nil {
+		return err
+	}
+	if err := r.node.RemoveMember(ctx, id); err != nil {
+		return err
+	}
+	if err := r.controller.AwaitLeaving(ctx, id); err != nil {
+		return err
+	}
+	if was, err := r.node.WasMember(id); was || err != nil {
+		return err
+	}
+	return pb.Errorf(pb.Code_CODE_NOT_FOUND, "server %d was not found among the present or earlier members: see `driftproof member list`", id)
 }

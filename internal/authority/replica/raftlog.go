@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
 )
 
@@ -17,6 +19,30 @@ import (
 // NeededAfter implements consensus.App. The first bound keeps confirmed events safe, and the second keeps them readable here.
 func (a app) NeededAfter() uint64 {
 	return min(a.logNeededAfter.Load(), a.storage.RaftLogNeededAfter())
+}
+
+// strandedEvery is how often a leader looks for damaged entries that only a seal can free.
+const strandedEvery = time.Second
+
+// strandedSealer returns what runs every strandedEvery. Servers that began from a snapshot have a window's events but
+// not its entries, so they cannot repair a log. A quiet window would keep that damage for minutes.
+func (r *Replica) strandedSealer() func() {
+	var cutAfter uint64
+	return func() {
+		s := r.raft.Load()
+		if !s.Leading || r.node.Stranded() <= cutAfter {
+			return
+		}
+		cut := &pb.Request{Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}}
+		index, err := r.viewAs(s, func(m *state.Machine) error {
+			cut.KeyId = m.RootKey()
+			return nil
+		})
+		// A node keeps its last sealed window for readers, so the next must be sealed too.
+		if err == nil && r.submit(s.Ctx, s, cut) == nil && r.submit(s.Ctx, s, cut) == nil {
+			cutAfter = index
+		}
+	}
 }
 
 var _ consensus.Keeper = app{}

@@ -61,6 +61,7 @@ func (r *Replica) watchSpace() {
 		})
 	})
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, freeEvery, r.logCutter()) })
+	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, strandedEvery, r.strandedSealer()) })
 }
 
 // checkDisk counts as used the space that accepted appends will take: each goes into the log, and then into a run.

@@ -1,0 +1,21 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+func TestRemedyKeepsTheFounderThatLedAlone(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	alone, other := w.servers[1], w.newServer()
+	w.configure(alone, other)
+	w.must(Found(other.fs, w.seeds, 1, other.save))
+	other.start()
+	for from, to := range map[*server]*server{alone: other, other: alone} {
+		hello := from.core.charter().hello(to.id)
+		hello.From, hello.Members = from.id, []*pb.Member{member(from.id)}
+		to.core.Step(hello, to.now())
+		to.expectProblem("keep the folder of server 1,")
+	}
+}
