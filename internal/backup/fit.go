@@ -109,7 +109,12 @@ func (f *fitted) write(dst io.Writer, stored storedRun) (run.Info, error) {
 		_, err := io.CopyBuffer(dst, io.NewSectionReader(stored.file, 0, stored.Bytes), make([]byte, bufferSize))
 		return stored.Info, err
 	}
-	return run.Write(context.Background(), dst, run.Contents{Header: f.run.Header(), Spans: f, Ended: f.run.Ended(), Cuts: f.run.Cuts(), First: f.backup.firstKept})
+	return run.WriteTwice(dst, func(dst io.Writer) (run.Info, error) {
+		spans := *f
+		spans.Cursor = f.run.Seek(stored.file, 0, 0)
+		defer spans.Close()
+		return run.Write(context.Background(), dst, run.Contents{Header: f.run.Header(), Spans: &spans, Ended: f.run.Ended(), Cuts: f.run.Cuts(), First: f.backup.firstKept})
+	})
 }
 
 func (f *fitted) Span() run.Span { return f.span }

@@ -1,6 +1,10 @@
 package backup
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
 
 // A feed reports a trimmed span whose index is after its position. The span here was joined with events from after the backup.
 func TestNoTrimmedSpanIsRestoredAfterItsStreamsLastAppend(t *testing.T) {
@@ -26,5 +30,27 @@ func TestNoTrimmedSpanIsRestoredAfterItsStreamsLastAppend(t *testing.T) {
 		if spans != 1 {
 			t.Errorf("%d runs have %d spans", len(runs), spans)
 		}
+	}
+}
+
+type onWrite func()
+
+func (f onWrite) Write(b []byte) (int, error) {
+	f()
+	return len(b), nil
+}
+
+// A run that is written again gets new checksums, which would cover up a fault in memory.
+func TestARestoreNoticesARunThatComesOutOtherwiseASecondTime(t *testing.T) {
+	b, err := Open(t.Context(), withRuns(t, version, []string{"(1-55)"}))
+	must(t, err)
+	for _, fault := range []wire.Seq{0, 8} {
+		f, err := b.fit(0, b.nexts())
+		must(t, err)
+		f.ends[0] ^= fault
+		if _, err = f.write(onWrite(func() { f.ends[0] = 41 }), b.runs[0]); (err != nil) != (fault != 0) {
+			t.Errorf("with the fault %d it gave %v", fault, err)
+		}
+		f.Close()
 	}
 }

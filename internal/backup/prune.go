@@ -302,7 +302,7 @@ func (p *pruning) replace(ctx context.Context, old []object, write func(io.Write
 	}
 	defer d.Close()
 	o := object{ID: p.Oldest, set: old[0].set}
-	if o.Info, err = writeTwice(d, write); err != nil {
+	if o.Info, err = run.WriteTwice(d, write); err != nil {
 		return err
 	}
 	if err := (storedRun{o.Info, o.set, d}).verify(ctx); err != nil {

@@ -51,7 +51,7 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, a
 			if trimmed, err := h.HoldsTrimmed(first); err != nil {
 				return r.Info, err
 			} else if trimmed {
-				return h.WriteKept(ctx, dst, blocks, first)
+				return run.WriteTwice(dst, func(dst io.Writer) (run.Info, error) { return h.WriteKept(ctx, dst, blocks, first) })
 			}
 			return r.Info, copyWhole(ctx, &teeAt{src: blocks, dst: dst}, r, h)
 		})
@@ -65,12 +65,13 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, a
 		return unavailable(fmt.Errorf("the run that ended at log index %d or %d is already merged with others", after, through))
 	}
 	for _, part := range parts {
-		if err := add(func(dst io.Writer) (run.Info, error) {
+		write := func(dst io.Writer) (run.Info, error) {
 			contents := h.Part(blocks, part, unknownNext)
 			defer contents.Spans.Close()
 			contents.First = first
 			return run.Write(ctx, dst, contents)
-		}); err != nil {
+		}
+		if err := add(func(dst io.Writer) (run.Info, error) { return run.WriteTwice(dst, write) }); err != nil {
 			return err
 		}
 	}

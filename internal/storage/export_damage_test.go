@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"testing"
@@ -37,5 +38,32 @@ func TestExportNoticesAFooterThatWasDamagedWhileTheRunWasOpen(t *testing.T) {
 	}
 	if export() == nil {
 		t.Errorf("the damaged runs %v were exported", names)
+	}
+}
+
+// A run that is written again gets new checksums, which would cover up a fault in memory.
+func TestExportNoticesARunThatComesOutOtherwiseASecondTime(t *testing.T) {
+	t.Parallel()
+	h := newHistory(13, 30)
+	n := newNode(t, h, newMem(1), small)
+	h.grow(20)
+	h.cut()
+	n.settle()
+	for _, fault := range []wire.Seq{0, 4} {
+		var written bytes.Buffer
+		first := func(wire.ShardID) wire.Seq {
+			if written.Len() == 0 {
+				return 2 ^ fault
+			}
+			return 2
+		}
+		err := n.node.Set(n.voter.id).Export(t.Context(), 1, n.latest(), first, func(write func(io.Writer) (run.Info, error)) error {
+			written.Reset()
+			_, err := write(&written)
+			return err
+		})
+		if (err != nil) != (fault != 0) {
+			t.Errorf("with the fault %d it gave %v", fault, err)
+		}
 	}
 }

@@ -18,12 +18,12 @@ Every merge or rewrite is read back and compared, event by event and range by ra
 
 Sums that add up across runs would spare the second reading, but need a new format, and do not survive a trim inside a span.
 
-A prune deletes a run's only copy too, so it makes each new run twice and compares the checksums. The runs that a backup or a restore writes again are not yet checked, but their sources stay.
+A prune deletes a run's only copy too, so it makes each new run twice and compares the checksums. So do a backup and a restore, for each run that they write again to leave out trimmed events or to cut it.
 
 ## Cost
 
-The node that merges reads and unpacks the parts a second time, and the result once. Each peer now unpacks both. A rewrite of an archived run downloads its object twice, and so does a prune's. This has not been measured at full load. No format changes.
+The node that merges reads and unpacks the parts a second time, and the result once. Each peer now unpacks both. A rewrite of an archived run downloads its object twice, and so does that of a prune, a backup or a restore. This has not been measured at full load. No format changes.
 
 ## Test
 
-`TestAMergeThatChangesAnEventDoesNotReplaceItsParts` and `TestAPeersMergeThatChangedAnEventIsNotCopied` in `internal/storage`, and `TestARunThatComesOutOtherwiseASecondTimeIsRefused` in `internal/backup`.
+`TestAMergeThatChangesAnEventDoesNotReplaceItsParts` and `TestAPeersMergeThatChangedAnEventIsNotCopied` in `internal/storage`, `TestExportNoticesARunThatComesOutOtherwiseASecondTime` and `TestARestoreNoticesARunThatComesOutOtherwiseASecondTime`.

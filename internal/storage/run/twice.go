@@ -1,15 +1,13 @@
-package backup
+package run
 
 import (
 	"fmt"
 	"io"
-
-	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
-// writeTwice writes a run, and then makes it once more to see that it has the same checksum. That is made from what the
+// WriteTwice writes a run, and then makes it once more to see that it has the same checksum. That is made from what the
 // writer had in memory, so reading the run back would not show a fault there.
-func writeTwice(dst io.Writer, write func(io.Writer) (run.Info, error)) (run.Info, error) {
+func WriteTwice(dst io.Writer, write func(io.Writer) (Info, error)) (Info, error) {
 	info, err := write(dst)
 	if err != nil {
 		return info, err
