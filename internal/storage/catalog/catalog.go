@@ -74,6 +74,8 @@ func Open(fsys disk.FS, logger *slog.Logger) (*Catalog, error) {
 	}
 	// Stable, so that an archived run's index comes before its local copy, as in the listing.
 	slices.SortStableFunc(found, func(a, b Run) int { return run.Compare(a.Info, b.Info) })
+	found, failed := c.keepWholeRuns(found)
+	err = errors.Join(err, failed)
 	for _, r := range found {
 		switch n := len(runs); {
 		case n == 0 || runs[n-1].Through <= r.After:
