@@ -92,6 +92,9 @@ func (ar *archiver) archiveOnce(ctx context.Context, lead bool, signs []string) 
 		if failed == nil {
 			failed = ar.collect(ctx, names, archived)
 		}
+		if failed == nil && len(superseded) > 0 && ar.collector.listedAt == nil { // to see that what it has deleted is gone
+			failed = ar.collect(ctx, names, archived)
+		}
 		if superseded = ar.collected(names, superseded); failed == nil && len(superseded) > 0 {
 			change = &pb.ArchiveChange{Add: change.GetAdd(), Remove: superseded}
 		}
@@ -311,6 +314,9 @@ func (ar *archiver) collect(ctx context.Context, committed []string, archived ca
 				return err
 			}
 			delete(c.needless, name)
+			if info, _ := ar.parseObject(name); slices.Contains(committed, info.Name()) {
+				c.listedAt = nil // a store may go on listing it
+			}
 		}
 	}
 	return nil

@@ -14,7 +14,7 @@ The collector takes an object for a late upload if it is from before an erasure 
 
 ## Fix
 
-The ledger names a superseded run until its object is gone. So a new leader or a restarted node knows it too.
+The ledger names a superseded run until its object is gone. So a new leader or a restarted node knows it too. Our first fix dropped the name once the deletion had succeeded. But SeaweedFS goes on listing an object from before versioning was turned on, so a listing must show that it is gone.
 
 ## Cost
 
