@@ -28,6 +28,7 @@ type upkeep struct {
 	// mendedAt has, for each damaged run, the latest trim after which it still lacked events.
 	mendedAt map[run.Info]uint64
 	freed    freedSearch
+	standIns standInSearch
 
 	heirs heirSearch
 
@@ -74,6 +75,8 @@ func (s *set) tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
 		return r.erase()
 	case JobReclaim:
 		return r.reclaim()
+	case JobMergeWindows:
+		r.takeStandIns()
 	}
 	return r.mergeAll(uint8(job - JobMergeWindows))
 }
