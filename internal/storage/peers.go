@@ -79,6 +79,9 @@ func (n *Node) openRun(_ context.Context, path string) (*io.SectionReader, func(
 	h, err := s.catalog.Hold(r)
 	if failed, ok := errors.AsType[*run.Error](err); ok {
 		s.repairer.suspect(failed)
+		if errors.Is(err, run.ErrDamaged) { // the peer checks what it gets, and may lack only the sound parts
+			return s.catalog.OpenUnchecked(r)
+		}
 		return nil, nil, err
 	}
 	return s.resent.watch(r, h.File), h.Release, nil

@@ -113,6 +113,13 @@ func (rp *repairer) replace(r catalog.Run) error {
 	if j.window, _ = rp.set.layout.Load().window(r.After); j.window != nil && j.window.Header().Extent == r.Extent && j.sort() == nil {
 		return nil
 	}
+	if slices.Contains(rp.set.settled(), r) && !rp.set.canMend(rp.set.ctx, r) {
+		if failed := j.spliceIndex(r); failed != nil {
+			return fmt.Errorf("%w, and %w", err, failed)
+		} else if rp.set.catalog.Verify(rp.set.ctx, r, nil) == nil {
+			return nil
+		}
+	}
 	if failed := rp.set.mend(rp.set.ctx, r, nil); failed != nil {
 		return fmt.Errorf("%w, and %w", err, failed)
 	}

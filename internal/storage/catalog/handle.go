@@ -46,6 +46,21 @@ func (c *Catalog) Hold(r Run) (*Handle, error) {
 	return h, err
 }
 
+// OpenUnchecked opens the file of a run that may be too damaged to hold.
+func (c *Catalog) OpenUnchecked(r Run) (_ *io.SectionReader, release func(), _ error) {
+	f, err := c.fs.Open(path.Join(Dir, r.File()))
+	if err != nil {
+		return nil, nil, err
+	}
+	release = func() { _ = f.Close() } // it was only read
+	size, err := f.Size()
+	if err != nil {
+		release()
+		return nil, nil, err
+	}
+	return io.NewSectionReader(f, 0, min(size, r.Bytes)), release, nil
+}
+
 func (c *Catalog) openFile(r Run, name string, pace func(int)) (_ *Handle, err error) {
 	f, err := c.fs.Open(name)
 	if err != nil {

@@ -1,0 +1,84 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
+
+// Mending needs a sound index. Copies of one name have the same bytes, so a node whose index is damaged takes each part
+// that fails its checksum from a peer's copy. See journal/bugs/accept-loss-gives-up-a-run-whose-indexes-are-damaged.md.
+
+// maxSplices bounds the checks of one index.
+const maxSplices = 256
+
+// spliceIndex replaces a run's file by one with a sound index, and with the blocks as they are.
+func (j job) spliceIndex(r catalog.Run) error {
+	own, release, err := j.catalog.OpenUnchecked(r)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if !j.hasRoom(own.Size()*int64(1+len(j.peers())) + shrinkMargin) {
+		return errors.New("the disk has no room to piece its index together")
+	}
+	file := &spliced{copies: []io.ReaderAt{own}, from: map[filePart]int{}}
+	for _, peer := range j.peers() {
+		theirs, err := j.catalog.Scratch()
+		if err != nil {
+			return err
+		}
+		defer theirs.Close()
+		if j.node.blobs.Fetch(j.ctx, peer, runBlob(j.id, j.demand(), r), r.Bytes, io.NewOffsetWriter(theirs, 0)) == nil {
+			file.copies = append(file.copies, theirs)
+		}
+	}
+	size := r.Bytes
+	if r.Archived {
+		size = own.Size()
+	}
+	for try := 0; ; try++ {
+		index, err := run.Open(r.Info, io.NewSectionReader(file, size-r.Bytes, r.Bytes))
+		if err == nil && index.Verify(j.ctx, nil) == nil {
+			break
+		} else if file.from[file.last]++; file.from[file.last] == len(file.copies) || try == maxSplices || j.ctx.Err() != nil {
+			return fmt.Errorf("no node has a sound copy of its index at offset %d", file.last.offset)
+		}
+	}
+	draft, err := j.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
+		_, err := io.CopyN(dst, io.NewSectionReader(file, 0, size), size)
+		return r, err
+	})
+	if err != nil {
+		return err
+	}
+	return j.install(draft)
+}
+
+type filePart struct{ offset, end int64 }
+
+// spliced reads the first of some copies of a file, apart from the parts that are to come from another.
+type spliced struct {
+	copies []io.ReaderAt
+	from   map[filePart]int
+	// last is what was read last. A run's reader checks each part before it reads the next.
+	last filePart
+}
+
+func (s *spliced) ReadAt(b []byte, offset int64) (int, error) {
+	s.last = filePart{offset, offset + int64(len(b))}
+	if n, _ := s.copies[0].ReadAt(b, offset); n < len(b) {
+		clear(b[n:]) // which fails a checksum, like any other damage
+	}
+	for part, copy := range s.from {
+		if start, end := max(part.offset, offset), min(part.end, s.last.end); start < end {
+			if n, _ := s.copies[copy].ReadAt(b[start-offset:end-offset], start); int64(n) < end-start {
+				clear(b[start-offset+int64(n) : end-offset])
+			}
+		}
+	}
+	return len(b), nil
+}
