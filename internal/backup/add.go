@@ -303,7 +303,7 @@ func (t *taking) store(ctx context.Context, o object, d *draft) error {
 	}
 	var overtaken run.Span
 	r, err := storedRun{o.Info, o.set, d}.walk(func(span run.Span) {
-		if span.Trimmed && span.End > t.backup.firstKept(span.Shard) {
+		if span.Trimmed && !span.Gap && span.End > t.backup.firstKept(span.Shard) {
 			overtaken = span
 		}
 	})
@@ -345,6 +345,8 @@ func (t *taking) checkNew(ctx context.Context, l *listing) error {
 	}
 	b.runs = slices.DeleteFunc(b.runs, func(r storedRun) bool { return r.Through <= after })
 	if err := b.checkEvents(); err != nil {
+		return err
+	} else if err := b.checkGapsFollow(); err != nil {
 		return err
 	} else if err := b.Whole(); err != nil {
 		return fmt.Errorf("%w. See `driftproof set accept-loss`", err)

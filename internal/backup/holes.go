@@ -41,10 +41,10 @@ func (b *Backup) AcceptLoss() {
 	b.accepted = true
 }
 
-// eachKept visits the events that the runs hold and the state has not trimmed.
+// eachKept visits the events and gaps that the runs hold and the state has not trimmed.
 func (b *Backup) eachKept(visit func(wire.ShardID, stretch)) error {
 	return b.eachSpan(func(i int, span run.Span) {
-		if first := b.firstKept(span.Shard); !span.Trimmed && span.End > first {
+		if first := b.firstKept(span.Shard); (!span.Trimmed || span.Gap) && span.End > first {
 			visit(span.Shard, stretch{max(span.First, first), span.End, i})
 		}
 	})

@@ -103,7 +103,7 @@ func (b *Backup) checkEvents() error {
 func (b *Backup) trimAsRuns() error {
 	b.Freed = map[string]wire.Seq{}
 	return b.eachSpan(func(_ int, span run.Span) {
-		if next := b.next(span.Shard); span.Trimmed && span.First < next {
+		if next := b.next(span.Shard); span.Trimmed && !span.Gap && span.First < next {
 			if end := min(span.End, next); end > b.firstKept(span.Shard) {
 				b.Freed[string(b.State.AppendName(nil, span.Shard))] = end
 			}

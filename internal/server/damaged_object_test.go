@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,7 +75,19 @@ func loseOneStream(t *testing.T, damage func(object []byte) []byte) {
 		status, err := c.client.Admin().Status(c.ctx)
 		return err == nil && status.Health == driftproof.Healthy
 	})
-	if c.readBack(); c.first(0) != 1 {
+	var kept [][]byte
+	for e, err := range c.client.Read(c.ctx, "harmed", driftproof.ReadOptions{}) {
+		if gap, ok := errors.AsType[*driftproof.TrimmedError](err); !ok || gap.First != 3 {
+			c.check(err)
+			kept = append(kept, e.Data)
+		}
+	}
+	if len(kept) != 1 || !slices.Equal(kept[0], noise) {
+		t.Errorf("the stream has %d events, and not the one before the damage", len(kept))
+	}
+	_, err = c.client.Admin().Trim(c.ctx, "harmed", 3) // or else a feed stops at the gap
+	if c.check(err); c.first(0) != 1 {
 		t.Errorf("a sound stream starts at %d", c.first(0))
 	}
+	c.readBack()
 }

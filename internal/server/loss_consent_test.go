@@ -37,15 +37,11 @@ func (c *historyCluster) wantLossRefused(words string) {
 
 // loseFolders deletes folders of the set from all its nodes.
 func (c *historyCluster) loseFolders(names ...string) {
-	for _, n := range c.holders {
-		c.stop(n)
-	}
-	for _, n := range c.holders {
+	c.whileStopped(func(n *local.Node) {
 		for _, name := range names {
 			c.check(os.RemoveAll(filepath.Join(n.Dir, c.setDir, name)))
 		}
-		c.start(n)
-	}
+	})
 }
 
 func TestNoMoreIsGivenUpThanWasListed(t *testing.T) {

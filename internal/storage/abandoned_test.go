@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"io"
 	"path"
 	"slices"
 	"strings"
@@ -84,9 +83,7 @@ func TestAnErasureDeletesARunThatACrashAndADamagedReplacementHadSetAside(t *test
 	n.settle()
 	merged := n.runs()[0]
 	n.shut()
-	file, err := disk.ReadFile(before, fileOf(old))
-	must(t, err)
-	must(t, disk.Replace(mem, fileOf(old), func(w io.Writer) error { _, err := w.Write(file); return err }))
+	bringBack(t, before, mem, old)
 	must(t, mem.Corrupt(fileOf(merged), merged.Bytes-1, 1))
 	if n.open(); len(n.setAside()) != 1 {
 		t.Fatalf("it has set aside %v", n.setAside())

@@ -60,7 +60,7 @@ func (d *digester) addEvents(c run.Contents) error {
 	for c.Through > after && d.ctx.Err() == nil && c.Spans.Next() {
 		span := c.Spans.Span()
 		_, first := d.at.Stream(span.Shard)
-		if first == 0 || span.End <= first || span.LastIndex <= after {
+		if first == 0 || span.Gap || span.End <= first || span.LastIndex <= after {
 			continue
 		}
 		if span.Trimmed {

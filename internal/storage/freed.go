@@ -90,7 +90,7 @@ func (r round) noteFreed(in catalog.Run) error {
 	defer spans.Close()
 	now := r.cfg.Clock.Now()
 	for spans.Next() && r.ctx.Err() == nil {
-		if span := spans.Span(); span.Trimmed && span.End > r.freed.ends[span.Shard].seq {
+		if span := spans.Span(); span.Trimmed && !span.Gap && span.End > r.freed.ends[span.Shard].seq {
 			r.freed.ends[span.Shard] = freedEnd{span.End, now}
 		}
 	}

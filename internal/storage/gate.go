@@ -61,6 +61,7 @@ func (s *set) allowIndexes(drafts []*catalog.Draft) error {
 	for _, d := range drafts {
 		if d.Archived && d.Events > 0 && slices.ContainsFunc(s.catalog.Runs().Overlap(d.After, d.Through), hasEvents) {
 			if err := s.archiver.checkHolds(s.ctx, d.Info); err != nil {
+				s.trustParts(d)
 				return err
 			}
 		}

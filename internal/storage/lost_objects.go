@@ -119,12 +119,12 @@ func (ar *archiver) putBackEmpty(ctx context.Context, r catalog.Run) error {
 	return ar.putBack(ctx, r)
 }
 
-// stateOfObject returns what a survey says of a run. A whole copy that is older than the committed run cannot take its object's place.
+// stateOfObject returns what a survey says of a run. A whole copy that differs from the committed run cannot be put back as its object.
 func (ar *archiver) stateOfObject(ctx context.Context, r catalog.Run, archived catalog.Runs) (ObjectState, error) {
 	if r.Archived {
 		return ar.objectState(ctx, ar.reach(ctx, r))
 	}
-	if a, ok := archived.Next(r.After); ok && a.Extent == r.Extent && a.Supersedes(r.Info) {
+	if a, ok := archived.Next(r.After); ok && a.Extent == r.Extent && (a.Supersedes(r.Info) || a.Info != r.Info && ar.set.knowsUnread()) {
 		return ar.objectState(ctx, ar.find(ctx, a.Info))
 	}
 	return NotArchived, nil
@@ -172,4 +172,19 @@ func (ar *archiver) surveyUnfetched(ctx context.Context, l *layout, yield func(H
 		}
 	}
 	return nil
+}
+
+// trustParts learns from the index of a run of this history where the node's own parts of it should end. The node then serves
+// those, which may be the last copy of some events.
+func (s *set) trustParts(index *catalog.Draft) {
+	h, err := index.Hold()
+	if err != nil {
+		return // the next try may
+	}
+	defer h.Release()
+	for _, cut := range h.Cuts() {
+		if own, _ := s.catalog.Runs().Next(cut.Index - 1); own.Through == cut.Index && own.Digest == cut.Digest && cut.Digest != 0 {
+			s.learn(cut)
+		}
+	}
 }

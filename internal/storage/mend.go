@@ -104,8 +104,17 @@ func (p *peerEvents) close() {
 	}
 }
 
-// read returns a span's events. They may come from several nodes, whose blocks need not end where this node's do.
+// read returns the events of a span of the run's index.
 func (p *peerEvents) read(span run.Span) ([]Event, error) {
+	events, err := p.readAny(span)
+	if err == nil && run.SpanOf(span.Shard, events) != span {
+		return nil, fmt.Errorf("the peers' events from %d of stream %d are not those of the run's index", span.First, span.Shard)
+	}
+	return events, err
+}
+
+// readAny returns the events with a span's numbers. They may come from several nodes, whose blocks need not end where this node's do.
+func (p *peerEvents) readAny(span run.Span) ([]Event, error) {
 	var events []Event
 	state := p.layout.Load().state
 	at, next, allAnswered := At{Index: state.GetSealed(), Digest: state.GetSealedDigest()}, span.First, true
@@ -133,9 +142,6 @@ func (p *peerEvents) read(span run.Span) ([]Event, error) {
 		} else if err != nil {
 			return nil, fmt.Errorf("event %d of stream %d: %w", next, span.Shard, err)
 		}
-	}
-	if run.SpanOf(span.Shard, events) != span {
-		return nil, fmt.Errorf("the peers' events from %d of stream %d are not those of the run's index", span.First, span.Shard)
 	}
 	return events, nil
 }

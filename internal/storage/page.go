@@ -247,7 +247,9 @@ func (p *pager) takeSpan(spans run.Cursor) error {
 	}
 	if p.work++; span.LastIndex > p.at.After && p.look(span.Shard) {
 		if span.Trimmed {
-			p.gone(span.Shard, span.End)
+			if !span.Gap || span.LastIndex <= p.at.Through { // or else events before the gap may be yet to come
+				p.gone(span.Shard, span.End)
+			}
 		} else if events, err := spans.Events(); err != nil {
 			return err
 		} else {

@@ -65,17 +65,26 @@ func (r *streamRead) noneMissing(l *layout) error {
 }
 
 func (r *streamRead) give(e Event) bool {
-	switch isGap := e.Token == goneToken; {
-	case isGap && !r.gave:
-		r.gone, r.from = errTrimmedBefore(e.Seq, e.Seq+1), e.Seq+1 // it goes on, to say where the gap ends
-	case isGap || r.gone != nil:
-		r.from = r.end // the events before a gap are given with no error
+	switch {
+	case e.Token == goneToken:
+		r.passGap(e.Seq + 1)
+	case r.gone != nil:
+		r.from = r.end
 	default:
 		if r.from, r.gave = r.from+1, true; !r.yield(e) {
 			r.from = r.end
 		}
 	}
 	return r.from < r.end
+}
+
+// passGap takes the lost events from the next one up to a number.
+func (r *streamRead) passGap(end wire.Seq) {
+	if r.gave {
+		r.from = r.end // the events before a gap are given with no error
+	} else {
+		r.gone, r.from = errTrimmedBefore(r.from, end), end // it goes on, to say where the gap ends
+	}
 }
 
 func (r *streamRead) fromWindows(l *layout) error {
@@ -134,7 +143,10 @@ func (r *streamRead) fromRun(in catalog.Run) (more bool, _ error) {
 		if span.First > r.from {
 			return false, nil
 		}
-		if span.Trimmed {
+		if span.Gap {
+			r.passGap(span.End)
+			continue
+		} else if span.Trimmed {
 			return false, errTrimmedBefore(r.from, span.End)
 		}
 		events, err := c.Events()

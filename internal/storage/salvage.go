@@ -26,6 +26,7 @@ type Salvager interface {
 	// SurveyRuns reads the listed runs, or those that have taken their place, and yields as Survey does. The list is in order.
 	SurveyRuns(ctx context.Context, set wire.SetID, listed []run.Extent, yield func(Holding)) error
 	// StandIn stores something in the place of a lost piece. It holds no event, and only tells feeds of the Spans' ends.
+	// With an Object, it writes a run that is lost in part again: see giveUp.
 	StandIn(ctx context.Context, set wire.SetID, lost Holding) error
 	// TellTails answers a node that is setting aside a run of a lost history, if it asks. Call it over and over.
 	// tail must take ids that do not exist, and be of a state that has applied at least the given index.
@@ -42,7 +43,7 @@ type Holding struct {
 	// Listed says that the run was not read, so that Object and Spans say nothing.
 	Listed bool
 	Object ObjectState
-	// Spans have only their Shard, First, End and Trimmed.
+	// Spans have only their Shard, First, End, Trimmed and Gap.
 	Spans []run.Span
 }
 
@@ -54,6 +55,10 @@ const CopyUnread ObjectState = 17
 
 // unreadSince is the first version of the cluster at which no asker takes the Spans of CopyUnread for held.
 const unreadSince = 4
+
+func (s *set) knowsUnread() bool {
+	return s.cfg.Net != nil && s.cfg.Net.Versions().Current() >= unreadSince
+}
 
 const (
 	// spansAtOnce keeps a Holding well within a frame.
@@ -176,7 +181,8 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	if h.Object, err = s.archiver.stateOfObject(ctx, r, archived); err != nil {
 		return err
 	}
-	damaged := !r.Archived && s.anySuspect(catalog.Runs{r})
+	// A whole copy that cannot take a lost object's place is as good as a damaged one: its events can be saved from it.
+	damaged := !r.Archived && (s.anySuspect(catalog.Runs{r}) || s.knowsUnread() && (h.Object == ObjectMissing || h.Object == ObjectDamaged))
 	if damaged {
 		h.Sum, h.Object = ^r.Sum, CopyDamaged // so that it does not pass for the other nodes' copies
 	}
@@ -204,7 +210,7 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 		return err
 	}
 	if yield(h); damaged {
-		if s.cfg.Net == nil || s.cfg.Net.Versions().Current() < unreadSince {
+		if !s.knowsUnread() {
 			return nil
 		} else if lost.Sum, lost.Object = h.Sum, CopyUnread; len(lost.Spans) == 0 {
 			yield(lost)
@@ -241,7 +247,10 @@ func (n *Node) StandIn(ctx context.Context, id wire.SetID, lost Holding) error {
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
 		if lost.Bundle {
 			return s.standInForBundle(lost)
+		} else if lost.Object != NotArchived {
+			return s.giveUp(ctx, lost)
 		}
+		lost.Spans = slices.SortedFunc(slices.Values(lost.Spans), run.CompareSpans)
 		// At the top level it is merged with nothing, and later runs are counted off from its end.
 		lost.Level = topLevel
 		now := s.serviceTime()
@@ -303,7 +312,7 @@ func bit(set bool) uint64 {
 func appendHolding(b []byte, h Holding) []byte {
 	b = varint.Append(b, h.After, h.Through, h.AfterDigest, h.Digest, uint64(h.Level), uint64(h.Sum), bit(h.Bundle), bit(h.Listed), uint64(h.Object))
 	for _, span := range h.Spans {
-		b = varint.Append(b, uint64(span.Shard), uint64(span.First), uint64(span.End), bit(span.Trimmed))
+		b = varint.Append(b, uint64(span.Shard), uint64(span.First), uint64(span.End), bit(span.Trimmed)+bit(span.Gap))
 	}
 	return b
 }
@@ -313,7 +322,9 @@ func parseHolding(b []byte) (h Holding, _ error) {
 	h.After, h.Through, h.AfterDigest, h.Digest, h.Level = r.Next(), r.Next(), r.Next(), r.Next(), uint8(r.Next())
 	h.Sum, h.Bundle, h.Listed, h.Object = uint32(r.Next()), r.Next() == 1, r.Next() == 1, ObjectState(r.Next())
 	for len(r.Rest) > 0 && !r.Bad {
-		h.Spans = append(h.Spans, run.Span{Shard: wire.ShardID(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next()), Trimmed: r.Next() == 1})
+		span, kind := run.Span{Shard: wire.ShardID(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next())}, r.Next()
+		span.Trimmed, span.Gap = kind > 0, kind > 1
+		h.Spans = append(h.Spans, span)
 	}
 	if r.Bad {
 		return h, fmt.Errorf("%w: a list of held events is cut short", wire.ErrGarbled)

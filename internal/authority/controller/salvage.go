@@ -21,8 +21,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// History that is gone from every disk of its set leaves holes in streams. Accepting the loss marks each as a gap where it
-// can, and otherwise trims the stream through it. Only then do the nodes store stand-ins, with which they go on.
+// History that is gone from every disk of its set leaves holes in streams. Accepting the loss marks each as a gap where that
+// spares earlier events, and otherwise trims the stream through it. Only then do the nodes store stand-ins, with which they go on.
 // See journal/accepting-a-loss.md.
 
 const (
@@ -64,7 +64,10 @@ type survey struct {
 	gone         []wire.Seq
 	lastAppends  []uint64
 	mayLeaveGaps bool
+	windowMarks  map[setWindow]int
 	damage       damage
+	readable     readable
+	rewrites     []*rewrite
 	sets         [sets.Max]inventory
 }
 
@@ -77,7 +80,9 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	}
 	plan := c.planLoss(ctx, found)
 	answer, trims := plan.describe(c.nameOf), new(pb.TrimMany)
-	if dryRun {
+	if err := c.checkRewrites(found, plan); err != nil {
+		return nil, err
+	} else if dryRun {
 		c.listedLoss.Store(plan)
 		return answer, nil
 	} else if err := plan.checkListed(c.listedLoss.Load(), c.nameOf); err != nil {
@@ -124,6 +129,9 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 			}
 		}
 	}
+	if err := c.rewriteRuns(ctx, found); err != nil {
+		return nil, err
+	}
 	c.listedLoss.Store(nil)
 	return answer, nil
 }
@@ -131,10 +139,11 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 // planLoss works out what each stream loses, and adds its gaps and marks to the survey's lost pieces.
 func (c *Controller) planLoss(ctx context.Context, found *survey) *lossPlan {
 	plan := &lossPlan{streams: map[wire.ShardID]streamLoss{}, absent: found.absent}
+	inRuns := found.leaveGapsInRuns()
 	for id := range wire.ShardID(len(found.ends)) {
 		first, afterGaps := c.server.FirstKept(id), wire.Seq(0)
 		if found.holes[id] != 0 {
-			if afterGaps = found.leaveGaps(id, c.holders(id), first); afterGaps != 0 {
+			if afterGaps = max(inRuns[id], found.leaveGaps(id, c.holders(id), first)); afterGaps != 0 {
 				whole, _ := found.lastStretch(id)
 				found.holes[id] = max(whole.first, found.gone[id])
 			}
@@ -181,7 +190,7 @@ func (c *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, err
 		return nil, err
 	}
 	if !slices.Equal(absent, v.absent) || !slices.EqualFunc(lost, v.lost, func(a, b lostPiece) bool { return a.set == b.set && a.Extent == b.Extent }) {
-		return nil, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the nodes are still finding events: try again")
+		return nil, errStillFinding()
 	}
 	maps.DeleteFunc(v.holes, func(id wire.ShardID, before wire.Seq) bool { return holes[id] != before })
 	return v, nil
@@ -195,14 +204,18 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 		if v.sources == nil {
 			v.ends, v.held, v.freed = make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards()), make([]wire.Seq, m.Shards())
 			v.lastAppends, v.mayLeaveGaps = make([]uint64, m.Shards()), m.Version() >= gapsSince
+			v.readable.firsts, v.readable.lowest = make([]wire.Seq, m.Shards()), make([]wire.Seq, m.Shards())
 			for id := range v.ends {
-				_, v.ends[id] = m.Bounds(wire.ShardID(id))
+				v.readable.firsts[id], v.ends[id] = m.Bounds(wire.ShardID(id))
 				v.lastAppends[id] = m.LastAppend(wire.ShardID(id))
 			}
 		}
 		v.sources = without(v.absent, query.AllSources(m))
 		for _, src := range v.sources {
 			verdicts, archived = append(verdicts, m.Verdicts(src.Set, 0)), append(archived, ArchivedRuns(m, src.Set))
+			if runs := storage.CountingRuns(archived[src.Set]); len(runs) > 0 {
+				v.readable.archived[src.Set] = runs[len(runs)-1].Through
+			}
 		}
 		return nil
 	}); err != nil {
@@ -217,6 +230,7 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 				defer adding.Unlock()
 				if v.damage.note(src.Set, h); h.Object != storage.CopyUnread {
 					v.add(src.Set, h)
+					v.readable.note(src.Set, h)
 					v.noteFreed(v.freed, h)
 				}
 			})
@@ -227,9 +241,9 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 	}
 	v.lost, v.holes = nil, map[wire.ShardID]wire.Seq{}
 	v.gone = slices.Clone(v.freed) // an object that is missing now may be found the next time
+	v.noteLostObjects()
 	for set, src := range v.sources {
 		found := &v.sets[set]
-		v.noteFreed(v.gone, found.objects.lost())
 		v.findLost(src, found.extents(), found.bundles, verdicts[set])
 		for _, info := range storage.CountingRuns(archived[set]) {
 			if !found.objects.goneWhole(info.Extent, len(sets.Nodes(src.State))) && slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.Set && p.After < info.Through && info.After < p.Through }) {
@@ -249,7 +263,7 @@ func (c *Controller) salvager(m *pb.SetMember) storage.Salvager { return c.Nodes
 
 func (v *survey) noteFreed(freed []wire.Seq, h storage.Holding) {
 	for _, span := range h.Spans {
-		if span.Trimmed && int(span.Shard) < len(v.ends) {
+		if span.Trimmed && !span.Gap && int(span.Shard) < len(v.ends) {
 			freed[span.Shard] = max(freed[span.Shard], min(span.End, v.ends[span.Shard]))
 		}
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -8,19 +9,22 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
-// Events that went with a lost bundle leave a marked gap, so that their stream keeps its earlier events. The bundle's
-// stand-in has a mark under each lost number. See journal/bugs/old-log-commits-an-entry-with-no-bundle.md.
+// Events that went with a lost piece leave a gap, so that their stream keeps its earlier events. A run's stand-in has one span
+// for it, and a bundle's has a mark under each lost number. See journal/bugs/old-log-commits-an-entry-with-no-bundle.md.
 
 const (
 	// gapsSince is the first version of the cluster at which every node stores such marks.
 	gapsSince = 4
 	// maxMarks keeps a stand-in's events, of a byte each, within a bundle. maxSpans keeps the call that describes it within a frame.
 	maxMarks, maxSpans = 6 << 20, 1 << 19
+	// maxWindowMarks bounds the memory that sorting a window takes. It is twice what a window's appends can hold.
+	maxWindowMarks = 16 << 20
 )
 
 // damage is what the nodes cannot read of their own copies of runs. Those runs' indexes still have the numbers, so no gap may.
 type damage struct {
 	unread map[wire.ShardID][]run.Span
+	byRun  map[setExtent][]run.Span
 	// listed says, for each damaged run, whether a node has listed those spans. One that has yet to learn of gapsSince does not.
 	listed map[setExtent]bool
 }
@@ -34,24 +38,23 @@ func (d *damage) note(set wire.SetID, h storage.Holding) {
 	if h.Object != storage.CopyDamaged && h.Object != storage.CopyUnread {
 		return
 	} else if d.listed == nil {
-		d.unread, d.listed = map[wire.ShardID][]run.Span{}, map[setExtent]bool{}
+		d.unread, d.byRun, d.listed = map[wire.ShardID][]run.Span{}, map[setExtent][]run.Span{}, map[setExtent]bool{}
 	}
 	id := setExtent{set, h.Extent}
 	if d.listed[id] = d.listed[id] || h.Object == storage.CopyUnread; h.Object == storage.CopyUnread {
 		for _, span := range h.Spans {
-			d.unread[span.Shard] = append(d.unread[span.Shard], span)
+			d.unread[span.Shard], d.byRun[id] = append(d.unread[span.Shard], span), append(d.byRun[id], span)
 		}
 	}
 }
 
+func (d *damage) allListed() bool {
+	return !slices.Contains(slices.Collect(maps.Values(d.listed)), false)
+}
+
 // mayHold reports whether a damaged run may have some of a gap's numbers.
 func (d *damage) mayHold(gap run.Span) bool {
-	for _, listed := range d.listed {
-		if !listed {
-			return true
-		}
-	}
-	return slices.ContainsFunc(d.unread[gap.Shard], func(s run.Span) bool { return s.First < gap.End && gap.First < s.End })
+	return !d.allListed() || slices.ContainsFunc(d.unread[gap.Shard], func(s run.Span) bool { return s.First < gap.End && gap.First < s.End })
 }
 
 // leaveGaps marks a stream's gaps, from the last one back, for as long as that saves earlier events.
@@ -72,29 +75,56 @@ func (v *survey) leaveGaps(id wire.ShardID, holders []wire.SetID, firstKept wire
 	return after
 }
 
-// spread puts a gap's marks in the latest of some bundles that have room. It changes nothing unless all of them fit.
-// The last bundle always gets one, so that every feed that has yet to pass the gap meets it.
+// spread puts a gap in the last lost run among some places, or else its marks in the latest bundles that have room. It changes nothing
+// unless all of it fits. The last place always gets some, so that every feed that has yet to pass the gap meets it.
 func (v *survey) spread(gap run.Span, places []*lostPiece) bool {
-	var parts []run.Span // for the places, from the last one back
-	left := gap
-	for i := len(places) - 1; i >= 0 && left.First < left.End && len(places[i].Spans) < maxSpans; i-- {
-		part := left
-		part.First = left.End - min(left.End-left.First, wire.Seq(max(maxMarks-places[i].marks, 1)))
-		parts, left.End = append(parts, part), part.First
+	parts, left, marks := map[*lostPiece]run.Span{}, gap, map[setWindow]int{}
+	inRun := slices.ContainsFunc(places, func(p *lostPiece) bool { return !p.Bundle })
+	for i, p := range slices.Backward(places) {
+		part, window := left, setWindow{p.set, p.window}
+		room := min(maxMarks-p.marks, maxWindowMarks-v.windowMarks[window]-marks[window])
+		if inRun {
+			room = 0
+		}
+		if i == len(places)-1 {
+			room = max(room, 1)
+		}
+		if part.Gap = !p.Bundle; p.Bundle {
+			part.First = left.End - min(left.End-left.First, wire.Seq(max(room, 0)))
+			marks[window] += int(part.End - part.First)
+		}
+		if part.First == part.End {
+			continue
+		} else if len(p.Spans) >= maxSpans {
+			return false
+		}
+		parts[p], left.End = part, part.First
 	}
 	if left.First < left.End {
 		return false
+	} else if v.windowMarks == nil {
+		v.windowMarks = map[setWindow]int{}
 	}
-	for i, part := range parts {
-		p := places[len(places)-1-i]
-		p.Spans, p.marks = append(p.Spans, part), p.marks+int(part.End-part.First)
-		v.held[gap.Shard] = append(v.held[gap.Shard], heldStretch{part.First, part.End, p.Extent, p.After, p.Through, p.set})
+	for _, p := range places {
+		if part, has := parts[p]; has {
+			p.Spans = append(p.Spans, part)
+			v.held[gap.Shard] = append(v.held[gap.Shard], heldStretch{part.First, part.End, p.Extent, p.After, p.Through, p.set})
+			if count := int(part.End - part.First); p.Bundle {
+				p.marks += count
+				v.windowMarks[setWindow{p.set, p.window}] += count
+			}
+		}
 	}
 	return true
 }
 
-// placesFor returns the lost bundles that may have held a gap's events, in order. It returns none unless all that may have held
-// them are bundles of one window: a backup may have the run of an earlier window, and must not get the same numbers again.
+type setWindow struct {
+	set    wire.SetID
+	window int
+}
+
+// placesFor returns the lost pieces that may have held a gap's events, in order. It returns none if they are of several sets,
+// or if one is a run of format version 1.
 func (v *survey) placesFor(gap run.Span, holders []wire.SetID) (places []*lostPiece) {
 	held := v.held[gap.Shard]
 	for i := range v.lost {
@@ -104,12 +134,12 @@ func (v *survey) placesFor(gap run.Span, holders []wire.SetID) (places []*lostPi
 		}) {
 			continue
 		}
-		if !p.Bundle || len(places) > 0 && (places[0].set != p.set || places[0].window != p.window) {
+		if !p.Bundle && p.Digest == 0 || len(places) > 0 && places[0].set != p.set {
 			return nil
 		}
 		places = append(places, p)
 	}
-	// Another set's run may lie beside a bundle, and then their order is not known.
+	// Another set's run may lie beside a piece, and then their order is not known.
 	for i, p := range slices.Backward(places) {
 		if slices.ContainsFunc(held, func(s heldStretch) bool {
 			return s.first < gap.First && s.through > p.After || s.first >= gap.End && s.in.After < p.Through

@@ -47,7 +47,9 @@ func (o *surveyedObjects) add(h storage.Holding) {
 		spans[h.Extent] = map[spanID]bool{}
 	}
 	for _, span := range h.Spans {
-		spans[h.Extent][spanID{span.Shard, span.First, span.End}] = true
+		if !span.Trimmed {
+			spans[h.Extent][spanID{span.Shard, span.First, span.End}] = true
+		}
 	}
 }
 
@@ -62,12 +64,25 @@ func (o *surveyedObjects) unreadEnds(extent run.Extent) map[wire.ShardID]wire.Se
 	return ends
 }
 
-// lost returns the events of the objects that are lost, as trimmed spans. One node that finds an object shows that the others
-// only look in the wrong place. But a node knows of damage only if it has read those bytes.
+// unreadSpans returns the events of an object that some node could not read, in order.
+func (o *surveyedObjects) unreadSpans(extent run.Extent) (spans []run.Span) {
+	for span := range o.unread[extent] {
+		spans = append(spans, run.Span{Shard: span.shard, First: span.first, End: span.end})
+	}
+	return run.Join(spans)
+}
+
+// isLost takes an object that some node could not read. One node that finds it shows that the others only look in the wrong
+// place. But a node knows of damage only if it has read those bytes.
+func (o *surveyedObjects) isLost(extent run.Extent) bool {
+	states := o.states[extent]
+	return !slices.Contains(states, storage.NotArchived) && (!slices.Contains(states, storage.ObjectFound) || slices.Contains(states, storage.ObjectDamaged))
+}
+
+// lost returns the events of the objects that are lost, as trimmed spans.
 func (o *surveyedObjects) lost() (all storage.Holding) {
 	for extent := range o.unread {
-		states := o.states[extent]
-		if slices.Contains(states, storage.NotArchived) || slices.Contains(states, storage.ObjectFound) && !slices.Contains(states, storage.ObjectDamaged) {
+		if !o.isLost(extent) {
 			continue
 		}
 		for id, end := range o.unreadEnds(extent) {

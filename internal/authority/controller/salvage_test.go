@@ -27,29 +27,30 @@ func TestALostEventIsMarkedOnlyWhereItKeepsItsSetInOrder(t *testing.T) {
 	}
 }
 
-// A backup may have the run that held a gap's events, and a mark in a later window would give it their numbers twice.
-func TestAGapIsLeftOnlyInTheWindowThatHeldItsEvents(t *testing.T) {
+// A feed may have passed all but the last of the pieces that can have held a gap's events.
+func TestAGapEndsInTheLastPieceThatMayHaveHeldItsEvents(t *testing.T) {
 	bundle := func(index uint64, window int) lostPiece {
 		return lostPiece{Holding: storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}, window: window}
 	}
-	lostRun := lostPiece{Holding: storage.Holding{Extent: run.Extent{After: 10, Through: 15}}}
+	lostRun := func(digest uint64) lostPiece {
+		return lostPiece{Holding: storage.Holding{Extent: run.Extent{After: 10, Through: 15, Digest: digest}}}
+	}
+	marks := func(first wire.Seq) []run.Span { return []run.Span{{First: first, End: 13, Trimmed: true}} }
+	gap := func(end wire.Seq) []run.Span { return []run.Span{{First: 8, End: end, Trimmed: true, Gap: true}} }
 	for name, c := range map[string]struct {
-		lost   []lostPiece
-		marked uint64
+		lost []lostPiece
+		want [][]run.Span
 	}{
-		"bundles of one window":   {[]lostPiece{bundle(20, 0), bundle(25, 0), bundle(40, 1)}, 25},
-		"bundles of two windows":  {[]lostPiece{bundle(20, 0), bundle(25, 1)}, 0},
-		"a run and then a bundle": {[]lostPiece{lostRun, bundle(25, 0)}, 0},
+		"bundles of one window":  {[]lostPiece{bundle(20, 0), bundle(25, 0), bundle(40, 1)}, [][]run.Span{nil, marks(8), nil}},
+		"bundles of two windows": {[]lostPiece{bundle(20, 0), bundle(25, 1)}, [][]run.Span{nil, marks(8)}},
+		"a run":                  {[]lostPiece{lostRun(1)}, [][]run.Span{gap(13)}},
+		"a run and then bundles": {[]lostPiece{lostRun(1), bundle(20, 0), bundle(25, 0)}, [][]run.Span{gap(12), nil, marks(12)}},
+		"a run of version 1":     {[]lostPiece{lostRun(0), bundle(25, 0)}, [][]run.Span{nil, nil}},
 	} {
 		v := &survey{ends: []wire.Seq{13}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{30}, lost: c.lost, mayLeaveGaps: true}
 		v.add(0, storage.Holding{Extent: run.Extent{After: 1, Through: 10}, Spans: []run.Span{{First: 1, End: 8}}})
-		after, marked := v.leaveGaps(0, []wire.SetID{0}, 1), uint64(0)
-		for _, p := range v.lost {
-			if slices.Equal(p.Spans, []run.Span{{First: 8, End: 13, Trimmed: true}}) {
-				marked = p.Through
-			}
-		}
-		if marked != c.marked || (after == 13) != (marked != 0) {
+		after := v.leaveGaps(0, []wire.SetID{0}, 1)
+		if (after == 13) != (len(slices.Concat(c.want...)) > 0) || !slices.EqualFunc(v.lost, c.want, func(p lostPiece, want []run.Span) bool { return slices.Equal(p.Spans, want) }) {
 			t.Errorf("%s: the stream goes on at %d, and the pieces are %+v", name, after, v.lost)
 		}
 	}

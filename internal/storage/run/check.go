@@ -70,7 +70,7 @@ func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, first func(
 		shard, end := got.span.Shard, min(got.span.End, want.span.End)
 		same := hasMore && wantsMore && shard == want.span.Shard && got.at == want.at && r.MayHold(shard)
 		if same && got.span.Trimmed {
-			same = want.span.Trimmed || end <= kept.get(shard) || kept.get(shard) == 0
+			same = want.span.Trimmed && got.span.Gap == want.span.Gap || end <= kept.get(shard) || kept.get(shard) == 0
 		} else if same {
 			var err error
 			if same, err = sameEvents(got, want, end); err != nil {

@@ -73,6 +73,17 @@ func (c *FileCursor) Err() error { return c.err }
 // PassedEarlier reports, after the first Next, whether the run holds earlier events of the stream sought.
 func (c *FileCursor) PassedEarlier() bool { return c.behind }
 
+// BeginsBlock reports whether the span is the first of its block's.
+func (c *FileCursor) BeginsBlock() bool { return c.group.left+1 == c.group.spans }
+
+type blockwise interface{ BeginsBlock() bool }
+
+// BeginsBlock reports whether a cursor knows its span to be the first of a block.
+func BeginsBlock(c Cursor) bool {
+	b, ok := c.(blockwise)
+	return ok && b.BeginsBlock()
+}
+
 // Next implements Cursor.
 func (c *FileCursor) Next() bool {
 	for c.step() {
@@ -110,6 +121,9 @@ func (c *FileCursor) step() bool {
 	count := d.Next()
 	s.End, s.Trimmed = s.First+wire.Seq(count>>1), count&1 == 1
 	s.Bytes, s.LastIndex = d.Next(), c.r.info.After+d.Next()
+	if s.Trimmed && s.Bytes == gapBytes {
+		s.Gap, s.Bytes = true, 0
+	}
 	c.span, c.at = s, c.group.events
 	if !s.Trimmed {
 		c.group.events += count >> 1

@@ -34,6 +34,8 @@
 // Version 2 adds to each ended range its log index minus the run's After, and to the top each Cut and then a
 // filter of the streams. It lets a stream lack the stretches during which it was in another set. The range of a token
 // that saved has a 0 and the number of its last save before its first number.
+//
+// From version 4 of the cluster, a trimmed span with 1 for its payload bytes is a gap.
 package run
 
 import (
@@ -111,7 +113,12 @@ type Span struct {
 	LastIndex uint64
 	// Trimmed says that the events are gone. The span stays, so that a feed can tell what it missed.
 	Trimmed bool
+	// Gap says of a Trimmed span that its events were lost, and that the stream's earlier ones may be kept.
+	Gap bool
 }
+
+// gapBytes stands in a gap's payload bytes. Any other trimmed span has 0 there.
+const gapBytes = 1
 
 // Header says what a run covers.
 type Header struct {

@@ -78,7 +78,7 @@ func (p *part) Next() bool {
 			if p.span.LastIndex <= p.extent.Through {
 				return true
 			}
-			if next := p.next(p.span.Shard); p.span.First < next {
+			if next := p.next(p.span.Shard); p.span.First < next && !p.span.Gap {
 				p.span.End, p.span.LastIndex = min(p.span.End, next), p.extent.Through
 				return true
 			}

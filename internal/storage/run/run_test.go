@@ -61,7 +61,7 @@ func sample(streams int) (list []piece, ended []wire.Range) {
 		for range 1 + 40*(1-min(i%10, 1)) {
 			e := Event{Seq: seq, Token: wire.Token(random.Uint64() >> 11), UnixMilli: int64(random.Uint64()), Index: 11 + random.Uint64()>>25,
 				ServiceMilli: int64(random.Uint64() >> 30), Data: bytes.Repeat(fmt.Append(nil, seq), int(random.Uint64()%20))}
-			list = append(list, piece{Span{shard, seq, seq + 1, uint64(len(e.Data)), e.Index, false}, []Event{e}})
+			list = append(list, piece{Span{shard, seq, seq + 1, uint64(len(e.Data)), e.Index, false, false}, []Event{e}})
 			seq++
 		}
 		ended = append(ended, wire.Range{Shard: shard, Token: 5, First: 1, End: seq}, wire.Range{Shard: shard, Token: 1 << 52, First: seq, End: seq + 1})
@@ -98,7 +98,7 @@ func read(file []byte, info Info) (list []piece, ended []wire.Range, _ error) {
 		}
 		for _, e := range events {
 			e.Data = append([]byte{}, e.Data...)
-			list = append(list, piece{Span{c.Span().Shard, e.Seq, e.Seq + 1, uint64(len(e.Data)), e.Index, false}, []Event{e}})
+			list = append(list, piece{Span{c.Span().Shard, e.Seq, e.Seq + 1, uint64(len(e.Data)), e.Index, false, false}, []Event{e}})
 		}
 	}
 	for e, err := range r.Ended() {

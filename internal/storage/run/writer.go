@@ -160,10 +160,14 @@ func (w *writer) addSpans(c Cursor, firstKept func(wire.ShardID) wire.Seq) error
 			last = c.Span()
 			continue
 		}
+		if whole == nil && BeginsBlock(c) {
+			w.endGroup()
+		}
 		first := kept.get(s.Shard)
 		w.addStream(s.Shard)
 		last = s
 		if s.Trimmed || s.End <= first {
+			s.Gap = s.Gap && s.End > first
 			w.addTrimmed(s)
 			continue
 		}
@@ -202,19 +206,20 @@ func checkOrder(last, s Span, gaps bool) error {
 }
 
 // extend returns the open group's last span if it is of this stream and kind and ends at first, or else a new one.
-func (w *writer) extend(shard wire.ShardID, first wire.Seq, trimmed bool) *Span {
-	if n := len(w.spans); n > 0 && w.spans[n-1].Shard == shard && w.spans[n-1].Trimmed == trimmed && w.spans[n-1].End == first {
+// Gaps are never joined, so that each stays at its log index.
+func (w *writer) extend(shard wire.ShardID, first wire.Seq, trimmed, gap bool) *Span {
+	if n := len(w.spans); n > 0 && !gap && !w.spans[n-1].Gap && w.spans[n-1].Shard == shard && w.spans[n-1].Trimmed == trimmed && w.spans[n-1].End == first {
 		return &w.spans[n-1]
 	}
 	if len(w.spans) == groupSpans {
 		w.endGroup()
 	}
-	w.spans = append(w.spans, Span{Shard: shard, First: first, Trimmed: trimmed})
+	w.spans = append(w.spans, Span{Shard: shard, First: first, Trimmed: trimmed, Gap: gap})
 	return &w.spans[len(w.spans)-1]
 }
 
 func (w *writer) addTrimmed(gone Span) {
-	s := w.extend(gone.Shard, gone.First, true)
+	s := w.extend(gone.Shard, gone.First, true, gone.Gap)
 	s.End, s.LastIndex = gone.End, gone.LastIndex
 }
 
@@ -222,7 +227,7 @@ func (w *writer) addEvent(shard wire.ShardID, e *Event) {
 	if e.Batch.Known() && !w.fingerprinted && len(w.heads) > 0 {
 		w.endGroup()
 	}
-	s := w.extend(shard, e.Seq, false)
+	s := w.extend(shard, e.Seq, false, false)
 	w.fingerprinted = w.fingerprinted || e.Batch.Known()
 	s.End, s.LastIndex, s.Bytes = e.Seq+1, e.Index, s.Bytes+uint64(len(e.Data))
 	h, p := head{int64(len(e.Data)), int64(e.Token), int64(e.Index), e.UnixMilli, e.ServiceMilli - e.UnixMilli, e.Batch}, w.previous
@@ -267,6 +272,9 @@ func (w *writer) writeGroup(g *endedGroup) {
 		count := uint64(s.End-s.First) << 1
 		if s.Trimmed {
 			count |= 1
+		}
+		if s.Gap {
+			s.Bytes = gapBytes
 		}
 		w.pages = varint.Append(w.pages, uint64(s.Shard-w.pageShard), uint64(s.First), count, s.Bytes, s.LastIndex-w.footer.After)
 		w.pageShard = s.Shard

@@ -1,0 +1,127 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// A run whose index is sound needs no stand-in. Once an operator has accepted the loss, each node writes it again with a gap
+// in place of the events that no node can read. See journal/bugs/accept-loss-trims-streams-whose-lost-events-were-sealed.md.
+
+// giveUp writes a run again. If lost.Object is CopyUnread, the Spans are the events that may go. If it is ObjectMissing, all may go
+// but the Spans, which may be millions fewer. Either way the rest must come from this node or a peer, or nothing changes.
+func (s *set) giveUp(ctx context.Context, lost Holding) error {
+	lost.Spans = run.Join(slices.Clone(lost.Spans))
+	for {
+		if err := s.allowIfCurrent(); err != nil {
+			return err
+		}
+		r, _ := s.catalog.Runs().Next(lost.After)
+		if r.Extent != lost.Extent || !r.Archived && (lost.Object == ObjectMissing || !s.anySuspect(catalog.Runs{r})) {
+			return nil // it copies a peer's, or has done so
+		} else if !s.canMend(ctx, r) {
+			return fmt.Errorf("the run %s is not sealed, or its index is damaged", r.Name())
+		}
+		if c := s.claimToErase(catalog.Runs{r}); c != nil { // it only ever leaves events out
+			defer s.release(c)
+			return s.rewriteWithGaps(ctx, r, lost)
+		}
+		if err := clock.Sleep(ctx, s.cfg.Clock, fetchRetry); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *set) rewriteWithGaps(ctx context.Context, r catalog.Run, lost Holding) error {
+	if lost.Object == ObjectMissing {
+		if state, err := s.archiver.objectState(ctx, s.archiver.find(ctx, r.Info)); err != nil || state != ObjectMissing {
+			return err
+		}
+	}
+	peers := &peerEvents{set: s, ctx: ctx, in: r, dialled: map[uint64]*Remote{}}
+	defer peers.close()
+	_, err := s.rewriteAs(ctx, rewriting{parts: catalog.Runs{r}, level: r.Level,
+		through: func(own run.Cursor) run.Cursor { return &givingUp{Cursor: own, peers: peers, lost: lost} }})
+	if err == nil {
+		s.repairer.wake.Ring()
+	}
+	return err
+}
+
+// givingUp is a cursor over a run, which splits each span that it cannot read into gaps and the peers' events.
+type givingUp struct {
+	run.Cursor
+	peers *peerEvents
+	lost  Holding
+	// pieces are what is left of the inner cursor's span, and whole says that the first of them begins it.
+	pieces []piece
+	whole  bool
+	err    error
+}
+
+type piece struct {
+	run.Span
+	events []Event
+}
+
+var errObjectMissing = errors.New("the object is missing")
+
+func (g *givingUp) Next() bool {
+	if g.whole = len(g.pieces) <= 1; !g.whole {
+		g.pieces = g.pieces[1:]
+		return true
+	} else if g.err != nil || !g.Cursor.Next() {
+		return false
+	}
+	own, failed := piece{Span: g.Cursor.Span()}, errObjectMissing
+	if !own.Trimmed && g.lost.Object != ObjectMissing {
+		own.events, failed = g.Cursor.Events()
+	}
+	if g.pieces = []piece{own}; !own.Trimmed && failed != nil {
+		g.pieces, g.err = g.split(own.Span)
+	}
+	return g.err == nil
+}
+
+func (g *givingUp) split(span run.Span) (pieces []piece, err error) {
+	gaps, kept := span.Split(g.lost.Spans)
+	if g.lost.Object == ObjectMissing {
+		gaps, kept = kept, gaps
+	}
+	if len(gaps) == 0 {
+		events, err := g.peers.read(span)
+		return []piece{{span, events}}, err
+	}
+	for _, gap := range gaps {
+		gap.Trimmed, gap.Gap, gap.LastIndex = true, true, span.LastIndex
+		pieces = append(pieces, piece{Span: gap})
+	}
+	for _, part := range kept {
+		events, err := g.peers.readAny(part)
+		if err != nil {
+			return nil, err
+		}
+		pieces = append(pieces, piece{run.SpanOf(span.Shard, events), events})
+	}
+	slices.SortFunc(pieces, func(a, b piece) int { return run.CompareSpans(a.Span, b.Span) })
+	for i := range pieces[1:] {
+		if next := pieces[i+1].events; pieces[i].Gap && len(next) > 0 {
+			pieces[i].LastIndex = next[0].Index // so that a feed meets the gap before that event
+		}
+	}
+	return pieces, nil
+}
+
+// BeginsBlock has the blocks end where they did. If no event is lost, the run so keeps its name, and can be put back.
+func (g *givingUp) BeginsBlock() bool { return g.whole && run.BeginsBlock(g.Cursor) }
+
+func (g *givingUp) Span() run.Span           { return g.pieces[0].Span }
+func (g *givingUp) Events() ([]Event, error) { return g.pieces[0].events, nil }
+func (g *givingUp) Err() error               { return cmp.Or(g.err, g.Cursor.Err()) }
