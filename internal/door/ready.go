@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/door/upstream"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 var (
@@ -27,6 +28,8 @@ func (d *Door) Ready() error {
 		return errNoLeader
 	case d.upstream.JustWoke():
 		return errJustWoke
+	case d.LeaveWithinMs() > 0 && len(d.upstream.Blocked().Lasting(wire.BlockedBeats)) > 0:
+		return errors.New("the door gets no appends stored on some storage set, and other doors may")
 	case d.cfg.Server != 0 && !d.upstream.View().Serves(d.cfg.Server):
 		return errors.New("the server has not caught up with the leader")
 	case d.cfg.Voter != nil:

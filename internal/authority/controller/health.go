@@ -43,7 +43,7 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 				}
 			}
 			if report.NodeReport != nil && node.DiskFreeBytes < monitor.Reserve {
-				node.Problem = monitor.LacksReserve
+				node.Problem = monitor.SpaceProblem(report.GetProblem())
 			} else {
 				roomy = append(roomy, m)
 			}

@@ -41,7 +41,8 @@ type doorLink struct {
 	server  uint64          // whose door it is, or 0
 	silent  atomic.Int32
 	trips   outlier.Trips
-	load    atomic.Uint64 // see wire.LinkProbe
+	load    atomic.Uint64                // see wire.LinkProbe
+	blocked atomic.Pointer[wire.Blocked] // nil until the door has said
 }
 
 func (l *doorLink) answers() bool { return l.silent.Load() <= outlier.Kept }
@@ -139,6 +140,9 @@ func (r *Replica) announce() {
 		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all(), Version: r.clusterVersion()}
 	if s.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
+		if !slices.ContainsFunc(t.Gateways, func(addr string) bool { return !slices.Contains(t.SlowDoors, addr) }) {
+			t.Gateways = nil // clients leave a slow gateway only for another, and go to the servers if none is listed
+		}
 		t.AppliedVersion, t.BarredKeys = r.version.Load(), r.barredKeys.Load().list()
 	}
 	if health := r.controller.LatestHealth(); health != nil {
@@ -221,6 +225,9 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 			if probe, _ := wire.ParseLinkProbe(body); probe.LastTrip > 0 {
 				l.trips.Add(probe.LastTrip)
 				l.load.Store(probe.Load)
+			}
+			if blocked := wire.ParseBlocked(body); blocked != nil {
+				l.blocked.Store(&blocked)
 			}
 			answeredIn = beats
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, body...) })

@@ -167,6 +167,8 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(r.eraseLogs)
 	r.tasks.Go(func() { r.passes.keepSaving(r.ctx, cfg.Clock) })
 	r.watchSpace()
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, beat, r.wayGiver()) })
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, checkFolderEvery, r.stopWithoutFolder) })
 	r.tasks.Go(func() {
 		<-r.node.Done()
 		r.fail(r.node.Err())

@@ -32,6 +32,11 @@ func (r *Replica) judgeDoors() {
 	were := d.slow
 	d.mu.RUnlock()
 	slow := append(outlier.Slow(gateways, were), outlier.Slow(servers, were)...)
+	for _, b := range r.blockedDoors() {
+		if b.othersWork && !slices.Contains(slow, b.addr) {
+			slow = append(slow, b.addr)
+		}
+	}
 	if slices.Sort(slow); slices.Equal(slow, were) {
 		return
 	}

@@ -40,6 +40,9 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	if node.Leading && !health.Judged {
 		health.Reasons = []string{"the leader has yet to hear from the storage nodes"}
 	}
+	for _, b := range r.blockedDoors() {
+		health.Reasons = append(health.Reasons, fmt.Sprintf("the door at %s gets no appends stored on set %d: check its network to that set's nodes", b.addr, b.set))
+	}
 	members := []*pb.MemberStatus{own}
 	if node.Leading {
 		for _, m := range node.Members {
@@ -61,7 +64,7 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 // ownProblem is what the server finds wrong with itself, for both the status and the metrics.
 func (r *Replica) ownProblem(node consensus.Status, stored monitor.Stored) string {
 	if r.diskFull() {
-		return monitor.LacksReserve
+		return monitor.SpaceProblem(stored.Problem)
 	}
 	if node.StuckFor > sets.DiskHangsAfter {
 		return sets.DiskHangs

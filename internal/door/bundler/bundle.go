@@ -42,6 +42,7 @@ type span struct {
 // Answered implements upstream.Bundle.
 func (b *bundle) Answered(statuses []byte) error {
 	q := b.queue
+	q.noteAnswer(b, statuses)
 	now := q.clock.Now()
 	q.bundler.waits.Observe(now.Sub(b.opened), len(b.acks))
 	q.mu.Lock()

@@ -24,6 +24,8 @@ type Config struct {
 	Upstream *upstream.Upstream
 	Net      *transport.Network
 	Clock    clock.Clock
+	// InServer says that the door belongs to a server, which could lead.
+	InServer bool
 }
 
 // Bundler has a queue for each set, so that a slow one holds up no other, and a link to each storage node.
@@ -53,6 +55,7 @@ type layout struct {
 	nodes  map[uint64]*nodeLink
 	// stopped are the sets that the leader finds unable to take appends.
 	stopped []uint32
+	doubted []*nodeLink
 	// erasure is the index of the latest, of which the door has known since the beat erasureSeen.
 	erasure     uint64
 	erasureSeen int64
@@ -102,7 +105,7 @@ func (s *Bundler) OnTopology(t *pb.Topology) {
 			}
 		}
 	}
-	s.term = t.GetTerm()
+	s.term, next.doubted = t.GetTerm(), next.doubtedLinks(t)
 	s.layout.Store(next)
 	for id, set := range t.GetLayout().GetSets() {
 		next.queues[id].setView(set, slices.Contains(t.GetFullSets(), uint32(id)))
@@ -146,7 +149,7 @@ func (s *Bundler) storeAgain(node uint64) {
 
 // OnBeat sends nodes the bundles that they have missed. It must be called once in each wire.Beat.
 func (s *Bundler) OnBeat() {
-	s.beats.Add(1)
+	s.measureBlockage(s.beats.Add(1))
 	for id, n := range s.layout.Load().nodes {
 		if n.missed.Swap(false) {
 			s.storeAgain(id)

@@ -20,7 +20,8 @@ type storing struct {
 	pipelineMu sync.Mutex
 	pipeline   *sets.Pipeline[*bundle]
 	// held are the packed bundles that wait for their screening or for an earlier one's, oldest first. They count as in flight.
-	held []*bundle
+	held     []*bundle
+	blockage blockage
 }
 
 // pack compresses a bundle and empties its builder.

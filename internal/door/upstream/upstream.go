@@ -67,6 +67,7 @@ type Upstream struct {
 	diskFull atomic.Bool
 	load     atomic.Uint64
 	pauses   pauses
+	blocked  atomic.Pointer[wire.Blocked]
 	// appliedVersion is the highest that a leader's state has had, and barredKeys are those of the latest leader.
 	appliedVersion atomic.Uint32
 	barredKeys     atomic.Pointer[[]uint64]
@@ -238,3 +239,14 @@ func (u *Upstream) OnBeat(now int64) {
 
 // SetLoad gives the bytes of appends that the door takes a second, which it tells the servers.
 func (u *Upstream) SetLoad(load uint64) { u.load.Store(load) }
+
+// SetBlocked gives the sets on which the door gets no bundle stored, which it tells the servers.
+func (u *Upstream) SetBlocked(sets wire.Blocked) { u.blocked.Store(&sets) }
+
+// Blocked returns what SetBlocked was last given.
+func (u *Upstream) Blocked() wire.Blocked {
+	if sets := u.blocked.Load(); sets != nil {
+		return *sets
+	}
+	return nil
+}

@@ -68,7 +68,7 @@ func (mon *Monitor) Ready(listed func() (bool, error)) error {
 		}
 	}
 	if Unclaimed(report) < Reserve {
-		problem = LacksReserve
+		problem = SpaceProblem(report.GetProblem())
 	}
 	if problem != "" {
 		return errors.New("this storage node: " + problem)

@@ -48,7 +48,9 @@ type Link struct {
 	stop     context.CancelFunc
 	done     sync.WaitGroup
 	out      atomic.Pointer[wire.Outbox] // nil while there is no connection
+	conn     atomic.Pointer[net.Conn]
 	progress Progress
+	answered atomic.Uint64 // as of the last Recheck
 }
 
 // NewLink starts to connect.
@@ -99,6 +101,8 @@ func (l *Link) use(conn net.Conn, clk clock.Clock, node uint64, events LinkEvent
 	defer l.progress.CloseIfSilent(conn, clk)()
 	l.out.Store(wire.NewOutbox(conn, 2*LinkBacklog))
 	defer l.out.Store(nil)
+	l.conn.Store(&conn)
+	defer l.conn.Store(nil)
 	if events.Up != nil {
 		events.Up()
 	}
@@ -140,6 +144,17 @@ func (l *Link) Send(set wire.SetID, name wire.BundleName, body []byte) bool {
 	out.Stage(TypeStore, func(b []byte) []byte { return append(name.AppendTo(wire.AppendID(b, uint64(set))), body...) })
 	out.Flush()
 	return true
+}
+
+// Connected reports whether there is a connection. An idle one may lead nowhere: see Recheck.
+func (l *Link) Connected() bool { return l.out.Load() != nil }
+
+// Recheck makes the connection afresh, unless the node has answered on it since the last call.
+func (l *Link) Recheck() {
+	now := l.progress.Answered.Load()
+	if before, conn := l.answered.Swap(now), l.conn.Load(); before == now && conn != nil {
+		go (*conn).Close() // closing TLS may block
+	}
 }
 
 // Close ends the link, and returns once no event can follow. An event must not call it.

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sets"
+)
+
+// doorReach is what a door has lately said of the sets on which it gets no bundle stored.
+type doorReach struct {
+	addr    string
+	server  uint64       // or 0 for a gateway
+	blocked wire.Blocked // nil if it is of a release that does not say
+}
+
+// doorsReach leaves out the doors that are silent, and those that take no clients.
+func (r *Replica) doorsReach() (all []doorReach) {
+	members := r.raft.Load().Members
+	r.doors.mu.RLock()
+	defer r.doors.mu.RUnlock()
+	for _, l := range r.doors.links {
+		d := doorReach{addr: l.gateway, server: l.server}
+		for _, m := range members {
+			if m.GetId() == l.server {
+				d.addr = m.GetDoorAddr()
+			}
+		}
+		if blocked := l.blocked.Load(); blocked != nil {
+			d.blocked = *blocked
+		}
+		if d.addr != "" && l.answers() {
+			all = append(all, d)
+		}
+	}
+	return all
+}
+
+// blockedDoor is a door that gets no bundle stored on a set that works.
+type blockedDoor struct {
+	addr       string
+	set        wire.SetID
+	othersWork bool // so that its clients would gain by leaving
+}
+
+// blockedDoors returns nothing unless this server leads.
+func (r *Replica) blockedDoors() []blockedDoor {
+	health := r.controller.LatestHealth()
+	if health == nil {
+		return nil
+	}
+	return findBlocked(r.doorsReach(), func(set wire.SetID) bool { return int(set) < len(health.Sets) && !sets.Stopped(health.Sets[set]) })
+}
+
+func findBlocked(doors []doorReach, works func(wire.SetID) bool) (found []blockedDoor) {
+	for _, d := range doors {
+		stuck := slices.DeleteFunc(d.blocked.Lasting(wire.BlockedBeats), func(set wire.SetID) bool { return !works(set) })
+		if len(stuck) == 0 {
+			continue
+		}
+		// Only a door that reaches every working set is worth a move. Clients would otherwise go round in circles.
+		othersWork := slices.ContainsFunc(doors, func(other doorReach) bool { return !slices.ContainsFunc(other.blocked.Lasting(doubtBeats), works) })
+		for _, set := range stuck {
+			found = append(found, blockedDoor{d.addr, set, othersWork})
+		}
+	}
+	slices.SortFunc(found, func(a, b blockedDoor) int { return cmp.Or(cmp.Compare(a.addr, b.addr), cmp.Compare(a.set, b.set)) })
+	return found
+}

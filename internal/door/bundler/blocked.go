@@ -1,0 +1,96 @@
+package bundler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+)
+
+// A door may hear the leader and confirm renewals, and yet get no bundle stored on some set. It times that, and tells the
+// leader, which alone can see whether other doors do better.
+
+const beatsPerSecond = int(time.Second / wire.Beat)
+
+// blockage times a queue's lack of progress. It needs the pipeline's lock.
+type blockage struct {
+	beats  int
+	stored uint64 // the pipeline's count at the last beat
+	// late says that the last bundle to be answered came too late to count, and idle for how many beats none has followed.
+	late bool
+	idle int
+}
+
+// onBeat takes how the queue stands, and returns for how many beats it has been blocked.
+func (b *blockage) onBeat(stored uint64, waiting, unanswered, connected bool) int {
+	if b.idle++; unanswered {
+		b.idle = 0
+	}
+	b.late = b.late && b.idle < 2*beatsPerSecond // by then a client would have sent it again
+	switch {
+	case b.late && !unanswered:
+	case b.late, stored == b.stored && (waiting || !connected):
+		b.beats++
+	default:
+		b.beats = 0
+	}
+	b.stored = stored
+	return b.beats
+}
+
+// noteAnswer takes the leader's statuses for a bundle.
+func (s *storing) noteAnswer(b *bundle, statuses []byte) {
+	if s.set == 0 {
+		return
+	}
+	s.pipelineMu.Lock()
+	defer s.pipelineMu.Unlock()
+	s.blockage.late = len(statuses) > 0 && wire.Status(statuses[0]) == wire.Busy && s.pipeline.TooOld(b.heads.Name)
+}
+
+func (q *queue) blockedFor(l *layout) int {
+	q.mu.Lock()
+	unanswered := q.inFlight > 0
+	q.mu.Unlock()
+	q.pipelineMu.Lock()
+	defer q.pipelineMu.Unlock()
+	if !slices.Contains(l.Owners, q.set) {
+		q.blockage = blockage{}
+		return 0
+	}
+	connected := q.pipeline.Reaches(func(node uint64) bool { return l.nodes[node] != nil && l.nodes[node].Connected() })
+	return q.blockage.onBeat(q.pipeline.Stored(), q.pipeline.Waiting() > 0, unanswered, connected)
+}
+
+func (s *Bundler) measureBlockage(beat int64) {
+	l, blocked := s.layout.Load(), wire.Blocked{}
+	for _, q := range l.queues[1:] {
+		if beats := q.blockedFor(l); beats > 0 {
+			blocked[q.set] = beats
+		}
+	}
+	s.cfg.Upstream.SetBlocked(blocked)
+	if s.cfg.InServer && beat%int64(beatsPerSecond) == 0 {
+		for _, n := range l.doubted {
+			n.Recheck()
+		}
+	}
+}
+
+// doubtedLinks returns the links to the nodes of the sets that the leader cannot reach. They carry no bundles,
+// so only a new connection shows whether this server would do better.
+func (l *layout) doubtedLinks(t *pb.Topology) (links []*nodeLink) {
+	for id, set := range t.GetLayout().GetSets() {
+		if !slices.Contains(t.GetStoppedSets(), uint32(id)) || slices.Contains(t.GetFullSets(), uint32(id)) {
+			continue
+		}
+		for _, m := range sets.Nodes(set) {
+			if n := l.nodes[m.GetId()]; n != nil && !slices.Contains(links, n) {
+				links = append(links, n)
+			}
+		}
+	}
+	return links
+}
