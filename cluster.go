@@ -118,7 +118,7 @@ func (a Admin) AddMember(ctx context.Context, m Member) error {
 }
 
 // RemoveMember removes a server. Once it has returned nil, that server can be stopped for good. It
-// fails with ErrRefused if the rest would have no working majority.
+// fails with ErrRefused if the rest would have no working majority, and with ErrNotFound if the id never was a member's.
 func (a Admin) RemoveMember(ctx context.Context, id uint64) error {
 	return a.member(ctx, pb.MemberRequest_ACTION_REMOVE, &pb.Member{Id: id})
 }

@@ -31,6 +31,8 @@ type folder struct {
 	fs    disk.FS
 	lock  *flock.Flock // nil unless it is in the machine's own file system
 	empty bool
+	// justRestored says that a restore made it, and that this is its first start.
+	justRestored bool
 
 	program   version.Program
 	label     label // its version is 0 while it has none

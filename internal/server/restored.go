@@ -122,6 +122,7 @@ func (f *folder) writeInventory(setCount int) error {
 
 // checkInventory refuses a restored folder, at its first start, unless it is as the restore made it.
 func (f *folder) checkInventory(names []string) error {
+	f.justRestored = f.isRestored() || slices.Contains(names, inventoryFile)
 	if err := f.passInventory(names); err != nil || !f.isRestored() {
 		return err
 	}

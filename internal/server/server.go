@@ -88,7 +88,7 @@ func Start(c Config) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	witness, err := c.witness(&undo)
+	witness, err := c.witness(&undo, folder.justRestored)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -23,10 +24,12 @@ const (
 	tmpfsMagic = 0x01021994
 	// originFile is locked by the server that uses a witness folder, and says where the folder was made.
 	originFile = "origin"
+	// ownerFile names the cluster and the server whose witness it is. Earlier releases neither write nor read it.
+	ownerFile = "owner"
 )
 
 // witness opens the witness folder, for this process alone until undo runs.
-func (c *Config) witness(undo *teardown) (disk.FS, error) {
+func (c *Config) witness(undo *teardown, justRestored bool) (disk.FS, error) {
 	if c.Witness != nil {
 		return c.Witness, nil
 	}
@@ -45,14 +48,18 @@ func (c *Config) witness(undo *teardown) (disk.FS, error) {
 		c.Logger.Warn("the witness folder is not on tmpfs, so it cannot tell if the machine's disks go back together", "dir", dir)
 	}
 	lock := flock.New(filepath.Join(dir, originFile))
-	if locked, err := lock.TryLock(); err != nil {
+	locked, err := lock.TryLock()
+	if err != nil {
 		return nil, fmt.Errorf("cannot lock the witness folder %s: %w", dir, err)
 	} else if !locked {
 		return nil, fmt.Errorf("the witness folder %s is in use by another process: if that is server %d too, stop one of the two; "+
 			"if not, give each server its own --witness-dir", dir, c.ID)
 	}
 	undo.add(lock.Unlock)
-	if err := c.discardIfCopied(dir); err != nil {
+	if err = c.discardIfCopied(dir); err == nil {
+		err = c.discardIfForeign(dir, justRestored)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("cannot use the witness folder %s: %w", dir, err)
 	}
 	return disk.CopyOnWrite(disk.Dir(dir)), nil
@@ -79,4 +86,24 @@ func (c *Config) discardIfCopied(dir string) error {
 		return err
 	}
 	return os.WriteFile(path, here, 0o600)
+}
+
+// discardIfForeign drops the witness of another cluster or server that ran on this machine, whose entries this one would
+// wait for. A witness with no owner is taken to be this server's, unless the server has only just been restored.
+func (c *Config) discardIfForeign(dir string, justRestored bool) error {
+	self := fmt.Appendf(nil, "server %d of %s\n", c.ID, c.Cluster)
+	path := filepath.Join(dir, ownerFile)
+	owner, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) || bytes.Equal(owner, self) {
+		return err
+	}
+	if len(owner) > 0 {
+		c.Logger.Info("ignoring the witness of another server", "dir", dir, "owner", string(bytes.TrimSpace(owner)))
+	}
+	if len(owner) > 0 || justRestored {
+		if err := consensus.DiscardWitness(disk.Dir(dir)); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(path, self, 0o600)
 }

@@ -20,7 +20,7 @@ set aside only if its number differs.
 ## Cost
 
 A folder that an earlier release founded has no number. If that release founds a cluster again under the same name, and this one
-is the first to start it, the old witness has to be deleted.
+is the first to start it, the old witness has to be deleted. [Restored clusters met old witnesses too](restored-cluster-takes-the-old-witness-for-lost-writes.md).
 
 ## Test
 
