@@ -14,6 +14,9 @@ func (d *Door) refuseUnknown(req *pb.Request) []byte {
 		return nil
 	}
 	v := d.cfg.Net.Versions().Current()
+	if r := req.GetRenew(); r != nil && v < 4 {
+		r.Flushing = false // this door may be the last to hear of the version, and a refusal would end the session
+	}
 	if what := wire.Unknown(req, v); what != "" {
 		return wire.Failure(pb.Code_CODE_INVALID, "the cluster is at version %d, which has no %s: correct the request, or upgrade the cluster", v, what)
 	}

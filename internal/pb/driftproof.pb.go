@@ -706,7 +706,10 @@ type RenewRequest struct {
 	// The version of the holdings that the worker has applied. The service forgets changes up to it.
 	Have uint64 `protobuf:"varint,4,opt,name=have,proto3" json:"have,omitempty"`
 	// The worker's monotonic clock since it opened the session. It only feeds the clock-rate metric.
-	ClockMs       uint64 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs uint64 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// The worker has stopped work on a recalled lease, and waits only for the answers to its appends or its release.
+	// The session's recalls then run for another lease time. Set it only after a recall that was extendable.
+	Flushing      bool `protobuf:"varint,6,opt,name=flushing,proto3" json:"flushing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +777,13 @@ func (x *RenewRequest) GetClockMs() uint64 {
 		return x.ClockMs
 	}
 	return 0
+}
+
+func (x *RenewRequest) GetFlushing() bool {
+	if x != nil {
+		return x.Flushing
+	}
+	return false
 }
 
 // CloseSessionRequest ends a session and frees all of its shards at once.
@@ -1206,6 +1216,8 @@ type Change struct {
 	// Set for a block of a pool with partitions. pool_index is then the block's number, its name is
 	// "<pool>/block/<pool_index>", and it has this many shards, from the index pool_index * block_shards on.
 	BlockShards uint32 `protobuf:"varint,11,opt,name=block_shards,json=blockShards,proto3" json:"block_shards,omitempty"`
+	// Recalled: a renewal may set flushing.
+	Extendable bool `protobuf:"varint,12,opt,name=extendable,proto3" json:"extendable,omitempty"`
 	// Granted: the shard's slot, which decides its storage set.
 	Slot          uint32 `protobuf:"varint,30,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1317,6 +1329,13 @@ func (x *Change) GetBlockShards() uint32 {
 		return x.BlockShards
 	}
 	return 0
+}
+
+func (x *Change) GetExtendable() bool {
+	if x != nil {
+		return x.Extendable
+	}
+	return false
 }
 
 func (x *Change) GetSlot() uint32 {
@@ -5576,13 +5595,14 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x12OpenSessionRequest\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x06R\x06secret\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\tR\x06worker\"\x9d\x01\n" +
+	"\x06worker\x18\x03 \x01(\tR\x06worker\"\xb9\x01\n" +
 	"\fRenewRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x12\n" +
 	"\x04have\x18\x04 \x01(\x04R\x04have\x12\x19\n" +
-	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\"G\n" +
+	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12\x1a\n" +
+	"\bflushing\x18\x06 \x01(\bR\bflushing\"G\n" +
 	"\x13CloseSessionRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\"\x9c\x01\n" +
 	"\x0eAcquireRequest\x120\n" +
@@ -5611,7 +5631,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0eChangesRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xe6\x03\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\x86\x04\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.driftproof.v1.Change.KindR\x04kind\x12\x14\n" +
@@ -5625,7 +5645,10 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"pool_index\x18\t \x01(\rR\tpoolIndex\x12*\n" +
 	"\x05error\x18\n" +
 	" \x01(\v2\x14.driftproof.v1.ErrorR\x05error\x12!\n" +
-	"\fblock_shards\x18\v \x01(\rR\vblockShards\x12\x12\n" +
+	"\fblock_shards\x18\v \x01(\rR\vblockShards\x12\x1e\n" +
+	"\n" +
+	"extendable\x18\f \x01(\bR\n" +
+	"extendable\x12\x12\n" +
 	"\x04slot\x18\x1e \x01(\rR\x04slot\"\x88\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +

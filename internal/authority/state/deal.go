@@ -188,6 +188,21 @@ func (m *Machine) recall(p *pool, block uint32) {
 	}
 }
 
+// extendRecalls gives an edited session's recalls one lease from now. Its worker is waiting for the service, so a
+// revoke would only cost it the appends that load has delayed.
+func (m *Machine) extendRecalls(s *session) {
+	all := s.timers.items
+	s.timers.items = nil
+	for _, t := range all {
+		if t.phase == recalled {
+			t.at = m.clock.now + s.lease
+		}
+		if m.pending(t) {
+			s.timers.add(t)
+		}
+	}
+}
+
 // rest takes back a shard that was released unasked. It still counts toward the member's share, so a
 // failing handler attracts no other shards.
 func (m *Machine) rest(h *holding, id wire.ShardID) {

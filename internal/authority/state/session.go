@@ -251,6 +251,9 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 		}
 		s.number, s.renewed = r.GetNumber(), m.clock.now
 		m.setOverdue(s, false)
+		if r.GetFlushing() && m.version >= 4 {
+			m.extendRecalls(s)
+		}
 	}
 	return m.update(s, r.GetHave(), m.holdMillis(s)), nil
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -24,4 +25,33 @@ func TestTheShortestLeaseFollowsTheOpenSessions(t *testing.T) {
 	want(8 * time.Second)
 	r.must(&pb.CloseSessionRequest{Session: long})
 	want(0)
+}
+
+func TestARecallWaitsWhileItsWorkerIsFlushing(t *testing.T) {
+	c := newCrew(t, 1)
+	c.m.version = 4
+	c.must(&pb.PoolSpec{Name: "p", Shards: 1})
+	c.join(0)
+	c.run(time.Second, nothingFails)
+	c.must(&pb.SetPoolStateRequest{Name: "p", State: pb.PoolState_POOL_STATE_PAUSED})
+	c.deal()
+	c.twin = reload(t, snapshotOf(c.m))
+	s := c.session(0)
+	if !c.m.page(s, s.log.version()-1, 1).GetChanges()[0].GetExtendable() {
+		t.Fatal("the recall is not extendable")
+	}
+	renewFor := func(d time.Duration, flushing bool) phase {
+		for range d / tickEvery {
+			c.apply(wire.TickEntry(tickEvery))
+			c.must(&pb.RenewRequest{Session: c.ids[0], Number: s.number + 1, Heard: s.number, Have: s.log.version(), Flushing: flushing})
+			c.deal()
+		}
+		return c.m.shard(0).phase
+	}
+	if renewFor(3*s.lease, true) != recalled || renewFor(s.lease-tickEvery, false) != recalled {
+		t.Fatal("the recall did not wait for a lease time after the flush")
+	}
+	if got := renewFor(tickEvery, false); got != revoked {
+		t.Errorf("then the shard is in phase %v", got)
+	}
 }

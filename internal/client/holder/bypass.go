@@ -20,6 +20,9 @@ const (
 	// With no connection, copies are the only way, and any may be lost. So they come closer again as the
 	// session's end nears, to leave time for so many more.
 	triesLeft = 6
+	// Copies help only if some door is quick. If the client's own still answers, and so many in a row have brought no
+	// confirmation within a tenth of the lease, all doors are overloaded. Then only one copy goes in each lease time.
+	vainCopies, promptShare = 2, 10
 	// longestBypass is how long datagrams alone keep a session, or three leases if that is more. A worker
 	// without a connection stores nothing, so in the end its shards must go to one that can.
 	longestBypass = 2 * time.Minute
@@ -35,6 +38,9 @@ type bypass struct {
 	connectedAt clock.Instant
 	// answeredAt is when a datagram last brought one.
 	answeredAt clock.Instant
+	// vain counts the copies since a confirmation last came promptly, and copiedAt is when the latest went.
+	vain     int
+	copiedAt clock.Instant
 }
 
 // UseDatagrams gives the core a way to send renewals outside of the connection. send has the rules of
@@ -57,6 +63,7 @@ func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response
 		}
 		b := &s.validity.bypass
 		b.connectedAt, b.answeredAt = c.now.Add(-s.bypassedFor()), c.now
+		s.noteAnswerTo(b.copiedAt)
 		s.confirm(copied[i], response.GetUpdate())
 	case err.GetCode() != pb.Code_CODE_UNAVAILABLE && isFinal(err):
 		s.end(err)
@@ -99,14 +106,29 @@ func (s *Session) sendCopy() {
 	if !s.mayBypass() {
 		return
 	}
-	c.calls.sendDatagram(b.request, b.tries)
-	b.tries++
+	if !s.copiesAreInVain() {
+		c.calls.sendDatagram(b.request, b.tries)
+		b.tries++
+		b.vain, b.copiedAt = b.vain+1, c.now
+	}
 	pause := s.beforeCopy(max(s.duration/copyShare, c.now.Sub(b.copied[0].sentAt)/3))
 	// The service keeps the session a little longer than the holder counts on.
 	if left := s.validity.deadline.Add(s.duration / lateCopyShare).Sub(c.now); !c.connected && left > 0 {
 		pause = min(pause, max(left/triesLeft, s.duration/copyShare))
 	}
 	c.set(&b.timer, c.now.Add(c.jitter(pause)))
+}
+
+func (s *Session) copiesAreInVain() bool {
+	c, b := s.core, &s.validity.bypass
+	return b.vain >= vainCopies && c.now.Sub(b.copiedAt) < s.duration && c.connected && c.Door() == DoorWell && !s.isBehindOwnAppends()
+}
+
+// noteAnswerTo takes the time at which a renewal or a copy was sent that has just been confirmed.
+func (s *Session) noteAnswerTo(sentAt clock.Instant) {
+	if s.core.now.Sub(sentAt) < s.duration/promptShare {
+		s.validity.bypass.vain = 0
+	}
 }
 
 // isBehindOwnAppends reports whether answers may be slow only for the client's own large flight of appends. Datagrams

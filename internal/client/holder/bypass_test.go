@@ -155,3 +155,29 @@ func TestDatagramsKeepASessionForAsLongAsItsAppendsAreStored(t *testing.T) {
 	}
 	h.want("it was never suspended", h.count(Suspended) == 0)
 }
+
+func TestCopiesThatDoNotHelpAnOverloadedServiceAlmostStop(t *testing.T) {
+	const latency, step, leases = 5 * time.Second, 50 * time.Millisecond, 12
+	h := newBypassHarness(t)
+	due := map[clock.Instant][]func(){}
+	sent := 0
+	for end := h.boot.Add(leases * testLease); h.boot < end; h.pass(step) {
+		for _, arrive := range due[h.boot] {
+			arrive()
+		}
+		at := h.boot.Add(latency)
+		for _, r := range takeAll(h.harness, (*pb.Request).GetRenew) {
+			due[at] = append(due[at], func() { h.reply(r, testHold) })
+		}
+		for _, r := range h.datagrams {
+			due[at] = append(due[at], func() { h.answer(r) })
+		}
+		sent, h.datagrams = sent+len(h.datagrams), nil
+		h.core.Probed(true)
+	}
+	h.want("about one copy in each lease time", sent <= 2*leases, sent)
+
+	h.core.Disconnected()
+	h.pass(testLease / 2)
+	h.want("but more once they are the only way", len(h.datagrams) >= 2, len(h.datagrams))
+}

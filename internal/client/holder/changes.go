@@ -70,6 +70,9 @@ func (s *Session) apply(change *pb.Change) {
 			s.grant(change)
 		}
 	case pb.Change_KIND_RECALLED:
+		if current && change.Extendable {
+			s.recalls = append(s.recalls, recall{l, s.core.now})
+		}
 		if current && l.phase == PhaseLive {
 			s.tell(Event{Kind: Recalled, Lease: l})
 		}

@@ -36,8 +36,9 @@ type Session struct {
 	leases    map[wire.ShardID]*Lease // those that are not lost, and whose release is not yet queued
 	claims    map[string]*claim
 	pools     []string
-	pending   int     // appends with no outcome yet
-	blockedIn []*flow // those that owe it a Writable
+	recalls   []recall // until the first renewal after their leases end
+	pending   int      // appends with no outcome yet
+	blockedIn []*flow  // those that owe it a Writable
 
 	commands     []*command // only the first has a counter and is sent
 	counter      uint64
@@ -200,7 +201,7 @@ func (s *Session) end(cause error) {
 			cmd.joined(cause)
 		}
 	}
-	s.commands, s.leases, s.claims = nil, nil, nil
+	s.commands, s.leases, s.claims, s.recalls = nil, nil, nil, nil
 	s.tell(Event{Kind: Ended, Err: cause})
 }
 

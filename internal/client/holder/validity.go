@@ -87,7 +87,8 @@ func (s *Session) renew() {
 	}
 	v.number++
 	r := s.stamp(v.number)
-	request := &pb.RenewRequest{Session: s.id, Number: v.number, Heard: v.heard, Have: s.have, ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
+	request := &pb.RenewRequest{Session: s.id, Number: v.number, Heard: v.heard, Have: s.have, Flushing: s.isFlushing(),
+		ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
 	if s.mayBypass() {
 		s.copyIfLate(r, request, late)
 	}
@@ -118,6 +119,7 @@ func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
 	c, v := s.core, &s.validity
 	v.bypass.connectedAt, c.watch.leaderless = c.now, false
 	c.delay.answered(r.sentAt, c.now)
+	s.noteAnswerTo(r.sentAt)
 	c.window.pacing.noteTrip(c.now.Sub(r.sentAt))
 	for len(v.unanswered) > 0 && v.unanswered[0].number <= r.number {
 		c.Cancel(v.unanswered[0].call)

@@ -21,6 +21,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.Request.refuse_durably": 4,
 	"driftproof.internal.Request.screen":         4,
 	"driftproof.internal.TrimMany.leaves_gaps":   4,
+	"driftproof.v1.RenewRequest.flushing":        4,
 }
 
 // lastKind is the highest kind of entry that a version of the cluster has.

@@ -1,0 +1,52 @@
+package holder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+func (h *harness) recall(shard string, extendable bool) {
+	change := h.change(pb.Change_KIND_RECALLED, shard, 1)
+	change.Extendable = extendable
+	h.reply(h.nextRenewal(), testHold, change)
+}
+
+// saysFlushingAfter confirms renewals for a while, and returns what the last one says.
+func (h *harness) saysFlushingAfter(d time.Duration) (flushing bool) {
+	for end := h.boot.Add(d); h.boot < end; {
+		r := h.nextRenewal()
+		h.reply(r, testHold)
+		flushing = r.GetRenew().GetFlushing()
+	}
+	return flushing
+}
+
+func TestRenewalsExtendARecallWhileItsLeaseIsFlushed(t *testing.T) {
+	for _, extendable := range []bool{true, false} {
+		h := newHarness(t)
+		l := h.acquire("a")
+		copies := h.send(l, 1)
+		h.recall("a", extendable)
+		h.want("not while the worker is at work", !h.saysFlushingAfter(testLease/2))
+		l.Release()
+		h.want("while its appends wait, if the cluster knows the field", h.saysFlushingAfter(3*testLease) == extendable)
+		h.ack(wire.Stored, copies...)
+		h.want("and while the release does", h.saysFlushingAfter(testLease) == extendable)
+		h.reply(take(h, (*pb.Request).GetRelease), 0)
+		h.want("but no longer", !h.saysFlushingAfter(time.Second) && len(h.session.recalls) == 0)
+	}
+}
+
+func TestAFlushKeepsNoOtherRecallUnheededForLong(t *testing.T) {
+	h := newHarness(t)
+	l, _ := h.acquire("a"), h.acquire("b")
+	h.send(l, 1)
+	h.recall("a", true)
+	h.recall("b", true)
+	l.Release()
+	h.want("at first", h.saysFlushingAfter(testLease/2))
+	h.want("after a lease time", !h.saysFlushingAfter(testLease/2))
+}

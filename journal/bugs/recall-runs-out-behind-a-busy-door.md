@@ -1,0 +1,31 @@
+# A recalled lease was revoked while its worker waited for a busy door
+
+## Found by
+
+An independent test of overload.
+
+## How it showed
+
+20 workers filled a gateway's uplink of 40 Mbit/s, and 40 of their shards were recalled. Each handler began to release at once. Yet up to 15 leases were revoked, and up to 1,282 appends refused.
+
+## Cause
+
+A recall was revoked after one lease time, and a release is sent only once the lease's appends are answered. Credit is counted in bytes, and the 64 MiB that it allowed took 13 s.
+
+## Fix
+
+The Go client's backlog is now [bounded by time](renewals-wait-behind-own-appends-without-udp.md), which was enough for this case and also works in a cluster at version 3.
+
+A backlog that was taken before the door slowed down can still outlast a recall. So from version 4 a renewal can say `flushing`, which gives the session's recalls another lease time. The Go client says so while a lease that was recalled a quarter of a lease ago is being released. It stops if any recall has gone unheeded for a lease time, so a stuck handler keeps its shard for two lease times at most.
+
+The earlier release refuses a renewal with a field that it does not know, so the client sets the field only after a recall marked `extendable`. A door that has yet to hear of version 4 clears it.
+
+The Python and TypeScript clients do not set it.
+
+## Cost
+
+Two new fields. Under overload, rebalancing and `pool pause` wait for the flush instead of revoking.
+
+## Test
+
+`TestARecallWaitsWhileItsWorkerIsFlushing` in `internal/authority/state`, the tests in `internal/client/holder/recall_test.go`, and `TestASlowLinkGetsOnlyWhatItCarriesInAFewSeconds` beside them.
