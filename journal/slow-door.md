@@ -35,5 +35,5 @@ The same append now takes 3.1 s, which is two tries, under 496 MB/s at the other
 
 ## What is left
 
-- A door that is more than 24 windows late is still refused each time, though now with an answer.
+- A door that is more than 24 windows late is still refused each time, but [its clients leave it](bugs/very-late-door-has-every-bundle-refused.md).
 - The Spin model of storage sets has no slack.

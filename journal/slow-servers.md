@@ -45,7 +45,7 @@ In the calm, followers answered in about 4 ms and the leader in 9. Delayed by 10
 
 **A fault that began in a surge was excused for good.** The judges learned its delay as the cost of leading, and each later period confirmed that, although the load had fallen to a twentieth.
 The whole-node simulation showed it (seed 100500582): a leader that was 142 ms late stayed in 5 of 23 replays. The allowance now shrinks with the load, once that is under a quarter of the usual.
-All of 181 replays then handed over, half of them within 5 s and the last after 15. We have not timed this on real machines. A fault that begins in a surge whose load stays is still excused, since it looks just like the cost of leading.
+All of 181 replays then handed over, half of them within 5 s and the last after 15. We have not timed this on real machines. A fault that begins in a surge whose load stays looks just like the cost of leading, and is [excused for a minute](bugs/leader-slow-since-a-surge-is-excused-for-good.md).
 
 That was not all of it. In seed 111400655 the load was always light, and a few more appends looked like a surge. So the allowance also shrinks below 64 KiB of log a second, whatever is usual.
 That seed failed 7 of 454 replays before, and none of 703 after. A first try at 256 KiB broke two tests of a leader under load, whose logs are slower than that.
