@@ -81,6 +81,9 @@ type chunk struct {
 // New returns an Archive of the bucket.
 func New(b Bucket, c clock.Clock) *Archive {
 	chunks, _ := lru.New[chunk, []byte](cachedChunks) // fails only for a size below 1
+	if f, ok := b.(Folder); ok {
+		b = &detached{Folder: f, clock: c}
+	}
 	return &Archive{b, c, chunks}
 }
 
@@ -141,8 +144,8 @@ func (a *Archive) remove(ctx context.Context, name string) error {
 
 // Sync makes what a listing has shown durable. A process that was killed may have added or removed an object without syncing the folder.
 func (a *Archive) Sync() error {
-	if f, ok := a.bucket.(Folder); ok {
-		return f.FS.SyncDir(f.path("."))
+	if f, ok := a.bucket.(*detached); ok {
+		return f.doInTime(func() error { return f.FS.SyncDir(f.path(".")) })
 	}
 	return nil
 }

@@ -59,7 +59,9 @@ func (f Folder) Put(ctx context.Context, name string, data *io.SectionReader) er
 			}
 		}
 	})
-	if err == nil && keepsExisting(ctx) {
+	if err == nil && ctx.Err() != nil { // its caller may have gone on long ago
+		return errors.Join(ctx.Err(), f.FS.Remove(own))
+	} else if err == nil && keepsExisting(ctx) {
 		if err = disk.RenameNew(f.FS, own, f.path(name)); errors.Is(err, fs.ErrExist) {
 			err = f.FS.Remove(own)
 		}

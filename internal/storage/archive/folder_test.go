@@ -1,9 +1,13 @@
 package archive
 
 import (
+	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -36,4 +40,43 @@ func TestPutNewInAFolderLeavesAnObjectThatComesAtTheLastMoment(t *testing.T) {
 	if names, err := a.List(t.Context()); err != nil || len(names) != 2 {
 		t.Errorf("the folder has %v (%v)", names, err)
 	}
+}
+
+// hanging is a share whose calls wait until back is closed.
+type hanging struct {
+	disk.FS
+	back chan struct{}
+}
+
+func (h hanging) Open(name string) (disk.File, error) { <-h.back; return h.FS.Open(name) }
+func (h hanging) List(dir string) ([]string, error)   { <-h.back; return h.FS.List(dir) }
+func (h hanging) Remove(name string) error            { <-h.back; return h.FS.Remove(name) }
+func (h hanging) SyncDir(dir string) error            { <-h.back; return h.FS.SyncDir(dir) }
+
+func TestEveryCallToAFolderThatHangsFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		share := hanging{disk.NewMem(rand.New(rand.NewPCG(1, 1))), make(chan struct{})}
+		a, ctx := New(Folder{FS: share}, clock.System{}), t.Context()
+		read := func() error { _, err := a.Reader(ctx, "run", 3, false).ReadAt(make([]byte, 3), 0); return err }
+		put := func() error { return a.Put(ctx, "run", section([]byte("new"))) }
+		for name, call := range map[string]func() error{"read": read, "put": put, "claim": a.Claim, "check": a.CheckPresent, "sync": a.Sync,
+			"list": func() error { _, err := a.List(ctx); return err }, "delete": func() error { return a.Delete(ctx, "other") }} {
+			if call() == nil {
+				t.Errorf("a %s succeeded", name)
+			}
+		}
+		go func() { _ = a.Sync() }()
+		synctest.Wait()
+		if began := time.Now(); read() == nil || time.Since(began) > 0 {
+			t.Errorf("a read waited for %v beside another call", time.Since(began))
+		}
+		close(share.back)
+		synctest.Wait()
+		if names, err := a.List(ctx); err != nil || len(names) > 0 {
+			t.Errorf("the uploads that were given up have left %v (%v)", names, err)
+		}
+		if err := errors.Join(put(), read()); err != nil {
+			t.Error(err)
+		}
+	})
 }

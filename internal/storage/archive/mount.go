@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // The mount point of a share that is not mounted is an empty folder. It takes uploads and reads them back, and
@@ -24,10 +26,14 @@ var networkTypes = []string{"nfs", "nfs4", "cifs", "smb3", "ceph", "lustre", "fu
 // Claim sees that the cluster's own folder is in the archive, which CheckPresent demands. It makes that folder only on a share.
 // On a local disk nothing tells an archive from a mount point, so there the operator does.
 func (a *Archive) Claim() error {
-	f, ok := a.bucket.(Folder)
+	f, ok := a.bucket.(*detached)
 	if !ok {
 		return nil
 	}
+	return f.doInTime(f.claim)
+}
+
+func (f Folder) claim() error {
 	if _, err := f.FS.List(f.path(".")); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -43,30 +49,41 @@ func (a *Archive) Claim() error {
 
 // Unclaim removes the cluster's own folder if it is empty. Under a mount point it would pass for an archive that the operator has set up.
 func (a *Archive) Unclaim() {
-	if f, ok := a.bucket.(Folder); ok && f.Dir != "" && f.FS.Remove(f.path(".")) == nil {
-		_ = f.FS.SyncDir(".") // nothing more can be done
+	if f, ok := a.bucket.(*detached); ok && f.Dir != "" {
+		_ = f.doInTime(func() error { // nothing more can be done
+			if err := f.FS.Remove(f.path(".")); err != nil {
+				return err
+			}
+			return f.FS.SyncDir(".")
+		})
 	}
 }
 
 // IsFolder reports whether CheckPresent tells anything of this archive.
 func (a *Archive) IsFolder() bool {
-	_, ok := a.bucket.(Folder)
+	_, ok := a.bucket.(*detached)
 	return ok
 }
 
 // CheckPresent fails if the archive is a folder that lacks the cluster's own. Any bucket passes.
 func (a *Archive) CheckPresent() error {
-	f, ok := a.bucket.(Folder)
+	f, ok := a.bucket.(*detached)
 	if !ok {
 		return nil
 	}
-	return f.checkPresent()
+	return f.doInTime(f.checkPresent)
 }
 
 // IsRemote reports whether the archive is known not to be on this machine's own disks.
 func (a *Archive) IsRemote() bool {
-	f, ok := a.bucket.(Folder)
-	return !ok || f.Local != nil && !f.Local()
+	f, ok := a.bucket.(*detached)
+	if !ok || f.Local == nil {
+		return !ok
+	}
+	ctx, cancel := clock.WithTimeout(context.Background(), a.clock, callTimeout)
+	defer cancel()
+	remote, _ := detach(ctx, f, func() (bool, error) { return !f.Local(), nil }) // or else it is not known
+	return remote
 }
 
 type claimed struct{}
