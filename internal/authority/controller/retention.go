@@ -25,11 +25,15 @@ const (
 	// maxSweepRest, since a clock that jumps makes any sweep seem long.
 	sweepRest    = 4
 	maxSweepRest = 10 * time.Minute
+	// A sweep by age may have waited for the archive, which is no work. So it rests for at most a part of its limit, or else leastRestCap.
+	restsPerAge, leastRestCap = 32, 5 * time.Second
+	// Each age limit has a sweep of its own, so that one which falls in the archive holds up no other. Past this many, they share.
+	maxAgeSweeps = 8
 	// trimBatch streams take the state machine about 100 µs. A sweep has so many batches on their way at once.
 	trimBatch, trimsAtOnce = 2048, 4
 )
 
-// retention is a leader's sweeps for one version of the rules. Each set has one by age and one by size, and one more
+// retention is a leader's sweeps for one version of the rules. Each set has some by age and one by size, and one more
 // compares the sizes of streams that lie in several sets. None waits for another, and new rules start them all afresh.
 type retention struct {
 	*Controller
@@ -89,14 +93,35 @@ func (t *retention) start(sets int) {
 	bySize := slices.ContainsFunc(t.rules, func(rule *pb.RetentionRule) bool { return rule.GetMaxBytes() > 0 })
 	for ; t.sets < sets; t.sets++ {
 		set := wire.SetID(t.sets)
-		t.repeat(&t.failing[set], false, func(s *sweep) error { return s.byAge(set) })
+		for _, ages := range t.ageGroups() {
+			longestRest := min(max(ages[0]/restsPerAge, leastRestCap), maxSweepRest)
+			t.repeat(&t.failing[set], false, longestRest, func(s *sweep) error { return s.byAge(set, ages) })
+		}
 		if bySize {
-			t.repeat(&t.failing[set], true, func(s *sweep) error { return s.bySize(set) })
+			t.repeat(&t.failing[set], true, maxSweepRest, func(s *sweep) error { return s.bySize(set) })
 		}
 		if bySize && set == 1 {
-			t.repeat(new(atomic.Int32), true, (*sweep).acrossSets)
+			t.repeat(new(atomic.Int32), true, maxSweepRest, (*sweep).acrossSets)
 		}
 	}
+}
+
+// ageGroups returns the age limits of each sweep, in order. The longest share, since they are the likeliest to fall in the archive.
+func (t *retention) ageGroups() (groups [][]time.Duration) {
+	var ages []time.Duration
+	for _, rule := range t.rules {
+		if age := ageOf(rule); age > 0 {
+			ages = append(ages, age)
+		}
+	}
+	slices.Sort(ages)
+	for i, age := range slices.Compact(ages) {
+		if i < maxAgeSweeps {
+			groups = append(groups, nil)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], age)
+	}
+	return groups
 }
 
 // sweep is one try at applying the rules, as of one state.
@@ -114,7 +139,7 @@ type sweep struct {
 }
 
 // repeat sweeps over and over. A sweep passes over what the last whole one has seen to.
-func (t *retention) repeat(failing *atomic.Int32, rests bool, do func(*sweep) error) {
+func (t *retention) repeat(failing *atomic.Int32, rests bool, longestRest time.Duration, do func(*sweep) error) {
 	t.tasks.Go(func() {
 		var since uint64
 		var sinceTime time.Duration
@@ -145,7 +170,7 @@ func (t *retention) repeat(failing *atomic.Int32, rests bool, do func(*sweep) er
 			if rest = t.cfg.Clock.Now().Sub(began); rests || failed {
 				rest *= sweepRest
 			}
-			rest = min(max(rest, UpkeepPause), maxSweepRest)
+			rest = min(max(rest, UpkeepPause), longestRest)
 		}
 	})
 }
@@ -201,12 +226,15 @@ func (s *sweep) expire(set wire.SetID, rules storage.Retention) error {
 	return s.Nodes.Ask(s.ctx, s.sources[set], false, func(h storage.History) error { return h.Expire(s.ctx, s.sources[set].At, rules) })
 }
 
-func (s *sweep) byAge(set wire.SetID) error {
-	if !slices.ContainsFunc(s.rules, func(rule *pb.RetentionRule) bool { return s.Due(ageOf(rule)) }) {
+func (s *sweep) byAge(set wire.SetID, ages []time.Duration) error {
+	if !slices.ContainsFunc(ages, s.Due) {
 		return nil
 	}
 	return s.expire(set, s.limits(set, func(m *state.Machine, id wire.ShardID) storage.Limit {
-		return storage.Limit{Age: ageOf(m.Retention(id))}
+		if age := ageOf(m.Retention(id)); slices.Contains(ages, age) {
+			return storage.Limit{Age: age}
+		}
+		return storage.Limit{}
 	}))
 }
 
