@@ -7,6 +7,7 @@ import (
 
 func TestAServerIsNotReadyOnWhatItHeardBeforeAPause(t *testing.T) {
 	r := startAlone(t)
+	r.until("it is whole", func() bool { return r.Whole() == nil })
 	must(0, r.node.Stop()) // from here on it hears nothing new, and keeps its last view of Raft
 	r.barrierBegan.Store(new(r.cfg.Clock.Boot().Add(-8 * time.Second)))
 	if r.Whole() == nil {

@@ -19,5 +19,8 @@ func TestANodeWhoseFolderIsGoneIsNotCalledFull(t *testing.T) {
 	case <-deadline(t).Done():
 		t.Fatal("the leader runs on without its folder")
 	}
+	log, err := os.ReadFile(leader.LogFile)
+	check(t, err)
+	check(t, contains(string(log), "the data folder has been deleted or moved"))
 	put(t, c.client(), "dock", 1)
 }
