@@ -25,6 +25,7 @@ Both source examples saved a bare number. Seven trials broke them:
 The item outranks the id. If the item is the same, a different id is accepted, so a stream that was restored or mirrored with its numbers and times goes on.
 The price is one item read again for each grant, one FNV hash for each item, and 34 more bytes in a cursor.
 One case is left: numbers are reused under the same id, and the source then drops exactly the items up to the cursor before any worker looks.
+[No check can see that](bugs/refused-source-is-resumed-in-silence.md). What a worker has seen is noted in the cursor.
 
 The cursor stays text and starts with the same count as before. So a released cursor is simply one with no checksums, and it gains them at the next grant,
 even on an idle partition. An operator can type one.
@@ -40,4 +41,4 @@ Markers move the cursor too, which cures the stopped partition. The library can 
 
 A check at the start of a grant is useless if the source's client resumes by number behind the handler's back, as JetStream's ordered consumer does.
 The example now uses a plain consumer in memory, which ends with its server. The handler fails, and the next grant checks again.
-A restart of NATS thus pauses a partition for up to 5 s. franz-go checks the leader epoch when it reconnects, and reports a loss as an error.
+A restart of NATS thus pauses a partition for up to 5 s, or 10 s in a cluster, where the consumer comes back empty. franz-go checks the leader epoch when it reconnects, and reports a loss as an error.

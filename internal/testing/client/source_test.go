@@ -117,6 +117,34 @@ func TestACountAloneGainsItsChecksumsWithNoNewItem(t *testing.T) {
 	}
 }
 
+// Retention takes the evidence away, item by item, while one grant after another fails.
+func TestASourceThatWasSeenToLoseItemsStaysRefused(t *testing.T) {
+	for _, seen := range []string{"a", "avwxy"} {
+		for _, later := range []string{"...xy", "av.xy"} {
+			var l letters
+			check(t, l.read("", "abc", 1))
+			for _, items := range []string{seen, seen, later, later} {
+				if err := l.read("", items, 1); !errors.Is(err, driftproof.ErrSourceChanged) || l.stored != "abc" {
+					t.Fatalf("after %q, %q gave %v, and %q is stored", seen, items, err, l.stored)
+				}
+			}
+			// The source is put right, and then drops what was stored.
+			check(t, l.read("", "abc", 1))
+			if check(t, l.read("", "...d", 1)); l.stored != "abcd" {
+				t.Fatalf("%q is stored", l.stored)
+			}
+		}
+	}
+}
+
+func TestACountAloneGainsTheHistoryThoughItsItemIsGone(t *testing.T) {
+	l := letters{cursor: []byte("3")}
+	check(t, l.read("", "...", 1))
+	if err := l.read("new", "vwxyz", 1); !errors.Is(err, driftproof.ErrSourceChanged) || l.stored != "" {
+		t.Fatalf("it stored %q, and gave %v", l.stored, err)
+	}
+}
+
 func TestSourceRefusesAnotherKindOfCursor(t *testing.T) {
 	for _, cursor := range []string{"x", "-1", "3 a", "18446744073709551615"} {
 		if err := (&letters{cursor: []byte(cursor)}).read("", "abc", 1); !errors.Is(err, driftproof.ErrInvalid) {
