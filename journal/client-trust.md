@@ -27,6 +27,8 @@ A refusal for the protocol version counts as a stranger's, since it comes before
 the search after one round, since a door checks the id first, and so it is the cluster's own word.
 
 A cluster that is restored at a minority of the old addresses does not stop the old clients. Their leases stay suspended, and they log the refusal each minute.
+That cannot be helped. A client sees just the same if its cluster is down and a trial restore has one of its addresses, and an outage must only suspend its leases.
+Whether the old cluster will return is known only to the operator.
 
 ## Which cluster a new client means
 

@@ -66,7 +66,6 @@ func (c backupCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	a.connection.ExpectCluster = status.Cluster // another cluster may have taken a server's address
 	doors, err := c.sources(a, status)
 	if err != nil {
 		return err

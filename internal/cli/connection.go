@@ -155,6 +155,9 @@ func (a *app) withClient(f func(*driftproof.Client) error) error {
 	if err != nil {
 		return dialError{err}
 	}
+	if config.Cluster == "" { // another cluster may take an address before the command's next step
+		a.connection.ExpectCluster = client.Cluster()
+	}
 	defer client.Close() // a lease that this fails to release runs out by itself
 	return f(client)
 }

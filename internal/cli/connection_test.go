@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
 	"github.com/driftproof/driftproof/internal/client/dial"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -27,6 +28,20 @@ func TestABackupSendsNoCleartextKey(t *testing.T) {
 	a := &app{ctx: t.Context(), clock: clock.System{}, connection: connection{Timeout: time.Minute}}
 	// The port is out of range, so nothing is dialled even if the check fails.
 	if err := a.download("192.0.2.1:99999", nil, nil); !errors.Is(err, dial.ErrCleartextKey) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestACommandsLaterConnectionsAreToTheClusterOfItsFirst(t *testing.T) {
+	one := driftprooftest.Options{Servers: 1}
+	own, stranger := driftprooftest.New(t, one), driftprooftest.New(t, one)
+	a := &app{ctx: t.Context(), clock: clock.System{}, connection: connection{Addr: own.Leader(), Timeout: time.Minute}}
+	step := func(*driftproof.Client) error { return nil }
+	if err := a.withClient(step); err != nil {
+		t.Fatal(err)
+	}
+	a.connection.Addr = stranger.Leader() // as if it had taken the address
+	if err := a.withClient(step); !errors.Is(err, driftproof.ErrWrongCluster) {
 		t.Fatalf("got %v", err)
 	}
 }
