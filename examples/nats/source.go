@@ -16,7 +16,10 @@ import (
 // patience is how long NATS may be silent. The handler then fails, so that a worker that can reach NATS gets the block.
 const patience = 5 * time.Second
 
-var errLostOnItsWay = errors.New("a message from NATS was lost on its way, and the next grant reads it again")
+var (
+	errLostOnItsWay = errors.New("a message from NATS was lost on its way, and the next grant reads it again")
+	errBegunAgain   = errors.New("the NATS consumer has begun again, as when its server restarts, and the next grant makes another")
+)
 
 // copyPartition stores a partition's messages from the block's cursor on, until the block is draining.
 // NATS keeps no position for us, so there is nothing to acknowledge.
@@ -34,7 +37,7 @@ func copyPartition(b *driftproof.Block, js jetstream.JetStream) error {
 	if err != nil {
 		return err
 	}
-	// This consumer is in memory, so it ends with its server or its stream, and the next grant checks the cursor again.
+	// This consumer is in memory, so it fails with its server or its stream, and the next grant checks the cursor again.
 	// An ordered consumer would carry on by number, and skip the messages that have reused a number.
 	consumer, err := stream.CreateConsumer(opening, jetstream.ConsumerConfig{
 		DeliverPolicy: jetstream.DeliverByStartSequencePolicy, OptStartSeq: source.Next(),
@@ -70,16 +73,17 @@ func copyPartition(b *driftproof.Block, js jetstream.JetStream) error {
 	return nil
 }
 
-// next waits for the consumer's delivery with this number, for as long as NATS answers and has not sent it.
+// next waits for the consumer's delivery with this number, for as long as NATS answers and has nothing to send.
+// In a cluster a consumer outlives its server, but comes back with no memory of its deliveries or of our request for more.
 func next(ctx context.Context, consumer jetstream.Consumer, messages jetstream.MessagesContext, delivery uint64) (jetstream.Msg, error) {
-	for sent := false; ; {
+	for owed := false; ; {
 		waiting, cancel := context.WithTimeout(ctx, patience)
 		msg, err := messages.Next(jetstream.NextContext(waiting))
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) {
 			return msg, err
 		}
-		if sent {
+		if owed {
 			return nil, errLostOnItsWay
 		}
 		asking, cancel := context.WithTimeout(ctx, patience)
@@ -88,6 +92,9 @@ func next(ctx context.Context, consumer jetstream.Consumer, messages jetstream.M
 		if err != nil {
 			return nil, fmt.Errorf("asking NATS about the consumer: %w", err)
 		}
-		sent = info.Delivered.Consumer >= delivery
+		if info.Delivered.Consumer < delivery-1 {
+			return nil, errBegunAgain
+		}
+		owed = info.Delivered.Consumer >= delivery || info.NumPending > 0
 	}
 }

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nats-io/nats.go/jetstream"
+)
+
+// quietConsumer answers questions about itself, and delivers nothing.
+type quietConsumer struct {
+	jetstream.Consumer
+	info jetstream.ConsumerInfo
+}
+
+func (c quietConsumer) Info(context.Context) (*jetstream.ConsumerInfo, error) { return &c.info, nil }
+
+type noMessages struct {
+	jetstream.MessagesContext
+	ctx context.Context
+}
+
+func (m noMessages) Next(...jetstream.NextOpt) (jetstream.Msg, error) {
+	if time.Sleep(patience); m.ctx.Err() != nil {
+		return nil, context.Canceled
+	}
+	return nil, context.DeadlineExceeded
+}
+
+func TestAConsumerThatCameBackEmptyFailsTheHandler(t *testing.T) {
+	for name, c := range map[string]struct {
+		delivered, pending, due uint64
+		want                    error
+	}{
+		"it is only idle":              {delivered: 3, due: 4, want: context.Canceled},
+		"it forgot its deliveries":     {due: 4, want: errBegunAgain},
+		"it forgot only that we asked": {pending: 1, due: 1, want: errLostOnItsWay},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+			defer cancel()
+			consumer := quietConsumer{info: jetstream.ConsumerInfo{Delivered: jetstream.SequenceInfo{Consumer: c.delivered}, NumPending: c.pending}}
+			if _, err := next(ctx, consumer, noMessages{ctx: ctx}, c.due); !errors.Is(err, c.want) {
+				t.Errorf("%s: got %v", name, err)
+			}
+		})
+	}
+}
