@@ -1,6 +1,8 @@
 import { setImmediate } from "node:timers/promises";
 import { SHARDS_PER_CALL } from "./checks.js";
+import type { Request } from "./door.js";
 import type { Doors } from "./doors.js";
+import type { SettleResponse } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Outbox } from "./outbox.js";
 import { pause } from "./waiting.js";
 
@@ -42,8 +44,14 @@ export class Settling {
     await setImmediate();
     try {
       while (this.pending) {
-        const leases = this.#outboxes.slice(0, SHARDS_PER_CALL).map((outbox) => outbox.ref);
-        const reply = await this.#doors.call((service, options) => service.settle({ leases }, options), { signal });
+        let leases: Outbox["ref"][] = [];
+        const settle: Request<SettleResponse> = (service, options) => {
+          // If a try has failed, the set of its leases may have stopped. So those that it left out go first.
+          this.#outboxes.push(...this.#outboxes.splice(0, leases.length));
+          leases = this.#outboxes.slice(0, SHARDS_PER_CALL).map((outbox) => outbox.ref);
+          return service.settle({ leases }, options);
+        };
+        const reply = await this.#doors.call(settle, { signal });
         for (const [index, outbox] of this.#outboxes.splice(0, leases.length).entries()) {
           const settlement = reply.settlements[index];
           if (settlement?.ended) outbox.settle(Number(settlement.end), Number(settlement.saves));

@@ -31,6 +31,8 @@ type Call struct {
 	request *pb.Request
 	// reply takes the outcome, and returns true to have the request sent again after a pause.
 	reply func(*pb.Response, error) (again bool)
+	// refused, unless it is nil, hears when the service asks for the request to be sent again. It may cancel the call.
+	refused func()
 	// wait is how long the server may rightly hold the request.
 	wait time.Duration
 	// resendAfter is 0 for a call that is sent only once.
@@ -108,7 +110,9 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 		if e.Code == pb.Code_CODE_UNAVAILABLE || e.Code == pb.Code_CODE_OUT_OF_ORDER {
 			call.lastRefusal = e
 			c.markOverdue(call, true)
-			c.retry(call)
+			if c.retry(call); call.refused != nil {
+				call.refused()
+			}
 			return
 		}
 		r, err = nil, e

@@ -44,6 +44,7 @@ func (c *Core) settle() {
 	}
 	st.call = c.start(&Call{
 		request: &pb.Request{Body: &pb.Request_Settle{Settle: r}}, resendAfter: resendCommandAfter,
+		refused: func() { c.settleOthers(len(r.Leases)) },
 		reply: func(reply *pb.Response, err error) bool {
 			settlements := reply.GetSettle().GetSettlements()
 			switch {
@@ -57,6 +58,16 @@ func (c *Core) settle() {
 			return false
 		},
 	})
+}
+
+// settleOthers follows a call that could settle none of its leases, as when their storage set has stopped. Those that
+// it left out go first in the next.
+func (c *Core) settleOthers(asked int) {
+	if st := &c.settling; len(st.leases) > asked {
+		c.Cancel(st.call)
+		st.leases, st.call = slices.Concat(st.leases[asked:], st.leases[:asked]), nil
+		c.set(&st.timer, c.now.Add(c.jitter(longestRetry)))
+	}
 }
 
 func (c *Core) settled(settlements []*pb.Settlement) {

@@ -1,8 +1,10 @@
 """Learns what became of the appends that were pending when their leases were lost."""
 
 import asyncio
+import random
 
-from ._doors import Doors
+from ._door import NoAnswerError
+from ._doors import FIRST_PAUSE, LONGEST_PAUSE, Doors
 from ._errors import DriftproofError
 from ._outbox import Outbox
 from ._tasks import Tasks
@@ -38,10 +40,17 @@ class Settling:
             outbox.give_up(settled=False)
 
     async def _run(self) -> None:
+        pause = FIRST_PAUSE
         while asked := self._outboxes[:MAX_SHARDS_PER_CALL]:
             request = pb.SettleRequest(leases=[pb.LeaseRef(shard_id=o.shard_id, token=o.token) for o in asked])
             try:
-                reply = await self._doors.call("Settle", request, pb.SettleResponse)
+                door = await self._doors.watch.door()
+                reply = pb.SettleResponse.FromString(await self._doors.ask(door, "Settle", request))
+            except NoAnswerError:  # their storage set may have stopped, so those that were left out go first
+                self._outboxes = self._outboxes[len(asked) :] + asked
+                await asyncio.sleep(random.uniform(pause / 2, pause))
+                pause = min(2 * pause, LONGEST_PAUSE)
+                continue
             except DriftproofError:
                 self.give_up()
                 return
