@@ -186,6 +186,7 @@ func keysAreSentOverTLS(w *world) {
 	d := w.driver(longLease)
 	d.acquire("dock")
 	d.append("dock", "", "a").succeeds()
+	w.driver(longLease, "DRIFTPROOF_CA=", "DRIFTPROOF_TLS=true", "SSL_CERT_FILE="+w.cluster.CAFile()).acquire("by-the-system")
 	w.driver(longLease, "DRIFTPROOF_KEY=wrong").start(command{Op: "read", Shard: "dock"}).fails("unauthenticated")
 
 	_, secret, err := w.client.Admin().CreateKey(w.ctx, driftproof.Key{Name: "reader", Role: "read"})

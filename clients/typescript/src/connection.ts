@@ -9,10 +9,12 @@ import {
   type OutgoingHttpHeaders,
   type SecureClientSessionOptions,
 } from "node:http2";
+import type { Socket } from "node:net";
 import { type Client, createClient } from "@connectrpc/connect";
 import { createGrpcTransport } from "@connectrpc/connect-node";
 import { Driftproof } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Settings } from "./settings.js";
+import { contextTrusting } from "./trust.js";
 
 export type Service = Client<typeof Driftproof>;
 
@@ -38,10 +40,9 @@ export class Connection {
   constructor(addr: string, settings: Settings) {
     this.authority = new URL(`${settings.tls ? "https" : "http"}://${addr}`).origin;
     this.#options = {
-      get ca() {
-        return settings.ca();
+      get secureContext() {
+        return settings.tls ? contextTrusting(settings.ca()) : undefined;
       },
-      minVersion: "TLSv1.3",
       maxSessionMemory: 256,
       settings: { initialWindowSize: RECEIVE_WINDOW },
     };
@@ -88,6 +89,7 @@ export class Connection {
 class Link {
   readonly #session: ClientHttp2Session;
   readonly #connected: Promise<void>;
+  #socket: Socket | undefined;
   #streams = 0;
   #ending = false;
   #idle: NodeJS.Timeout | undefined;
@@ -98,7 +100,8 @@ class Link {
     const session = connect(authority, options);
     this.#session = session;
     this.#connected = new Promise((resolve, reject) => {
-      session.once("connect", () => {
+      session.once("connect", (_, socket) => {
+        this.#socket = socket;
         if (!session.destroyed) {
           session.setLocalWindowSize(RECEIVE_WINDOW);
           this.#watchForSilence();
@@ -109,7 +112,7 @@ class Link {
       session.once("close", () => reject(new Error("the connection was closed")));
     });
     session.on("goaway", () => {
-      if (this.#streams === 0) this.#destroyNow(); // or Node would wait for the door to hang up
+      if (this.#streams === 0) this.destroy();
     });
     session.once("close", () => {
       clearTimeout(this.#idle);
@@ -168,10 +171,10 @@ class Link {
    */
   destroy(): void {
     this.#ending = true;
-    setImmediate(() => this.#destroyNow());
-  }
-
-  #destroyNow(): void {
-    this.#session.destroy(new Error("the connection was closed"), constants.NGHTTP2_CANCEL);
+    setImmediate(() => {
+      const { closed } = this.#session;
+      this.#session.destroy(new Error("the connection was closed"), constants.NGHTTP2_CANCEL);
+      if (closed) this.#socket?.destroy(); // after a goodbye, Node would wait for the door to hang up
+    });
   }
 }

@@ -4,6 +4,7 @@ import { hostname } from "node:os";
 import { checkInteger, checkName } from "./checks.js";
 import { invalid, messageOf } from "./errors.js";
 import { type Clock, sleepAwareClock } from "./term.js";
+import { systemCAs } from "./trust.js";
 
 /** Hears of handlers that fail, sessions that end and doors that do not answer. `console` is one. */
 export interface Logger {
@@ -18,7 +19,7 @@ export interface ClientOptions {
   key?: string | undefined;
   /** Turns on TLS with the CAs in this file, which is read for each connection. The default is $DRIFTPROOF_CA. */
   caFile?: string | undefined;
-  /** Turns on TLS with Node's CAs. The default is $DRIFTPROOF_TLS. */
+  /** Turns on TLS with the system's CAs. The default is $DRIFTPROOF_TLS. */
   tls?: boolean | undefined;
   /**
    * Lets the key leave loopback without TLS, as does $DRIFTPROOF_ALLOW_CLEARTEXT_KEY. It is off because whoever sees
@@ -105,7 +106,7 @@ export class Settings {
 
   /** Reads the CAs to trust. While the file is being replaced, those that were read last serve. */
   ca(): string | undefined {
-    if (!this.#caFile) return undefined;
+    if (!this.#caFile) return this.tls ? systemCAs() : undefined;
     try {
       const pem = read("the CA file", this.#caFile);
       if (!pem.includes("-----END CERTIFICATE-----")) throw invalid(`${this.#caFile} holds no PEM certificate`);

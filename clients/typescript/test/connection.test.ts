@@ -21,6 +21,23 @@ test("closing a connection destroys its session only once the present callback h
   await new Promise((resolve) => session.once("close", resolve));
 });
 
+test("a door's goodbye does not have the session destroyed from inside Node's parser", async (t) => {
+  const door = createServer((_, response) => response.end()).listen(0, "127.0.0.1");
+  t.after(() => door.close());
+  await once(door, "listening");
+  const addr = `127.0.0.1:${(door.address() as AddressInfo).port}`;
+  const connection = new Connection(addr, { ca: () => undefined } as unknown as Settings);
+  const [[served], stream] = await Promise.all([once(door, "session"), connection.request("GET", "/", {}, {})]);
+  const { session } = stream;
+  assert.ok(session);
+  await once(stream.resume(), "close");
+  const closed = new Promise((resolve) => session.once("close", resolve));
+  served.goaway();
+  await once(session, "goaway");
+  assert.equal(session.destroyed, false);
+  await closed;
+});
+
 // Each ends an idle connection. An error event that nobody hears fails the test.
 const endings: Record<string, (session: ServerHttp2Session, socket: Socket) => void> = {
   "the door says goodbye": (session) => session.goaway(),

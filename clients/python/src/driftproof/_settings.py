@@ -14,6 +14,13 @@ from ._errors import InvalidError
 _BOOT_CLOCK = getattr(time, "CLOCK_BOOTTIME", None)
 _INVISIBLE = re.compile("[\x00-\x1f\x7f-\x9f\ud800-\udfff\ufeff]")
 _ADDRESS = re.compile(r"(\[[0-9A-Za-z:.%]+\]|[\w.-]+):\d{1,5}")
+_SYSTEM_CA_FILES = (
+    "/etc/ssl/certs/ca-certificates.crt",
+    "/etc/pki/tls/certs/ca-bundle.crt",
+    "/etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem",
+    "/etc/ssl/ca-bundle.pem",
+    "/etc/ssl/cert.pem",
+)
 
 
 def boot_clock() -> float:
@@ -44,6 +51,21 @@ def _read(path: str | os.PathLike[str], what: str) -> bytes:
         return Path(path).read_bytes()
     except OSError as error:
         raise InvalidError(f"cannot read {what}: {error}") from None
+
+
+def _read_if_there(path: str) -> bytes:
+    try:
+        return Path(path).read_bytes()
+    except OSError:
+        return b""
+
+
+def _system_cas() -> bytes | None:
+    """Read the system's CAs, and any that gRPC was told to trust. With None, gRPC uses its own list."""
+    for path in [named] if (named := os.environ.get("SSL_CERT_FILE")) else _SYSTEM_CA_FILES:
+        if pem := _read_if_there(path):
+            return pem + b"\n" + _read_if_there(os.environ.get("GRPC_DEFAULT_SSL_ROOTS_FILE_PATH", ""))
+    return None
 
 
 @dataclass(frozen=True)
@@ -103,7 +125,7 @@ class Access:
 
     def read_ca(self) -> bytes | None:
         if not self.ca_file:
-            return None
+            return _system_cas() if self.tls else None
         if b"-----BEGIN CERTIFICATE-----" not in (pem := _read(self.ca_file, "the CA file")):
             raise InvalidError(f"the CA file {os.fspath(self.ca_file)!r} holds no PEM certificate")
         return pem
