@@ -101,6 +101,14 @@ type worker struct {
 type backOff struct {
 	after Token
 	delay time.Duration
+	from  clock.Instant // when that handler returned, so that the pool's own delay is a part of this one
+}
+
+func (b backOff) left(now clock.Instant) time.Duration {
+	if b.delay == 0 {
+		return 0
+	}
+	return b.delay - rand.N(b.delay/4) - max(now.Sub(b.from), 0)
 }
 
 // serve works through one session. It returns nil if it was told to stop, and did so cleanly.
@@ -225,17 +233,17 @@ func (w *worker) start(l *Lease) {
 		l.StartRelease()
 		return
 	}
-	var delay time.Duration
-	if b := w.backOff[l.Shard()]; l.Token() == b.after+1 {
-		delay = b.delay
+	last := w.backOff[l.Shard()]
+	if l.Token() != last.after+1 {
+		last = backOff{}
 	}
-	w.handlers.Go(func() { w.run(l, delay) })
+	w.handlers.Go(func() { w.run(l, last) })
 }
 
-func (w *worker) run(l *Lease, delay time.Duration) {
+func (w *worker) run(l *Lease, last backOff) {
 	defer l.StartRelease()
 	clk, draining := w.client.clock, l.Draining()
-	if delay > 0 && clock.Sleep(draining, clk, delay-rand.N(delay/4)) != nil {
+	if wait := last.left(clk.Now()); wait > 0 && clock.Sleep(draining, clk, wait) != nil {
 		return
 	}
 	began := clk.Now()
@@ -247,9 +255,9 @@ func (w *worker) run(l *Lease, delay time.Duration) {
 	case !early:
 		delete(w.backOff, l.Shard())
 	case clk.Now().Sub(began) >= healthyRun:
-		w.backOff[l.Shard()] = backOff{l.Token(), firstBackOff}
+		w.backOff[l.Shard()] = backOff{l.Token(), firstBackOff, clk.Now()}
 	default:
-		w.backOff[l.Shard()] = backOff{l.Token(), min(max(2*delay, firstBackOff), longestBackOff)}
+		w.backOff[l.Shard()] = backOff{l.Token(), min(max(2*last.delay, firstBackOff), longestBackOff), clk.Now()}
 	}
 	w.mu.Unlock()
 

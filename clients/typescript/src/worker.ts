@@ -33,8 +33,8 @@ export class Worker {
   readonly #settings: Settings;
   readonly #handler: (grant: Grant) => Promise<unknown>;
   readonly #running = new Set<Promise<void>>();
-  /** The token and the delay for each shard whose last handler here returned early. */
-  readonly #delays = new Map<string, { token: number; ms: number }>();
+  /** For each shard whose last handler here returned early: its token, the delay, and when it returned. */
+  readonly #delays = new Map<string, { token: number; ms: number; since: number }>();
   #stopping = false;
   #wake: (() => void) | undefined;
 
@@ -107,17 +107,20 @@ export class Worker {
     const { shard, token } = grant;
     const failed = this.#delays.get(shard);
     const delay = failed?.token === token - 1 ? failed.ms : 0; // or else another worker has had the shard since
+    // The pool's own delay is a part of it.
+    const waitMs = (failed?.since ?? 0) + jitter(delay) - performance.now();
     // Even with no delay, the handler starts only after the session has applied the rest of its changes.
-    await (delay > 0 ? pause(jitter(delay), grant.signal) : undefined);
+    await (waitMs > 0 ? pause(waitMs, grant.signal) : undefined);
     const began = performance.now();
     try {
       if (!grant.draining) await this.#handler(grant);
     } catch (error) {
       this.#report(grant, error);
     }
+    const since = performance.now();
+    const ms = Math.min(Math.max(since - began >= HEALTHY_RUN_MS ? 0 : 2 * delay, FIRST_DELAY_MS), LONGEST_DELAY_MS);
     if (isHandOver(grant.drainReason)) this.#delays.delete(shard);
-    else if (performance.now() - began >= HEALTHY_RUN_MS) this.#delays.set(shard, { token, ms: FIRST_DELAY_MS });
-    else this.#delays.set(shard, { token, ms: Math.min(Math.max(2 * delay, FIRST_DELAY_MS), LONGEST_DELAY_MS) });
+    else this.#delays.set(shard, { token, ms, since });
     grant.startRelease();
     await grant.flush().catch((error: unknown) => this.#report(grant, error));
   }

@@ -38,8 +38,8 @@ class Worker:
         self.stop = asyncio.Event()
         self._doors, self._settings, self._pool, self._handler = doors, settings, pool, handler
         self._takes, self._handlers = takes, Tasks()
-        # The token and the delay for each shard whose last handler here returned early.
-        self._delays: dict[str, tuple[int, float]] = {}
+        # For each shard whose last handler here returned early: its token, the delay, and when it returned.
+        self._delays: dict[str, tuple[int, float, float]] = {}
         self._sessions: list[Session] = []
 
     async def run(self, *stops: asyncio.Event) -> None:
@@ -86,13 +86,13 @@ class Worker:
 
     async def _handle(self, lease: Lease) -> None:
         loop = asyncio.get_running_loop()
-        failed, delay = self._delays.get(lease.shard, (0, 0.0))
+        failed, delay, since = self._delays.get(lease.shard, (0, 0.0, 0.0))
         if lease.token != failed + 1:  # another worker has had the shard since
             delay = 0.0
-        began = loop.time() + delay
+        began = max(loop.time(), since + delay * random.uniform(0.75, 1))  # the pool's own delay is a part of it
         try:
-            if delay:
-                await wait_up_to(delay * random.uniform(0.75, 1), lease._draining)
+            if (wait := began - loop.time()) > 0:
+                await wait_up_to(wait, lease._draining)
             if not lease.draining:
                 await self._handler(lease)
         except Exception as error:
@@ -101,8 +101,7 @@ class Worker:
         finally:
             if lease.draining:
                 self._delays.pop(lease.shard, None)
-            elif loop.time() - began >= _HEALTHY_RUN:
-                self._delays[lease.shard] = lease.token, _FIRST_DELAY
             else:
-                self._delays[lease.shard] = lease.token, min(max(2 * delay, _FIRST_DELAY), _LONGEST_DELAY)
+                delay = 0.0 if loop.time() - began >= _HEALTHY_RUN else 2 * delay
+                self._delays[lease.shard] = lease.token, min(max(delay, _FIRST_DELAY), _LONGEST_DELAY), loop.time()
             lease._start_release()
