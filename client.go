@@ -16,10 +16,10 @@ package driftproof
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/client/dial"
 	"github.com/driftproof/driftproof/internal/client/driver"
@@ -54,6 +54,7 @@ type Client struct {
 	hooks  hookQueue
 	// session is the default one, or nil.
 	session *Session
+	lines   lines
 
 	side       *dial.Side   // for the payloads of large pages
 	earlyPages atomic.Int32 // of all feeds; see maxEarlyPages
@@ -84,7 +85,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, public(err)
 	}
-	c.side = dial.NewSide(c.finder)
+	c.side, c.lines.byName = dial.NewSide(c.finder), map[string]*line{}
 	c.closing, c.beginClosing = context.WithCancel(context.Background())
 	c.driver = driver.New(driver.Config{Clock: clk, Finder: c.finder, DialDatagrams: config.datagramDialer(), Logger: config.Logger}, host{c})
 	c.core = c.driver.Core
@@ -106,9 +107,25 @@ func (c *Client) Door() string {
 }
 
 // Shutdown hands every shard on and disconnects. It drains each call of Work and waits for its
-// handlers, and then flushes and closes every session. If ctx ends first it disconnects at once,
+// handlers, and then flushes and closes every session. If ctx has a deadline, the handlers do not get the
+// last tenth of the time, or the last second if that is less. If ctx ends first it disconnects at once,
 // and appends that were unanswered fail with ErrOutcomeUnknown. Do not call it from a handler.
 func (c *Client) Shutdown(ctx context.Context) error {
+	var limit time.Duration
+	if deadline, ok := ctx.Deadline(); ok {
+		limit = deadline.Sub(clock.Steady(c.clock).Wall())
+	}
+	return c.shutdown(ctx, limit)
+}
+
+// shutdown keeps a part of the limit, unless that is 0, for closing the sessions. A slow handler thus costs no other lease its release.
+func (c *Client) shutdown(ctx context.Context, limit time.Duration) error {
+	draining := ctx
+	if limit > 0 {
+		var cancel context.CancelFunc
+		draining, cancel = clock.WithTimeout(ctx, c.clock, limit-min(limit/10, time.Second))
+		defer cancel()
+	}
 	c.lock()
 	c.beginClosing()
 	c.unlock()
@@ -117,7 +134,7 @@ func (c *Client) Shutdown(ctx context.Context) error {
 		c.workers.Wait()
 		close(drained)
 	}()
-	err := await(ctx, drained)
+	err := await(draining, drained)
 
 	c.lock()
 	sessions := c.core.Sessions()
@@ -160,7 +177,7 @@ func (c *Client) awaitSettled(ctx context.Context) error {
 func (c *Client) Close() error {
 	ctx, cancel := clock.WithTimeout(context.Background(), c.clock, driver.CloseTimeout)
 	defer cancel()
-	return c.Shutdown(ctx)
+	return c.shutdown(ctx, driver.CloseTimeout)
 }
 
 // Session returns the default session. It opens one if there is none yet, or the last has ended.
@@ -179,32 +196,6 @@ func (c *Client) Session(ctx context.Context) (*Session, error) {
 		return nil, err
 	}
 	return s, nil
-}
-
-// Acquire is Session.Acquire in the default session. It keeps queueing if that has to be replaced.
-func (c *Client) Acquire(ctx context.Context, shard string) (*Lease, error) {
-	return c.acquire(ctx, shard, (*Session).Acquire)
-}
-
-// TryAcquire is Session.TryAcquire in the default session.
-func (c *Client) TryAcquire(ctx context.Context, shard string) (*Lease, error) {
-	return c.acquire(ctx, shard, (*Session).TryAcquire)
-}
-
-func (c *Client) acquire(ctx context.Context, shard string, in func(*Session, context.Context, string) (*Lease, error)) (*Lease, error) {
-	if err := checkNames(shard); err != nil {
-		return nil, err
-	}
-	for {
-		var l *Lease
-		s, err := c.Session(ctx)
-		if err == nil {
-			l, err = in(s, ctx, shard)
-		}
-		if !errors.Is(err, ErrSessionEnded) {
-			return l, err
-		}
-	}
 }
 
 // refusal says why the client starts nothing new. The lock is held.

@@ -26,6 +26,33 @@ func namedLeasesPassInTurn(w *world) {
 	w.equal("the stream", fmt.Sprintf("%q", w.text("dock")), `["a" "" "b"]`)
 }
 
+func waitersOfOneClientKeepTheirPlaces(w *world) {
+	shared, other := w.driver(longLease), w.driver(longLease)
+	token := shared.acquire("dock").Token
+	var waiting []call
+	for i, d := range []*driver{shared, shared, other, shared} {
+		waiting = append(waiting, d.start(command{Op: "acquire", Shard: "dock", Wait: true}))
+		w.await("the waiter is queued", func() bool { return w.describe("dock").Waiters == i+1 })
+	}
+	shared.start(command{Op: "acquire", Shard: "dock"}).fails("busy")
+	holder := shared
+	for _, next := range waiting {
+		holder.do(command{Op: "release", Shard: "dock"})
+		holder, token = next.driver, token+1
+		w.equal("the next token", next.succeeds().Token, token)
+	}
+}
+
+func aReleaseAfterARevokeFreesTheShard(w *world) {
+	d := w.driver(time.Hour)
+	w.must(w.client.Admin().Revoke(w.ctx, "dock", d.acquire("dock").Token))
+	w.await("the holder has heard of it", func() bool { return !d.holds("dock") })
+	w.driver(longLease).start(command{Op: "acquire", Shard: "dock"}).fails("busy")
+	d.start(command{Op: "release", Shard: "dock"}).fails("lost")
+	_, err := w.client.Acquire(w.ctx, "dock")
+	w.must(err)
+}
+
 func badAppendsTakeNoNumber(w *world) {
 	d, largest := w.driver(longLease), strings.Repeat("x", driftproof.MaxEventBytes)
 	d.start(command{Op: "acquire", Shard: "a\nb"}).fails("invalid")

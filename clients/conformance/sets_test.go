@@ -10,23 +10,67 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 )
 
-// Every shard is sent more than a whole window, while some of them have no set to take it.
-func aStoppedSetHoldsUpNoOtherShard(w *world) {
-	const shards, items, size = 8, 80, 64 << 10
+// twoSets starts another cluster, which has a set beside the servers' own, and points the world's client at it.
+func (w *world) twoSets() *local.Cluster {
 	cluster, err := local.Open(local.Config{Dir: w.TempDir(), Servers: 1, StorageSets: 1})
 	w.must(err)
 	w.Cleanup(func() { _ = cluster.Close() })
 	w.must(cluster.Start(w.ctx))
 	w.client, err = driftproof.Dial(w.ctx, driftproof.Config{Addrs: cluster.Addrs()})
 	w.must(err)
-	defer w.client.Close()
+	w.Cleanup(func() { _ = w.client.Close() })
 	admin := w.client.Admin()
 	var nodes []driftproof.StorageNode
 	for _, n := range cluster.Storage {
 		nodes = append(nodes, driftproof.StorageNode{ID: n.ID, PeerAddr: n.Peer})
 	}
 	w.await("the set is added", func() bool { _, err := admin.AddSet(w.ctx, nodes...); return err == nil })
+	return cluster
+}
 
+// The leases are lost and granted again after storing events, so only their sets can tell where those end.
+func aStoppedSetHoldsUpNoOtherSettling(w *world) {
+	const shards = 8
+	cluster := w.twoSets()
+	proxied := newNetwork(w.T, cluster.Addrs())
+	d := w.driver(shortLease, "DRIFTPROOF_ADDR="+strings.Join(proxied.addrs, ","))
+	name := func(id int) string { return fmt.Sprint("dock-", id) }
+	for id := range shards {
+		d.acquire(name(id))
+		d.append(name(id), "c1").succeeds() // a token with a save always needs the history
+	}
+	proxied.hold(everything)
+	var unheard []call
+	for id := range shards {
+		unheard = append(unheard, d.append(name(id), "c2", "a"))
+	}
+	for id := range shards {
+		_, err := w.client.Acquire(w.ctx, name(id))
+		w.must(err)
+	}
+	for _, n := range cluster.Storage {
+		n.Kill()
+	}
+	proxied.reset()
+	placed := sets.Balance(nil, []wire.SetID{0, 1})[:shards]
+	for set := range wire.SetID(2) {
+		for id := range shards {
+			if wire.SetID(placed[id]) == set {
+				unheard[id].fails("lost not_stored")
+			}
+		}
+		for _, n := range cluster.Storage {
+			if set == 0 {
+				w.must(n.Start(w.ctx))
+			}
+		}
+	}
+}
+
+// Every shard is sent more than a whole window, while some of them have no set to take it.
+func aStoppedSetHoldsUpNoOtherShard(w *world) {
+	const shards, items, size = 8, 80, 64 << 10
+	cluster := w.twoSets()
 	d := w.driver(longLease, "DRIFTPROOF_ADDR="+strings.Join(cluster.Addrs(), ","))
 	var names []string
 	well := 0

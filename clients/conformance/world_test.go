@@ -22,6 +22,8 @@ var rules = []struct {
 	check   func(*world)
 }{
 	{"NamedLeasesPassInTurn", single, namedLeasesPassInTurn},
+	{"WaitersOfOneClientKeepTheirPlaces", single, waitersOfOneClientKeepTheirPlaces},
+	{"AReleaseAfterARevokeFreesTheShard", single, aReleaseAfterARevokeFreesTheShard},
 	{"BadAppendsTakeNoNumber", single, badAppendsTakeNoNumber},
 	{"ReadsAndTheFeedResume", single, readsAndTheFeedResume},
 	{"LostRepliesStoreOnce", single, lostRepliesStoreOnce},
@@ -50,6 +52,7 @@ var rules = []struct {
 	{"AnOperatorFreesAGroup", single, anOperatorFreesAGroup},
 	{"AGroupMissesNothingThroughFaults", driftprooftest.Options{}, aGroupMissesNothingThroughFaults},
 	{"AStoppedSetHoldsUpNoOtherShard", single, aStoppedSetHoldsUpNoOtherShard},
+	{"AStoppedSetHoldsUpNoOtherSettling", single, aStoppedSetHoldsUpNoOtherSettling},
 	{"ASilentDoorIsLeft", driftprooftest.Options{}, aSilentDoorIsLeft},
 	{"SilentGatewaysCostNoLease", single, silentGatewaysCostNoLease},
 	{"AnOutageCostsNoLease", single, anOutageCostsNoLease},

@@ -3,11 +3,12 @@ import type { Takes } from "./commands.js";
 import { Block, Share } from "./dealt.js";
 import { findCluster, keepDiscovering } from "./discovery.js";
 import { Doors } from "./doors.js";
-import { closed, invalid, SessionEndedError } from "./errors.js";
+import { closed, invalid } from "./errors.js";
 import type { Grant } from "./grant.js";
 import type { Lease } from "./lease.js";
+import { Named } from "./named.js";
 import * as reads from "./reads.js";
-import { Session, shutDown } from "./session.js";
+import { shutDown } from "./session.js";
 import { type ClientOptions, Settings } from "./settings.js";
 import { onAbort } from "./waiting.js";
 import { type Handler, Worker } from "./worker.js";
@@ -28,13 +29,13 @@ export class Client implements AsyncDisposable {
   readonly #doors: Doors;
   readonly #workers = new Set<Worker>();
   readonly #closing = new AbortController();
-  /** Those for named leases, the newest last. */
-  #sessions: Session[] = [];
+  readonly #named: Named;
   #closed: Promise<void> | undefined;
 
   private constructor(settings: Settings, doors: Doors) {
     this.#settings = settings;
     this.#doors = doors;
+    this.#named = new Named(doors, settings);
     if (settings.discover) keepDiscovering(doors, this.#closing.signal);
   }
 
@@ -103,19 +104,7 @@ export class Client implements AsyncDisposable {
   /** Takes a lease on a named shard, and queues for it if it is held. Aborting the signal leaves the queue. */
   async acquire(shard: string, { wait = true, signal }: AcquireOptions = {}): Promise<Lease> {
     checkName(shard);
-    for (;;) {
-      this.#closing.signal.throwIfAborted();
-      let session = this.#sessions.at(-1);
-      if (!session || session.error) {
-        session = new Session(this.#doors, this.#settings);
-        this.#sessions = [...this.#sessions.filter(({ finished }) => !finished), session];
-      }
-      try {
-        return await session.holdings.acquire(shard, wait, signal);
-      } catch (error) {
-        if (!(error instanceof SessionEndedError) || signal?.aborted) throw error;
-      }
-    }
+    return await this.#named.acquire(shard, wait, signal);
   }
 
   /** Yields a stream's events in order, including every append that was confirmed before the read began. */
@@ -151,9 +140,9 @@ export class Client implements AsyncDisposable {
     const workers = [...this.#workers];
     for (const worker of workers) worker.stop();
     // A handler may be waiting for a named lease, so those waits end first.
-    for (const session of this.#sessions) session.holdings.refuse(closed());
+    this.#named.stopAcquiring();
     try {
-      await shutDown(this.#sessions, this.#settings.leaseMs, Promise.allSettled(workers.map(({ done }) => done)));
+      await shutDown(this.#named.sessions, this.#settings.leaseMs, Promise.allSettled(workers.map(({ done }) => done)));
     } finally {
       this.#doors.watch.close();
     }

@@ -11,6 +11,8 @@ export interface Claim {
   /** Answers the acquire. It is undefined once that was answered or aborted. */
   answer: ((outcome: Grant | DriftproofError) => void) | undefined;
   readonly gone: Condition;
+  /** Is called once it stands in the service's queue. */
+  readonly placed: (() => void) | undefined;
   grant?: Grant;
 }
 

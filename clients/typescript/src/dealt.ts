@@ -78,8 +78,7 @@ export class Block extends Dealt {
 
   /** Is like `send`, but resolves once the batch is durable. */
   async append(items: Item | readonly Item[], options: { cursor: Data }): Promise<void> {
-    this.#add(items, options?.cursor);
-    await this.#grant.outcome(this.#grant.outbox.made);
+    await this.#grant.store(() => this.#add(items, options?.cursor));
   }
 
   /** Waits for every batch so far. It resolves with how many there are, or rejects with AppendError. */

@@ -7,8 +7,9 @@ import type { Pipeline } from "./pipeline.js";
 import type { Term } from "./term.js";
 import { Condition, sharedController, turnIfDue } from "./waiting.js";
 
-// Only a caller that does not await its appends can have this much unanswered.
-const MOST_UNANSWERED_BYTES = 64 << 20;
+// A caller that awaits each send is held back long before the first. Any number may each await an append, up to the second.
+const MOST_SENT_BYTES = 64 << 20;
+const MOST_UNANSWERED_BYTES = 1 << 30;
 const NO_CURSOR = new Uint8Array();
 // These are shared, since making an error for each of a million leases is slow.
 const RELEASED = new DriftproofError("released", "the lease is released");
@@ -42,6 +43,11 @@ export class Grant implements Lease {
   #refusal: DriftproofError | undefined;
   #loss: DriftproofError | undefined;
   #ended = false;
+  /** The program has released it. */
+  #letGo = false;
+  #revoked = false;
+  /** The bytes of the unanswered appends whose callers wait for their outcome. */
+  #awaitedBytes = 0;
 
   constructor(holder: Holder, change: Change) {
     this.shard = change.shard;
@@ -110,10 +116,22 @@ export class Grant implements Lease {
     }
   }
 
-  async append(events: Data | readonly Data[], options?: AppendOptions): Promise<number> {
-    const seq = this.add(events, options?.cursor);
-    await this.outcome(this.outbox.made);
-    return seq;
+  append(events: Data | readonly Data[], options?: AppendOptions): Promise<number> {
+    return this.store(() => this.add(events, options?.cursor));
+  }
+
+  /** Makes one call of `add`, and waits for its outcome. */
+  async store<T>(add: () => T): Promise<T> {
+    const before = this.outbox.size;
+    const result = add();
+    const size = this.outbox.size - before;
+    this.#awaitedBytes += size;
+    try {
+      await this.outcome(this.outbox.made);
+    } finally {
+      this.#awaitedBytes -= size;
+    }
+    return result;
   }
 
   flush(): Promise<number> {
@@ -135,9 +153,11 @@ export class Grant implements Lease {
   add(events: Data | readonly Data[], cursor: Data | undefined, shards?: number[]): number {
     const seq = this.outbox.next;
     try {
-      if (this.outbox.size > MOST_UNANSWERED_BYTES) {
-        // Refusing only this append would let a later one be stored without it.
-        this.startRelease(invalid("64 MiB of appends were unanswered, so the lease is released: await each send"));
+      // Refusing only this append would let a later one be stored without it.
+      if (this.outbox.size - this.#awaitedBytes > MOST_SENT_BYTES) {
+        this.#refuse(invalid("64 MiB of sends were unanswered, so the lease is released: await each send"));
+      } else if (this.outbox.size > MOST_UNANSWERED_BYTES) {
+        this.#refuse(invalid("1 GiB of appends were unanswered, so the lease is released: make fewer at once"));
       }
       if (this.#refusal) throw this.#refusal;
       const { copies, bytes } = copyEvents(events);
@@ -192,7 +212,25 @@ export class Grant implements Lease {
   }
 
   /** Stops holding, and gives the shard back once every append is answered. */
-  startRelease(reason = RELEASED): void {
+  startRelease(): void {
+    this.#letGo = true;
+    this.#refuse(RELEASED);
+    this.#giveBackIfRevoked();
+  }
+
+  noteRevoked(): void {
+    this.#revoked = true;
+    this.#giveBackIfRevoked();
+  }
+
+  /** The service keeps a revoked shard from others until it is released, or its lease would have expired. */
+  #giveBackIfRevoked(): void {
+    if (!this.#revoked || !this.#letGo || this.releaseQueued) return;
+    this.releaseQueued = true;
+    this.#holder.giveBack(this);
+  }
+
+  #refuse(reason: DriftproofError): void {
     if (this.#refusal) return;
     this.#refusal = reason;
     this.drain(reason);
@@ -204,7 +242,7 @@ export class Grant implements Lease {
   end(loss?: DriftproofError): void {
     this.#ended = true;
     this.#loss = loss;
-    this.startRelease(loss);
+    this.#refuse(loss ?? RELEASED);
     this.#changed.notify();
   }
 }

@@ -21,6 +21,7 @@ export class Holdings implements Holder {
   readonly #dealt: ((grant: Grant) => void) | undefined;
   readonly #grants = new Map<string, Grant>();
   readonly #claims = new Map<string, Claim>();
+  #claimed = false;
   /** Why it takes no new leases. */
   #refusal: DriftproofError | undefined;
 
@@ -38,21 +39,35 @@ export class Holdings implements Holder {
     return [...this.#grants.values()];
   }
 
+  /** Says whether it holds the shard or waits for it. */
+  claims(shard: string): boolean {
+    const claim = this.#claims.get(shard);
+    return Boolean(claim?.answer || claim?.grant?.live);
+  }
+
+  /** Says whether it has had no claim since the last call. */
+  stayedIdle(): boolean {
+    const idle = !this.#claimed;
+    this.#claimed = this.#claims.size > 0;
+    return idle;
+  }
+
   /** The service sees one request or grant for a name at a time, so a change that names it is never ambiguous. */
-  async acquire(shard: string, wait: boolean, signal: AbortSignal | undefined): Promise<Grant> {
+  async acquire(shard: string, wait: boolean, signal: AbortSignal | undefined, placed?: () => void): Promise<Grant> {
     for (let earlier = this.#claims.get(shard); earlier; earlier = this.#claims.get(shard)) {
-      if (!wait && (earlier.answer || earlier.grant?.live)) {
+      if (!wait && this.claims(shard)) {
         throw new DriftproofError("busy", `the shard ${JSON.stringify(shard)} is held or awaited by this client`);
       }
       await unlessAborted(earlier.gone.wait(), signal);
     }
     signal?.throwIfAborted();
     if (this.#refusal) throw this.#refusal;
-    const claim: Claim = { shard, answer: undefined, gone: new Condition() };
+    const claim: Claim = { shard, answer: undefined, gone: new Condition(), placed };
     const answered = new Promise<Grant | DriftproofError>((answer) => {
       claim.answer = answer;
     });
     this.#claims.set(shard, claim);
+    this.#claimed = true;
     this.commands.open(wait ? "acquire" : "try").claims.push(claim);
     const outcome = await unlessAborted(answered, signal).catch((reason: unknown) => {
       this.#withdraw(claim);
@@ -84,6 +99,7 @@ export class Holdings implements Holder {
         break;
       case Change_Kind.REVOKED:
         if (grant) this.#finish(grant, grant.releaseQueued ? undefined : REVOKED);
+        grant?.noteRevoked();
         break;
       case Change_Kind.BUSY:
         this.#deny(change.shard, new DriftproofError("busy", `the shard ${JSON.stringify(change.shard)} is held`));
@@ -100,6 +116,7 @@ export class Holdings implements Holder {
     for (const grant of command.grants) this.#finish(grant);
     for (const claim of command.claims) {
       if (!claim.grant && (command.kind === "release" || command.refusal)) this.#vacate(claim, command.refusal);
+      else claim.placed?.();
     }
     if (command.kind === "join" && command.refusal) throw command.refusal;
   }

@@ -44,9 +44,22 @@ export class Session {
     return this.error !== undefined && !this.holdings.settling.pending;
   }
 
+  get open(): boolean {
+    return !this.error && !this.#closing;
+  }
+
+  /** After two lease times with no claim, any lease that was revoked has expired. */
+  closeWhenIdle(): void {
+    const timer = setInterval(
+      () => this.holdings.stayedIdle() && void this.close(),
+      2 * this.#settings.leaseMs,
+    ).unref();
+    onAbort(this.#stop.signal, () => clearInterval(timer));
+  }
+
   /** Releases every lease, ends the session, and waits until each append has an outcome. */
   async close(): Promise<void> {
-    if (!this.error && !this.#closing) {
+    if (this.open) {
       this.#closing = true;
       this.#start(this.#close());
     }

@@ -106,6 +106,14 @@ test("sends that are not awaited are bounded, and leave no gap", async () => {
   assert.equal(await lease.flush(), 65);
 });
 
+test("many callers that each await an append are all served", async () => {
+  await using client = await Client.connect({ leaseMs: 60_000 });
+  const lease = await client.acquire("concurrent");
+  const event = Buffer.alloc(1 << 20);
+  const numbers = await Promise.all(Array.from({ length: 100 }, () => lease.append(event)));
+  assert.deepEqual([numbers.at(-1), lease.held], [100, true]);
+});
+
 test("readers follow until they are aborted or the client closes", async () => {
   await using client = await Client.connect();
   const lease = await client.acquire("follow");

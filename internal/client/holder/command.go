@@ -138,6 +138,10 @@ func (s *Session) finishCommand() {
 	cmd := s.commands[0]
 	s.commands = slices.Delete(s.commands, 0, 1)
 	switch {
+	case cmd.kind == acquireOrWait:
+		for _, shard := range cmd.shards {
+			s.placed(shard)
+		}
 	case cmd.kind == release:
 		for _, l := range cmd.releases {
 			l.released()

@@ -60,6 +60,8 @@ type granted struct {
 
 type rare struct {
 	err error // why it was lost
+	// revoked says that the service keeps the shard from others until the lease is released or would have expired.
+	revoked bool
 	// The saves numbered up to saved are known to be stored, and those up to saves are bound.
 	saved, saves uint64
 }
@@ -180,12 +182,17 @@ func (l *Lease) admit(cursor []byte) error {
 	return nil
 }
 
-// Release turns Held false at once, and gives the shard back once every append is answered.
+// Release turns Held false at once, and gives the shard back once every append is answered. After a revoke it
+// lets the shard pass on at once.
 func (l *Lease) Release() {
 	if l.phase == PhaseLive {
 		l.phase = PhaseReleasing
 		l.session.tell(Event{Kind: ReleaseBegun, Lease: l})
 		l.releaseIfFlushed()
+	} else if l.phase == PhaseLost && l.rare.revoked {
+		if l.rare.revoked = false; l.session.phase != ended {
+			l.session.queueRelease(l)
+		}
 	}
 }
 
@@ -216,7 +223,11 @@ func (l *Lease) lose(cause error) {
 		return
 	}
 	s := l.session
+	releasing, unreleased := l.phase == PhaseReleasing, s.leases[l.ID] == l
 	l.phase, l.needRare().err = PhaseLost, cause
+	if l.rare.revoked = unreleased && cause == errRevoked; releasing { //nolint:errorlint // it is never wrapped here
+		l.Release()
+	}
 	s.forget(l)
 	s.tell(Event{Kind: Lost, Lease: l})
 	if l.Pending() {

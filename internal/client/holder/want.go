@@ -10,6 +10,8 @@ type Want struct {
 	// Owner is the host's to use.
 	Owner any
 	Shard string
+	// Placed, unless it is nil, is called once the want stands in the service's queue. It has the rules of a Host's methods.
+	Placed func()
 
 	session *Session
 	wait    bool
@@ -34,12 +36,25 @@ func (s *Session) Acquire(shard string, wait bool, owner any) *Want {
 	case cl == nil:
 		s.claims[shard] = &claim{behind: []*Want{w}}
 		s.vacate(shard)
-	case !wait && (cl.asked != nil || cl.lease != nil):
+	case !wait && s.Claims(shard):
 		s.refuse(w, ErrBusy)
 	default:
 		cl.behind = append(cl.behind, w)
 	}
 	return w
+}
+
+// Claims reports whether the session holds the shard or has asked for it.
+func (s *Session) Claims(shard string) bool {
+	cl := s.claims[shard]
+	return cl != nil && (cl.asked != nil || cl.lease != nil)
+}
+
+// placed follows the command that asked for the shard.
+func (s *Session) placed(shard string) {
+	if cl := s.claims[shard]; cl != nil && cl.asked != nil && cl.asked.Placed != nil {
+		cl.asked.Placed()
+	}
 }
 
 // Cancel withdraws a want that has not ended. If the grant is already on its way, it is released.

@@ -10,10 +10,11 @@ from typing import Self
 from . import _reads
 from ._dealt import Block, Share
 from ._doors import Doors
-from ._errors import ClosedError, InvalidError, SessionEndedError
+from ._errors import ClosedError, InvalidError
 from ._lease import Lease
+from ._named import Named
 from ._reads import Event, FeedPage, ShardInfo
-from ._session import Session, SessionSettings, Takes, giving_up_if_cut_off
+from ._session import SessionSettings, Takes, giving_up_if_cut_off
 from ._settings import Access, boot_clock, check_name
 from ._work import Handler, Worker
 from .v1 import driftproof_pb2 as pb
@@ -28,7 +29,7 @@ class Client:
         addrs: Doors as host:port, by default $DRIFTPROOF_ADDR or 127.0.0.1:7400. One that answers is enough.
         key: The API key's secret, by default from $DRIFTPROOF_KEY_FILE or $DRIFTPROOF_KEY.
         ca_file: Turns on TLS, with the CAs in this file. The default is $DRIFTPROOF_CA.
-        tls: Turns on TLS with gRPC's default CAs, as does $DRIFTPROOF_TLS.
+        tls: Turns on TLS with the system's CAs, as does $DRIFTPROOF_TLS.
         allow_cleartext_key: Lets the key leave loopback without TLS. It is off because whoever sees the traffic then
             has the key. Turn it on for a network that is encrypted in another way. See journal/client-trust.md.
         cluster: The id that the cluster must have, by default $DRIFTPROOF_EXPECT_CLUSTER, or else that of the
@@ -64,7 +65,7 @@ class Client:
         access = Access.resolve(os.environ if use_env else {}, addrs, key, ca_file, tls, allow_cleartext_key, cluster)
         self._all_doors, self._connect_timeout = Doors(access, discover, lease), connect_timeout
         self._connected, self._closing = False, asyncio.Event()
-        self._sessions: list[Session] = []  # for named leases, the newest last
+        self._named = Named(self._all_doors, self._settings)
         self._workers: set[asyncio.Task[None]] = set()
 
     async def connect(self) -> Self:
@@ -83,16 +84,16 @@ class Client:
         If the cluster is out of reach for a whole lease, it gives up with UnavailableError.
         """
         self._closing.set()
-        for session in self._sessions:  # a handler may be waiting in one of them
-            session.stop_acquiring()
+        self._named.stop_acquiring()  # a handler may be waiting for a named lease
+        sessions = self._named.sessions
         try:
             if self._workers:
                 await asyncio.wait(self._workers)
-            with giving_up_if_cut_off(self._sessions, self._settings.lease):
-                for session in self._sessions:
+            with giving_up_if_cut_off(sessions, self._settings.lease):
+                for session in sessions:
                     await session.close()
         finally:
-            for session in self._sessions:
+            for session in sessions:
                 session.abort(ClosedError("the client is closed"))
             await self._all_doors.close()
 
@@ -102,10 +103,13 @@ class Client:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    @property
-    def _doors(self) -> Doors:
+    def _check_connected(self) -> None:
         if not self._connected:
             raise ClosedError("the client is not connected: use `async with Client() as client`")
+
+    @property
+    def _doors(self) -> Doors:
+        self._check_connected()
         return self._all_doors
 
     @property
@@ -161,14 +165,9 @@ class Client:
         Cancelling the call leaves the queue.
         """
         check_name(shard)
-        while True:
-            self._check_open()
-            if not self._sessions or self._sessions[-1].error:
-                self._sessions = [*(s for s in self._sessions if not s.finished), Session(self._doors, self._settings)]
-            try:
-                return await self._sessions[-1].acquire(shard, wait)
-            except SessionEndedError:
-                continue
+        self._check_open()
+        self._check_connected()
+        return await self._named.acquire(shard, wait)
 
     def read(
         self,

@@ -46,6 +46,7 @@ class Lease:
         self._adds: dict[asyncio.Future[None], Callable[[], int]] = {}  # what each of those is to add, by its turn
         self._unsent: BaseException | None = None  # why such an append failed, if its caller had left
         self._release_queued = False
+        self._let_go = self._revoked = False  # the program has released it; the service has ended its token
 
     def __repr__(self) -> str:
         return f"<Lease of {self.shard!r}, token {self.token}>"
@@ -265,7 +266,19 @@ class Lease:
             self._moved.fire()
             self._session.pipeline.writable.fire()
 
+    def _note_revoked(self) -> None:
+        self._revoked = True
+        self._give_back_if_revoked()
+
+    def _give_back_if_revoked(self) -> None:
+        """The service keeps a revoked shard from others until it is released, or its lease would have expired."""
+        if self._revoked and self._let_go and not self._release_queued:
+            self._release_queued = True
+            self._session.give_back(self)
+
     def _start_release(self) -> None:
+        self._let_go = True
+        self._give_back_if_revoked()
         if not self._refusal:
             # The appends that wait for room go now, up to the first `send`, which is refused.
             with contextlib.suppress(AppendError):

@@ -53,6 +53,7 @@ class _Claim:
     outcome: asyncio.Future[Lease | DriftproofError]
     gone: asyncio.Event = field(default_factory=asyncio.Event)
     lease: Lease | None = None
+    placed: Callable[[], None] | None = None  # is called once it stands in the service's queue
 
 
 @dataclass
@@ -67,7 +68,9 @@ class _Command:
 
 
 class Session:
-    def __init__(self, doors: Doors, settings: SessionSettings, dealt: Callable[[Lease], None] | None = None) -> None:
+    def __init__(
+        self, doors: Doors, settings: SessionSettings, dealt: Callable[[Lease], None] | None = None, spare: bool = False
+    ) -> None:
         self.term = Term(settings.clock)
         self.pipeline = Pipeline(doors, self.term, self._append_failed)
         self.leases: dict[tuple[int, int], Lease] = {}
@@ -83,7 +86,27 @@ class Session:
         self._settling, self._tasks = Settling(doors), Tasks()
         self._closing = False
         self._takes: Takes = "shards"
+        self._claimed = False  # since the last look at whether it is idle
         self._start(self._open())
+        if spare:
+            self._start(self._close_when_idle())
+
+    @property
+    def is_open(self) -> bool:
+        return not self.error and not self._closing
+
+    def claims(self, shard: str) -> bool:
+        """Say whether it holds the shard or waits for it."""
+        claim = self._claims.get(shard)
+        return claim is not None and not claim.outcome.cancelled() and not (claim.lease and claim.lease._refusal)
+
+    async def _close_when_idle(self) -> None:
+        """After two lease times with no claim, any lease that was revoked has expired."""
+        while True:
+            self._claimed = bool(self._claims)
+            await asyncio.sleep(2 * self._settings.lease)
+            if not self._claimed:
+                await self.close()
 
     @property
     def finished(self) -> bool:
@@ -195,6 +218,7 @@ class Session:
                 lease._drain()
             case pb.Change.KIND_REVOKED if lease:
                 self._finish(lease, None if lease._release_queued else LostError(_REVOKED))
+                lease._note_revoked()
             case pb.Change.KIND_BUSY:
                 self._deny(change.shard, BusyError(f"the shard {change.shard!r} is held"))
             case pb.Change.KIND_REFUSED if change.shard:
@@ -273,6 +297,8 @@ class Session:
             for claim in command.claims:
                 if not claim.lease and (command.kind == "release" or command.refusal):
                     self._vacate(claim, command.refusal)
+                elif claim.placed:
+                    claim.placed()
             command.done.set()
 
     def _request(self, command: _Command, counter: int) -> tuple[str, Message]:
@@ -288,14 +314,15 @@ class Session:
                 common |= {"blocks": self._takes == "blocks", "consumer": self._takes == "shares"}
                 return "JoinPool", pb.JoinPoolRequest(**common, pool=command.pool, leave=command.kind == "leave")
 
-    async def acquire(self, shard: str, wait: bool) -> Lease:
+    async def acquire(self, shard: str, wait: bool, placed: Callable[[], None] | None = None) -> Lease:
         while earlier := self._claims.get(shard):
-            if not wait and not earlier.outcome.cancelled() and not (earlier.lease and earlier.lease._refusal):
+            if not wait and self.claims(shard):
                 raise BusyError(f"the shard {shard!r} is held or awaited by this client")
             await earlier.gone.wait()
         if self.error or self._closing or not self._may_acquire:
             raise self.error or ClosedError("the client is closed")
-        claim = self._claims[shard] = _Claim(shard, asyncio.get_running_loop().create_future())
+        claim = self._claims[shard] = _Claim(shard, asyncio.get_running_loop().create_future(), placed=placed)
+        self._claimed = True
         self._command("acquire" if wait else "try").claims.append(claim)
         try:
             outcome = await claim.outcome

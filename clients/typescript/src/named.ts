@@ -1,0 +1,80 @@
+import type { Doors } from "./doors.js";
+import { closed, DriftproofError, SessionEndedError } from "./errors.js";
+import type { Grant } from "./grant.js";
+import { Session } from "./session.js";
+import type { Settings } from "./settings.js";
+import { unlessAborted } from "./waiting.js";
+
+// Further waiters for one name join the service's queue as places become free.
+const MOST_SESSIONS = 64;
+
+/**
+ * Keeps the sessions in which a client takes shards by name. The service gives a session one place in each shard's
+ * queue, so a second call for a name uses a spare session.
+ */
+export class Named {
+  sessions: Session[] = [];
+  readonly #doors: Doors;
+  readonly #settings: Settings;
+  /** The calls for one name get their places one at a time, and so in order. The first has the turn. */
+  readonly #lines = new Map<string, Set<() => void>>();
+  #closed = false;
+
+  constructor(doors: Doors, settings: Settings) {
+    this.#doors = doors;
+    this.#settings = settings;
+  }
+
+  stopAcquiring(): void {
+    this.#closed = true;
+    for (const session of this.sessions) session.holdings.refuse(closed());
+  }
+
+  async acquire(shard: string, wait: boolean, signal: AbortSignal | undefined): Promise<Grant> {
+    for (;;) {
+      try {
+        if (wait) return await this.#queue(shard, signal);
+        if (this.#lines.has(shard)) {
+          throw new DriftproofError("busy", `the shard ${JSON.stringify(shard)} is awaited by this client`);
+        }
+        return await this.#sessionFor(undefined).holdings.acquire(shard, false, signal);
+      } catch (error) {
+        if (!(error instanceof SessionEndedError) || signal?.aborted) throw error;
+      }
+    }
+  }
+
+  async #queue(shard: string, signal: AbortSignal | undefined): Promise<Grant> {
+    const line = this.#lines.get(shard) ?? new Set();
+    let begin = () => {};
+    const turn = new Promise<void>((resolve) => {
+      begin = resolve;
+    });
+    const passTurn = () => {
+      if (!line.delete(begin)) return;
+      const [first] = line;
+      if (first) first();
+      else this.#lines.delete(shard);
+    };
+    this.#lines.set(shard, line.add(begin));
+    try {
+      if (line.size > 1) await unlessAborted(turn, signal);
+      return await this.#sessionFor(shard).holdings.acquire(shard, true, signal, passTurn);
+    } finally {
+      passTurn();
+    }
+  }
+
+  /** Returns the first open session that neither holds the shard nor waits for it. */
+  #sessionFor(shard: string | undefined): Session {
+    if (this.#closed) throw closed();
+    const usable = this.sessions.filter(({ open }) => open);
+    const free = usable.find(({ holdings }) => shard === undefined || !holdings.claims(shard));
+    if (free) return free;
+    if (usable[0] && usable.length >= MOST_SESSIONS) return usable[0];
+    const session = new Session(this.#doors, this.#settings);
+    if (usable.length > 0) session.closeWhenIdle();
+    this.sessions = [...this.sessions.filter(({ finished }) => !finished), session];
+    return session;
+  }
+}
