@@ -43,6 +43,25 @@ func waitersOfOneClientKeepTheirPlaces(w *world) {
 	}
 }
 
+func aWaitersSessionIsClosedWhenIdle(w *world) {
+	const lease = longLease / 5
+	sessions := func() int {
+		status, err := w.client.Admin().Status(w.ctx)
+		w.must(err)
+		return int(status.Sessions)
+	}
+	d := w.driver(lease)
+	d.acquire("dock")
+	waiting := d.start(command{Op: "acquire", Shard: "dock", Wait: true})
+	w.await("the waiter has a session", func() bool { return sessions() == 2 })
+	d.do(command{Op: "release", Shard: "dock"})
+	waiting.succeeds()
+	time.Sleep(2*lease + time.Second)
+	d.append("dock", "", "a").succeeds() // it is not idle while it holds
+	d.do(command{Op: "release", Shard: "dock"})
+	w.await("that session is closed", func() bool { return sessions() == 1 })
+}
+
 func aReleaseAfterARevokeFreesTheShard(w *world) {
 	d := w.driver(time.Hour)
 	w.must(w.client.Admin().Revoke(w.ctx, "dock", d.acquire("dock").Token))

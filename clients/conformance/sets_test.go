@@ -55,7 +55,7 @@ func aStoppedSetHoldsUpNoOtherSettling(w *world) {
 	placed := sets.Balance(nil, []wire.SetID{0, 1})[:shards]
 	for set := range wire.SetID(2) {
 		for id := range shards {
-			if wire.SetID(placed[id]) == set {
+			if placed[id] == set {
 				unheard[id].fails("lost not_stored")
 			}
 		}

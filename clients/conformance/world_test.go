@@ -23,6 +23,7 @@ var rules = []struct {
 }{
 	{"NamedLeasesPassInTurn", single, namedLeasesPassInTurn},
 	{"WaitersOfOneClientKeepTheirPlaces", single, waitersOfOneClientKeepTheirPlaces},
+	{"AWaitersSessionIsClosedWhenIdle", single, aWaitersSessionIsClosedWhenIdle},
 	{"AReleaseAfterARevokeFreesTheShard", single, aReleaseAfterARevokeFreesTheShard},
 	{"BadAppendsTakeNoNumber", single, badAppendsTakeNoNumber},
 	{"ReadsAndTheFeedResume", single, readsAndTheFeedResume},
