@@ -97,6 +97,7 @@ func TestARunningClusterNamesAnOddFounderAndGoesOnWithoutIt(t *testing.T) {
 			c := startFounders(t, noSlip)
 			lease, err := c.client.Acquire(c.ctx, "s")
 			c.check(err)
+			c.awaitHealth() // a lease needs only two servers, and the third may still be unsure
 			odd := c.layout.Servers[0]
 			c.empty(odd)
 			c.found(odd, slip)
