@@ -121,7 +121,7 @@ func FuzzAnswer(f *testing.F) {
 				return err
 			})
 		case 7:
-			_ = node.Survey(ctx, 0, 0, func(Holding) {})
+			_ = node.Survey(ctx, 0, At{}, func(Holding) {})
 		}
 	})
 }

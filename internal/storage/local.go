@@ -97,12 +97,18 @@ func (h local) sharesHistory(at At) error {
 	if r, ok := l.runs.Next(at.Index - 1); ok && r.Through == at.Index && r.Digest == at.Digest {
 		return nil
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if i, found := slices.BinarySearchFunc(s.passed, at, func(a, b At) int { return cmp.Compare(a.Index, b.Index) }); found && s.passed[i] == at {
+	if s.hasPassed(at) {
 		return nil
 	}
 	return unavailable(fmt.Errorf("the asking server is at log entry %d, far behind this node or in another history", at.Index))
+}
+
+// hasPassed reports whether a verdict is among the latest of the node's ledger.
+func (s *set) hasPassed(at At) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i, found := slices.BinarySearchFunc(s.passed, at, func(a, b At) int { return cmp.Compare(a.Index, b.Index) })
+	return found && s.passed[i] == at
 }
 
 func (h local) reach(ctx context.Context, at At) (*set, error) {

@@ -17,7 +17,7 @@ import (
 // objectStates returns what a survey says of each archived run.
 func (n *node) objectStates() (states []ObjectState, _ error) {
 	var listed []run.Extent
-	err := n.remote.Survey(n.t.Context(), 0, 0, func(h Holding) {
+	err := n.remote.Survey(n.t.Context(), 0, At{}, func(h Holding) {
 		if h.Listed {
 			listed = append(listed, h.Extent)
 		}

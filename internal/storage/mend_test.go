@@ -57,7 +57,7 @@ func testBlockDamagedEverywhere(t *testing.T, version uint8) {
 	n := nodes[0]
 	must(t, n.net.Versions().Learn(version, ""))
 	held, unread := map[run.Span]bool{}, map[run.Span]bool{}
-	must(t, n.remote.Survey(t.Context(), 0, 0, func(h Holding) {
+	must(t, n.remote.Survey(t.Context(), 0, At{}, func(h Holding) {
 		for _, span := range h.Spans {
 			held[span] = held[span] || h.Extent == r.Extent && (h.Object != CopyUnread || version < unreadSince) // as an earlier release takes them
 			unread[span] = unread[span] || h.Object == CopyUnread
@@ -104,7 +104,7 @@ func TestANodeFindsTheDamageThatKeepsItsPeersFromCopyingARun(t *testing.T) {
 	n.voter.add(newMem(3), small)
 	n.until("it reports the damage", func() bool { return strings.Contains(n.problem(), r.Name()) })
 	damaged := false
-	must(t, n.remote.Survey(t.Context(), 0, 0, func(h Holding) { damaged = damaged || h.Object == CopyDamaged }))
+	must(t, n.remote.Survey(t.Context(), 0, At{}, func(h Holding) { damaged = damaged || h.Object == CopyDamaged }))
 	if !damaged {
 		t.Error("a survey misses it")
 	}

@@ -20,9 +20,9 @@ import (
 
 // Salvager is what a node does when some history is gone from every disk of its set.
 type Salvager interface {
-	// Survey yields what the node's own disk holds of a set, once it has the ledger through an index. It only lists the sealed
+	// Survey yields what the node's own disk holds of a set, once it has the asker's ledger through a verdict. It only lists the sealed
 	// runs that any other node could read as well. It may repeat itself, and call yield concurrently.
-	Survey(ctx context.Context, set wire.SetID, through uint64, yield func(Holding)) error
+	Survey(ctx context.Context, set wire.SetID, through At, yield func(Holding)) error
 	// SurveyRuns reads the listed runs, or those that have taken their place, and yields as Survey does. The list is in order.
 	SurveyRuns(ctx context.Context, set wire.SetID, listed []run.Extent, yield func(Holding)) error
 	// StandIn stores something in the place of a lost piece. It holds no event, and only tells feeds of the Spans' ends.
@@ -71,12 +71,17 @@ const (
 )
 
 // Survey implements Salvager.
-func (n *Node) Survey(ctx context.Context, id wire.SetID, through uint64, yield func(Holding)) error {
+func (n *Node) Survey(ctx context.Context, id wire.SetID, through At, yield func(Holding)) error {
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
 		// Under load the ledger is always a little behind the asker. If it stays so, surveyable says that.
-		_ = s.await(ctx, copyTimeout, func() bool { return s.known() >= through })
+		// After a vouch it may be of the history that was given up, whose runs have other events under the same numbers.
+		shared := func() bool { return through.Digest == 0 || s.hasPassed(through) }
+		_ = s.await(ctx, copyTimeout, func() bool { return s.known() >= through.Index && shared() })
+		if !shared() {
+			return unavailable(errors.New("it has not been given this leader's ledger"))
+		}
 		return s.attempt(ctx, func(l *layout) error {
-			runs, err := s.surveyable(ctx, through)
+			runs, err := s.surveyable(ctx, through.Index)
 			if err == nil {
 				err = s.noHeirWaits(ctx)
 			}
@@ -333,8 +338,8 @@ func parseHolding(b []byte) (h Holding, _ error) {
 }
 
 // Survey implements Salvager.
-func (r *Remote) Survey(ctx context.Context, id wire.SetID, through uint64, yield func(Holding)) error {
-	return r.survey(ctx, typeSurvey, varint.Append(nil, uint64(id), through), yield)
+func (r *Remote) Survey(ctx context.Context, id wire.SetID, through At, yield func(Holding)) error {
+	return r.survey(ctx, typeSurvey, varint.Append(nil, uint64(id), through.Index, through.Digest), yield)
 }
 
 // SurveyRuns implements Salvager.
@@ -374,7 +379,7 @@ func (n *Node) serveSalvage(ctx context.Context, c *rpc.Conn, t wire.Type, reque
 	// A caller that misses a frame has lost the connection, and so gets no result.
 	send := func(h Holding) { _ = c.Send(typeBytes, appendHolding(nil, h)) }
 	if t == typeSurvey {
-		return n.Survey(ctx, id, r.Next(), send)
+		return n.Survey(ctx, id, At{r.Next(), r.Next()}, send) // an earlier release sends no digest
 	}
 	var listed []run.Extent
 	for len(r.Rest) > 0 && !r.Bad {

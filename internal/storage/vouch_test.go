@@ -80,7 +80,7 @@ func TestASurveyWaitsForTheLedger(t *testing.T) {
 	n.apply()
 	h.grow(5)
 	surveyed := make(chan error)
-	go func() { surveyed <- n.remote.Survey(t.Context(), 0, h.last(), func(Holding) {}) }()
+	go func() { surveyed <- n.remote.Survey(t.Context(), 0, h.at(h.last()), func(Holding) {}) }()
 	select {
 	case err := <-surveyed:
 		t.Fatalf("a survey that is ahead of the ledger gave %v", err)
@@ -88,4 +88,19 @@ func TestASurveyWaitsForTheLedger(t *testing.T) {
 	}
 	n.apply()
 	must(t, <-surveyed)
+}
+
+func TestANodeWithTheLedgerOfAnotherHistoryIsNotSurveyed(t *testing.T) {
+	t.Parallel()
+	h := newHistory(7, 10)
+	n := newNode(t, h, newMem(1), small)
+	h.grow(20)
+	other := h.at(h.last())
+	other.Digest++
+	h.grow(200)
+	n.settle()
+	err := n.remote.Survey(t.Context(), 0, other, func(Holding) {})
+	if err == nil || !strings.Contains(err.Error(), "this leader's ledger") {
+		t.Errorf("the survey gave %v", err)
+	}
 }

@@ -46,7 +46,7 @@ func (inv *inventory) take(ctx context.Context, src query.Source, node func(*pb.
 		}
 	}
 	err := onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
-		return node(m).Survey(ctx, src.Set, src.At.Index, from(m))
+		return node(m).Survey(ctx, src.Set, src.At, from(m))
 	})
 	for shares := inv.share(); err == nil && len(shares) > 0; shares = inv.share() {
 		err = onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {

@@ -19,7 +19,7 @@ type shelf struct {
 	reads int
 }
 
-func (s *shelf) Survey(_ context.Context, _ wire.SetID, _ uint64, yield func(storage.Holding)) error {
+func (s *shelf) Survey(_ context.Context, _ wire.SetID, _ storage.At, yield func(storage.Holding)) error {
 	for i := range uint64(30) {
 		yield(storage.Holding{Extent: run.Extent{After: i, Through: i + 1}, Listed: true})
 	}
