@@ -21,7 +21,14 @@ func (c *historyCluster) post(method, request string, answer any) (ok bool) {
 }
 
 // A token's range is in the run in which it ended, and its events may be in an earlier one.
-func TestSettleFindsTheEventsOfATokenWhoseRangeWasLost(t *testing.T) {
+func TestSettleFindsTheEventsOfATokenWhoseRangeWasLost(t *testing.T) { settleAfterLoss(t, 1, "11") }
+
+func TestSettleCountsTheLostEventsOfATokenWhoseRangeWasLost(t *testing.T) {
+	settleAfterLoss(t, 0, "12")
+}
+
+// settleAfterLoss loses the run in which a token of stream 0 ended, and with it one event of some stream.
+func settleAfterLoss(t *testing.T, harmed int, wantEnd string) {
 	c := startHistoryCluster(t, nil)
 	c.options.FanIn = 1000
 	restart := func(meanwhile func()) {
@@ -46,9 +53,9 @@ func TestSettleFindsTheEventsOfATokenWhoseRangeWasLost(t *testing.T) {
 		c.leases[0], err = c.client.Acquire(c.ctx, streamName(0))
 		c.check(err)
 	}
-	regrant()
-	_, err := c.leases[1].Append(nil, []byte("lost"))
+	_, err := c.leases[harmed].Append(nil, []byte("lost"))
 	c.check(err)
+	regrant()
 	c.check(c.client.Admin().Erase(c.ctx))
 	for range 2 {
 		_, err = c.leases[0].Append(nil, []byte("later"))
@@ -71,7 +78,7 @@ func TestSettleFindsTheEventsOfATokenWhoseRangeWasLost(t *testing.T) {
 	c.until("the token is settled", func() bool {
 		return c.post("Settle", fmt.Sprintf(`{"leases": [{"shardId": 0, "token": %d}]}`, token), &answer)
 	})
-	if end := answer.Settlements[0].End; end != "11" {
-		t.Errorf("the token stored events 1 to 10, and its end is %q", end)
+	if end := answer.Settlements[0].End; end != wantEnd {
+		t.Errorf("the token's end is %q, not %s", end, wantEnd)
 	}
 }

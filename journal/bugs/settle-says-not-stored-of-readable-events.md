@@ -14,7 +14,7 @@ A token's range is only in the run in which it ended, and a stand-in has no rang
 
 ## Fix
 
-If no run has a range, the server searches the stream's events for the token, back from the end. So the answer covers every event that can be read. It may still leave out events that were lost or trimmed, and a block's count of saves.
+If no run has a range, the server searches the stream's events for the token, back from the end. So the answer covers every event that can be read. If the very next token's range is known, the token ended where that one began, so the answer covers its lost events too. Otherwise it may leave out events that were lost or trimmed, and a block's count of saves: nothing records any longer which token stored them.
 
 ## Cost
 
@@ -22,4 +22,4 @@ Settling an old token that stored nothing also reads a few events, unless it is 
 
 ## Test
 
-`TestSettleFindsTheEventsOfATokenWhoseRangeWasLost` in `internal/server`.
+`TestSettleFindsTheEventsOfATokenWhoseRangeWasLost` and `TestSettleCountsTheLostEventsOfATokenWhoseRangeWasLost` in `internal/server`.

@@ -28,7 +28,12 @@ func (a Call) endOf(ctx context.Context, s stream, token wire.Token) (wire.Range
 	if after.First == max(before.End, 1) {
 		return wire.Range{}, nil
 	}
-	return a.endOfEvents(ctx, s, token)
+	stored, err := a.endOfEvents(ctx, s, token)
+	// Its last events may be lost too. If it stored any, it ended where the very next token began.
+	if after.Token == token+1 && (stored.End != 0 || before.Token+1 == token) {
+		stored.Token, stored.End = token, after.First
+	}
+	return stored, err
 }
 
 // lastEnded returns the range with the highest token up to a given one, or the zero Range.
