@@ -79,7 +79,7 @@ func replaceLastCopy(t *testing.T) (_ *historyCluster, stopped *local.Node) {
 	c.check(err)
 	c.start(stopped)
 	c.options.Bucket = bucket
-	c.until("a run is archived", func() bool { return len(c.files(c.holders[0], "*.index")) > 0 || c.write(10) != nil })
+	c.archiveRuns(1, c.holders[:1])
 	index := filepath.Base(c.files(c.holders[0], "*.index")[0])
 	whole := strings.TrimSuffix(index, "index") + "run"
 	c.until("only one node has all of it", func() bool { return len(c.files(c.holders[1], index)) > 0 && len(c.files(stopped, whole)) > 0 })

@@ -171,10 +171,14 @@ func TestABlockThatIsDamagedEverywhereCostsItsStreamNoEarlierEvent(t *testing.T)
 	c.addBackup(newBucket(t, t.TempDir()))
 }
 
-// archiveRuns appends until every node that is up has so many archived runs, and returns the names of their objects.
+// archiveRuns appends until the first so many runs of some nodes are archived, and returns the names of their objects.
 func (c *historyCluster) archiveRuns(count int, nodes []*local.Node) (objects []string) {
 	for _, n := range nodes {
-		c.until("the runs are archived", func() bool { return len(c.files(n, "*.index")) >= count || c.write(10) != nil })
+		c.until("the runs are archived", func() bool {
+			first := c.files(n, "0*-L*")
+			done := len(first) >= count && !slices.ContainsFunc(first[:count], func(name string) bool { return filepath.Ext(name) != ".index" })
+			return done || c.write(10) != nil
+		})
 	}
 	for _, index := range c.files(nodes[0], "*.index") {
 		objects = append(objects, "set1-"+strings.TrimSuffix(filepath.Base(index), "index")+"run")
