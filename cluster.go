@@ -284,9 +284,9 @@ func (a Admin) FindLoss(ctx context.Context) (Loss, error) {
 	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_FIND_LOSS)
 }
 
-// AcceptLoss gives up the events that are gone from every disk of their set, so that the set goes on. Events that were lost
-// before they were sealed usually leave a gap, at which a read ends with a TrimmedError. Otherwise it trims the stream through its
-// last lost event: that deletes the earlier ones too. It fails with ErrRefused if it would give up more than this leader's last
+// AcceptLoss gives up the events that are gone from every disk of their set, so that the set goes on. They usually leave a gap, at which
+// a read ends with a TrimmedError. The streams in Loss.Trimmed are trimmed instead, which deletes any earlier
+// events too. It fails with ErrRefused if it would give up more than this leader's last
 // FindLoss has listed. If it fails, call FindLoss and then AcceptLoss again.
 func (a Admin) AcceptLoss(ctx context.Context) (Loss, error) {
 	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS)

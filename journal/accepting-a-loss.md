@@ -32,4 +32,4 @@ The whole-node simulation ends about a sixth of its seeds with such a loss, and 
 ## What it does not do
 
 A lost run's token ranges are gone too, so a worker that still asks about an append from that time may hear that it was not stored. A run that is damaged on every node was given up whole,
-and [is now mended](bugs/accept-loss-deletes-events-with-sound-copies.md). A lost bundle [now leaves a gap](bugs/old-log-commits-an-entry-with-no-bundle.md). A lost object in the archive was not found at first: see [archive-checks](archive-checks.md). The survey reads every index, and has not been timed on a large history.
+and [is now mended](bugs/accept-loss-deletes-events-with-sound-copies.md). A lost bundle [now leaves a gap](bugs/old-log-commits-an-entry-with-no-bundle.md), and [so do sealed events](bugs/accept-loss-trims-streams-whose-lost-events-were-sealed.md). A lost object in the archive was not found at first: see [archive-checks](archive-checks.md). The survey reads every index, and has not been timed on a large history.

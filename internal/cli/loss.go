@@ -13,7 +13,7 @@ type acceptLossCmd struct {
 func (acceptLossCmd) Help() string {
 	return `Use it only if most of a set's disks are lost for good, and the status says that a bundle or a run is missing. Every node must be running, if need be on an empty folder, unless ` + "`set replace`" + ` is replacing it.
 
-Events that were not yet sealed usually leave a gap, which readers are told of as if it had been trimmed. For any other loss, the stream is trimmed through its last lost event, which deletes its earlier events too. Run it first without --accept-risk: it lists which streams those are, and the leader then refuses to give up more. It reads the index of all history, and has no timeout.
+Lost events usually leave a gap, which readers are told of as if it had been trimmed. Some streams are trimmed through their last lost event instead, which deletes any earlier events too. Run it first without --accept-risk: it lists which streams those are, and the leader then refuses to give up more. It reads the index of all history, and has no timeout.
 
 Example:
 

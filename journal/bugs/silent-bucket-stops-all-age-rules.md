@@ -14,7 +14,7 @@ One sweep served all age limits, and waited for the archived block. It then rest
 
 ## Fix
 
-Each age limit has a sweep of its own, and past eight the longest share one. Such a sweep rests for at most a 32nd of its limit, or 5 s. A short timeout for archived blocks would have kept a slow bucket from ever answering. Size limits still share one sweep, which promises no time.
+Each age limit has a sweep of its own, and past eight the longest share one. Such a sweep rests for at most a 32nd of its limit, or 5 s. A short timeout for archived blocks would have kept a slow bucket from ever answering. Size limits still share one sweep, so a silent bucket can delay them by some minutes.
 
 ## Cost
 
