@@ -156,8 +156,10 @@ func TestABlockThatIsDamagedEverywhereCostsItsStreamNoEarlierEvent(t *testing.T)
 	c.until("the damage is found everywhere", func() bool {
 		reading, cancel := context.WithTimeout(c.ctx, time.Second)
 		defer cancel()
-		for range c.client.Read(reading, "harmed", driftproof.ReadOptions{From: 2}) {
-			break
+		for _, err := range c.client.Read(reading, "harmed", driftproof.ReadOptions{From: 2}) {
+			if err != nil {
+				break // it has met the damage
+			}
 		}
 		return c.findLoss().Streams > 0
 	})

@@ -90,3 +90,22 @@ func TestANodeThatComesBackWithLostRunsTakesTheirStandIn(t *testing.T) {
 		return back.runs()[0].Extent == lost
 	})
 }
+
+func TestAnIndexWhoseObjectHasBeenReplacedShowsNoLoss(t *testing.T) {
+	t.Parallel()
+	h, bucket, r := newHistory(1, 40), archive.Folder{FS: newMem(9)}, new(record)
+	nodes := setWith(t, h, bucket, bucket)
+	leader, behind := nodes[0], nodes[1]
+	must(t, leader.tryArchive(r, true))
+	must(t, behind.tryArchive(r, false))
+	h.trimSome()
+	leader.settle()
+	leader.reclaim(true)
+	must(t, leader.tryArchive(r, true))
+	if slices.Equal(leader.runs(), behind.runs()) {
+		t.Fatal("no object was replaced")
+	}
+	if states, err := behind.objectStates(); err != nil || slices.Contains(states, ObjectMissing) {
+		t.Errorf("a survey gave %v, %v", states, err)
+	}
+}

@@ -130,6 +130,17 @@ func (ar *archiver) stateOfObject(ctx context.Context, r catalog.Run, archived c
 	return NotArchived, nil
 }
 
+// isStale reports whether an index's object is not needed, since the archive has a committed run in its place. The node may have
+// been unable to store that one's index. Such an index shows neither a loss nor a copy.
+func (ar *archiver) isStale(ctx context.Context, r catalog.Run, state ObjectState, archived catalog.Runs) (bool, error) {
+	a, ok := archived.Next(r.After)
+	if !r.Archived || state == ObjectFound || !ok || !a.Supersedes(r.Info) {
+		return false, nil
+	}
+	state, err := ar.objectState(ctx, ar.find(ctx, a.Info))
+	return state == ObjectFound, err
+}
+
 func isObjectDamage(err error) bool {
 	return errors.Is(err, run.ErrDamaged) || errors.Is(err, archive.ErrShort)
 }

@@ -185,6 +185,8 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	h := Holding{Extent: r.Extent, Sum: r.Sum}
 	if h.Object, err = s.archiver.stateOfObject(ctx, r, archived); err != nil {
 		return err
+	} else if stale, err := s.archiver.isStale(ctx, r, h.Object, archived); stale || err != nil {
+		return err
 	}
 	// A whole copy that cannot take a lost object's place is as good as a damaged one: its events can be saved from it.
 	damaged := !r.Archived && (s.anySuspect(catalog.Runs{r}) || s.knowsUnread() && (h.Object == ObjectMissing || h.Object == ObjectDamaged))

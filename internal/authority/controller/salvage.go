@@ -199,7 +199,6 @@ func (c *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, err
 // survey adds what the nodes hold now to v, and works out afresh what is lost. The streams are those of the first call.
 func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 	var verdicts [][]*pb.Verdict
-	var archived [][]string
 	if _, err := c.server.ViewAs(s, func(m *state.Machine) error {
 		if v.sources == nil {
 			v.ends, v.held, v.freed = make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards()), make([]wire.Seq, m.Shards())
@@ -212,10 +211,7 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 		}
 		v.sources = without(v.absent, query.AllSources(m))
 		for _, src := range v.sources {
-			verdicts, archived = append(verdicts, m.Verdicts(src.Set, 0)), append(archived, ArchivedRuns(m, src.Set))
-			if runs := storage.CountingRuns(archived[src.Set]); len(runs) > 0 {
-				v.readable.archived[src.Set] = runs[len(runs)-1].Through
-			}
+			verdicts, v.readable.archived[src.Set] = append(verdicts, m.Verdicts(src.Set, 0)), storage.CountingRuns(ArchivedRuns(m, src.Set))
 		}
 		return nil
 	}); err != nil {
@@ -241,11 +237,14 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 	}
 	v.lost, v.holes = nil, map[wire.ShardID]wire.Seq{}
 	v.gone = slices.Clone(v.freed) // an object that is missing now may be found the next time
+	for set := range v.sources {
+		v.sets[set].dropStale(v.readable.archived[set])
+	}
 	v.noteLostObjects()
 	for set, src := range v.sources {
 		found := &v.sets[set]
 		v.findLost(src, found.extents(), found.bundles, verdicts[set])
-		for _, info := range storage.CountingRuns(archived[set]) {
+		for _, info := range v.readable.archived[set] {
 			if !found.objects.goneWhole(info.Extent, len(sets.Nodes(src.State))) && slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.Set && p.After < info.Through && info.After < p.Through }) {
 				return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the archive has the run %s, which the nodes of set %d have yet to fetch", info.Name(), set)
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
@@ -106,6 +107,14 @@ func (c *Controller) showDamage(ctx context.Context, src query.Source, o *survey
 			return nil
 		})
 	}
+}
+
+// dropStale forgets the objects that have been merged into a committed run which a node has read. That one alone says what is lost.
+func (inv *inventory) dropStale(committed catalog.Runs) {
+	maps.DeleteFunc(inv.objects.unread, func(extent run.Extent, _ map[spanID]bool) bool {
+		a, _ := committed.Next(extent.After)
+		return a.Extent != extent && a.Covers(extent) && inv.read[runID{a.Extent, a.Sum}]
+	})
 }
 
 // goneWhole reports whether each of so many nodes has neither a run's object nor its index.

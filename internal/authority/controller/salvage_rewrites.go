@@ -8,6 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
@@ -18,19 +19,20 @@ import (
 type readable struct {
 	// firsts has each stream's first kept number, and lowest that of its first kept event that some node can read, or 0.
 	firsts, lowest []wire.Seq
-	// archived has, by set, how far its committed runs go. copies are the events from before there that are on some disk.
-	archived [sets.Max]uint64
+	// archived has, by set, its committed runs. copies are those runs' events that are also on some disk, or in an earlier object.
+	archived [sets.Max]catalog.Runs
 	copies   []run.Span
 }
 
 func (r *readable) note(set wire.SetID, h storage.Holding) {
 	onDisk := h.Object == storage.NotArchived || h.Object == storage.CopyDamaged
+	a, covered := r.archived[set].Next(h.After)
 	for _, span := range h.Spans {
 		if id := span.Shard; (onDisk || h.Object == storage.ObjectFound) && !span.Trimmed && int(id) < len(r.firsts) && span.End > r.firsts[id] {
 			if span.First = max(span.First, r.firsts[id]); r.lowest[id] == 0 || span.First < r.lowest[id] {
 				r.lowest[id] = span.First
 			}
-			if onDisk && h.After < r.archived[set] {
+			if covered && (onDisk || a.Extent != h.Extent) {
 				r.copies = append(r.copies, span)
 			}
 		}
