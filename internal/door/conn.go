@@ -2,6 +2,7 @@ package door
 
 import (
 	"cmp"
+	"container/list"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -25,8 +26,8 @@ const (
 	pageBacklog   = 16 << 20
 	smallPage     = 1 << 10
 	maxUnanswered = 32768
-	// A client must say hello, and later finish each frame that it begins and take what is written
-	// to it, within these times.
+	// A client must say hello within the first time. Later it must not stall for the second, in a frame that it
+	// has begun or in taking what is written to it.
 	helloBeats = 10 * beatsPerSecond
 	frameBeats = 60 * beatsPerSecond
 	// lingerAfterRefusal is how long a refused client gets to read why.
@@ -45,11 +46,12 @@ type conn struct {
 	key     *pb.Key // set by the handshake
 	full    error   // the refusal, if it came while the door was full
 
-	dropAt     atomic.Int64 // the beat by which the frame being read must be whole, or 0
+	dropAt     atomic.Int64 // the beat by which more of the frame being read must come, or 0
 	unanswered atomic.Int32 // requests
 	load       load
 
 	welcomed    bool                     // guarded by Door.mu
+	keyless     *list.Element            // its place in Door.keyless; likewise
 	askedToMove bool                     // likewise
 	writes      uint64                   // the outbox's count; guarded by Door.mu
 	wroteAt     int64                    // the last beat in which it had risen or nothing was to write; likewise
@@ -57,10 +59,12 @@ type conn struct {
 	gone        bool                     // guarded by sessions.mu
 
 	// These are the reader's.
-	phase  phase
-	tellAt int64            // the beat from which the client is told that the frame being read is still arriving
-	next   *frame           // one that was too slow to handle in a round
-	parsed []bundler.Tagged // scratch space
+	phase   phase
+	tellAt  int64  // the beat from which the client is told that the frame being read is still arriving
+	next    *frame // one that was too slow to handle in a round
+	inRound bool
+	// releaseRoom is set while a large frame has room.
+	releaseRoom func()
 }
 
 func newConn(d *Door, raw net.Conn) *conn {
@@ -69,7 +73,7 @@ func newConn(d *Door, raw net.Conn) *conn {
 		c.paced = &pacedConn{Conn: raw, handshakes: d.handshakes}
 		c.stream = socket.Secure(c.paced, tls.Server, d.cfg.TLS)
 	}
-	c.frames, c.out = wire.NewReader(c), wire.NewOutbox(c.stream, maxUnread)
+	c.frames, c.out = wire.NewReader(c), wire.NewSharedOutbox(c.stream, maxUnread)
 	c.appends = d.bundler.NewConn(c.out)
 	c.dropAt.Store(d.beats.Load() + helloBeats)
 	return c
@@ -84,16 +88,17 @@ func (c *conn) Read(p []byte) (int, error) {
 	}
 	n, err := c.stream.Read(p)
 	if n > 0 && c.frames.Buffered() > 0 {
-		c.tellOfProgress()
+		c.noteProgress()
 	}
 	return n, err
 }
 
-// tellOfProgress keeps a client on a slow link from taking the door for silent, and sending its frame again for ever.
-func (c *conn) tellOfProgress() {
+// noteProgress keeps either end of a slow link from taking the other for silent, so that a frame is not sent again for ever.
+func (c *conn) noteProgress() {
 	if now := c.door.beats.Load(); c.tellAt != 0 && now >= c.tellAt { // it is 0 during the handshake
 		c.tellAt = now + 1
-		c.out.Send(wire.TypeProbed, wire.Probed{HasLeader: c.door.InTouch(), HoldsAppends: true, Receiving: true}.AppendTo)
+		c.dropAt.Store(now + frameBeats)
+		c.sayReceiving()
 	}
 }
 
@@ -149,7 +154,7 @@ func (c *conn) handshake() error {
 	if c.key, err = d.Authenticate(ctx, hello.GetKey()); err != nil {
 		return err
 	}
-	c.frames.Limit = maxClientFrame
+	c.frames.Limit, c.frames.Admit = maxClientFrame, c.awaitRoom
 	d.greet(c)
 	return nil
 }
@@ -174,10 +179,11 @@ func (c *conn) onAppends(body []byte) error {
 	}
 	size, binding := len(body), wire.BindingOf(c.key)
 	c.load.taken.Add(uint64(size))
-	c.parsed = c.parsed[:0]
+	parsed := bundler.NewScratch()
+	defer parsed.Free()
 	for len(body) > 0 {
-		c.parsed = append(c.parsed, bundler.Tagged{})
-		t := &c.parsed[len(c.parsed)-1]
+		*parsed = append(*parsed, bundler.Tagged{})
+		t := &(*parsed)[len(*parsed)-1]
 		var err error
 		if t.Tag, t.Coded, body, err = wire.ParseTagged(body, &t.Append); err != nil {
 			return err
@@ -188,7 +194,7 @@ func (c *conn) onAppends(body []byte) error {
 		t.Secret = t.Secret.Bound(binding)
 		size += t.Events() * bundler.EventCost
 	}
-	c.appends.Add(c.parsed, size)
+	c.appends.Add(*parsed, size)
 	return nil
 }
 

@@ -4,6 +4,7 @@
 package door
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/door/upstream"
@@ -80,6 +83,7 @@ type Door struct {
 	bundler                   *bundler.Bundler
 	claims                    claims
 	unread                    unreadPages
+	frameRoom                 frameRoom
 	keys                      *keys
 	sessions                  sessions
 	passes                    datagram.Issuer
@@ -90,7 +94,8 @@ type Door struct {
 
 	mu        sync.Mutex
 	conns     map[*conn]struct{}
-	overflow  []*conn // those of conns that came while the door was full, oldest first
+	overflow  []*conn   // those of conns that came while the door was full, oldest first
+	keyless   list.List // those of the others that speak HTTP and have shown no key, oldest first
 	welcome   *pb.Welcome
 	slowDoors []string
 	// toldSpreadMs is the least spread that a client may have been told last.
@@ -101,6 +106,7 @@ type Door struct {
 // Start links a door to the servers. Call Serve to take clients.
 func Start(cfg Config) *Door {
 	d := &Door{cfg: cfg, conns: map[*conn]struct{}{}, maxConns: connectionLimit()}
+	d.frameRoom.all = semaphore.NewWeighted(maxArriving)
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	if cfg.TLS != nil {
 		d.cfg.TLS, d.handshakes = pacedTLS(cfg.TLS), newHandshakes(cfg)

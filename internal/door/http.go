@@ -1,6 +1,9 @@
 package door
 
-import "net"
+import (
+	"net"
+	"sync"
+)
 
 // isHTTP tells the two protocols of a door's port apart. HTTP/1 and HTTP/2 both begin with a word
 // in capitals, and a frame with its version, which is a small number.
@@ -9,8 +12,9 @@ func isHTTP(first []byte) bool { return 'A' <= first[0] && first[0] <= 'Z' }
 // httpConn gives back the bytes that were read to tell.
 type httpConn struct {
 	net.Conn
-	read []byte
-	full error // see Full
+	read  []byte
+	of    *conn
+	keyed sync.Once
 }
 
 // NetConn returns the connection beneath.

@@ -31,7 +31,7 @@ func (c *conn) serve() {
 	}
 	if err == nil && isHTTP(first) {
 		c.dropAt.Store(0)
-		c.door.serveHTTP(&httpConn{Conn: c.stream, read: first, full: c.full})
+		c.door.serveHTTP(c.asHTTP(first))
 		_ = c.raw.Close()
 		c.end()
 		return
@@ -75,12 +75,15 @@ func (f frame) isQuick() bool {
 
 // read implements socket.Reader. Without the poller, it returns when the connection has ended.
 func (c *conn) read(inRound bool) (leave bool) {
-	for c.phase == serving {
+	for c.inRound = inRound; c.phase == serving; {
 		var f frame
 		if c.next != nil {
 			f, c.next = *c.next, nil
 		} else if f.kind, f.body, f.err = c.frames.Next(); errors.Is(f.err, socket.ErrDrained) {
+			c.frames.Rest()
 			return false
+		} else if errors.Is(f.err, errMustLeave) {
+			return true
 		}
 		if inRound && !f.isQuick() {
 			c.next = new(f)
@@ -89,7 +92,7 @@ func (c *conn) read(inRound bool) (leave bool) {
 		if f.err == nil {
 			f.err = c.handleFrame(f.kind, f.body)
 		}
-		switch {
+		switch c.leaveRoom(); {
 		case f.err == nil:
 			c.dropAt.Store(0)
 		case inRound:

@@ -22,7 +22,8 @@ func connectionLimit() int {
 	return max(files-spareFiles, files/4)
 }
 
-// admit counts a new connection, with d.mu held. Past the door's limit it joins the overflow, where it
+// admit counts a new connection, with d.mu held. Past the door's limit it takes the place of the oldest that speaks HTTP and
+// has shown no key, since those can stay for ever. If there is none it joins the overflow, where it
 // is told that the door is full, or has a health probe answered. Either is quick, so when the overflow
 // is full too the oldest there gives way, and idle connections cannot keep a probe out.
 func (d *Door) admit(c *conn) {
@@ -31,30 +32,74 @@ func (d *Door) admit(c *conn) {
 	if len(d.conns)-len(d.overflow) <= d.maxConns {
 		return
 	}
+	if oldest := d.keyless.Front(); oldest != nil {
+		d.evict(oldest.Value.(*conn))
+		return
+	}
 	c.full = pb.DoorFull(d.cfg.Addr, d.maxConns)
 	if d.overflow = append(d.overflow, c); len(d.overflow) > min(spareFiles/4, d.maxConns) {
-		oldest := d.overflow[0]
-		_ = oldest.raw.Close()
-		d.forget(oldest)
+		d.evict(d.overflow[0])
 	}
+}
+
+func (d *Door) evict(c *conn) {
+	_ = c.raw.Close()
+	d.forget(c)
 }
 
 // forget undoes admit, with d.mu held.
 func (d *Door) forget(c *conn) {
 	delete(d.conns, c)
+	d.unlistKeyless(c)
 	d.bundler.SetConnections(len(d.conns))
 	if c.full != nil {
 		d.overflow = slices.DeleteFunc(d.overflow, func(other *conn) bool { return other == c })
 	}
 }
 
+func (d *Door) unlistKeyless(c *conn) {
+	if c.keyless != nil {
+		d.keyless.Remove(c.keyless)
+		c.keyless = nil
+	}
+}
+
+// asHTTP returns the connection for the HTTP side, given the bytes that were read from it.
+func (c *conn) asHTTP(read []byte) *httpConn {
+	c.door.mu.Lock()
+	defer c.door.mu.Unlock()
+	if c.full == nil {
+		c.keyless = c.door.keyless.PushBack(c)
+	}
+	return &httpConn{Conn: c.stream, read: read, of: c}
+}
+
+// ShowedKey lets the connection of an HTTP request keep its place. ctx comes from WithConn.
+func ShowedKey(ctx context.Context) {
+	if c := httpConnOf(ctx); c != nil {
+		c.keyed.Do(func() {
+			d := c.of.door
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.unlistKeyless(c.of)
+		})
+	}
+}
+
 // Full returns the refusal for an HTTP request whose connection came while the door was full, or nil.
 // ctx comes from WithConn.
 func Full(ctx context.Context) error {
+	if c := httpConnOf(ctx); c != nil {
+		return c.of.full
+	}
+	return nil
+}
+
+func httpConnOf(ctx context.Context) *httpConn {
 	for c := ctx.Value(connInContext{}); ; {
 		switch conn := c.(type) {
 		case *httpConn:
-			return conn.full
+			return conn
 		case interface{ NetConn() net.Conn }:
 			c = conn.NetConn()
 		default:

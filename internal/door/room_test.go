@@ -1,6 +1,7 @@
 package door
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -82,4 +83,34 @@ func (c hangsUp) Read(p []byte) (int, error) {
 		_ = c.Close()
 	}
 	return c.Conn.Read(p)
+}
+
+func TestConnectionsThatShowNoKeyGiveWayAtAFullDoor(t *testing.T) {
+	r := newRig(t)
+	served := make(chan struct{})
+	r.door.mu.Lock()
+	r.door.maxConns = 3
+	r.door.serveHTTP = func(c net.Conn) {
+		first := make([]byte, 1)
+		if must(c.Read(first)); first[0] == 'P' {
+			ShowedKey(WithConn(t.Context(), c))
+		}
+		served <- struct{}{}
+		_, _ = io.Copy(c, c)
+	}
+	r.door.mu.Unlock()
+	var keyed *client
+	for _, method := range []string{"P", "G", "G"} {
+		c := r.connect()
+		must(io.WriteString(c, method))
+		<-served
+		keyed = cmp.Or(keyed, c)
+	}
+	r.greet()
+	r.greet()
+	must(io.WriteString(keyed, "x"))
+	must(keyed.Read(make([]byte, 1)))
+	late := r.connect()
+	late.send(wire.TypeHello, nil)
+	late.expect(wire.TypeError)
 }

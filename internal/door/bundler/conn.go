@@ -1,6 +1,10 @@
 package bundler
 
-import "github.com/driftproof/driftproof/internal/net/wire"
+import (
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
 
 // Conn is one connection's appends, by set. Only the goroutine that reads the connection uses it.
 type Conn struct {
@@ -17,7 +21,22 @@ func (s *Bundler) NewConn(out *wire.Outbox) Conn { return Conn{bundler: s, out: 
 
 type setSender struct {
 	Sender
-	part []Tagged // scratch space
+	part *Scratch // during Add
+}
+
+// Scratch holds appends while a frame is handled. Connections share these, since each may have a large frame once.
+type Scratch []Tagged
+
+var scratches = sync.Pool{New: func() any { return new(Scratch) }}
+
+// NewScratch returns an empty Scratch.
+func NewScratch() *Scratch { return scratches.Get().(*Scratch) }
+
+// Free ends the use of a Scratch.
+func (s *Scratch) Free() {
+	clear(*s) // they point into the frame
+	*s = (*s)[:0]
+	scratches.Put(s)
 }
 
 // Add gives the appends of one frame of the given size to their sets' queues, and acknowledges those that are turned back.
@@ -32,18 +51,23 @@ func (c *Conn) Add(appends []Tagged, size int) {
 	}
 	for i := range appends {
 		s := c.bySet[l.SetOf(appends[i].Shard)]
-		s.part, size = append(s.part, appends[i]), size-len(appends[i].Coded)
+		if s.part == nil {
+			s.part = NewScratch()
+		}
+		*s.part, size = append(*s.part, appends[i]), size-len(appends[i].Coded)
 	}
 	for set, s := range c.bySet {
-		if len(s.part) == 0 {
+		if s.part == nil {
 			continue
 		}
-		share := 1 + size*len(s.part)/len(appends)
-		for i := range s.part {
-			share += len(s.part[i].Coded)
+		part := *s.part
+		share := 1 + size*len(part)/len(appends)
+		for i := range part {
+			share += len(part[i].Coded)
 		}
-		s.offer(l.queues[set], s.part, share)
-		s.part = s.part[:0]
+		s.offer(l.queues[set], part, share)
+		s.part.Free()
+		s.part = nil
 	}
 }
 

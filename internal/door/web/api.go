@@ -30,7 +30,7 @@ func newAPI(s service) http.Handler {
 	}
 	return sparingRenewals(
 		authenticated(s.door.AuthenticateRenewal, s.checked(handler(freeBodyBytes))),
-		authenticated(s.door.Authenticate, s.checked((&bodyBudget{limit: maxBodiesBytes}).guard(handler(maxRequestBytes)))))
+		authenticated(s.door.Authenticate, s.checked((&bodyBudget{limit: maxBodiesBytes}).guard(s.clock, handler(maxRequestBytes)))))
 }
 
 // checked explains a newcomer's first mistakes. Connect answers them with a bare status, or with one that invites a retry.

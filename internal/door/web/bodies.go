@@ -4,37 +4,37 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"sync/atomic"
+	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (
-	// maxBodiesBytes bounds the bodies of all calls that are being read or answered.
 	maxBodiesBytes = 256 << 20
 	// A body's first bytes are free, so that small calls pass however many large appends wait. They
 	// cost less than the call's goroutine.
 	freeBodyBytes = 2 << 10
 	// maxInflation is the most that gzip makes of one byte.
 	maxInflation = 1032
+	// bodySilence is how long a client may send nothing in the middle of a body, or between a stream's requests.
+	bodySilence = time.Minute
 )
 
-// bodyBudget counts bytes as they arrive, so a client that announces a large body and sends none
-// holds nothing. It refuses a call and never makes one wait: half-read bodies could wait for each other.
-type bodyBudget struct {
-	limit int64
-	used  atomic.Int64
-}
-
-func (b *bodyBudget) guard(next http.Handler) http.Handler {
+// guard counts a body's bytes as they arrive, so a client that announces a large one and sends none holds nothing.
+func (b *bodyBudget) guard(clk clock.Clock, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body := &countedBody{ReadCloser: r.Body, budget: b, reply: w, weight: 1}
+		body := &countedBody{ReadCloser: r.Body, budget: b, holder: holder{r.RemoteAddr, keyOf(r.Context()).GetId()}, reply: w, weight: 1, clock: clock.Steady(clk)}
+		body.deadline = body.clock.Wall().Add(bodySilence + time.Second) // about the server's own
 		for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
 			if coding := r.Header.Get(header); coding != "" && coding != "identity" {
 				body.weight = maxInflation
 			}
 		}
-		defer func() { b.used.Add(-body.charged) }()
+		defer func() { b.add(body.holder, -body.charged) }()
 		counted := r.WithContext(context.WithValue(r.Context(), bodyInContext{}, body))
 		counted.Body = body
 		next.ServeHTTP(w, counted)
@@ -43,10 +43,15 @@ func (b *bodyBudget) guard(next http.Handler) http.Handler {
 
 type countedBody struct {
 	io.ReadCloser
-	budget                *bodyBudget
-	reply                 http.ResponseWriter
-	weight, read, charged int64
-	items                 int64 // the wire.ItemCost of what was read
+	budget *bodyBudget
+	holder holder
+	reply  http.ResponseWriter
+	// size is the most that the present message can come to, at weight bytes for each that is read.
+	weight, size, charged int64
+
+	clock    clock.Clock
+	deadline time.Time
+	ended    bool
 }
 
 type bodyInContext struct{}
@@ -55,32 +60,46 @@ type bodyInContext struct{}
 // charged until release is called.
 func (c *countedBody) endMessage() (release func()) {
 	charged := c.charged
-	c.read, c.items, c.charged = 0, 0, 0
-	return func() { c.budget.used.Add(-charged) }
+	c.size, c.charged = 0, 0
+	return func() { c.budget.add(c.holder, -charged) }
 }
 
 func (c *countedBody) Read(p []byte) (int, error) {
+	// The server's own deadline is for the whole body. Moving it is costly, so that is done once a second.
+	// After the body's end it would cut off the reply.
+	if now := c.clock.Wall(); !c.ended && c.deadline.Sub(now) < bodySilence {
+		c.deadline = now.Add(bodySilence + time.Second)
+		if err := http.NewResponseController(c.reply).SetReadDeadline(c.deadline); err != nil {
+			return 0, err
+		}
+	}
 	n, err := c.ReadCloser.Read(p)
-	c.read += int64(n)
-	if refusal := c.charge(); refusal != nil {
+	if c.ended = err != nil; n == 0 {
+		return 0, err
+	}
+	// Connect keeps no more than maxRequestBytes of a body, however long it is.
+	if refusal := c.chargeFor(min(c.size+int64(n)*c.weight, maxRequestBytes)); refusal != nil {
 		return 0, refusal
 	}
 	return n, err
 }
 
-func (c *countedBody) addItems(cost int64) error {
-	c.items += cost
-	return c.charge()
-}
-
-func (c *countedBody) charge() error {
-	// Connect keeps no more than maxRequestBytes of a body, however long it is.
-	more := min(c.read*c.weight, maxRequestBytes) + c.items - freeBodyBytes - c.charged
-	if more <= 0 {
+// chargeDecoded charges a request for its items, and a compressed one for no more than it turned out to be.
+func chargeDecoded(ctx context.Context, req proto.Message) error {
+	body, counted := ctx.Value(bodyInContext{}).(*countedBody)
+	if !counted {
 		return nil
 	}
-	c.charged += more
-	if c.budget.used.Add(more) > c.budget.limit {
+	size := body.size
+	if body.weight > 1 {
+		size = int64(proto.Size(req))
+	}
+	return body.chargeFor(size + int64(wire.ItemCost(req)))
+}
+
+func (c *countedBody) chargeFor(size int64) error {
+	more := max(size-freeBodyBytes, 0) - c.charged
+	if c.size, c.charged = size, c.charged+more; !c.budget.add(c.holder, more) {
 		return connectError(pb.Errorf(pb.Code_CODE_UNAVAILABLE,
 			"the door is working on %d MiB of HTTP requests: send this one again unchanged, or add a gateway", c.budget.limit>>20))
 	}

@@ -36,17 +36,9 @@ func (d decoding) admit(m proto.Message, cost int, decode func() error) error {
 	return decode()
 }
 
-// chargeItems counts a decoded request's items as part of its body.
-func chargeItems(ctx context.Context, req proto.Message) error {
-	if body, counted := ctx.Value(bodyInContext{}).(*countedBody); counted {
-		return body.addItems(int64(wire.ItemCost(req)))
-	}
-	return nil
-}
-
 func chargingItems(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		if err := chargeItems(ctx, req.Any().(proto.Message)); err != nil {
+		if err := chargeDecoded(ctx, req.Any().(proto.Message)); err != nil {
 			return nil, err
 		}
 		return next(ctx, req)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 func TestARequestOfMillionsOfItemsIsRefusedUndecoded(t *testing.T) {
@@ -47,13 +48,13 @@ func TestARequestOfMillionsOfItemsIsRefusedUndecoded(t *testing.T) {
 func TestItemsCountAgainstTheBudgetForBodies(t *testing.T) {
 	budget := &bodyBudget{limit: 1 << 20}
 	for parts, fits := range map[int]bool{1000: true, 20_000: false} {
-		budget.guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			if err := chargeItems(r.Context(), &pb.AppendRequest{Parts: make([]*pb.Part, parts)}); (err == nil) != fits {
+		budget.guard(clock.System{}, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if err := chargeDecoded(r.Context(), &pb.AppendRequest{Parts: make([]*pb.Part, parts)}); (err == nil) != fits {
 				t.Errorf("%d parts gave %v", parts, err)
 			}
 		})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil))
 	}
-	if used := budget.used.Load(); used != 0 {
+	if used := budget.used; used != 0 {
 		t.Errorf("%d bytes are still counted", used)
 	}
 }

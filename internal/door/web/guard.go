@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -62,6 +63,7 @@ func authenticated(authenticate func(context.Context, string) (*pb.Key, error), 
 			_ = refusals.Write(w, r, connectError(err))
 			return
 		}
+		door.ShowedKey(r.Context())
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), keyInContext{}, key)))
 	})
 }

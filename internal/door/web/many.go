@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,8 +23,6 @@ const (
 	batchCost, eventCost = 400, 24
 	// itemCost is the same for an event of a block, which may be a part by itself.
 	itemCost = 150
-	// streamSilence is how long a stream may take to send its next request.
-	streamSilence = time.Minute
 	// lastChance is left to a request whose time went on those before it.
 	lastChance = 10 * time.Millisecond
 )
@@ -120,15 +117,7 @@ func (s service) AppendStream(ctx context.Context, stream *connect.BidiStream[pb
 		<-answered
 	}()
 
-	// The server's own deadline is for the whole body. Moving it is costly, so that is done once a second.
-	var deadline time.Time
 	for {
-		if now := clock.Steady(s.clock).Wall(); deadline.Sub(now) < streamSilence {
-			deadline = now.Add(streamSilence + time.Second)
-			if err := http.NewResponseController(body.reply).SetReadDeadline(deadline); err != nil {
-				return err
-			}
-		}
 		req, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -138,7 +127,7 @@ func (s service) AppendStream(ctx context.Context, stream *connect.BidiStream[pb
 		if err := to.Refusal(); err != nil {
 			return connectError(err)
 		}
-		if err := chargeItems(ctx, req); err != nil {
+		if err := chargeDecoded(ctx, req); err != nil {
 			return err
 		}
 		a, err := s.startAppends(to, req)

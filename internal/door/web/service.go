@@ -75,6 +75,9 @@ func (s service) Append(ctx context.Context, req *pb.AppendRequest) (*pb.AppendR
 
 // Follow goes on through a failover. If the door stays cut off it fails, so that the caller tries another.
 func (s service) Follow(ctx context.Context, req *pb.ReadRequest, pages *connect.ServerStream[pb.ReadResponse]) error {
+	if err := chargeDecoded(ctx, req); err != nil {
+		return err
+	}
 	since := req.GetSinceUnixMs()
 	// A page is no larger than all before it together, so a caller who reads nothing never costs a large one.
 	for failures, sent := 0, 0; ; {

@@ -7,9 +7,9 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// stallLimit is how long a client may leave one write untaken. A stuck one holds a page of events for
+// stallLimit is how long a client may leave one piece of a reply untaken. A stuck one holds a page of events for
 // each of its calls, or with a backup keeps disk space from being freed.
-const stallLimit = 2 * time.Minute
+const stallLimit, writePiece = 2 * time.Minute, 128 << 10
 
 // timedWriter fails a write that takes longer than stallLimit. The server's WriteTimeout cannot do
 // that: it runs from the request's start, and so would end long polls and streams.
@@ -20,7 +20,13 @@ type timedWriter struct {
 }
 
 func (w *timedWriter) Write(p []byte) (n int, err error) {
-	w.limit(func() { n, err = w.ResponseWriter.Write(p) })
+	for n < len(p) && err == nil {
+		w.limit(func() {
+			var more int
+			more, err = w.ResponseWriter.Write(p[n:min(n+writePiece, len(p))])
+			n += more
+		})
+	}
 	w.written += int64(n)
 	return n, err
 }

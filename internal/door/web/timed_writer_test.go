@@ -3,6 +3,7 @@ package web
 import (
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,5 +40,29 @@ func TestAClientThatTakesNothingIsGivenUp(t *testing.T) {
 		}
 		_ = resp.Body.Close()
 		server.Close()
+	}
+}
+
+// slowReply takes a second for each 10 kB.
+type slowReply struct {
+	http.ResponseWriter
+	clock   *clock.Manual
+	expired atomic.Bool
+}
+
+func (w *slowReply) Write(p []byte) (int, error) {
+	w.clock.Advance(time.Duration(len(p)) * time.Second / 10_000)
+	return len(p), nil
+}
+
+func (w *slowReply) SetWriteDeadline(time.Time) error {
+	w.expired.Store(true)
+	return nil
+}
+
+func TestAClientThatTakesALargeReplySlowlyIsKept(t *testing.T) {
+	w := &slowReply{clock: new(clock.Manual)}
+	if n, err := (&timedWriter{ResponseWriter: w, clock: w.clock}).Write(make([]byte, 4<<20)); n != 4<<20 || err != nil || w.expired.Load() {
+		t.Errorf("it took %d bytes, and then %v; it was cut off: %v", n, err, w.expired.Load())
 	}
 }

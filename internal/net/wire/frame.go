@@ -140,16 +140,22 @@ type Reader struct {
 	Limit int
 	// Partial, if set, is called whenever part of a frame has come and the rest has not.
 	Partial func()
+	// Admit, if set, makes the reader borrow its buffers. It is asked, with the size of the buffer, before the rest of a
+	// frame of over LargeFrame bytes is read. Next returns its error, and asks again if it is called again.
+	Admit func(size int) error
 
 	src        io.Reader
 	buf        []byte
 	start, end int
 	filled     bool // the last read filled the buffer, so a larger one would save system calls
+	usual      int  // with Admit, the size of the buffer that a read should have
 }
 
 const (
 	firstReadBuffer = 1 << 10
 	busyReadBuffer  = 256 << 10
+	// LargeFrame is the most that a Reader with Admit holds unasked.
+	LargeFrame = 64 << 10
 )
 
 // NewReader returns a Reader of src.
@@ -171,6 +177,11 @@ func (r *Reader) Next() (Type, []byte, error) {
 	if size > r.Limit {
 		return 0, nil, garbled("a frame is at most %d bytes, and this one claims %d", r.Limit, size)
 	}
+	if r.Admit != nil && FrameHeader+size > LargeFrame {
+		if err := r.Admit(1 << classOf(FrameHeader+size)); err != nil {
+			return 0, nil, err
+		}
+	}
 	if err := r.fill(FrameHeader + size); err != nil {
 		return 0, nil, err
 	}
@@ -191,21 +202,47 @@ func (r *Reader) Peek() ([]byte, error) {
 // Buffered returns how many bytes have been read beyond the last frame.
 func (r *Reader) Buffered() int { return r.end - r.start }
 
+// Rest gives up a large buffer if nothing is left in it. The last frame is then no longer valid.
+func (r *Reader) Rest() {
+	if r.Buffered() == 0 && len(r.buf) > ownBuffer {
+		giveBack(r.buf)
+		r.buf, r.start, r.end = nil, 0, 0
+	}
+}
+
+// makeRoom returns how far the next read may fill the buffer.
+func (r *Reader) makeRoom(need int) int {
+	if r.Admit == nil {
+		if r.end == len(r.buf) || (r.filled && len(r.buf) < busyReadBuffer) {
+			r.buf = slices.Grow(r.buf[:r.end], max(2*len(r.buf), firstReadBuffer)-r.end)
+			r.buf = r.buf[:cap(r.buf)]
+		}
+		return len(r.buf)
+	}
+	if r.filled || r.usual == 0 {
+		r.usual = min(max(2*r.usual, firstReadBuffer), LargeFrame)
+	}
+	room := max(need, r.usual) // so a large frame's buffer is empty after it
+	if len(r.buf) < room {
+		larger := append(borrow(room), r.buf[:r.end]...)
+		giveBack(r.buf)
+		r.buf = larger[:cap(larger)]
+	}
+	return room
+}
+
 func (r *Reader) fill(need int) error {
 	for r.Buffered() < need {
 		if r.start > 0 {
 			r.start, r.end = 0, copy(r.buf, r.buf[r.start:r.end])
 		}
-		if r.end == len(r.buf) || (r.filled && len(r.buf) < busyReadBuffer) {
-			r.buf = slices.Grow(r.buf[:r.end], max(2*len(r.buf), firstReadBuffer)-r.end)
-			r.buf = r.buf[:cap(r.buf)]
-		}
+		room := r.makeRoom(need)
 		if r.Partial != nil && r.end > 0 {
 			r.Partial()
 		}
-		n, err := r.src.Read(r.buf[r.end:])
+		n, err := r.src.Read(r.buf[r.end:room])
 		r.end += n
-		r.filled = r.end == len(r.buf)
+		r.filled = r.end == room
 		if err != nil && r.Buffered() < need {
 			if errors.Is(err, io.EOF) && r.Buffered() > 0 {
 				return garbled("the connection closed in the middle of a frame")

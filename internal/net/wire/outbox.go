@@ -2,6 +2,7 @@ package wire
 
 import (
 	"io"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -18,7 +19,9 @@ type Outbox struct {
 	limit int
 	// inMemory says that a write is only a copy, so that nothing is gained by leaving it to a goroutine.
 	inMemory bool
-	drain    func() // o.flush, bound once
+	// shared says that it is one of very many, and so borrows its large buffers.
+	shared bool
+	drain  func() // o.flush, bound once
 
 	mu           sync.Mutex
 	taken        sync.Cond // the queue was handed to a write, or dropped
@@ -26,7 +29,8 @@ type Outbox struct {
 	unwritten    []byte // what Flush left over; it goes first, and may lie in spare
 	open         int    // where the frame that Extend may still add to starts, or -1
 	inWrite      int    // the size of the write that is under way
-	takes        uint64 // how often the queue was handed to a write
+	lastSize     int    // that of the latest write
+	writes       uint64 // rises whenever a write, or a piece of one, begins or ends
 	writing      bool
 	closing      bool
 }
@@ -36,6 +40,8 @@ const (
 	extendUpTo = 256 << 10
 	// Larger buffers are dropped after use.
 	keepBuffer = 4 << 20
+	// A shared outbox writes so much at a time, so that Progress shows a slow reader to be alive.
+	writePiece = 128 << 10
 )
 
 // NewOutbox returns an Outbox that holds at most about limit bytes.
@@ -47,17 +53,24 @@ func NewOutbox(conn io.WriteCloser, limit int) *Outbox {
 	return o
 }
 
+// NewSharedOutbox is NewOutbox for one of very many connections. It keeps no large buffer between writes.
+func NewSharedOutbox(conn io.WriteCloser, limit int) *Outbox {
+	o := NewOutbox(conn, limit)
+	o.shared = true
+	return o
+}
+
 // Send queues one frame. The function appends its body, and must not call the outbox.
-func (o *Outbox) Send(t Type, body func([]byte) []byte) { o.add(t, body, 0) }
+func (o *Outbox) Send(t Type, body func([]byte) []byte) { o.add(t, 0, body, 0) }
 
 // Extend is Send for the frames that hold repeated items. It adds to the last queued frame if it can.
-func (o *Outbox) Extend(t Type, items func([]byte) []byte) { o.add(t, items, extend) }
+func (o *Outbox) Extend(t Type, items func([]byte) []byte) { o.add(t, 0, items, extend) }
 
 // Stage is Send, except that the frame may wait for a call of Flush.
-func (o *Outbox) Stage(t Type, body func([]byte) []byte) { o.add(t, body, stage) }
+func (o *Outbox) Stage(t Type, body func([]byte) []byte) { o.add(t, 0, body, stage) }
 
 // StageMore is Extend, except that the items may wait for a call of Flush.
-func (o *Outbox) StageMore(t Type, items func([]byte) []byte) { o.add(t, items, stage|extend) }
+func (o *Outbox) StageMore(t Type, items func([]byte) []byte) { o.add(t, 0, items, stage|extend) }
 
 // Flush sends what is staged. It never blocks, but writes in the caller's goroutine when the
 // connection has room: waking another thread takes longer than the write.
@@ -85,7 +98,9 @@ func (o *Outbox) writeNow() {
 	} else {
 		o.inWrite = 0
 	}
-	o.keep(out)
+	if n == len(out) || !o.shared { // or another connection might get the buffer before the rest is written
+		o.keep(out)
+	}
 	if o.writing = false; n < len(out) || len(o.queue) > 0 || o.closing {
 		o.start()
 	}
@@ -103,7 +118,7 @@ func (o *Outbox) SendCall(t Type, id uint64, m proto.Message) {
 
 // SendBytes queues a frame whose body is a number and a copy of data.
 func (o *Outbox) SendBytes(t Type, id uint64, data []byte) {
-	o.Send(t, func(b []byte) []byte { return append(AppendID(b, id), data...) })
+	o.add(t, 8+len(data), func(b []byte) []byte { return append(AppendID(b, id), data...) }, 0)
 }
 
 // Queued returns the bytes that wait for the next write.
@@ -120,11 +135,11 @@ func (o *Outbox) Unwritten() int {
 	return len(o.queue) + o.inWrite
 }
 
-// Progress returns how many writes have begun, and whether the last is unfinished.
+// Progress returns a number that rises while writing gets anywhere, and whether a write is unfinished.
 func (o *Outbox) Progress() (writes uint64, busy bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.takes, o.writing
+	return o.writes, o.writing
 }
 
 // WaitBelow blocks while at least n bytes are queued.
@@ -151,7 +166,8 @@ const (
 	stage
 )
 
-func (o *Outbox) add(t Type, body func([]byte) []byte, mode addMode) {
+// add is given the size of the body if that is known, or else 0.
+func (o *Outbox) add(t Type, size int, body func([]byte) []byte, mode addMode) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.closing {
@@ -161,6 +177,9 @@ func (o *Outbox) add(t Type, body func([]byte) []byte, mode addMode) {
 		o.abandon()
 		go o.conn.Close() // closing TLS may block, and the reader reports the end
 		return
+	}
+	if likely := max(FrameHeader+size, min(o.lastSize, LargeFrame)); o.shared && len(o.queue) == 0 && likely > ownBuffer {
+		o.queue = borrow(likely)
 	}
 	if mode&extend == 0 || o.open < 0 || Type(o.queue[o.open+1]) != t || len(o.queue)-o.open > extendUpTo {
 		o.endFrame()
@@ -199,28 +218,37 @@ func (o *Outbox) start() {
 // take empties the queue, for a write.
 func (o *Outbox) take() []byte {
 	o.endFrame()
-	o.takes++
+	o.writes++
 	out := o.queue
-	o.inWrite = len(out)
+	o.inWrite, o.lastSize = len(out), len(out)
 	o.queue, o.spare = o.spare[:0], nil
 	o.taken.Broadcast()
 	return out
 }
 
 func (o *Outbox) keep(written []byte) {
-	if cap(written) <= keepBuffer {
+	if o.shared && cap(written) > ownBuffer {
+		giveBack(written)
+	} else if cap(written) <= keepBuffer {
 		o.spare = written
 	}
 }
 
 func (o *Outbox) write(b []byte) {
-	o.mu.Unlock()
-	_, err := o.conn.Write(b)
-	o.mu.Lock()
-	o.inWrite = 0
-	if err != nil {
-		o.abandon()
+	size := len(b)
+	if o.shared {
+		size = writePiece
 	}
+	for piece := range slices.Chunk(b, size) {
+		o.mu.Unlock()
+		_, err := o.conn.Write(piece)
+		o.mu.Lock()
+		if o.writes++; err != nil {
+			o.abandon()
+			break
+		}
+	}
+	o.inWrite = 0
 }
 
 func (o *Outbox) flush() {
