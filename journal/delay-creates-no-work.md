@@ -106,5 +106,6 @@ An overloaded door looks like a failed one, and anything that a client did about
   A TLS session is resumed even if the door has restarted.
 - A session that is about to run out [shortens these times](bugs/client-outwaits-its-lease-at-a-hung-door.md), and has [each server tried in every half lease](bugs/long-outage-loses-default-leases.md).
 - The door gives the client *credit*: how many bytes of appends it may have unanswered in each storage set. Beyond twice that, `Send` waits, so put all that is due in one batch. A slow or stopped set holds back only its own shards.
+- The client also keeps [only about 1.5 s of appends in flight](bugs/renewals-wait-behind-own-appends-without-udp.md), and [almost stops copying renewals](bugs/lost-gateway-starts-an-overload-that-feeds-itself.md) when that does not help.
 - When an answer takes 40 ms longer than the quickest one did, the client holds back new appends until those in flight are answered, unless they are 64 KiB or more. It then sends them together.
 - An append that is merely slow is never sent twice on one connection. If the door refuses appends, that set's leases pause, for 8 ms at first and 512 ms at most.

@@ -68,5 +68,6 @@ Seven planted bugs were all caught. About 1.5 million fuzzed snapshots and entri
 
 ## Known costs
 
-Revoking a key, or changing a pool's cap, walks the sessions in one entry. Listing a pool walks its members. A session
+Revoking a key, or changing a pool's cap, walks the sessions in one entry. On a busy machine that took 101 and 39 ms with 40,000 sessions,
+and 1.2 and 0.4 s with 400,000. Adopting 2 million streams took 194 ms. Listing a pool walks its members. A session
 is one item of a snapshot, so one with 262,144 unacknowledged changes makes one long step.
