@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
@@ -65,5 +66,22 @@ func TestExportNoticesARunThatComesOutOtherwiseASecondTime(t *testing.T) {
 		if (err != nil) != (fault != 0) {
 			t.Errorf("with the fault %d it gave %v", fault, err)
 		}
+	}
+}
+
+func TestAnExportThatMeetsDamageLeavesTheBackupToAnotherNode(t *testing.T) {
+	t.Parallel()
+	h, fsys := newHistory(13, 30), newMem(1)
+	n := newNode(t, h, fsys, small)
+	h.grow(20)
+	h.cut()
+	n.settle()
+	must(t, fsys.Corrupt(catalog.Dir+"/"+n.runs()[0].File(), 10, 4))
+	err := n.call().Export(t.Context(), 1, n.latest(), func(wire.ShardID) wire.Seq { return 1 }, func(write func(io.Writer) (run.Info, error)) error {
+		_, err := write(io.Discard)
+		return err
+	})
+	if pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
+		t.Errorf("it gave %v", err)
 	}
 }

@@ -24,6 +24,10 @@ import (
 // cutTimeout bounds the wait for a backup's cut to be committed, applied here and sealed.
 const cutTimeout = 30 * time.Second
 
+// A node that cannot seal, or is still copying, must leave time for the others. So each gets only exportPatience to begin,
+// and they are all asked up to exportRounds times.
+const exportPatience, exportRounds = 5 * time.Second, 8
+
 // turnTimeout bounds the wait for another backup to end. Its caller may have dropped it just now, to ask for a later cut.
 const turnTimeout = 3 * time.Second
 
@@ -46,6 +50,24 @@ type taking struct {
 // That entry follows every append that was confirmed before, and the backup ends exactly there.
 // It leaves out the runs that the caller has, and gives CODE_CONFLICT if those cannot be of this history.
 func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.Request) error, has backup.Reach, w io.Writer) error {
+	// Nothing ends a write to a caller who has stalled. With a pipe in between, the server can stop all the same.
+	from, to := io.Pipe()
+	defer context.AfterFunc(r.ctx, func() { _ = from.CloseWithError(r.unavailable("is stopping")) })()
+	var sending errgroup.Group
+	sending.Go(func() error {
+		_, err := io.CopyBuffer(w, from, make([]byte, 256<<10))
+		_ = from.CloseWithError(err)
+		return err
+	})
+	err := r.takeBackup(ctx, commit, has, to)
+	_ = to.Close()
+	if err = cmp.Or(err, sending.Wait()); err == nil {
+		r.backups.Add(1)
+	}
+	return err
+}
+
+func (r *Replica) takeBackup(ctx context.Context, commit func(context.Context, *pb.Request) error, has backup.Reach, w io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(r.ctx, func() { cancel(nil) })()
@@ -112,11 +134,7 @@ func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.R
 	if copying.Wait() != nil {
 		return context.Cause(ctx)
 	}
-	if err := out.Finish(); err != nil {
-		return err
-	}
-	r.backups.Add(1)
-	return nil
+	return out.Finish()
 }
 
 func (r *Replica) beginBackup(ctx context.Context, t *taking) error {
@@ -194,7 +212,24 @@ func (r *Replica) startExport(ctx context.Context, src query.Source, after uint6
 	}
 	r.tasks.Go(func() {
 		defer close(e.done)
-		e.err = r.controller.Nodes.Ask(ctx, src, false, func(h storage.History) error { return h.Export(ctx, after, src.At, first, add) })
+		for round, late := 0, true; late && round < exportRounds && (round == 0 || e.err != nil); round++ {
+			late = false
+			e.err = r.controller.Nodes.Ask(ctx, src, false, func(h storage.History) error {
+				asking, giveUp := context.WithCancel(ctx)
+				defer giveUp()
+				patience := r.cfg.Clock.AfterFunc(exportPatience, giveUp)
+				defer patience.Stop()
+				err := h.Export(asking, after, src.At, first, func(write func(io.Writer) (run.Info, error)) error {
+					patience.Stop()
+					return add(write)
+				})
+				if err != nil && asking.Err() != nil && ctx.Err() == nil {
+					late = true
+					return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "its nodes do not have all its runs yet")
+				}
+				return err
+			})
+		}
 	})
 	return e
 }

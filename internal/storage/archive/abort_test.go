@@ -5,11 +5,13 @@ package archive
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -79,5 +81,25 @@ func TestS3ForgetsOldVersions(t *testing.T) {
 	}
 	if slices.Sort(left); !slices.Equal(left, []string{"current", "spared"}) {
 		t.Errorf("the bucket still has versions of %v", left)
+	}
+}
+
+func TestS3TakesRequestsThatAreSignedAgain(t *testing.T) {
+	bucket, err := OpenBucket(os.Getenv("DRIFTPROOF_TEST_ARCHIVE"), rand.Text())
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, signer := New(bucket, clock.System{}), bucket.(*s3).signer
+	signer.ahead.Store(int64(time.Minute))
+	for _, size := range []int{0, 10, partSize + 1} {
+		name := fmt.Sprint("a run+", size)
+		err := a.PutNew(t.Context(), name, section(make([]byte, size)))
+		_, failed := io.Copy(io.Discard, a.Reader(t.Context(), name, int64(size), true))
+		if err = errors.Join(err, failed, a.Delete(t.Context(), name)); err != nil {
+			t.Error(err)
+		}
+	}
+	if names, err := a.List(t.Context()); err != nil || len(names) > 0 || !signer.signsAgain() {
+		t.Errorf("the listing gave %v and %v, or a signature was refused", names, err)
 	}
 }

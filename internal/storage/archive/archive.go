@@ -21,7 +21,7 @@ import (
 
 const (
 	callTimeout = 20 * time.Second
-	// An upload is given up if it is slower than this many bytes a second.
+	// A store may take a second more to answer for each so many bytes that it was sent.
 	slowestUpload = 1 << 20
 	// A client waits for a single read, and its door can ask another server. Any other call is one of
 	// thousands in a long job, which would never end if each failure began it again.
@@ -106,7 +106,7 @@ func (a *Archive) call(ctx context.Context, what string, tries int, timeout time
 }
 
 func (a *Archive) callOnce(ctx context.Context, timeout time.Duration, f func(context.Context) error) (timedOut bool, _ error) {
-	ctx, cancel := clock.WithTimeout(ctx, a.clock, timeout)
+	ctx, cancel := whileMoving(ctx, a.clock, timeout)
 	defer cancel()
 	err := f(ctx)
 	if err != nil && ctx.Err() != nil {

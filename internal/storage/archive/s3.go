@@ -23,6 +23,7 @@ const defaultEndpoint = "https://s3.amazonaws.com"
 // s3 is a Bucket behind the S3 API.
 type s3 struct {
 	client         minio.Core
+	signer         *storeTime
 	bucket, prefix string
 	// versioned says that the bucket was found to have had versioning, which cannot be undone.
 	versioned atomic.Bool
@@ -46,15 +47,16 @@ func openS3(u *url.URL, cluster string) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	signer := &storeTime{RoundTripper: transport, keys: credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: endpoint.Scheme == "https", Region: query.Get("region"), Transport: checkedListings{versionSigns{transport}},
+		Creds:  signer.keys,
+		Secure: endpoint.Scheme == "https", Region: query.Get("region"), Transport: checkedListings{versionSigns{signer}},
 		MaxRetries: 1, // our callers try again, by our own clock
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the archive's endpoint: %w", err)
 	}
-	return &s3{client: minio.Core{Client: client}, bucket: u.Host, prefix: strings.TrimPrefix(path.Join(strings.Trim(u.Path, "/"), cluster)+"/", "/")}, nil
+	return &s3{client: minio.Core{Client: client}, signer: signer, bucket: u.Host, prefix: strings.TrimPrefix(path.Join(strings.Trim(u.Path, "/"), cluster)+"/", "/")}, nil
 }
 
 func (s *s3) Put(ctx context.Context, name string, data *io.SectionReader) error {
@@ -63,6 +65,7 @@ func (s *s3) Put(ctx context.Context, name string, data *io.SectionReader) error
 		return err
 	}
 	return storing(ctx, func(options minio.PutObjectOptions) error {
+		options.DisableContentSha256 = s.signer.signsAgain()
 		_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, io.NewSectionReader(data, 0, data.Size()), data.Size(), sum, "", options)
 		return err
 	})
@@ -100,7 +103,7 @@ func (s *s3) putPart(ctx context.Context, name, upload string, number int, data 
 	if err != nil {
 		return "", err
 	}
-	part, err := s.client.PutObjectPart(ctx, s.bucket, s.prefix+name, upload, number, data, data.Size(), minio.PutObjectPartOptions{Md5Base64: sum})
+	part, err := s.client.PutObjectPart(ctx, s.bucket, s.prefix+name, upload, number, data, data.Size(), minio.PutObjectPartOptions{Md5Base64: sum, DisableContentSha256: s.signer.signsAgain()})
 	return part.ETag, err
 }
 
@@ -156,7 +159,7 @@ func (s *s3) Get(ctx context.Context, name string, b []byte, offset int64) error
 	if err := checkRange(header, offset, len(b)); err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(body, b); err != nil {
+	if _, err := io.ReadFull(received{ctx, body}, b); err != nil {
 		return fmt.Errorf("the reply was cut short: %v", err) //nolint:errorlint // an EOF would pass for the object's end
 	}
 	return nil

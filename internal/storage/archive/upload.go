@@ -76,7 +76,7 @@ func (a *Archive) PutOnce(ctx context.Context, name string, data *io.SectionRead
 
 func (a *Archive) putWhole(ctx context.Context, name string, tries int, data *io.SectionReader) error {
 	return a.call(ctx, "writing "+name, tries, uploadTimeout(data.Size()), func(ctx context.Context) error {
-		return a.bucket.Put(ctx, name, io.NewSectionReader(data, 0, data.Size()))
+		return a.bucket.Put(ctx, name, sending(ctx, data, 0, data.Size()))
 	})
 }
 
@@ -130,7 +130,7 @@ func (a *Archive) sendParts(ctx context.Context, b multipart, name, upload strin
 		offset := int64(i) * size
 		senders.Go(func() error {
 			return a.call(ctx, fmt.Sprintf("writing part %d of %s", i+1, name), patientTries, uploadTimeout(size), func(ctx context.Context) (err error) {
-				tags[i], err = b.putPart(ctx, name, upload, i+1, io.NewSectionReader(data, offset, min(size, data.Size()-offset)))
+				tags[i], err = b.putPart(ctx, name, upload, i+1, sending(ctx, data, offset, min(size, data.Size()-offset)))
 				return err
 			})
 		})
