@@ -1,0 +1,27 @@
+# A process group that is made just as `run` and its guard are killed lives on
+
+## Found by
+
+A reading of the journal and the code.
+
+## How it showed
+
+It was not run. Both must get SIGKILL within 40 ms of the new group's start.
+
+## Cause
+
+Once both are dead only the kernel can act, and it signals only the groups that the guard had found.
+
+## Fix
+
+There is none that keeps working commands working. Only a PID namespace, a cgroup or `ptrace` follows every descendant.
+The first two need rights that `run` may not have, and the first and last [change what a command can
+do](../run-guard.md). The service still refuses the appends of such a process, since its token has ended.
+
+## Cost
+
+None.
+
+## Test
+
+None.
