@@ -346,7 +346,7 @@ func (t *taking) checkNew(ctx context.Context, l *listing) error {
 	b.runs = slices.DeleteFunc(b.runs, func(r storedRun) bool { return r.Through <= after })
 	if err := b.checkEvents(); err != nil {
 		return err
-	} else if err := b.checkGapsFollow(); err != nil {
+	} else if err := b.checkGapsFollow(after); err != nil {
 		return err
 	} else if err := b.Whole(); err != nil {
 		return fmt.Errorf("%w. See `driftproof set accept-loss`", err)
