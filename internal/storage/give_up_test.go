@@ -109,3 +109,24 @@ func TestAnIndexWhoseObjectHasBeenReplacedShowsNoLoss(t *testing.T) {
 		t.Errorf("a survey gave %v, %v", states, err)
 	}
 }
+
+func TestWhatIsSavedOfAnArchivesOnlyObjectsIsUploaded(t *testing.T) {
+	t.Parallel()
+	h, bucket, r := newHistory(1, 40), &volume{mem: newMem(9)}, new(record)
+	n := setWith(t, h, bucket)[0]
+	must(t, n.tryArchive(r, true))
+	h.trimSome()
+	n.settle()
+	n.reclaim(true)
+	for _, name := range r.runs {
+		must(t, bucket.mem.Remove(name+".run"))
+	}
+	proper := bucket.swap(newMem(8))
+	if n.tryArchive(r, true) == nil || len(bucket.mem.Files()) > 0 {
+		t.Fatalf("a bucket with no marker was given %v", bucket.mem.Files())
+	}
+	bucket.swap(proper)
+	if err := n.tryArchive(r, true); n.countRuns(isDue) > 0 {
+		t.Errorf("the node is left with %v: %v", n.catalog.Runs(), err)
+	}
+}

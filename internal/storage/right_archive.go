@@ -54,7 +54,7 @@ func (ar *archiver) claimArchive(archived catalog.Runs) error {
 }
 
 // checkDestination fails if a run might be uploaded to another place than the set's archive. One that is committed
-// already, or has no events, may be about to replace the only object, which was lost.
+// already, supersedes one that is, or has no events, may be about to replace the only object, which was lost.
 func (ar *archiver) checkDestination(ctx context.Context, r catalog.Run) error {
 	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
 	if len(ar.set.peers()) == 0 || len(archived) > 0 {
@@ -67,8 +67,10 @@ func (ar *archiver) checkDestination(ctx context.Context, r catalog.Run) error {
 			return err
 		}
 	}
-	if a, _ := archived.Next(r.After); len(archived) == 0 || r.Events > 0 && a.Info != r.Info {
-		return ar.checkSameArchive(ctx, archived)
+	if a, covered := archived.Next(r.After); len(archived) == 0 || r.Events > 0 && a.Info != r.Info {
+		if err := ar.checkSameArchive(ctx, archived); !errors.Is(err, errOtherArchive) || !covered || !r.Supersedes(a.Info) {
+			return err
+		}
 	}
 	_, err := ar.listOwnArchive(ctx, archived)
 	return err
