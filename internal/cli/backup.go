@@ -109,7 +109,7 @@ func (c backupCmd) toRepository(a *app, cluster string, doors []string) error {
 	} else if added.Damage != nil {
 		notef("the last chain of backups is damaged, so this one is a full backup: %v", added.Damage)
 	} else if added.Diverged {
-		notef("the cluster's history does not go on from the last backup, as can happen after a vouch, so this one is a full backup")
+		notef("the cluster's history does not go on from the last backup, as can happen after a vouch or a loss, so this one is a full backup")
 	}
 	a.out.printf("Added backup %v, by copying %d bytes from %s: %s.\n", added.ID, added.Bytes, from, describeBackup(added.Manifest))
 	return nil

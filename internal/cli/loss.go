@@ -46,7 +46,7 @@ func (c acceptLossCmd) Run(a *app) error {
 		for _, node := range loss.Absent {
 			a.out.printf("Node %d does not answer, and may have the last copy of these events. If it can be started, it puts them back.\n", node)
 		}
-		a.out.printf("Streams that also lose any earlier events: %d.\n", loss.TrimmedStreams)
+		a.out.printf("Streams that are trimmed from their start: %d.\n", loss.TrimmedStreams)
 		a.out.printf("Streams that have lost events: %d. %s\n", loss.Streams, outcome)
 		return nil
 	})
