@@ -18,7 +18,7 @@ With that mended the burst still took 94 s, for a second reason. A gateway's pro
 
 Arriving bytes count as a sign of life at both ends, and the leader tells the door that they arrive. While more appends wait at the leader than its log takes at once, no door is called slow. Renewals no longer [wait behind the burst in the log](load-slows-service-time-and-takeovers.md), so clients do not take their door for stuck either.
 
-The burst now takes 39 s, with no link lost and no suspension. A small append still waits its turn behind it.
+The burst now took 39 and 57 s in two runs, with no link lost and no suspension. A small append still waits its turn behind it.
 
 ## Cost
 
