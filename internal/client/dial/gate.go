@@ -28,6 +28,8 @@ type gate struct {
 	mu    sync.Mutex
 	gap   time.Duration
 	until clock.Instant
+	// shookAt is when the latest handshake began that a vigil's next must leave time for, or 0.
+	shookAt clock.Instant
 }
 
 // pass takes the turn for a handshake, on a connection that took so long to make.
@@ -41,8 +43,23 @@ func (g *gate) pass(now clock.Instant, connecting time.Duration) bool {
 	// After a quiet time the first two gaps are equal, since whatever silenced one door may have silenced another.
 	g.gap = min(max(2*g.gap, shortestShut/2, min(tripsToWait*connecting, outageGap)), longestShut)
 	shut := max(g.gap, shortestShut)
-	g.until = now.Add(shut - rand.N(shut/4))
+	g.until, g.shookAt = now.Add(shut-rand.N(shut/4)), now
 	return true
+}
+
+// squeeze is pass for a vigil, which waits only until the latest handshake has had so long. It returns how much of that
+// is left, or 0 once it has the turn. Unless the handshake counts, others need not wait for it.
+func (g *gate) squeeze(now clock.Instant, room time.Duration, counts bool) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if had := now.Sub(g.shookAt); g.shookAt != 0 && had >= 0 && had < room {
+		return room - had
+	}
+	if counts {
+		g.shookAt = now
+		g.shutAtLeast(now, room)
+	}
+	return 0
 }
 
 func (g *gate) fade(now clock.Instant) {
@@ -81,6 +98,10 @@ func (g *gate) answered(now clock.Instant, took time.Duration, welcomed bool) {
 func (g *gate) hold(now clock.Instant, d time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.shutAtLeast(now, d)
+}
+
+func (g *gate) shutAtLeast(now clock.Instant, d time.Duration) {
 	if g.left(now) < d {
 		g.gap, g.until = max(g.gap, d), now.Add(d)
 	}

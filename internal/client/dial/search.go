@@ -15,7 +15,7 @@ import (
 // firstGap is how long an attempt has to itself before the next address is tried beside it.
 const firstGap = 250 * time.Millisecond
 
-var errUnlisted = errors.New(string(Unlisted))
+var errUnlisted, errNoAnswer = errors.New(string(Unlisted)), errors.New("no answer")
 
 // A search tries addresses in rounds. It does not wait for an attempt to time out before it
 // starts the next, so an unreachable door costs it one gap, and a slow one can still win. A door that
@@ -119,6 +119,7 @@ func (s search) run(ctx context.Context) (*Conn, error) {
 				return nil, badKey
 			case s.refusable && allFailed && foreign.haveTaken(s.finder.serverAddrs()):
 				return nil, failed.refusal(isForeign)
+			case errors.Is(a.err, errNoAnswer): // the next attempt has long begun, and one more for each would speed up the search
 			case !s.slow || unreached:
 				next()
 			}
@@ -139,7 +140,7 @@ func (s search) try(ctx context.Context, addr string, results chan<- attempt) {
 	_, unreached := errors.AsType[dialError](err)
 	switch {
 	case err != nil && patient.Err() != nil:
-		err = fmt.Errorf("no answer within %v", s.timeout)
+		err = fmt.Errorf("%w within %v", errNoAnswer, s.timeout)
 	case !unreached && !errors.Is(err, errNoTurn):
 		s.finder.gate.answered(clk.Now(), clk.Now().Sub(began), err == nil)
 	}

@@ -39,10 +39,23 @@ func (f *Finder) Vigil(ctx context.Context, from string, why Reason, lease time.
 		servers = slices.DeleteFunc(servers, func(addr string) bool { return addr == from })
 	}
 	found := make(chan attempt)
+	step := pace / time.Duration(len(servers)+2)
+	// A door that is not reached costs nothing, and TCP repeats its first packet ever more rarely. So a server is dialled afresh.
+	redial := max(pace/3, shortestShut)
 	stand := func(addr string, first, every time.Duration) {
+		isServer := slices.Contains(servers, addr)
+		// When an outage ends, all doors take their connections at once, and a handshake with one is enough.
+		awaitTurn := func(ctx context.Context) (err error) {
+			for wait := step; wait > 0 && err == nil; {
+				if wait = f.gate.squeeze(clk.Now(), step, isServer); wait > 0 {
+					err = clock.Sleep(ctx, clk, wait)
+				}
+			}
+			return err
+		}
 		for wait := first; clock.Sleep(ctx, clk, wait) == nil; {
 			began := clk.Now()
-			conn, err := f.openPatiently(ctx, addr, why == CutOff, pace)
+			conn, err := f.openPatiently(ctx, addr, why == CutOff, redial, awaitTurn)
 			if err == nil {
 				deliver(ctx, found, attempt{conn: conn})
 				return
@@ -50,11 +63,14 @@ func (f *Finder) Vigil(ctx context.Context, from string, why Reason, lease time.
 			if errors.Is(err, errNoLeader) {
 				f.gate.hold(clk.Now(), min(pace, 2*outageGap)) // this handshake takes the place of the search's
 			}
-			wait = max(every-rand.N(every/8)-clk.Now().Sub(began), 0)
+			wait = every
+			if _, unreached := errors.AsType[dialError](err); unreached && isServer {
+				wait = redial
+			}
+			wait = max(wait-rand.N(wait/8)-clk.Now().Sub(began), 0)
 		}
 	}
 	// The search has the first turn, since most often it finds a door at once.
-	step := pace / time.Duration(len(servers)+2)
 	for i, addr := range servers {
 		go stand(addr, time.Duration(i+1)*step+rand.N(step), pace)
 	}
@@ -76,23 +92,27 @@ func (f *Finder) Vigil(ctx context.Context, from string, why Reason, lease time.
 // mostServers is how many of the given addresses a vigil takes for servers, if the client has learned of none.
 const mostServers = 5
 
-// openPatiently is open for a vigil. It gives up connecting after pace, since TCP repeats its first packet ever more rarely.
-func (f *Finder) openPatiently(ctx context.Context, addr string, needLeader bool, pace time.Duration) (*Conn, error) {
+// openPatiently is open for a vigil. It gives up connecting after redial.
+func (f *Finder) openPatiently(ctx context.Context, addr string, needLeader bool, redial time.Duration, awaitTurn func(context.Context) error) (*Conn, error) {
 	clk, timeout := f.config.Clock, vigilTimeout
 	if f.config.Dialer != nil {
 		timeout = proxiedVigilTimeout
 	}
 	ctx, cancel := clock.WithTimeout(ctx, clk, timeout)
 	defer cancel()
-	connecting, stop := clock.WithTimeout(ctx, clk, pace)
+	connecting, stop := clock.WithTimeout(ctx, clk, redial)
 	defer stop()
 	dialled := clk.Now()
 	raw, stream, err := f.config.connect(connecting, addr)
 	if err != nil {
 		return nil, err
 	}
+	if err := awaitTurn(ctx); err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
 	// A machine that hung and was then restarted says so only when it is sent something.
-	socket.KeepAlive(raw, net.KeepAliveConfig{Enable: true, Idle: pace / 2, Interval: pace / 2})
+	socket.KeepAlive(raw, net.KeepAliveConfig{Enable: true, Idle: redial, Interval: redial})
 	defer socket.KeepAlive(raw, net.KeepAliveConfig{Enable: true})
 	return f.shakeHands(ctx, addr, raw, stream, dialled, needLeader)
 }

@@ -37,6 +37,59 @@ func TestAVigilFindsTheFirstServerThatReturnsWithinHalfALease(t *testing.T) {
 	}
 }
 
+// The doors' queues of connections were full, and all of them take the waiting dials in the same instant.
+func TestAVigilShakesHandsOnceWhenAnOutageEnds(t *testing.T) {
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			c, back := newLargeCluster(), make(chan struct{})
+			time.AfterFunc(time.Minute+rand.N(time.Minute), func() { close(back) })
+			var shakes atomic.Int32
+			c.finder.config.Dialer = func(ctx context.Context, addr string) (net.Conn, error) {
+				if !slices.Contains(c.servers, addr) {
+					return nil, net.ErrClosed
+				}
+				select {
+				case <-back:
+					conn, err := c.dial(ctx, addr)
+					return &greeted{Conn: conn, shakes: &shakes}, err
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			}
+			c.finder.Vigil(t.Context(), c.at, Silent, vigilLease).Close()
+			if synctest.Wait(); shakes.Load() != 1 {
+				t.Fatalf("%d handshakes", shakes.Load())
+			}
+		})
+	}
+}
+
+func TestASearchDoesNotSpeedUpAsItsAttemptsTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newLargeCluster()
+		c.unreachable = slices.Concat(c.gateways, c.servers)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		if _, _ = c.finder.Another(ctx, c.at, Silent); c.dials > 500 {
+			t.Fatalf("%d dials in 5 minutes", c.dials)
+		}
+	})
+}
+
+// greeted counts the connections on which something is sent.
+type greeted struct {
+	net.Conn
+	shakes *atomic.Int32
+	sent   atomic.Bool
+}
+
+func (g *greeted) Write(b []byte) (int, error) {
+	if !g.sent.Swap(true) {
+		g.shakes.Add(1)
+	}
+	return g.Conn.Write(b)
+}
+
 func TestAVigilAddsFewHandshakes(t *testing.T) {
 	const lasts = 5 * time.Minute
 	for b, why := range map[behaviour]Reason{paused: Silent, leaderless: CutOff} {
