@@ -129,7 +129,7 @@ func TestABodyMayTakeAnyTimeWhileItArrives(t *testing.T) {
 			}
 		}
 		atEnd := w.last
-		if _, err := r.Body.Read(make([]byte, 10)); err != io.EOF || !w.last.Equal(atEnd) { //nolint:errorlint // it is never wrapped
+		if _, err := r.Body.Read(make([]byte, 10)); err != io.EOF || !w.last.Equal(atEnd) {
 			t.Errorf("a read after the end gave %v, or set a deadline that would cut off the reply", err)
 		}
 	})).ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat("x", 100))))
