@@ -16,7 +16,7 @@ Entries that differ from committed ones are refused, but its log began at a late
 
 ## Fix
 
-As a vouch takes effect, the term leaps by 2^20, or to the wall clock's milliseconds if that is more. The new history is then the fresher
+As a vouch takes effect, the term leaps by 2^20, or to the wall clock's [microseconds](repeated-vouches-outrun-the-clock.md) if that is more. The new history is then the fresher
 one, and a server with the old one stops when it meets a leader, or takes its snapshot. A higher term is always safe, so a wrong clock harms nothing.
 The clock matters only if the disks go back to before an earlier vouch too. Both histories have then leapt, and the later one wins if the clocks were about right.
 
@@ -25,7 +25,7 @@ For the same reason, this does not protect a history that began with a vouch und
 
 ## Cost
 
-After a vouch, terms have 13 digits. No format changes.
+After a vouch, terms have 16 digits. No format changes.
 
 ## Test
 

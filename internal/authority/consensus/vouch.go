@@ -24,8 +24,8 @@ const termLeap = 1 << 20
 type vouch struct {
 	given            bool
 	givenAt, retryAt time.Duration
-	// wallTerm is the time of the vouch in milliseconds. A higher term is always safe, and this one also passes
-	// the leap of an earlier vouch that these disks do not know of.
+	// wallTerm is the time of the vouch in microseconds. A higher term is always safe, and this one also passes
+	// the leap of an earlier vouch that these disks do not know of, within two seconds.
 	wallTerm uint64
 	// ends has where each server's log ended in its latest report, of whatever round.
 	ends map[uint64]position
@@ -60,7 +60,7 @@ func (c *Core) Vouch(wall time.Time) error {
 	}
 	if v := &c.recovery.vouch; c.trust.doubting() && !v.given {
 		v.given, v.givenAt, v.retryAt = true, c.time.age, c.time.age+vouchWait
-		v.wallTerm = uint64(max(wall.UnixMilli(), 0))
+		v.wallTerm = uint64(max(wall.UnixMicro(), 0))
 		clear(v.damaged) // it may have been repaired
 	}
 	return nil
@@ -80,7 +80,8 @@ func (v *vouch) tick(c *Core) {
 			s.beginCopy(c, v.fresher(c))
 		}
 	case !slices.ContainsFunc(s.unheard(c), func(id uint64) bool { _, reported := v.ends[id]; return !reported && c.present(id) }):
-		c.adoptTerm(max(c.log.last().term+termLeap, v.wallTerm))
+		// If the clock is behind, two vouches from one disk must still not give two histories the same term.
+		c.adoptTerm(max(c.log.last().term+termLeap+v.wallTerm%termLeap, v.wallTerm))
 		c.incarnations.enterByVouch(c)
 		c.trust.begin(c, "an operator vouched for it")
 	}

@@ -151,3 +151,31 @@ func TestVouchDoesNotDropCommitsBehindADamagedEntry(t *testing.T) {
 	each(stale, (*server).kill, (*server).start, (*server).vouch)
 	w.settle()
 }
+
+// Two histories with one term would pass for the same, and their servers would silently differ.
+func TestTwoVouchesFromOneDiskGiveDifferentTerms(t *testing.T) {
+	for name, step := range map[string]time.Duration{"with right clocks": 10 * time.Second, "with clocks that have gone back": -time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, 19)
+			w.load = 0
+			wall := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+			vouch := func() uint64 {
+				wall = wall.Add(step)
+				each(w.all()[:2], (*server).start, func(s *server) { w.must(s.core.Vouch(wall)) })
+				w.settle()
+				defer w.blackout()
+				return w.leader().core.log.last().term
+			}
+			w.blackout()
+			vouch()
+			old, parted := w.images(), w.committed
+			second := vouch()
+			each(w.all()[:2], old)
+			w.giveUpHistory(parted)
+			// A history goes through far fewer terms than this between two vouches.
+			if ahead := int64(vouch() - second); ahead < 1000 && (step > 0 || ahead > -1000) {
+				t.Errorf("the last history's term is %d above that of the one that it gave up", ahead)
+			}
+		})
+	}
+}

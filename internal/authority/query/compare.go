@@ -67,7 +67,7 @@ func compared(status wire.Status) *pb.Response {
 }
 
 // compareEvents also returns the append's last event without its payload, or the zero Event if that is gone.
-// A set still gives trimmed events until their space is reclaimed.
+// A set still gives trimmed events until their space is reclaimed, but none need have them.
 func (a Call) compareEvents(ctx context.Context, s stream, req *pb.CompareRequest) (status wire.Status, last storage.Event, _ error) {
 	first := wire.Seq(req.GetSeq())
 	from, end := first, first+wire.Seq(len(req.GetSums()))
@@ -77,7 +77,9 @@ func (a Call) compareEvents(ctx context.Context, s stream, req *pb.CompareReques
 		err := a.readEvents(ctx, s, from, end, func(stored storage.Event) bool {
 			from = stored.Seq + 1
 			if xxhash.Sum64(stored.Data) != req.GetSums()[stored.Seq-first] || index != 0 && stored.Index != index || stored.Batch.Contradicts(batch) {
-				status = wire.Conflict
+				if status = wire.Conflict; s.mayBeMark(stored) {
+					status = wire.Repeated
+				}
 			} else if index = stored.Index; from == end {
 				last, last.Data = stored, nil
 			}
@@ -85,11 +87,18 @@ func (a Call) compareEvents(ctx context.Context, s stream, req *pb.CompareReques
 		})
 		if gone, _ := errors.AsType[*pb.Error](err); gone.GetCode() == pb.Code_CODE_TRIMMED {
 			status, from = wire.Repeated, max(from+1, wire.Seq(gone.GetFirst()))
+		} else if from < s.first && pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE {
+			status, from = wire.Repeated, s.first
 		} else if err != nil {
 			return 0, last, err
 		}
 	}
 	return status, last, nil
+}
+
+// mayBeMark reports whether an event may only stand in for trimmed ones whose loss was accepted.
+func (s stream) mayBeMark(e storage.Event) bool {
+	return e.Seq < s.first && len(e.Data) == 0 && !e.Batch.Known()
 }
 
 // storedCursor looks in the bundle of a log index for the cursor of the append that has exactly these numbers.

@@ -52,11 +52,11 @@ func (a Call) findSave(ctx context.Context, s stream, token wire.Token, batch wi
 	for seq := max(at, 2) - 1; seq <= at && seq < s.end; seq++ {
 		e, found, err := a.firstHeld(ctx, s, seq, seq+1)
 		switch {
-		case err != nil:
+		case err != nil && (seq >= s.first || pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE):
 			return 0, err
 		case found && e.Token == token && e.Batch == batch:
 			return wire.Stored, nil
-		case !found || early(e) != (seq < at) || e.Token == token && !e.Batch.Known():
+		case !found || s.mayBeMark(e) || early(e) != (seq < at) || e.Token == token && !e.Batch.Known():
 			status = wire.Repeated
 		}
 	}

@@ -145,3 +145,23 @@ func TestAComparisonEndsWhenItsCallerGivesUp(t *testing.T) {
 		r.until("its read has ended", func() bool { return hanging.Load() == 0 })
 	}
 }
+
+// Accepting a loss trims a stream, and leaves of its lost events only a mark with the last number.
+func TestARepeatOfEventsThatWereGivenUpIsAnsweredTrimmed(t *testing.T) {
+	r := startAlone(t)
+	l := r.acquire("a")
+	r.append(l, 1, "lost")
+	r.append(l, 2, "") // as a mark reads
+	r.call(trim("a", 3))
+	r.bent.Store(&bentHistory{beforeRead: func(_ context.Context, from wire.Seq) error {
+		if from == 1 {
+			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no set has it")
+		}
+		return nil
+	}})
+	for seq := range wire.Seq(2) {
+		if got := r.append(l, seq+1, "lost"); got != wire.Repeated {
+			t.Errorf("the repeat of event %d got %v", seq+1, got)
+		}
+	}
+}
