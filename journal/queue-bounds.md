@@ -103,3 +103,5 @@ connections that are within the share B, so that one client's flood does not shu
 | Log that the leader has applied and not yet synced itself | 32 MiB | appends wait for its disk |
 | The leader's updates that wait for a storage node | 256 MiB | the connection starts again |
 | Open runs of a set | 512 between uses | they are opened again when needed |
+| Calls to an archive folder that have been given up and have not returned | 1,024 | further calls fail at once |
+| Runs that wait for a check because peers keep asking for them | 16 for each set | the peer goes on asking |
