@@ -161,7 +161,12 @@ func (ns *Nodes) Ask(ctx context.Context, s query.Source, local bool, question f
 	// A node that refused may well answer the next try. A crowd that waited for a silent one instead would take
 	// all of turns.MaxAside, and leave no reader able to ask the others.
 	answersLast := func(n *Node) bool { return (!refused || n.questions.Load() == 0) && answersAs(n, n.Host) }
-	_ = slices.ContainsFunc(ns.othersInTurn(s), answersFirst) || slices.ContainsFunc(avoided, answers) || slices.ContainsFunc(silent, answersLast)
+	if slices.ContainsFunc(ns.othersInTurn(s), answersFirst) || slices.ContainsFunc(avoided, answers) {
+		return err
+	} else if s.Hurry && len(silent) > 0 {
+		return query.ErrSilent
+	}
+	_ = slices.ContainsFunc(silent, answersLast)
 	return err
 }
 

@@ -38,21 +38,14 @@ func (a Call) endOf(ctx context.Context, s stream, token wire.Token) (wire.Range
 
 // lastEnded returns the range with the highest token up to a given one, or the zero Range.
 func (a Call) lastEnded(ctx context.Context, s stream, token wire.Token) (last wire.Range, failure error) {
-	for _, src := range s.sources {
-		var found wire.Range
-		err := a.nodes.Ask(ctx, src, a.local, func(h storage.History) (err error) {
-			found, err = h.Ended(ctx, src.At, s.id, token)
-			return err
-		})
-		switch {
-		case err != nil:
-			failure = err
-		case found.Token == token:
-			return found, nil
-		case found.Token > last.Token:
-			last = found
+	exact := false
+	failure = a.askEach(ctx, s.sources, func() bool { return exact }, func(src Source, h storage.History) error {
+		found, err := h.Ended(ctx, src.At, s.id, token)
+		if err == nil && found.Token >= last.Token {
+			last, exact = found, found.Token == token
 		}
-	}
+		return err
+	})
 	return last, failure
 }
 

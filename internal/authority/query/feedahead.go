@@ -79,6 +79,7 @@ func (r *Readers) fetchAhead(key aheadKey, src Source, query storage.PageQuery, 
 
 func (r *Readers) fetchInto(p *pageAhead, src Source, query storage.PageQuery) {
 	defer close(p.done)
+	src.Hurry = true
 	_ = r.nodes.Ask(p.ctx, src, false, func(h storage.History) (err error) {
 		if fetcher, ok := h.(storage.Fetcher); ok {
 			var fetched *storage.Fetched

@@ -19,14 +19,16 @@ type stream struct {
 	index      uint64 // of its last append
 	latest     wire.Range
 	sources    []Source
-	// eventSources need to have come only as far as the last append, so a read of events seldom waits for a node.
+	// eventSources leave out the sets that the stream came to later. They need to have come only as far as the last append,
+	// so a read of events seldom waits for a node.
 	eventSources []Source
 }
 
 func streamOf(m *state.Machine, id wire.ShardID) stream {
 	first, end := m.Bounds(id)
 	s := stream{id: id, exists: true, first: first, end: end, index: m.LastAppend(id), latest: m.LatestRange(id), sources: sourcesOf(m, id)}
-	for _, src := range s.sources {
+	for _, set := range m.EventHolders(id) {
+		src := sourceOf(m, set)
 		src.At = storage.At(m.Covering(src.Set, s.index))
 		s.eventSources = append(s.eventSources, src)
 	}
@@ -44,23 +46,14 @@ func (a Call) readEvents(ctx context.Context, s stream, from, end wire.Seq, yiel
 	}
 	for from < end {
 		before := from
-		var failure error // a set that cannot answer need not be the one that is needed
-		for i := 0; i < len(s.eventSources) && from == before; i++ {
-			src := s.eventSources[i]
-			err := a.nodes.Ask(ctx, src, a.local, func(h storage.History) error {
-				if from >= end {
-					return nil
-				}
-				return h.Read(ctx, src.At, s.id, from, end, s.index, take)
-			})
-			if pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE {
-				failure = err
-			} else if err != nil {
-				return err
+		err := a.askEach(ctx, s.eventSources, func() bool { return from != before }, func(src Source, h storage.History) error {
+			if from >= end {
+				return nil
 			}
-		}
-		if from == before && failure != nil {
-			return failure
+			return h.Read(ctx, src.At, s.id, from, end, s.index, take)
+		})
+		if err != nil {
+			return err
 		} else if from == before {
 			return a.unavailable(fmt.Sprintf("finds event %d of stream %d in no set", from, s.id))
 		}

@@ -121,7 +121,7 @@ func (a Call) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) error
 		end = min(end, from+wire.Seq(limit))
 	}
 	a.nodes.AwaitOwn(a.ctx, s.eventSources[0])
-	_, err := a.admittedTo(s.sources).sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
+	_, err := a.admittedTo(s.eventSources).sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
 		err := a.readEvents(ctx, s, from, end, func(e storage.Event) bool {
 			p.body, next = appendEvent(p.body, readEvents, e), e.Seq+1
 			return len(p.body) < a.pageBytes

@@ -18,6 +18,8 @@ type Source struct {
 	Together bool
 	// Prefer, unless it is 0, is a node that is known to have the run which the reader is in.
 	Prefer uint64
+	// Hurry says that the reader may be able to do without the set, and wants ErrSilent in place of a long wait.
+	Hurry bool
 }
 
 func sourceOf(m *state.Machine, set wire.SetID) Source {

@@ -26,6 +26,20 @@ func startWithASet(t *testing.T) *rig { return startWithPausableSet(t, new(sync.
 // startWithPausableSet has node 11 send nothing while the lock is held.
 func startWithPausableSet(t *testing.T, pause *sync.RWMutex) *rig {
 	r := startAlone(t)
+	r.addPausableSet(pause)
+	r.changeSets(&pb.ChangeSetsRequest{Action: pb.ChangeSetsRequest_ACTION_DRAIN, Set: new(uint32)})
+	far := r.acquire("far")
+	r.until("the set stores an event", func() bool { return r.append(far, 1, "scan") == wire.Stored })
+	r.call(read("far"))
+	return r
+}
+
+// otherNode is a storage node that is no server.
+type otherNode struct{ stop func() }
+
+func (r *rig) addSet() []otherNode { return r.addPausableSet(new(sync.RWMutex)) }
+
+func (r *rig) addPausableSet(pause *sync.RWMutex) (nodes []otherNode) {
 	add := &pb.ChangeSetsRequest{Action: pb.ChangeSetsRequest_ACTION_ADD}
 	for id := uint64(11); id <= 13; id++ {
 		l := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -33,20 +47,22 @@ func startWithPausableSet(t *testing.T, pause *sync.RWMutex) *rig {
 			l = pausableListener{l, pause}
 		}
 		network := transport.New(transport.Config{Cluster: "test", Self: id})
-		t.Cleanup(network.Close)
-		node := must(storage.Open(storage.Config{ID: id, FS: disk.Dir(t.TempDir()), Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: network}))
-		t.Cleanup(func() { _ = node.Close() })
+		node := must(storage.Open(storage.Config{ID: id, FS: disk.Dir(r.t.TempDir()), Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: network}))
+		stop := sync.OnceFunc(func() {
+			_ = node.Close()
+			network.Close()
+		})
+		r.t.Cleanup(stop)
 		network.Serve(l)
-		add.Nodes = append(add.Nodes, &pb.StorageNode{Id: id, PeerAddr: l.Addr().String()})
+		nodes, add.Nodes = append(nodes, otherNode{stop}), append(add.Nodes, &pb.StorageNode{Id: id, PeerAddr: l.Addr().String()})
 	}
-	for _, change := range []*pb.ChangeSetsRequest{add, {Action: pb.ChangeSetsRequest_ACTION_DRAIN, Set: new(uint32)}} {
-		stamp := r.call(&pb.Request{Body: &pb.Request_TakeStamp{TakeStamp: &pb.StampRequest{}}}).GetStamp().GetStamp()
-		r.call(&pb.Request{Stamp: stamp, Body: &pb.Request_ChangeSets{ChangeSets: change}})
-	}
-	far := r.acquire("far")
-	r.until("the set stores an event", func() bool { return r.append(far, 1, "scan") == wire.Stored })
-	r.call(read("far"))
-	return r
+	r.changeSets(add)
+	return nodes
+}
+
+func (r *rig) changeSets(change *pb.ChangeSetsRequest) {
+	stamp := r.call(&pb.Request{Body: &pb.Request_TakeStamp{TakeStamp: &pb.StampRequest{}}}).GetStamp().GetStamp()
+	r.call(&pb.Request{Stamp: stamp, Body: &pb.Request_ChangeSets{ChangeSets: change}})
 }
 
 type pausableListener struct {

@@ -109,6 +109,20 @@ func (m *Machine) Holders(id wire.ShardID) (holders []wire.SetID) {
 	return holders
 }
 
+// EventHolders returns those of the Holders in which the stream had been by its last append. There is always one.
+func (m *Machine) EventHolders(id wire.ShardID) (holders []wire.SetID) {
+	last := m.LastAppend(id)
+	for set, since := range m.placements(id) {
+		if since <= last && !slices.Contains(holders, set) {
+			holders = append(holders, set)
+		}
+	}
+	if holders == nil {
+		return m.Holders(id)
+	}
+	return holders
+}
+
 // LastOutside returns the highest log index, up to the given one, at which a stream belonged to another set than this, or zero.
 func (m *Machine) LastOutside(id wire.ShardID, set wire.SetID, through uint64) uint64 {
 	for in, since := range m.placements(id) {
