@@ -307,6 +307,7 @@ type Request struct {
 	//	*Request_MemberTurn
 	//	*Request_SetSteps
 	//	*Request_SetVersion
+	//	*Request_LabelSurvey
 	//	*Request_Changes
 	//	*Request_Settle
 	//	*Request_Describe
@@ -689,6 +690,15 @@ func (x *Request) GetSetVersion() *ClusterVersion {
 	return nil
 }
 
+func (x *Request) GetLabelSurvey() *LabelSurvey {
+	if x != nil {
+		if x, ok := x.Body.(*Request_LabelSurvey); ok {
+			return x.LabelSurvey
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetChanges() *ChangesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Changes); ok {
@@ -1011,6 +1021,10 @@ type Request_SetVersion struct {
 	SetVersion *ClusterVersion `protobuf:"bytes,190,opt,name=set_version,json=setVersion,proto3,oneof"` // no body
 }
 
+type Request_LabelSurvey struct {
+	LabelSurvey *LabelSurvey `protobuf:"bytes,230,opt,name=label_survey,json=labelSurvey,proto3,oneof"` // no body
+}
+
 type Request_Changes struct {
 	// Queries.
 	Changes *ChangesRequest `protobuf:"bytes,30,opt,name=changes,proto3,oneof"` // update
@@ -1159,6 +1173,8 @@ func (*Request_MemberTurn) isRequest_Body() {}
 func (*Request_SetSteps) isRequest_Body() {}
 
 func (*Request_SetVersion) isRequest_Body() {}
+
+func (*Request_LabelSurvey) isRequest_Body() {}
 
 func (*Request_Changes) isRequest_Body() {}
 
@@ -2050,6 +2066,59 @@ func (x *TrimMany) GetLeavesGaps() bool {
 	return false
 }
 
+// LabelSurvey, from version 4, describes the time labels of the next part of the log from before that version.
+type LabelSurvey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Stretches     []*LabelSurvey_Stretch `protobuf:"bytes,2,rep,name=stretches,proto3" json:"stretches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelSurvey) Reset() {
+	*x = LabelSurvey{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelSurvey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelSurvey) ProtoMessage() {}
+
+func (x *LabelSurvey) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelSurvey.ProtoReflect.Descriptor instead.
+func (*LabelSurvey) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LabelSurvey) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *LabelSurvey) GetStretches() []*LabelSurvey_Stretch {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
+}
+
 // MemberTurn asks whether the leader may act on the member request that has this key and stamp.
 type MemberTurn struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2061,7 +2130,7 @@ type MemberTurn struct {
 
 func (x *MemberTurn) Reset() {
 	*x = MemberTurn{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2142,7 @@ func (x *MemberTurn) String() string {
 func (*MemberTurn) ProtoMessage() {}
 
 func (x *MemberTurn) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2155,7 @@ func (x *MemberTurn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTurn.ProtoReflect.Descriptor instead.
 func (*MemberTurn) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MemberTurn) GetOver() bool {
@@ -2108,7 +2177,7 @@ type ClusterVersion struct {
 
 func (x *ClusterVersion) Reset() {
 	*x = ClusterVersion{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2189,7 @@ func (x *ClusterVersion) String() string {
 func (*ClusterVersion) ProtoMessage() {}
 
 func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2202,7 @@ func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersion.ProtoReflect.Descriptor instead.
 func (*ClusterVersion) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterVersion) GetVersion() uint32 {
@@ -2160,7 +2229,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2241,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2254,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IncarnationRequest) GetServer() uint64 {
@@ -2209,7 +2278,7 @@ type Stamps struct {
 
 func (x *Stamps) Reset() {
 	*x = Stamps{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2290,7 @@ func (x *Stamps) String() string {
 func (*Stamps) ProtoMessage() {}
 
 func (x *Stamps) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2303,7 @@ func (x *Stamps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamps.ProtoReflect.Descriptor instead.
 func (*Stamps) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Stamps) GetSubject() uint64 {
@@ -2271,7 +2340,7 @@ type ArchivedRun struct {
 
 func (x *ArchivedRun) Reset() {
 	*x = ArchivedRun{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2352,7 @@ func (x *ArchivedRun) String() string {
 func (*ArchivedRun) ProtoMessage() {}
 
 func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2365,7 @@ func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRun.ProtoReflect.Descriptor instead.
 func (*ArchivedRun) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ArchivedRun) GetName() string {
@@ -2332,7 +2401,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2413,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2426,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArchiveChange) GetAdd() []*ArchivedRun {
@@ -2392,7 +2461,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2473,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2486,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CutRequest) GetMark() uint64 {
@@ -2436,7 +2505,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2517,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2530,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -2475,7 +2544,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2556,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2569,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -2538,7 +2607,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2619,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2632,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -2636,7 +2705,7 @@ type CopyDigest struct {
 
 func (x *CopyDigest) Reset() {
 	*x = CopyDigest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2717,7 @@ func (x *CopyDigest) String() string {
 func (*CopyDigest) ProtoMessage() {}
 
 func (x *CopyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2730,7 @@ func (x *CopyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDigest.ProtoReflect.Descriptor instead.
 func (*CopyDigest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CopyDigest) GetSet() uint32 {
@@ -2705,7 +2774,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2786,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2799,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -2760,7 +2829,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2841,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2854,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -2841,7 +2910,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2922,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2935,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Topology) GetTerm() uint64 {
@@ -3010,7 +3079,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3091,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3104,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -3071,7 +3140,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3152,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3165,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -3109,6 +3178,75 @@ func (x *Memberships) GetChanges() []*Membership {
 func (x *Memberships) GetBase() uint64 {
 	if x != nil {
 		return x.Base
+	}
+	return 0
+}
+
+// Stretch begins where the one before it ends. See state.Stretch.
+type LabelSurvey_Stretch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Lowest        int64                  `protobuf:"varint,2,opt,name=lowest,proto3" json:"lowest,omitempty"`
+	Highest       int64                  `protobuf:"varint,3,opt,name=highest,proto3" json:"highest,omitempty"`
+	Disorder      int64                  `protobuf:"varint,4,opt,name=disorder,proto3" json:"disorder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelSurvey_Stretch) Reset() {
+	*x = LabelSurvey_Stretch{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelSurvey_Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelSurvey_Stretch) ProtoMessage() {}
+
+func (x *LabelSurvey_Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelSurvey_Stretch.ProtoReflect.Descriptor instead.
+func (*LabelSurvey_Stretch) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *LabelSurvey_Stretch) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *LabelSurvey_Stretch) GetLowest() int64 {
+	if x != nil {
+		return x.Lowest
+	}
+	return 0
+}
+
+func (x *LabelSurvey_Stretch) GetHighest() int64 {
+	if x != nil {
+		return x.Highest
+	}
+	return 0
+}
+
+func (x *LabelSurvey_Stretch) GetDisorder() int64 {
+	if x != nil {
+		return x.Disorder
 	}
 	return 0
 }
@@ -3133,7 +3271,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\amove_to\x18\t \x01(\tR\x06moveTo\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xd2\x1a\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x9a\x1b\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3182,7 +3320,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"memberTurn\x12<\n" +
 	"\tset_steps\x18Q \x01(\v2\x1d.driftproof.internal.SetStepsH\x00R\bsetSteps\x12G\n" +
 	"\vset_version\x18\xbe\x01 \x01(\v2#.driftproof.internal.ClusterVersionH\x00R\n" +
-	"setVersion\x129\n" +
+	"setVersion\x12F\n" +
+	"\flabel_survey\x18\xe6\x01 \x01(\v2 .driftproof.internal.LabelSurveyH\x00R\vlabelSurvey\x129\n" +
 	"\achanges\x18\x1e \x01(\v2\x1d.driftproof.v1.ChangesRequestH\x00R\achanges\x126\n" +
 	"\x06settle\x18\x1f \x01(\v2\x1c.driftproof.v1.SettleRequestH\x00R\x06settle\x12<\n" +
 	"\bdescribe\x18  \x01(\v2\x1e.driftproof.v1.DescribeRequestH\x00R\bdescribe\x12C\n" +
@@ -3268,7 +3407,15 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\rrules_version\x18\x03 \x01(\x04H\x00R\frulesVersion\x88\x01\x01\x12\x1f\n" +
 	"\vleaves_gaps\x18\x04 \x01(\bR\n" +
 	"leavesGapsB\x10\n" +
-	"\x0e_rules_version\" \n" +
+	"\x0e_rules_version\"\xde\x01\n" +
+	"\vLabelSurvey\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12F\n" +
+	"\tstretches\x18\x02 \x03(\v2(.driftproof.internal.LabelSurvey.StretchR\tstretches\x1aq\n" +
+	"\aStretch\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
+	"\x06lowest\x18\x02 \x01(\x03R\x06lowest\x12\x18\n" +
+	"\ahighest\x18\x03 \x01(\x03R\ahighest\x12\x1a\n" +
+	"\bdisorder\x18\x04 \x01(\x03R\bdisorder\" \n" +
 	"\n" +
 	"MemberTurn\x12\x12\n" +
 	"\x04over\x18\x01 \x01(\bR\x04over\"D\n" +
@@ -3360,7 +3507,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                 // 0: driftproof.internal.Hello
 	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
@@ -3375,164 +3522,168 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*AuthenticateRequest)(nil),   // 10: driftproof.internal.AuthenticateRequest
 	(*KeyVerdict)(nil),            // 11: driftproof.internal.KeyVerdict
 	(*TrimMany)(nil),              // 12: driftproof.internal.TrimMany
-	(*MemberTurn)(nil),            // 13: driftproof.internal.MemberTurn
-	(*ClusterVersion)(nil),        // 14: driftproof.internal.ClusterVersion
-	(*IncarnationRequest)(nil),    // 15: driftproof.internal.IncarnationRequest
-	(*Stamps)(nil),                // 16: driftproof.internal.Stamps
-	(*ArchivedRun)(nil),           // 17: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),         // 18: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),            // 19: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),         // 20: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),         // 21: driftproof.internal.DigestRequest
-	(*Digest)(nil),                // 22: driftproof.internal.Digest
-	(*CopyDigest)(nil),            // 23: driftproof.internal.CopyDigest
-	(*Genesis)(nil),               // 24: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 25: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 26: driftproof.internal.Topology
-	(*Membership)(nil),            // 27: driftproof.internal.Membership
-	(*Memberships)(nil),           // 28: driftproof.internal.Memberships
-	(*OpenSessionRequest)(nil),    // 29: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 30: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 31: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 32: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 33: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 34: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 35: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 36: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),   // 37: driftproof.v1.SetPoolStateRequest
-	(*SeekRequest)(nil),           // 38: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),           // 39: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),           // 40: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 41: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 42: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 43: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),          // 44: driftproof.v1.StampRequest
-	(*SetRequest)(nil),            // 45: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),          // 46: driftproof.v1.EraseRequest
-	(*SetSteps)(nil),              // 47: driftproof.internal.SetSteps
-	(*ChangesRequest)(nil),        // 48: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 49: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 50: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 51: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 52: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 53: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 54: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 55: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 56: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 57: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 58: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),     // 59: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),   // 60: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),     // 61: driftproof.v1.GetErasureRequest
-	(*ActivityRequest)(nil),       // 62: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 63: driftproof.v1.Done
-	(*CompareRequest)(nil),        // 64: driftproof.internal.CompareRequest
-	(*Error)(nil),                 // 65: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 66: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 67: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 68: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 69: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 70: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 71: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 72: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 73: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 74: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 75: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 76: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 77: driftproof.v1.StampResponse
-	(*StorageSet)(nil),            // 78: driftproof.v1.StorageSet
-	(*Erasure)(nil),               // 79: driftproof.v1.Erasure
-	(*NodeProgram)(nil),           // 80: driftproof.v1.NodeProgram
-	(*Member)(nil),                // 81: driftproof.v1.Member
-	(*Layout)(nil),                // 82: driftproof.internal.Layout
+	(*LabelSurvey)(nil),           // 13: driftproof.internal.LabelSurvey
+	(*MemberTurn)(nil),            // 14: driftproof.internal.MemberTurn
+	(*ClusterVersion)(nil),        // 15: driftproof.internal.ClusterVersion
+	(*IncarnationRequest)(nil),    // 16: driftproof.internal.IncarnationRequest
+	(*Stamps)(nil),                // 17: driftproof.internal.Stamps
+	(*ArchivedRun)(nil),           // 18: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),         // 19: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),            // 20: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),         // 21: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),         // 22: driftproof.internal.DigestRequest
+	(*Digest)(nil),                // 23: driftproof.internal.Digest
+	(*CopyDigest)(nil),            // 24: driftproof.internal.CopyDigest
+	(*Genesis)(nil),               // 25: driftproof.internal.Genesis
+	(*LinkHello)(nil),             // 26: driftproof.internal.LinkHello
+	(*Topology)(nil),              // 27: driftproof.internal.Topology
+	(*Membership)(nil),            // 28: driftproof.internal.Membership
+	(*Memberships)(nil),           // 29: driftproof.internal.Memberships
+	(*LabelSurvey_Stretch)(nil),   // 30: driftproof.internal.LabelSurvey.Stretch
+	(*OpenSessionRequest)(nil),    // 31: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),          // 32: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),   // 33: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),        // 34: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),        // 35: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),       // 36: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),         // 37: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),              // 38: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),   // 39: driftproof.v1.SetPoolStateRequest
+	(*SeekRequest)(nil),           // 40: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),           // 41: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),           // 42: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 43: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 44: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 45: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),          // 46: driftproof.v1.StampRequest
+	(*SetRequest)(nil),            // 47: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),          // 48: driftproof.v1.EraseRequest
+	(*SetSteps)(nil),              // 49: driftproof.internal.SetSteps
+	(*ChangesRequest)(nil),        // 50: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 51: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 52: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 53: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 54: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 55: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 56: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 57: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 58: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 59: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 60: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),     // 61: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),   // 62: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),     // 63: driftproof.v1.GetErasureRequest
+	(*ActivityRequest)(nil),       // 64: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 65: driftproof.v1.Done
+	(*CompareRequest)(nil),        // 66: driftproof.internal.CompareRequest
+	(*Error)(nil),                 // 67: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 68: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 69: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 70: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 71: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 72: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 73: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 74: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 75: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 76: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 77: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 78: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 79: driftproof.v1.StampResponse
+	(*StorageSet)(nil),            // 80: driftproof.v1.StorageSet
+	(*Erasure)(nil),               // 81: driftproof.v1.Erasure
+	(*NodeProgram)(nil),           // 82: driftproof.v1.NodeProgram
+	(*Member)(nil),                // 83: driftproof.v1.Member
+	(*Layout)(nil),                // 84: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	29, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	30, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	31, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	32, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	33, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	34, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	35, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	36, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	37, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	38, // 9: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	39, // 10: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	40, // 11: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	41, // 12: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	42, // 13: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	43, // 14: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	19, // 15: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	20, // 16: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	44, // 17: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	45, // 18: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	46, // 19: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	31, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	32, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	33, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	34, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	35, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	36, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	37, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	38, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	39, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	40, // 9: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	41, // 10: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	42, // 11: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	43, // 12: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	44, // 13: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	45, // 14: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	20, // 15: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	21, // 16: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	46, // 17: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	47, // 18: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	48, // 19: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
 	12, // 20: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	18, // 21: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	13, // 22: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	47, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	14, // 24: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	48, // 25: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	49, // 26: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	50, // 27: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	51, // 28: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	52, // 29: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	53, // 30: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	54, // 31: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	55, // 32: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	56, // 33: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	57, // 34: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	58, // 35: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	59, // 36: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	60, // 37: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	61, // 38: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	21, // 39: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	62, // 40: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	15, // 41: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	6,  // 42: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	10, // 43: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	57, // 44: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	63, // 45: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	64, // 46: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	65, // 47: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	66, // 48: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	67, // 49: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	68, // 50: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	69, // 51: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	70, // 52: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	71, // 53: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	72, // 54: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	73, // 55: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	42, // 56: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	74, // 57: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	75, // 58: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	22, // 59: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	76, // 60: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	77, // 61: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	11, // 62: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	78, // 63: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	79, // 64: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	7,  // 65: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	5,  // 66: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	6,  // 67: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,  // 68: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,  // 69: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	65, // 70: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	17, // 71: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	23, // 72: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	22, // 73: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	42, // 74: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	80, // 75: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	81, // 76: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	82, // 77: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	14, // 78: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	81, // 79: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	27, // 80: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	19, // 21: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	14, // 22: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	49, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	15, // 24: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	13, // 25: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	50, // 26: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	51, // 27: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	52, // 28: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	53, // 29: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	54, // 30: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	55, // 31: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	56, // 32: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	57, // 33: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	58, // 34: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	59, // 35: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	60, // 36: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	61, // 37: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	62, // 38: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	63, // 39: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	22, // 40: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	64, // 41: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	16, // 42: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	6,  // 43: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	10, // 44: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	59, // 45: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	65, // 46: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	66, // 47: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	67, // 48: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	68, // 49: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	69, // 50: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	70, // 51: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	71, // 52: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	72, // 53: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	73, // 54: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	74, // 55: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	75, // 56: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	44, // 57: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	76, // 58: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	77, // 59: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	23, // 60: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	78, // 61: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	79, // 62: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	11, // 63: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	80, // 64: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	81, // 65: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	7,  // 66: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	5,  // 67: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	6,  // 68: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,  // 69: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,  // 70: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	67, // 71: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	30, // 72: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	18, // 73: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	24, // 74: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	23, // 75: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	44, // 76: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	82, // 77: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	83, // 78: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	84, // 79: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	15, // 80: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	83, // 81: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	28, // 82: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -3568,6 +3719,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_MemberTurn)(nil),
 		(*Request_SetSteps)(nil),
 		(*Request_SetVersion)(nil),
+		(*Request_LabelSurvey)(nil),
 		(*Request_Changes)(nil),
 		(*Request_Settle)(nil),
 		(*Request_Describe)(nil),
@@ -3622,7 +3774,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,10 @@ type pageCoder struct {
 	events                  int
 }
 
+type labelCoder struct{ *pageCoder }
+
+func (labelCoder) WantsOnlyLabels() {}
+
 var pageCoders = sync.Pool{New: func() any { return new(pageCoder) }}
 
 func newPageCoder() *pageCoder {
@@ -75,7 +79,11 @@ func (c *historyCall) page(ctx context.Context) error {
 		}
 	}
 	coder := newPageCoder()
-	place, err := c.Page(ctx, c.at, q, coder)
+	var to PageSink = coder
+	if a.GetLabels() {
+		to = labelCoder{coder}
+	}
+	place, err := c.Page(ctx, c.at, q, to)
 	if err != nil {
 		return err
 	}
@@ -111,9 +119,13 @@ type Fetched struct {
 }
 
 func (h remoteSet) Fetch(ctx context.Context, at At, q PageQuery) (*Fetched, error) {
+	return h.fetch(ctx, at, q, false)
+}
+
+func (h remoteSet) fetch(ctx context.Context, at At, q PageQuery, labels bool) (*Fetched, error) {
 	args := &pb.HistoryCall{Place: q.From, Index: q.Goal, Share: q.Share.Number, Shares: q.Share.Of, InBlocks: q.Share.InBlocks,
 		WideFirst: q.Share.WideFirst, WideCount: q.Share.WideCount,
-		Ranged: q.Ranges != nil, Bytes: uint32(q.Bytes), NameBytes: uint32(q.NameBytes), PayloadRefs: q.Refs}
+		Ranged: q.Ranges != nil, Bytes: uint32(q.Bytes), NameBytes: uint32(q.NameBytes), PayloadRefs: q.Refs, Labels: labels}
 	for _, id := range q.Ranges {
 		args.Ranges = append(args.Ranges, uint32(id))
 	}
@@ -131,7 +143,8 @@ func (h remoteSet) Fetch(ctx context.Context, at At, q PageQuery) (*Fetched, err
 
 func (h remoteSet) Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error) {
 	q.Refs = false
-	p, err := h.Fetch(ctx, at, q)
+	_, labels := to.(LabelSink)
+	p, err := h.fetch(ctx, at, q, labels)
 	if err != nil {
 		return nil, err
 	}

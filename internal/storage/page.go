@@ -29,6 +29,12 @@ const (
 	wholeBundleBytes = 11 << 18
 )
 
+// LabelSink is a PageSink that wants only each log entry's time label. It gets no payloads, and maybe just one event of an entry.
+type LabelSink interface {
+	PageSink
+	WantsOnlyLabels()
+}
+
 // pager fills one page of the feed.
 //
 // A consumer that keeps up gets the bundles as they were logged. One that is behind gets a
@@ -46,6 +52,11 @@ type pager struct {
 	shard          wire.ShardID
 	known, matches bool
 	named          bool // its name has been counted
+
+	// For a LabelSink, the stream and the log index of the last event that was yielded.
+	labels        bool
+	labelledShard wire.ShardID
+	labelled      uint64
 }
 
 // page gives nothing above the asker's latest verdict. If this node has more there, that is of a history which the log has lost.
@@ -55,6 +66,7 @@ func (s *set) page(ctx context.Context, latest uint64, q PageQuery, to PageSink)
 	s.node.cache.MakeRoom(q.Share.Of)
 	p := pager{set: s, PageQuery: q, ctx: ctx, to: to, at: &pb.FeedPlace{After: max(q.From.GetAfter(), catalog.Origin),
 		Milli: q.From.GetMilli(), Through: q.From.GetThrough(), Shard: q.From.GetShard(), Seq: q.From.GetSeq()}}
+	_, p.labels = to.(LabelSink)
 	// What came before a failure is delivered. The next page meets the failure again.
 	if err := s.serve(ctx, p.advance); err != nil && p.bytes == 0 {
 		return nil, err
@@ -89,6 +101,12 @@ func (p *pager) deliver(shard wire.ShardID, e Event) bool {
 		p.named, p.bytes = true, p.bytes+p.NameBytes
 	}
 	p.bytes += len(e.Data) + eventCost
+	if p.labels {
+		if p.labelled == e.Index {
+			return true
+		}
+		p.labelledShard, p.labelled, e.Data = shard, e.Index, nil
+	}
 	p.to.Event(shard, e)
 	return true
 }
@@ -245,7 +263,8 @@ func (p *pager) takeSpan(spans run.Cursor) error {
 	if span.Shard != wire.ShardID(p.at.Shard) {
 		p.at.Shard, p.at.Seq = uint32(span.Shard), uint64(span.First)
 	}
-	if p.work++; span.LastIndex > p.at.After && p.look(span.Shard) {
+	sameEntry := span.LastIndex == p.labelled && span.Shard == p.labelledShard // so its block has no other label
+	if p.work++; span.LastIndex > p.at.After && !sameEntry && p.look(span.Shard) {
 		if span.Trimmed {
 			if !span.Gap || span.LastIndex <= p.at.Through { // or else events before the gap may be yet to come
 				p.gone(span.Shard, span.End)

@@ -32,8 +32,8 @@ year would spoil every label for a year.
 
 The snapshot of version 4 has the stretches. Apply compares one more number for each entry. A search from a time reads
 all kept events from before version 4 up to that time: those of one stream for a read, and those of the whole cluster
-for a group, on each server that is asked. That was not measured on a large history. It ends as retention deletes those
-events.
+for a group, on each server that is asked. That timed out on a large history, so the leader now
+[surveys those labels once](read-since-scans-all-events-from-before-the-upgrade.md).
 
 ## Test
 

@@ -105,6 +105,7 @@ func New(ctx context.Context, cfg Config, server Server) *Controller {
 func (c *Controller) Start() {
 	c.tasks.Go(c.run)
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.updateSweeps) })
+	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.surveyLabels) })
 	c.startUpkeep(c.ctx, c.Nodes.own)
 }
 

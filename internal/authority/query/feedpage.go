@@ -58,6 +58,7 @@ type feedPage struct {
 	// For a share that was moved to a time: where events that are late enough may lie, and whether the state knows any labels.
 	stretches   []state.Stretch
 	labelsNoted bool
+	surveyed    uint64 // the end of the survey of earlier labels, or 0 until it gets there
 
 	firsts []firstEvent // of an early page. It may have more than the page does
 
@@ -119,6 +120,9 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 			if start, _ := state.ParseStart(req.GetPosition()); start.SinceUnixMilli != 0 {
 				f.stretches = m.StretchesFrom(start.SinceUnixMilli)
 				_, f.labelsNoted = m.HighestLabel()
+				if after, through := m.Unsurveyed(); after >= through {
+					f.surveyed = after
+				}
 			}
 			first, count := m.WidestRange(req.GetGroup())
 			f.at.Share.WideFirst, f.at.Share.WideCount, share = uint32(first), count, m.Share(req.GetGroup(), req.GetPart())
@@ -204,7 +208,7 @@ func (f *feedPage) advance(ctx context.Context, query storage.PageQuery) error {
 		if src := f.sources[at.Set]; src.At.Index <= at.At.After || noStreams { // the set has nothing more for this feed
 			at.At = place{After: at.To.Index, Milli: at.At.Milli}
 		} else if !f.full() {
-			if err := f.take(ctx, src, query); err != nil {
+			if err := f.takeOrPass(ctx, src, query); err != nil {
 				return err
 			}
 		}

@@ -70,6 +70,9 @@ func (f *feedPage) placeAtTime(start state.Start) (_ place, reached bool, _ erro
 	if s.early.Index > f.index || s.pass != noPass && s.through > f.index { // a request with a later state has come in between
 		return place{}, false, errOvertaken
 	}
+	if s.pass == passScan && !s.stretch.Known && s.stretch.After < f.surveyed { // the leader's survey has made the scan needless
+		s.pass, s.found = noPass, false
+	}
 	for s.goOn(f.stretches, len(f.sources)) {
 		src := f.sources[s.set]
 		f.nodes.AwaitOwn(f.ctx, src)

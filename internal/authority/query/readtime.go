@@ -28,15 +28,12 @@ func (a Call) seekTime(s stream, since int64) (wire.Seq, error) {
 	var stretches []state.Stretch
 	var known *memory
 	a.server.Peek(func(m *state.Machine) { stretches, known = m.StretchesFrom(since), a.memoryOf(m) })
-	if stretches[0].Through <= state.Origin {
-		stretches = stretches[1:]
-	}
 	key, from := scanKey{s.id, since}, s.first
 	if scan := known.scans.find(key); scan != nil {
 		from = min(max(from, wire.Seq(scan.Load())), s.end)
 	}
 	a.nodes.AwaitOwn(a.ctx, s.eventSources[0])
-	a = a.admittedTo(s.sources)
+	a = a.admittedTo(s.eventSources)
 	for len(stretches) > 0 && from < s.end {
 		var end scanEnd
 		if err := a.InTurn(responseRead, func(ctx context.Context) (err error) {
@@ -61,11 +58,11 @@ func (a Call) seekTime(s stream, since int64) (wire.Seq, error) {
 
 // passEarly bisects for a number below which all events are too early. Those before the stretch are known to be.
 func (a Call) passEarly(ctx context.Context, s stream, first wire.Seq, since int64, in state.Stretch) (wire.Seq, error) {
-	if !in.Known {
+	if !in.Known && in.After <= state.Origin {
 		return first, nil
 	}
 	return a.search(ctx, s, first, s.end, func(e storage.Event) bool {
-		return e.Index <= in.After || e.Index <= in.Through && e.UnixMilli < since-in.Disorder
+		return e.Index <= in.After || in.Known && e.Index <= in.Through && e.UnixMilli < since-in.Disorder
 	})
 }
 

@@ -6,22 +6,26 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // inBothVersions runs a test in a cluster whose state notes the time labels, in one whose state does not, and in one that
-// begins to at the test's word.
+// begins to at the test's word. That one may also wait until the leader has surveyed the earlier labels.
 func inBothVersions(t *testing.T, test func(r *rig, upgrade func())) {
-	for _, name := range []string{"version 3", "version 4", "upgraded"} {
+	for _, name := range []string{"version 3", "version 4", "upgraded", "surveyed"} {
 		t.Run(name, func(t *testing.T) {
 			r := startAlone(t)
 			if name == "version 4" {
 				r.raiseTo4()
 			}
 			test(r, func() {
-				if name == "upgraded" {
+				if name == "upgraded" || name == "surveyed" {
 					r.raiseTo4()
+				}
+				if name == "surveyed" {
+					r.awaitSurvey()
 				}
 			})
 		})
@@ -30,6 +34,17 @@ func inBothVersions(t *testing.T, test func(r *rig, upgrade func())) {
 
 func (r *rig) raiseTo4() {
 	must(0, r.commitVersion(r.ctx, r.raft.Load(), &pb.ClusterVersion{Version: 4}))
+}
+
+func (r *rig) awaitSurvey() {
+	r.until("the earlier labels are surveyed", func() (done bool) {
+		must(r.view(func(m *state.Machine) error {
+			after, through := m.Unsurveyed()
+			done = after >= through
+			return nil
+		}))
+		return done
+	})
 }
 
 func (r *rig) putGroup(prefix string) error {

@@ -20,15 +20,15 @@ const (
 // Stretch describes the time labels of the events in the log above After, through Through.
 type Stretch struct {
 	After, Through uint64
-	// Known is false for the log from before version 4, whose labels may be in any order. It then has none of the rest.
+	// Known is false for the log from before version 4 that has yet to be surveyed, whose labels may be in any order. It then has none of the rest.
 	Known           bool
 	Lowest, Highest int64
 	// Disorder is the most by which a label lies below an earlier one of the stretch.
 	Disorder int64
 }
 
-// labelBook has consecutive stretches, from the first append of version 4 on.
-type labelBook struct{ stretches []Stretch }
+// labelBook has consecutive stretches from the first append of version 4 on, and those that have been surveyed from the origin on.
+type labelBook struct{ stretches, surveyed Stretches }
 
 func (lb *labelBook) noteLabel(index uint64, label int64) {
 	label = max(label, 0) // no search is for an earlier time
@@ -54,18 +54,20 @@ func (s *Stretch) join(next Stretch) {
 }
 
 // StretchesFrom returns, in order, the stretches of the log that may have an event with a time label or a later one.
-// The first is always the one that is not Known.
+// One that is not Known has what is yet to be surveyed. Even if it is empty, it is there unless a later one follows, since
+// events that were gone before the survey may have been late enough.
 func (m *Machine) StretchesFrom(unixMilli int64) []Stretch {
-	found := []Stretch{{After: Origin, Through: m.index}}
+	from := func(all Stretches) []Stretch {
+		return slices.DeleteFunc(slices.Clone(all), func(s Stretch) bool { return s.Highest < unixMilli })
+	}
+	found, noted, unknown := from(m.surveyed), from(m.stretches), Stretch{After: m.Surveyed(), Through: m.index}
 	if len(m.stretches) > 0 {
-		found[0].Through = m.stretches[0].After
+		unknown.Through = m.stretches[0].After
 	}
-	for _, s := range m.stretches {
-		if s.Highest >= unixMilli {
-			found = append(found, s)
-		}
+	if after, through := m.Unsurveyed(); after < through || len(noted) == 0 && unknown.Through > Origin {
+		found = append(found, unknown)
 	}
-	return found
+	return append(found, noted...)
 }
 
 // HighestLabel returns the highest time label since the labels last went back, if the state has noted any.
@@ -77,16 +79,20 @@ func (lb *labelBook) HighestLabel() (unixMilli int64, ok bool) {
 }
 
 func (lb *labelBook) appendLabels(b []byte) []byte {
-	b = varint.Append(b, uint64(len(lb.stretches)))
-	for _, s := range lb.stretches {
-		b = varint.Append(b, s.After, s.Through, uint64(s.Lowest), uint64(s.Highest), uint64(s.Disorder))
+	for _, all := range []Stretches{lb.stretches, lb.surveyed} {
+		b = varint.Append(b, uint64(len(all)))
+		for _, s := range all {
+			b = varint.Append(b, s.After, s.Through, uint64(s.Lowest), uint64(s.Highest), uint64(s.Disorder))
+		}
 	}
 	return b
 }
 
 func (m *Machine) readLabels(d *decoder) {
 	milli := func() int64 { return int64(d.upTo(math.MaxInt64)) }
-	for range d.upTo(maxStretches) {
-		m.stretches = append(m.stretches, Stretch{After: d.upTo(m.index), Through: d.upTo(m.index), Known: true, Lowest: milli(), Highest: milli(), Disorder: milli()})
+	for _, all := range []*Stretches{&m.stretches, &m.surveyed} {
+		for range d.upTo(maxStretches) {
+			*all = append(*all, Stretch{After: d.upTo(m.index), Through: d.upTo(m.index), Known: true, Lowest: milli(), Highest: milli(), Disorder: milli()})
+		}
 	}
 }

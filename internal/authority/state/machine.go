@@ -267,6 +267,8 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 	case *pb.Request_SetVersion:
 		m.setVersion(b.SetVersion)
 		return nil, nil
+	case *pb.Request_LabelSurvey:
+		return nil, m.takeSurvey(b.LabelSurvey)
 	case *pb.Request_TrimMany:
 		return nil, m.trimMany(b.TrimMany)
 	case *pb.Request_Archive:

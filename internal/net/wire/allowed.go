@@ -18,6 +18,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.CompareRequest.save":    4,
 	"driftproof.internal.CompareRequest.token":   4,
 	"driftproof.internal.Request.key_binding":    4,
+	"driftproof.internal.Request.label_survey":   4,
 	"driftproof.internal.Request.refuse_durably": 4,
 	"driftproof.internal.Request.screen":         4,
 	"driftproof.internal.TrimMany.leaves_gaps":   4,
