@@ -63,6 +63,8 @@ type Voter interface {
 	KeepPassSecret(secret []byte)
 	// Overloaded reports whether the server has lately been short of time to apply the log.
 	Overloaded() bool
+	// InReadersTurn runs work within the readers' share of the server's cores. reader, which is comparable, says whose time it is.
+	InReadersTurn(ctx context.Context, reader any, work func() error) error
 	// Whole says why the server may lack what the cluster had a moment ago, or returns nil. It may wait for the leader.
 	Whole() error
 }

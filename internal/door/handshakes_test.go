@@ -1,6 +1,7 @@
 package door
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,8 @@ import (
 )
 
 type fakeVoter struct{ overloaded bool }
+
+func (fakeVoter) InReadersTurn(_ context.Context, _ any, work func() error) error { return work() }
 
 func (fakeVoter) KeepPassSecret([]byte) {}
 func (v fakeVoter) Overloaded() bool    { return v.overloaded }

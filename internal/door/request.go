@@ -125,7 +125,13 @@ func (d *Door) await(ctx context.Context, start func(upstream.Reply)) (*pb.Respo
 		return nil, err
 	}
 	resp := new(pb.Response)
-	if err := wire.ParseMessage(coded, resp); err != nil {
+	parse, pageBytes := func() error { return wire.ParseMessage(coded, resp) }, 0
+	if isPage(coded) {
+		pageBytes = len(coded)
+	}
+	if err := d.InReadersTurn(ctx, pageBytes, parse); err != nil && ctx.Err() != nil {
+		return receive[*pb.Response](ctx, d, nil)
+	} else if err != nil {
 		return nil, err
 	}
 	if resp.GetError() != nil {

@@ -35,15 +35,21 @@ type flow struct {
 	door   *wire.Outbox
 	caller uint64
 	kind   protowire.Number // of the response, or 0 for any but a page
+	atDoor any              // stands in for the rest in work of the server's own door
 }
 
 // InTurn runs work that costs processor time on a reader's behalf.
 func (a Call) InTurn(kind protowire.Number, work func(context.Context) error) error {
-	f := flow{a.door, a.caller, kind}
+	f := flow{door: a.door, caller: a.caller, kind: kind}
 	if a.admitting == nil {
 		return a.reading.Do(a.ctx, f, work)
 	}
 	return a.admitting.Do(a.ctx, f, func(ctx context.Context) error { return a.reading.Do(ctx, f, work) })
+}
+
+// InDoorsTurn runs work that the server's own door does on a page for one of its readers.
+func (r *Readers) InDoorsTurn(ctx context.Context, reader any, work func() error) error {
+	return r.reading.Do(ctx, flow{atDoor: reader}, func(context.Context) error { return work() })
 }
 
 func field(m proto.Message, name protoreflect.Name) protowire.Number {

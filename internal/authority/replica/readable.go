@@ -21,3 +21,8 @@ func (r readable) Barrier(ctx context.Context) error { return r.barrier(ctx) }
 func (r readable) KeepingUp() bool                   { return r.keepingUp() }
 func (r readable) Sure() bool                        { return r.raft.Load().Sure }
 func (r readable) UnderLeader() context.Context      { return r.raft.Load().Ctx }
+
+// InReadersTurn implements door.Voter.
+func (r *Replica) InReadersTurn(ctx context.Context, reader any, work func() error) error {
+	return r.readers.InDoorsTurn(ctx, reader, work)
+}

@@ -23,7 +23,7 @@ func newAPI(s service) http.Handler {
 	s.pages = new(pageBudget)
 	decoder := newDecoding()
 	handler := func(maxBytes int) http.Handler {
-		_, api := pbconnect.NewDriftproofHandler(s, strictJSON(decoder), connect.WithCodec(binaryCodec{decoder}),
+		_, api := pbconnect.NewDriftproofHandler(s, codecs(s.door, decoder),
 			connect.WithInterceptors(connect.UnaryInterceptorFunc(chargingItems), connect.UnaryInterceptorFunc(requireSession), connect.UnaryInterceptorFunc(readStamp)),
 			connect.WithReadMaxBytes(maxBytes), connect.WithCompressMinBytes(maxRequestBytes))
 		return api

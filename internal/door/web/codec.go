@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -20,8 +21,12 @@ type jsonCodec struct {
 	decoding
 }
 
-func strictJSON(d decoding) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithCodec(jsonCodec{"json", d}), connect.WithCodec(jsonCodec{"json; charset=utf-8", d}))
+func codecs(to *door.Door, d decoding) connect.HandlerOption {
+	var all []connect.HandlerOption
+	for _, c := range []connect.Codec{jsonCodec{"json", d}, jsonCodec{"json; charset=utf-8", d}, binaryCodec{d}} {
+		all = append(all, connect.WithCodec(inTurns{c, to}))
+	}
+	return connect.WithHandlerOptions(all...)
 }
 
 func (c jsonCodec) Name() string { return c.name }

@@ -59,7 +59,14 @@ func (s service) page(ctx context.Context, req *pb.Request, bytes uint32) (resp 
 		if resp, err = call(ctx, s, req, func(r *pb.Response) *pb.Response { return r }); err != nil {
 			return nil, nil, err
 		}
-		if cost := costOf(resp); s.pages.take(cost, small) {
+		var cost int64
+		if err := s.door.InReadersTurn(ctx, pageWeight(resp.GetRead())+pageWeight(resp.GetFeed()), func() error {
+			cost = costOf(resp)
+			return nil
+		}); err != nil {
+			return nil, nil, connectError(err)
+		}
+		if s.pages.take(cost, small) {
 			return resp, func() { s.pages.used.Add(-cost) }, nil
 		}
 		if small {

@@ -1,0 +1,51 @@
+package web
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/driftproof/driftproof/internal/door"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// inTurns codes pages of events in the readers' turns.
+type inTurns struct {
+	connect.Codec
+	door *door.Door
+}
+
+func (c inTurns) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m) }
+
+func (c inTurns) MarshalAppend(b []byte, m any) (coded []byte, _ error) {
+	err := c.door.InReadersTurn(context.Background(), pageWeight(m), func() (err error) {
+		if appender, ok := c.Codec.(interface {
+			MarshalAppend([]byte, any) ([]byte, error)
+		}); ok {
+			coded, err = appender.MarshalAppend(b, m)
+		} else if coded, err = c.Codec.Marshal(m); len(b) > 0 {
+			coded = append(b, coded...)
+		}
+		return err
+	})
+	return coded, err
+}
+
+// pageWeight is about a page's size, and 0 for any other message.
+func pageWeight(m any) (bytes int) {
+	const headBytes = 24
+	add := func(events []*pb.Event) {
+		for _, e := range events {
+			bytes += headBytes + len(e.GetData())
+		}
+	}
+	switch page := m.(type) {
+	case *pb.ReadResponse:
+		add(page.GetEvents())
+	case *pb.FeedResponse:
+		for _, s := range page.GetStreams() {
+			add(s.GetEvents())
+		}
+	}
+	return bytes
+}
