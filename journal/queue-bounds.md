@@ -104,4 +104,5 @@ connections that are within the share B, so that one client's flood does not shu
 | The leader's updates that wait for a storage node | 256 MiB | the connection starts again |
 | Open runs of a set | 512 between uses | they are opened again when needed |
 | Calls to an archive folder that have been given up and have not returned | 1,024 | further calls fail at once |
+| Readers that wait for the local disk without a turn | 32 | further ones keep their turns |
 | Runs that wait for a check because peers keep asking for them | 16 for each set | the peer goes on asking |

@@ -163,9 +163,8 @@ Most of these came once in 20,000 to 100,000 runs, and several passed hundreds o
 
 ## What still fails
 
-**Seed 131500484 fails about one replay in three:** a consumer group that was moved to the start does not catch up in 75 s. It is slow, and not stuck or wrong. That run has one core, reads of up to 10 ms, and hundreds of tiny runs.
-The server then has one turn for readers, and a read of the local disk holds it. One page of history took 40 s, while two other shares and the inspectors had their even shares of the turn.
-Our first guess, that pages had been sized down to one event, was wrong: they held 951 and 3,527. The cure is to give up the turn while a read waits for the disk, as reads of the archive do. It is not built, and the check is unchanged.
+**Seed 131500484 failed about one replay in three,** until readers [gave up their turns while they wait for the disk](bugs/a-read-of-the-disk-holds-the-readers-turn.md).
+Our first guess, that pages had been sized down to one event, was wrong: they held 951 and 3,527.
 
 **Seed 900263 failed once in a search of 330 runs at f1c3830:** an erasure waited for an operator. A power cut came between a run's rewrite and the removal of the old file, and the new file was then damaged.
 The node could not tell that the old run had been replaced, and moved it to `abandoned`, which holds up erasures. An erasure [now deletes such a run](bugs/erasure-waits-for-a-run-that-was-replaced.md) once the repaired one shows its end.

@@ -475,7 +475,11 @@ type LedgerUpdate struct {
 	// The term of a leader that feeds another process. It should have applied an entry of that term.
 	Term uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	// The receiver is much slower than its peers.
-	Slow          bool `protobuf:"varint,8,opt,name=slow,proto3" json:"slow,omitempty"`
+	Slow bool `protobuf:"varint,8,opt,name=slow,proto3" json:"slow,omitempty"`
+	// From version 4: the sum of the lineage of the leader's log at `through`.
+	Lineage uint32 `protobuf:"fixed32,9,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// From version 4: the sender does not lead, and answers this request of the node's.
+	Loan          *LedgerLoan `protobuf:"bytes,10,opt,name=loan,proto3" json:"loan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +570,83 @@ func (x *LedgerUpdate) GetSlow() bool {
 	return false
 }
 
+func (x *LedgerUpdate) GetLineage() uint32 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *LedgerUpdate) GetLoan() *LedgerLoan {
+	if x != nil {
+		return x.Loan
+	}
+	return nil
+}
+
+// LedgerLoan says that a node has had no ledger from a leader since it started, and would take one from any server.
+type LedgerLoan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The server's log must have this sum of its lineage at this index.
+	Index   uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Lineage uint32 `protobuf:"fixed32,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// How far the ledger goes that the node has borrowed already.
+	Known         uint64 `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerLoan) Reset() {
+	*x = LedgerLoan{}
+	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerLoan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerLoan) ProtoMessage() {}
+
+func (x *LedgerLoan) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerLoan.ProtoReflect.Descriptor instead.
+func (*LedgerLoan) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LedgerLoan) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LedgerLoan) GetLineage() uint32 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *LedgerLoan) GetKnown() uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return 0
+}
+
 // NodeReport is a storage node's account of itself.
 type NodeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -591,7 +672,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +684,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +697,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{5}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -715,15 +796,16 @@ type SetReport struct {
 	// How many more runs wait to be merged than would if merging kept up. It is 0 while merging fails or has no room.
 	MergeBacklog uint32 `protobuf:"varint,15,opt,name=merge_backlog,json=mergeBacklog,proto3" json:"merge_backlog,omitempty"`
 	// The indexes of the latest erasures that have ended in the node's files of the set, and that it has seen end in the archive.
-	Erased        uint64 `protobuf:"varint,30,opt,name=erased,proto3" json:"erased,omitempty"`
-	ArchiveErased uint64 `protobuf:"varint,31,opt,name=archive_erased,json=archiveErased,proto3" json:"archive_erased,omitempty"`
+	Erased        uint64      `protobuf:"varint,30,opt,name=erased,proto3" json:"erased,omitempty"`
+	ArchiveErased uint64      `protobuf:"varint,31,opt,name=archive_erased,json=archiveErased,proto3" json:"archive_erased,omitempty"`
+	Loan          *LedgerLoan `protobuf:"bytes,230,opt,name=loan,proto3" json:"loan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetReport) Reset() {
 	*x = SetReport{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +817,7 @@ func (x *SetReport) String() string {
 func (*SetReport) ProtoMessage() {}
 
 func (x *SetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +830,7 @@ func (x *SetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReport.ProtoReflect.Descriptor instead.
 func (*SetReport) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{6}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetReport) GetSet() uint32 {
@@ -870,6 +952,13 @@ func (x *SetReport) GetArchiveErased() uint64 {
 	return 0
 }
 
+func (x *SetReport) GetLoan() *LedgerLoan {
+	if x != nil {
+		return x.Loan
+	}
+	return nil
+}
+
 // FeedPlace is a place in one set's part of the feed. It names no run, so it means the same on every node.
 type FeedPlace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -887,7 +976,7 @@ type FeedPlace struct {
 
 func (x *FeedPlace) Reset() {
 	*x = FeedPlace{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +988,7 @@ func (x *FeedPlace) String() string {
 func (*FeedPlace) ProtoMessage() {}
 
 func (x *FeedPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1001,7 @@ func (x *FeedPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPlace.ProtoReflect.Descriptor instead.
 func (*FeedPlace) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{7}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedPlace) GetAfter() uint64 {
@@ -964,7 +1053,7 @@ type ListRuns struct {
 
 func (x *ListRuns) Reset() {
 	*x = ListRuns{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1065,7 @@ func (x *ListRuns) String() string {
 func (*ListRuns) ProtoMessage() {}
 
 func (x *ListRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1078,7 @@ func (x *ListRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRuns.ProtoReflect.Descriptor instead.
 func (*ListRuns) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{8}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRuns) GetSet() uint32 {
@@ -1038,7 +1127,7 @@ type RunList struct {
 
 func (x *RunList) Reset() {
 	*x = RunList{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1139,7 @@ func (x *RunList) String() string {
 func (*RunList) ProtoMessage() {}
 
 func (x *RunList) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1152,7 @@ func (x *RunList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunList.ProtoReflect.Descriptor instead.
 func (*RunList) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{9}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunList) GetFiles() []string {
@@ -1150,7 +1239,7 @@ type HistoryCall struct {
 
 func (x *HistoryCall) Reset() {
 	*x = HistoryCall{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1251,7 @@ func (x *HistoryCall) String() string {
 func (*HistoryCall) ProtoMessage() {}
 
 func (x *HistoryCall) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1264,7 @@ func (x *HistoryCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
 func (*HistoryCall) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryCall) GetSet() uint32 {
@@ -1417,7 +1506,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x05disks\x18\x04 \x01(\x04R\x05disks\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\x04R\x04done\x12\x16\n" +
 	"\x06sealed\x18\x06 \x01(\x04R\x06sealed\x12\x16\n" +
-	"\x06queued\x18\a \x01(\x04R\x06queued\"\x86\x02\n" +
+	"\x06queued\x18\a \x01(\x04R\x06queued\"\xd5\x02\n" +
 	"\fLedgerUpdate\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x123\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x128\n" +
@@ -1427,7 +1516,15 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\n" +
 	"service_ms\x18\x06 \x01(\x03R\tserviceMs\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x12\n" +
-	"\x04slow\x18\b \x01(\bR\x04slow\"\xe1\x02\n" +
+	"\x04slow\x18\b \x01(\bR\x04slow\x12\x18\n" +
+	"\alineage\x18\t \x01(\aR\alineage\x123\n" +
+	"\x04loan\x18\n" +
+	" \x01(\v2\x1f.driftproof.internal.LedgerLoanR\x04loan\"R\n" +
+	"\n" +
+	"LedgerLoan\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
+	"\alineage\x18\x02 \x01(\aR\alineage\x12\x14\n" +
+	"\x05known\x18\x03 \x01(\x04R\x05known\"\xe1\x02\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x122\n" +
@@ -1441,7 +1538,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04slow\x18\x1f \x01(\bR\x04slow\x12\x18\n" +
 	"\arelease\x18( \x01(\tR\arelease\x12%\n" +
 	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12'\n" +
-	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersionJ\x04\b\x01\x10\x02\"\x94\x04\n" +
+	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersionJ\x04\b\x01\x10\x02\"\xca\x04\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +
@@ -1461,7 +1558,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\aproblem\x18\r \x01(\tR\aproblem\x12#\n" +
 	"\rmerge_backlog\x18\x0f \x01(\rR\fmergeBacklog\x12\x16\n" +
 	"\x06erased\x18\x1e \x01(\x04R\x06erased\x12%\n" +
-	"\x0earchive_erased\x18\x1f \x01(\x04R\rarchiveErasedJ\x04\b\x02\x10\x03\"y\n" +
+	"\x0earchive_erased\x18\x1f \x01(\x04R\rarchiveErased\x124\n" +
+	"\x04loan\x18\xe6\x01 \x01(\v2\x1f.driftproof.internal.LedgerLoanR\x04loanJ\x04\b\x02\x10\x03\"y\n" +
 	"\tFeedPlace\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05milli\x18\x02 \x01(\x03R\x05milli\x12\x18\n" +
@@ -1526,19 +1624,20 @@ func file_driftproof_internal_storage_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_storage_proto_rawDescData
 }
 
-var file_driftproof_internal_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_driftproof_internal_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_driftproof_internal_storage_proto_goTypes = []any{
 	(*Verdict)(nil),      // 0: driftproof.internal.Verdict
 	(*SetMember)(nil),    // 1: driftproof.internal.SetMember
 	(*SetState)(nil),     // 2: driftproof.internal.SetState
 	(*ErasureState)(nil), // 3: driftproof.internal.ErasureState
 	(*LedgerUpdate)(nil), // 4: driftproof.internal.LedgerUpdate
-	(*NodeReport)(nil),   // 5: driftproof.internal.NodeReport
-	(*SetReport)(nil),    // 6: driftproof.internal.SetReport
-	(*FeedPlace)(nil),    // 7: driftproof.internal.FeedPlace
-	(*ListRuns)(nil),     // 8: driftproof.internal.ListRuns
-	(*RunList)(nil),      // 9: driftproof.internal.RunList
-	(*HistoryCall)(nil),  // 10: driftproof.internal.HistoryCall
+	(*LedgerLoan)(nil),   // 5: driftproof.internal.LedgerLoan
+	(*NodeReport)(nil),   // 6: driftproof.internal.NodeReport
+	(*SetReport)(nil),    // 7: driftproof.internal.SetReport
+	(*FeedPlace)(nil),    // 8: driftproof.internal.FeedPlace
+	(*ListRuns)(nil),     // 9: driftproof.internal.ListRuns
+	(*RunList)(nil),      // 10: driftproof.internal.RunList
+	(*HistoryCall)(nil),  // 11: driftproof.internal.HistoryCall
 }
 var file_driftproof_internal_storage_proto_depIdxs = []int32{
 	1, // 0: driftproof.internal.SetState.members:type_name -> driftproof.internal.SetMember
@@ -1546,13 +1645,15 @@ var file_driftproof_internal_storage_proto_depIdxs = []int32{
 	3, // 2: driftproof.internal.SetState.erasure:type_name -> driftproof.internal.ErasureState
 	2, // 3: driftproof.internal.LedgerUpdate.state:type_name -> driftproof.internal.SetState
 	0, // 4: driftproof.internal.LedgerUpdate.verdicts:type_name -> driftproof.internal.Verdict
-	6, // 5: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
-	7, // 6: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 5: driftproof.internal.LedgerUpdate.loan:type_name -> driftproof.internal.LedgerLoan
+	7, // 6: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
+	5, // 7: driftproof.internal.SetReport.loan:type_name -> driftproof.internal.LedgerLoan
+	8, // 8: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_storage_proto_init() }
@@ -1566,7 +1667,7 @@ func file_driftproof_internal_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_storage_proto_rawDesc), len(file_driftproof_internal_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,7 +69,7 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.cfg.Clock.Now()
-	if s.deposed(u) {
+	if s.deposed(u) || u.GetLoan() != nil && !s.mayBorrow(u) {
 		return true
 	}
 	state, changed := u.GetState(), u.GetState() != nil
@@ -98,6 +98,9 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 		s.restart(state)
 	}
 	s.term, s.fedAt = u.GetTerm(), now
+	if s.borrowed = u.GetLoan() != nil; !s.borrowed {
+		s.follower.follow(u)
+	}
 	undigested := s.chain.Undigested
 	for _, v := range u.GetVerdicts() {
 		if v.GetIndex() > s.chain.Known {

@@ -94,13 +94,21 @@ func (h local) sharesHistory(at At) error {
 	if len(l.windows) == 0 || at.Index >= l.windows[0].After || at.Digest == 0 {
 		return nil // the call itself compares the digests
 	}
-	if r, ok := l.runs.Next(at.Index - 1); ok && r.Through == at.Index && r.Digest == at.Digest {
-		return nil
-	}
-	if s.hasPassed(at) {
+	r, inRun := l.runs.Next(at.Index - 1)
+	if inRun && r.Through == at.Index && r.Digest == at.Digest || s.hasPassed(at) || inRun && s.partsMeetAt(r, at) {
 		return nil
 	}
 	return unavailable(fmt.Errorf("the asking server is at log entry %d, far behind this node or in another history", at.Index))
+}
+
+// partsMeetAt reports whether two of the parts that were merged into a run met at a verdict.
+func (s *set) partsMeetAt(r catalog.Run, at At) bool {
+	h, err := s.catalog.Hold(r)
+	if err != nil {
+		return false
+	}
+	defer h.Release()
+	return slices.ContainsFunc(h.Cuts(), func(c run.Cut) bool { return At{c.Index, c.Digest} == at })
 }
 
 // hasPassed reports whether a verdict is among the latest of the node's ledger.

@@ -119,7 +119,7 @@ func (r *streamRead) fromBundle(v *pb.Verdict) error {
 
 // seekStream opens a cursor at the next event, unless the run is known to lack the stream.
 func (r *streamRead) seekStream(in catalog.Run) (c runCursor, may bool, _ error) {
-	h, err := r.catalog.Hold(in)
+	h, err := r.hold(r.ctx, in)
 	if err != nil {
 		return c, false, err
 	}
@@ -127,8 +127,7 @@ func (r *streamRead) seekStream(in catalog.Run) (c runCursor, may bool, _ error)
 		h.Release()
 		return c, false, nil
 	}
-	blocks := r.blocks(r.ctx, in, h, oneStream)
-	return runCursor{h.Seek(blocks, r.id, r.from), h, blocks}, true, nil
+	return r.cursorIn(r.ctx, in, h, oneStream, r.id, r.from), true, nil
 }
 
 // fromRun reports whether later runs may go on where it left off.

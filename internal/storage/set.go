@@ -53,6 +53,10 @@ type set struct {
 	// tails takes the question of a job that sets aside a run.
 	tails chan *tailsQuestion
 
+	// borrowed says that no leader has added to the ledger. It needs mu.
+	borrowed bool
+	follower follower
+
 	problems problems
 	erasure  erasure
 	archiver archiver
@@ -78,6 +82,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 		problems: problems{logger: logger}}
 	s.archiver.init(s)
 	s.resent.init(s)
+	s.follower.open(s.fs)
 	s.repairer.set, s.repairer.wake = s, wake.NewBell()
 	s.resting, s.watcher = map[plan.Task]rest{}, peerWatcher{s, map[uint64]*watch{}}
 	s.layout.Store(new(layout))
@@ -98,7 +103,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	}
 	s.setFloor(disk.ReadNumber(s.fs, floorFile))
 	s.ctx, s.stop = context.WithCancel(n.ctx)
-	for _, task := range []func(){s.indexAll, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub, s.resent.check, s.archiver.openObjects, s.archiver.scrubObjects} {
+	for _, task := range []func(){s.indexAll, s.keepFollowed, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub, s.resent.check, s.archiver.openObjects, s.archiver.scrubObjects} {
 		s.tasks.Go(task)
 	}
 	return s, nil
@@ -163,7 +168,7 @@ func (s *set) report() *pb.SetReport {
 	complete := s.archiver.openedThrough(copied)
 	s.mu.Lock()
 	r := &pb.SetReport{Set: uint32(s.id), Complete: complete, Copied: copied, Held: held, Erased: s.erasure.endedInLog(), ArchiveErased: s.erasure.archive.Load()}
-	if s.sealable.Index > s.chain.Sealed {
+	if r.Loan = s.loanWanted(); s.sealable.Index > s.chain.Sealed {
 		r.Sealable, r.SealableDigest = s.sealable.Index, s.sealable.Digest
 	}
 	s.mu.Unlock()

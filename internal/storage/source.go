@@ -38,12 +38,11 @@ func (c runCursor) Close() {
 
 // seek opens a cursor in a run, wherever its blocks are.
 func (s *set) seek(ctx context.Context, r catalog.Run, shard wire.ShardID, seq wire.Seq) (runCursor, error) {
-	h, err := s.catalog.Hold(r)
+	h, err := s.hold(ctx, r)
 	if err != nil {
 		return runCursor{}, err
 	}
-	blocks := s.blocks(ctx, r, h, scan)
-	return runCursor{h.Seek(blocks, shard, seq), h, blocks}, nil
+	return s.cursorIn(ctx, r, h, scan, shard, seq), nil
 }
 
 func (s *set) blocks(ctx context.Context, r catalog.Run, h *catalog.Handle, how access) io.ReaderAt {

@@ -106,6 +106,7 @@ func (c *Controller) Start() {
 	c.tasks.Go(c.run)
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.updateSweeps) })
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.surveyLabels) })
+	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.lendLedgers) })
 	c.startUpkeep(c.ctx, c.Nodes.own)
 }
 

@@ -122,7 +122,7 @@ func (c *Controller) nextUpdate(m *state.Machine, index, node uint64, set wire.S
 		}
 	}
 	if node != c.cfg.ID {
-		u.Term = c.server.Raft().Term
+		u.Term, u.Lineage = c.server.Raft().Term, m.Lineage().Sum(index)
 	}
 	if listed || sent.listed {
 		u.After, u.Through = max(sent.through, s.Sealed), max(index, s.Sealed)

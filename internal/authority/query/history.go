@@ -22,6 +22,8 @@ type stream struct {
 	// eventSources leave out the sets that the stream came to later. They need to have come only as far as the last append,
 	// so a read of events seldom waits for a node.
 	eventSources []Source
+	// lastVerdicts is set for a stale read, by set. See readFarBehind.
+	lastVerdicts map[wire.SetID]*pb.Verdict
 }
 
 func streamOf(m *state.Machine, id wire.ShardID) stream {
@@ -50,7 +52,8 @@ func (a Call) readEvents(ctx context.Context, s stream, from, end wire.Seq, yiel
 			if from >= end {
 				return nil
 			}
-			return h.Read(ctx, src.At, s.id, from, end, s.index, take)
+			read := func(at storage.At) error { return h.Read(ctx, at, s.id, from, end, s.index, take) }
+			return s.readFarBehind(ctx, h, s.lastVerdicts[src.Set], read(src.At), read)
 		})
 		if err != nil {
 			return err

@@ -9,11 +9,14 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 )
 
-func (a Call) lookUp(name string) (s stream, err error) {
+func (a Call) lookUp(req *pb.ReadRequest) (s stream, err error) {
+	name := req.GetShard()
 	s.first, s.end = 1, 1
 	_, err = a.server.View(func(m *state.Machine) error {
 		if id, exists := m.Lookup(name); exists {
-			s = streamOf(m, id)
+			if s = streamOf(m, id); req.GetStale() {
+				s.noteLastVerdict(m)
+			}
 		}
 		return m.Authorize(a.key, pb.Role_ROLE_READ, name)
 	})
@@ -28,7 +31,7 @@ func (a Call) Read(id uint64, req *pb.ReadRequest) error {
 	if err := a.freshen(req.GetStale()); err != nil {
 		return err
 	}
-	s, err := a.lookUp(req.GetShard())
+	s, err := a.lookUp(req)
 	if err != nil {
 		return err
 	}
@@ -40,7 +43,7 @@ func (a Call) Read(id uint64, req *pb.ReadRequest) error {
 		if err := a.freshen(a.waitForEvent(req, s, from) || req.GetStale()); err != nil {
 			return err
 		}
-		if s, err = a.lookUp(req.GetShard()); err == nil && req.GetSinceUnixMs() != 0 {
+		if s, err = a.lookUp(req); err == nil && req.GetSinceUnixMs() != 0 {
 			from, err = a.start(req, s) // what came during the wait may still be too early
 		}
 		if err != nil {
@@ -51,7 +54,7 @@ func (a Call) Read(id uint64, req *pb.ReadRequest) error {
 		return nil
 	}
 	// A trim may also have overtaken the read.
-	if now, lookErr := a.lookUp(req.GetShard()); lookErr == nil && from < now.first {
+	if now, lookErr := a.lookUp(req); lookErr == nil && from < now.first {
 		trimmed := pb.Errorf(pb.Code_CODE_TRIMMED, "event %d of %q was trimmed: the first one kept is %d", from, req.GetShard(), now.first)
 		trimmed.First = uint64(now.first)
 		return trimmed

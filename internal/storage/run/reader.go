@@ -68,6 +68,13 @@ func Identify(file []byte) (Info, bool) {
 	return Info{}, false
 }
 
+// Through returns a copy that reads the index through a wrapper.
+func (r *Reader) Through(wrap func(io.ReaderAt) io.ReaderAt) *Reader {
+	wrapped := *r
+	wrapped.index = wrap(r.index)
+	return &wrapped
+}
+
 // Cuts returns the places at which the run's parts met, in order. A run of version 1 does not know them.
 func (r *Reader) Cuts() []Cut { return r.cuts }
 

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -27,6 +28,7 @@ type Scheduler[K comparable] struct {
 	mu      sync.Mutex
 	free    int
 	aside   int
+	onDisk  atomic.Int32
 	now     time.Duration // the use of the flow that was served last
 	flows   map[K]*flow
 	waiting flowHeap
@@ -79,6 +81,22 @@ func Aside(ctx context.Context, wait func() error) error { return step(ctx, fals
 // one bounds such waits, and MaxAside does not.
 func Away(ctx context.Context, wait func() error) error { return step(ctx, true, wait) }
 
+// maxOnDisk bounds the work that waits for the local disk without a turn. It is counted apart, so that it cannot use up MaxAside.
+const maxOnDisk = 32
+
+// ForDisk is Aside for a read of the local disk. If too many wait already, it keeps the turn, and is not refused.
+func ForDisk(ctx context.Context, wait func() error) error {
+	if t, ok := ctx.Value(turnInContext{}).(interface {
+		waitForDisk(context.Context, func() error) error
+	}); ok {
+		return t.waitForDisk(ctx, wait)
+	}
+	return wait()
+}
+
+// Held reports whether ctx has a turn.
+func Held(ctx context.Context) bool { return ctx.Value(turnInContext{}) != nil }
+
 func step(ctx context.Context, expected bool, wait func() error) error {
 	if t, ok := ctx.Value(turnInContext{}).(interface {
 		stepAside(context.Context, bool, func() error) error
@@ -103,6 +121,18 @@ func (t *turn[K]) stepAside(ctx context.Context, expected bool, wait func() erro
 			return ErrTooManyAside
 		}
 	}
+	return t.without(ctx, wait)
+}
+
+func (t *turn[K]) waitForDisk(ctx context.Context, wait func() error) error {
+	defer t.onDisk.Add(-1)
+	if t.onDisk.Add(1) > maxOnDisk || !t.running {
+		return wait()
+	}
+	return t.without(ctx, wait)
+}
+
+func (t *turn[K]) without(ctx context.Context, wait func() error) error {
 	t.pause()
 	err := wait()
 	if stopped := t.resume(ctx); err == nil {

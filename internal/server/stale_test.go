@@ -1,0 +1,148 @@
+package server_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/local"
+)
+
+// staleRead counts a stream's events at one server, as far as it gives them within some time.
+func (c *historyCluster) staleRead(at *local.Node, shard string, within time.Duration) (events int, _ error) {
+	client := c.dial(driftproof.Config{Addrs: []string{at.Door}, NoDiscovery: true})
+	ctx, cancel := context.WithTimeout(c.ctx, within)
+	defer cancel()
+	for _, err := range client.Read(ctx, shard, driftproof.ReadOptions{Stale: true}) {
+		if err != nil {
+			return events, err
+		}
+		events++
+	}
+	return events, nil
+}
+
+func (c *historyCluster) awaitStale(at *local.Node, shard string, want int) {
+	c.until("the server has the events", func() bool {
+		events, _ := c.staleRead(at, shard, time.Minute)
+		return events == want
+	})
+}
+
+func (c *historyCluster) restartStorage() {
+	for _, n := range c.layout.Storage {
+		c.stop(n)
+		c.start(n)
+	}
+}
+
+func (c *historyCluster) wantStale(at *local.Node, shard string, want int) {
+	c.t.Helper()
+	if events, err := c.staleRead(at, shard, 30*time.Second); err != nil || events != want {
+		c.t.Fatalf("a stale read of %s gave %d events, not %d: %v", shard, events, want, err)
+	}
+}
+
+func TestStaleReadsOutlastARestartOfTheStorageNodesWithNoLeader(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.useStorageNodes()
+	c.check(c.write(110)) // some are sealed, and some not
+	last := c.layout.Servers[0]
+	for i := range historyStreams {
+		c.awaitStale(last, streamName(i), 110)
+	}
+	for _, n := range c.layout.Storage {
+		c.until("the node has noted its log", func() bool { return len(c.files(n, "../followed")) > 0 })
+	}
+	c.stop(c.layout.Servers[1])
+	c.stop(c.layout.Servers[2])
+	c.restartStorage()
+	for i := range historyStreams {
+		c.wantStale(last, streamName(i), 110)
+	}
+	c.start(c.layout.Servers[1])
+	c.start(c.layout.Servers[2])
+	c.check(c.write(100))
+	c.readBack()
+}
+
+func TestAServerThatIsFarBehindAnswersStaleReads(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.useStorageNodes()
+	c.check(c.write(100))
+	c.until("a window is sealed", func() bool { return len(c.files(c.layout.Storage[0], "*.run")) > 0 })
+	recent := c.leases[0]
+	_, err := recent.Append(nil, scan(recent.Shard(), recent.Next()))
+	c.check(err)
+	behind := c.layout.Servers[0]
+	c.awaitStale(behind, recent.Shard(), 101)
+	time.Sleep(time.Second) // for it to save how far the log is committed
+	c.stop(behind)
+	c.check(c.write(500))
+	for _, n := range c.layout.Storage {
+		c.until("the runs are merged", func() bool { return len(c.files(n, "*-L2-*")) > 0 })
+	}
+	c.restartStorage()
+	c.check(c.write(10))
+	c.awaitStale(c.layout.Servers[1], recent.Shard(), 611)
+	c.stop(c.layout.Servers[1])
+	c.stop(c.layout.Servers[2])
+	c.start(behind)
+	for i := range historyStreams {
+		if events, err := c.staleRead(behind, streamName(i), 30*time.Second); err != nil || events > 101 {
+			t.Fatalf("a stale read of %s gave %d events: %v", streamName(i), events, err)
+		}
+	}
+}
+
+func TestAStaleReadGivesNothingOfAHistoryThatTheNodesHaveLeft(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.useStorageNodes()
+	c.check(c.write(10))
+	saved, away, aside := t.TempDir(), c.layout.Servers[0], t.TempDir()
+	c.saveLogs(saved)
+	appendTo := func(shard string) {
+		l, err := c.client.Acquire(c.ctx, shard)
+		c.check(err)
+		_, err = l.Append(nil, []byte(shard))
+		c.check(err)
+	}
+	replace := func(dir, with string) {
+		c.check(os.RemoveAll(dir))
+		c.check(os.CopyFS(dir, os.DirFS(with)))
+	}
+	appendTo("lost")
+	c.awaitStale(away, "lost", 1)
+	c.check(c.client.Close())
+	for _, n := range c.layout.Servers {
+		c.stop(n)
+	}
+	replace(filepath.Join(aside, "data"), away.Dir)
+	replace(filepath.Join(aside, "witness"), away.WitnessDir)
+	for _, n := range c.layout.Servers {
+		replace(filepath.Join(n.Dir, "log"), filepath.Join(saved, n.Name))
+		c.check(os.RemoveAll(n.WitnessDir))
+		c.start(n)
+	}
+	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+	appendTo("other") // it gets the lost stream's id
+	c.until("every node follows the new history", func() bool {
+		status, err := c.client.Admin().Status(c.ctx)
+		return err == nil && len(status.Reasons) == 0
+	})
+	c.check(c.client.Close())
+	for _, n := range slices.Backward(c.layout.Servers) {
+		c.stop(n)
+	}
+	c.restartStorage()
+	replace(away.Dir, filepath.Join(aside, "data"))
+	replace(away.WitnessDir, filepath.Join(aside, "witness"))
+	c.start(away)
+	if events, _ := c.staleRead(away, "lost", 6*time.Second); events > 0 {
+		t.Error("a stale read gave an event that was given up")
+	}
+}
