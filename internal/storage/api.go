@@ -112,6 +112,9 @@ type Limit struct {
 	Bytes uint64
 	// Moved says that other sets may hold some of those bytes, so Retention.Holds must be told of this set's.
 	Moved bool
+	// Under says that the stream must keep fewer than Bytes, which is how a limit of no bytes is given. It does not go with Moved.
+	// A node of cluster version 3 ignores it, and so keeps a byte more.
+	Under bool
 }
 
 // Retention is the retention rules, as a node needs them. A remote node asks the functions of this and the

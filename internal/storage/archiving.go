@@ -83,15 +83,17 @@ func (ar *archiver) archiveOnce(ctx context.Context, lead bool, signs []string) 
 	}
 	if lead {
 		uploaded, failed := ar.uploadNext(ctx, archived)
-		if uploaded == "" && failed == nil {
+		if failed != nil {
+			uploaded = ar.uploadSmallest(ctx)
+		} else if uploaded == "" {
 			uploaded, failed = ar.nextStray(ctx, names)
 		}
 		if uploaded != "" {
 			change = &pb.ArchiveChange{Add: []*pb.ArchivedRun{{Name: uploaded}}}
 		}
-		if failed == nil {
-			failed = ar.collect(ctx, names, archived)
-		}
+		// An upload may have failed for lack of the very space that the collector frees.
+		err = cmp.Or(err, failed)
+		failed = ar.collect(ctx, names, archived)
 		if failed == nil && len(superseded) > 0 && ar.collector.listedAt == nil { // to see that what it has deleted is gone
 			failed = ar.collect(ctx, names, archived)
 		}

@@ -102,10 +102,11 @@ func (r round) erase() error {
 		return r.problems.report(erasingRuns, nil)
 	}
 	var failure error
+	var turn uploadTurn
 	trims := sync.OnceValue(r.copyTrims)
 	for _, in := range r.settled() {
-		if (inArchive || !in.Archived) && !r.erasure.isClean(index, in.Info) && r.ctx.Err() == nil && trims() != nil {
-			failure = cmp.Or(failure, r.cleanRun(index, in, trims()))
+		if (inArchive || !in.Archived) && !turn.skips(in) && !r.erasure.isClean(index, in.Info) && r.ctx.Err() == nil && trims() != nil {
+			failure = cmp.Or(failure, turn.note(r.set, r.cleanRun(index, in, trims())))
 		}
 	}
 	switch failure = cmp.Or(r.ctx.Err(), failure); {

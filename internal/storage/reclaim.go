@@ -34,6 +34,17 @@ type estimate struct {
 	lastTrim uint64
 	// turn says when the sample was last looked at.
 	turn uint64
+	// half says that the index showed the run to be half trimmed, when dead was countedAt.
+	half      bool
+	countedAt int
+}
+
+func (e *estimate) isDue(short bool) bool {
+	keptPerDead := 1
+	if short {
+		keptPerDead = keptPerDeadWhenShort
+	}
+	return e.dead > 0 && (e.half || e.dead*keptPerDead >= len(e.sample)-e.dead)
 }
 
 type estimates struct {
@@ -42,7 +53,7 @@ type estimates struct {
 }
 
 // reclaim frees the space of trimmed events. It rewrites each run that is about half trimmed, so all the rewrites
-// of a run together write about as much as the run had. When space is short, a sixteenth is enough.
+// of a run together write about as much as the run had. When space is short, a sixteenth of a local run is enough.
 //
 // Only the node that leads rewrites archived runs.
 func (r round) reclaim() error {
@@ -52,33 +63,31 @@ func (r round) reclaim() error {
 		return r.problems.report(reclaiming, nil)
 	}
 	r.mendTrimmed()
-	began, short, keptPerDead := r.cfg.Clock.Now(), !r.hasRoom(mergeReserve), 1
-	if short {
-		keptPerDead = keptPerDeadWhenShort
-	}
+	began, short := r.cfg.Clock.Now(), !r.hasRoom(mergeReserve)
 	runs := slices.DeleteFunc(slices.Clone(r.settled()), func(in catalog.Run) bool { return !r.mayRewrite(in) || in.Events == 0 })
 	failure := r.estimate(runs, short)
 	dead := func(in catalog.Run) int { return r.estimates.byRun[in.Info].dead }
-	due := slices.DeleteFunc(runs, func(in catalog.Run) bool {
-		return dead(in) == 0 || dead(in)*keptPerDead < len(r.estimates.byRun[in.Info].sample)-dead(in)
-	})
+	due := slices.DeleteFunc(runs, func(in catalog.Run) bool { return !r.estimates.byRun[in.Info].isDue(short && !in.Archived) })
 	// The runs that keep the least go first: they free space soonest, and their rewrites need the least.
 	slices.SortStableFunc(due, func(a, b catalog.Run) int { return cmp.Compare(dead(b), dead(a)) })
+	var turn uploadTurn
 	for ; len(due) > 0 && r.ctx.Err() == nil && r.cfg.Clock.Now().Sub(began) < roundLasts; due = due[1:] {
-		if c := r.claim(due[:1]); c != nil {
+		if turn.skips(due[0]) {
+			continue
+		} else if c := r.claim(due[:1]); c != nil {
 			_, err := r.shrink(c, due[0], r.First)
 			r.release(c)
-			failure = cmp.Or(failure, err)
+			failure = cmp.Or(failure, turn.note(r.set, err))
 		}
 		r.problems.noteBacklog(reclaiming, r.cfg.Clock, true)
 	}
-	r.problems.noteBacklog(reclaiming, r.cfg.Clock, len(due) > 0)
+	r.problems.noteBacklog(reclaiming, r.cfg.Clock, len(due) > 0 || turn.waits)
 	return r.problems.report(reclaiming, cmp.Or(r.ctx.Err(), failure, r.mergeHollow()))
 }
 
 func (r round) mayRewrite(in catalog.Run) bool { return r.Lead || !in.Archived }
 
-// estimate gives each of the runs an estimate, and brings some or all of those up to date. A run is read only for its first.
+// estimate gives each of the runs an estimate, and brings some or all of those up to date. A run is sampled only for its first.
 func (r round) estimate(runs catalog.Runs, all bool) (failure error) {
 	known := &r.estimates
 	if known.turns++; known.byRun == nil {
@@ -114,9 +123,26 @@ func (r round) estimate(runs catalog.Runs, all bool) (failure error) {
 		r.prefetch(ids)
 	}
 	for _, in := range stale {
-		known.byRun[in.Info].count(r.Trims)
+		e := known.byRun[in.Info]
+		e.count(r.Trims)
+		failure = cmp.Or(failure, r.countIfClose(in, e))
 	}
 	return failure
+}
+
+// countIfClose reads the whole index of a run that may be half trimmed though its sample is not. It does so once for each
+// count of the sample, so a few times in the run's life.
+func (r round) countIfClose(in catalog.Run, e *estimate) error {
+	if e.isDue(false) || 4*e.dead < len(e.sample) || e.dead <= e.countedAt || e.lastTrim == 0 || r.ctx.Err() != nil {
+		return nil
+	}
+	return r.withIndex(r.ctx, in, func(h *catalog.Handle) error {
+		kept, err := h.KeptBytes(r.First)
+		if err == nil {
+			e.half, e.countedAt = 2*kept <= h.IndexOffset(), e.dead
+		}
+		return err
+	})
 }
 
 func (r round) drawSample(in catalog.Run, e *estimate) error {
@@ -170,18 +196,23 @@ func (e *estimates) indexBytes(in catalog.Run) int64 {
 
 // shrink rewrites a claimed run without its trimmed events, if the disk has room for what it keeps.
 func (r round) shrink(c *claim, in catalog.Run, first firstKept) (run.Info, error) {
-	if !r.hasRoomBeside(c, in.Bytes+shrinkMargin) {
+	if in.Archived && !r.mayFetch(c, in.Bytes) || !r.hasRoomBeside(c, in.Bytes+shrinkMargin) {
 		var kept, need int64
 		if err := r.withIndex(r.ctx, in, func(h *catalog.Handle) (err error) {
-			kept, err = keptBytes(h, first)
+			kept, err = h.KeptBytes(first)
 			need = kept + in.Bytes - h.IndexOffset()
 			return err
 		}); err != nil {
 			return run.Info{}, err
 		}
+		if in.Archived {
+			if err := r.checkFetch(c, in, kept, need); err != nil {
+				return run.Info{}, err
+			}
+		}
 		// A margin stays free for the log. But this is the way out of a full disk, so a run that keeps next to nothing needs less.
 		if margin := min(16*kept, shrinkMargin); !r.hasRoom(need + margin) {
-			return run.Info{}, fmt.Errorf("the disk has no room for the %d MiB that run %s keeps: trim more, or add space", need>>20+1, in.Name())
+			return run.Info{}, errNoRoomFor(in, need)
 		} else if margin == shrinkMargin && !r.hasRoomBeside(c, need+margin) {
 			return run.Info{}, nil // there is room once the other jobs have ended
 		}
@@ -189,17 +220,6 @@ func (r round) shrink(c *claim, in catalog.Run, first firstKept) (run.Info, erro
 	return r.rewrite(r.ctx, catalog.Runs{in}, in.Level, first)
 }
 
-// keptBytes reads a run's whole index, and returns about how much of its blocks a rewrite would keep.
-func keptBytes(h *catalog.Handle, firstOf firstKept) (int64, error) {
-	c := h.Seek(nil, 0, 0)
-	defer c.Close()
-	var kept, all uint64
-	for c.Next() {
-		if span := c.Span(); !span.Trimmed {
-			count := uint64(span.End - span.First)
-			size := span.Bytes/count + eventCost
-			kept, all = kept+uint64(span.End-min(max(firstOf(span.Shard), span.First), span.End))*size, all+count*size
-		}
-	}
-	return int64(float64(h.IndexOffset()) * float64(kept) / float64(max(all, 1))), c.Err()
+func errNoRoomFor(in catalog.Run, need int64) error {
+	return fmt.Errorf("the disk has no room for the %d MiB that run %s keeps: trim more, or add space", need>>20+1, in.Name())
 }

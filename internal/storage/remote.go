@@ -232,6 +232,8 @@ func (h remoteSet) Expire(ctx context.Context, at At, rules Retention) error {
 			numbers := row{uint64(rules.First(id)), uint64(limit.Age), limit.Bytes}
 			if limit.Moved {
 				numbers[3] = 1
+			} else if limit.Under {
+				numbers[3] = 2
 			}
 			return numbers
 		},

@@ -248,6 +248,9 @@ func (e *expiry) judge(h run.Header, stream run.Span, spans run.Cursor) (err err
 			}
 		}
 		if e.newer[stream.Shard] += stream.Bytes; limit.Bytes > 0 { // or else the rule has just been lifted
+			if limit.Under {
+				limit.Bytes--
+			}
 			excess = max(e.newer[stream.Shard], limit.Bytes) - limit.Bytes
 		}
 	}

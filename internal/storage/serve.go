@@ -190,7 +190,7 @@ func (c *historyCall) expire(ctx context.Context) error {
 		First: c.table.first,
 		Limit: func(id wire.ShardID) Limit {
 			numbers := c.table.row(id)
-			return Limit{time.Duration(numbers[1]), numbers[2], numbers[3] == 1}
+			return Limit{time.Duration(numbers[1]), numbers[2], numbers[3] == 1, numbers[3] == 2}
 		},
 		Trim: func(id wire.ShardID, before wire.Seq) error { return tell(id, 0, before, 0) }, Holds: tell})
 	return cmp.Or(c.conn.Send(typeTrims, trims), err)

@@ -76,7 +76,7 @@ func (s *sweep) acrossSets() error {
 		if len(own) == 0 {
 			return nil
 		}
-		exact.Limit = func(id wire.ShardID) storage.Limit { return storage.Limit{Bytes: own[id].bytes} }
+		exact.Limit = func(id wire.ShardID) storage.Limit { return own[id].limit }
 		// The set may have grown since, and its newer events do not have all those other bytes after them.
 		exact.Trim = func(id wire.ShardID, before wire.Seq) error { return s.trim(id, min(before, own[id].end)) }
 		return s.expire(src.Set, exact)
@@ -94,7 +94,7 @@ func (s *sweep) eachSource(work func(query.Source) error) error {
 
 // limitShare is the part of a stream's size limit that is left for the set in which it falls.
 type limitShare struct {
-	bytes uint64
+	limit storage.Limit
 	end   wire.Seq // of the stretch in which it falls
 }
 
@@ -111,9 +111,9 @@ func (s *sweep) shareLimits(bySet []stretches) []map[wire.ShardID]limitShare {
 		m, _ := s.server.RLock()
 		limit := m.Retention(id).GetMaxBytes()
 		s.server.RUnlock()
-		// With none elsewhere, the set has seen to it. A share of 0 would mean no limit, so it has one byte more.
+		// With none elsewhere, the set has seen to it. A share of 0 would mean no limit, so it is given as under 1.
 		if last, elsewhere, found := overflow(list, limit); found && elsewhere > 0 {
-			shares[last.set][id] = limitShare{max(limit-elsewhere, 1), last.end}
+			shares[last.set][id] = limitShare{storage.Limit{Bytes: max(limit-elsewhere, 1), Under: limit == elsewhere}, last.end}
 		}
 	}
 	return shares

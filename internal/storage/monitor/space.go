@@ -9,12 +9,13 @@ import (
 
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (
 	// Reserve is the free space at which appends stop, so that renewals, trims and snapshots can go on.
-	Reserve = 256 << 20
+	Reserve = storage.Reserve
 
 	fillEvery = 30 * time.Second
 	// fillSamples are enough to see through the log's growing and being cut.

@@ -1,6 +1,10 @@
 package run
 
-import "github.com/driftproof/driftproof/internal/net/wire"
+import (
+	"math/rand/v2"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
 
 // Sampled names one event of a run.
 type Sampled struct {
@@ -11,14 +15,16 @@ type Sampled struct {
 // headBytes is about what an event adds to a block beside its payload.
 const headBytes = 5
 
-// Sample returns n events that are evenly spaced through the bytes of the blocks, or none if the run has no event.
+// Sample returns one event from each of n equal stretches of the blocks' bytes, or none if the run has no event. Each is from a
+// pseudo-random place in its stretch, since streams of like size would put evenly spaced ones at the same place in every stream.
 // The part of them that is trimmed is thus about the part of the blocks that a rewrite would free. It reads at most n pages, and no block.
 func (r *Reader) Sample(n int) (sample []Sampled, _ error) {
 	c := r.Seek(nil, 0, 0)
 	defer c.Close()
 	var spans []Span
+	places := rand.New(rand.NewPCG(uint64(r.footer.IndexOffset), uint64(n))) //nolint:gosec // it need only follow no pattern
 	for i := 0; i < n && r.footer.IndexOffset > 0; i++ {
-		at := float64(r.footer.IndexOffset) * (float64(i) + 0.5) / float64(n)
+		at := min(float64(r.footer.IndexOffset)*(float64(i)+places.Float64())/float64(n), float64(r.footer.IndexOffset)-0.5)
 		if page := r.pageOfBlock(int64(at)); page >= c.nextPage {
 			c.jump(page)
 		}
@@ -33,6 +39,21 @@ func (r *Reader) Sample(n int) (sample []Sampled, _ error) {
 		}
 	}
 	return sample, c.err
+}
+
+// KeptBytes reads the whole index, and returns about how much of the blocks a rewrite would keep.
+func (r *Reader) KeptBytes(firstOf func(wire.ShardID) wire.Seq) (int64, error) {
+	c := r.Seek(nil, 0, 0)
+	defer c.Close()
+	var kept, all float64
+	for c.Next() {
+		if span := c.Span(); !span.Trimmed {
+			size := float64(span.Bytes)/float64(span.End-span.First) + headBytes
+			kept += float64(span.End-min(max(firstOf(span.Shard), span.First), span.End)) * size
+			all += float64(span.End-span.First) * size
+		}
+	}
+	return int64(float64(r.footer.IndexOffset) * kept / max(all, 1)), c.Err()
 }
 
 func (c *FileCursor) errOr(err error) error {

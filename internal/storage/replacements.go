@@ -1,0 +1,90 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+)
+
+// The rewrite of an archived run frees no local space. It is a replacement, which takes its whole size on the disk until
+// it has been uploaded. So such rewrites keep pace with the uploads, and leave the reserve alone.
+
+const (
+	// Reserve is the free space that a node keeps for renewals, trims and snapshots.
+	Reserve = 256 << 20
+	// fetchMargin stays free beside the reserve, for the appends that arrive during a rewrite.
+	fetchMargin = 16 << 20
+	// Several replacements wait for their uploads only if they are no larger than this together.
+	maxWaitingBytes = 256 << 20
+	// So many replacements that keep so little may wait even on a full disk. They free a full archive, which then frees the disk.
+	maxSlight, slightBytes = 16, 1 << 20
+	// After a failed upload, a round tries so many replacements.
+	triesAfterFailure = 3
+)
+
+var errAwaitsUpload = errors.New("earlier rewrites wait for their uploads")
+
+// replacements returns the local runs that are to take the place of archived ones.
+func (s *set) replacements() (waiting catalog.Runs) {
+	archived, _ := splitArchived(s.layout.Load().state.GetArchived())
+	for _, r := range s.settled() {
+		if a, ok := archived.Next(r.After); ok && !r.Archived && r.Level >= archiveLevel && improves(r.Info, a.Info) {
+			waiting = append(waiting, r)
+		}
+	}
+	return waiting
+}
+
+// mayFetch reports whether the disk can take another replacement of some size.
+func (r round) mayFetch(c *claim, bytes int64) bool {
+	if waiting := r.replacements(); len(waiting) > 0 {
+		return waiting.Bytes()+bytes <= maxWaitingBytes && r.hasRoomBeside(c, bytes+mergeReserve)
+	}
+	return r.hasRoomBeside(c, bytes+Reserve+fetchMargin)
+}
+
+// checkFetch fails if an archived run must not be rewritten now. Its replacement needs so many bytes, of which kept are events.
+func (r round) checkFetch(c *claim, in catalog.Run, kept, need int64) error {
+	waiting := len(r.replacements())
+	switch {
+	case kept == 0, kept <= slightBytes && waiting < maxSlight, r.mayFetch(c, need):
+		return nil
+	case waiting > 0 || r.hasRoom(need+Reserve+fetchMargin):
+		return errAwaitsUpload
+	}
+	return errNoRoomFor(in, need)
+}
+
+// uploadTurn spares a round from reading the index of every archived run, only to find that each must wait.
+type uploadTurn struct{ waits, ended bool }
+
+func (t *uploadTurn) skips(in catalog.Run) bool { return t.ended && in.Archived }
+
+// note takes the outcome of a rewrite, and returns it unless the run only has to wait. While uploads fail, the round
+// goes on, since a later run may be one that makes room for them.
+func (t *uploadTurn) note(s *set, err error) error {
+	if !errors.Is(err, errAwaitsUpload) {
+		return err
+	}
+	t.waits, t.ended = true, !s.problems.any(archiving)
+	return nil
+}
+
+// uploadSmallest uploads one of the smallest replacements, and returns its name. It follows a failed upload: the archive may be
+// too full for that run, and each replacement lets a larger object go.
+func (ar *archiver) uploadSmallest(ctx context.Context) string {
+	s := ar.set
+	waiting := slices.DeleteFunc(s.replacements(), func(r catalog.Run) bool {
+		return !s.erasure.mayShare(s.layout.Load().state.GetErasure().GetDisks(), r)
+	})
+	slices.SortStableFunc(waiting, func(a, b catalog.Run) int { return cmp.Compare(a.Bytes, b.Bytes) })
+	for _, r := range waiting[:min(len(waiting), triesAfterFailure)] {
+		if ctx.Err() == nil && ar.upload(ctx, r) == nil {
+			return r.Name()
+		}
+	}
+	return ""
+}
