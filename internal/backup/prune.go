@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 
@@ -140,12 +142,6 @@ func (p *pruning) sweep(ctx context.Context, l *listing) error {
 	if err := p.Objects.Sync(); err != nil {
 		return err
 	}
-	// An older backup that is still being taken may store its state at any time, and would be left without its runs.
-	if l.oldest != p.Oldest {
-		if err := p.putMark(ctx, p.Oldest, ""); err != nil {
-			return err
-		}
-	}
 	var states, runs []string
 	for _, name := range l.names {
 		o, _ := parseObject(name)
@@ -156,8 +152,16 @@ func (p *pruning) sweep(ctx context.Context, l *listing) error {
 			runs = append(runs, name)
 		}
 	}
+	// An older backup that is still being taken may store its state at any time, and would be left without its runs.
+	// So no run goes before the mark is stored. The states need no mark, and in a full repository they make room for it.
+	marked := l.oldest == p.Oldest || p.putMark(ctx, p.Oldest, "") == nil
 	if err := p.delete(ctx, states); err != nil {
 		return err
+	}
+	if !marked {
+		if err := p.putMark(ctx, p.Oldest, ""); err != nil {
+			return fmt.Errorf("the older backups are deleted, but not yet their events: %w. If the repository is full, make room for one empty file, and prune again", err)
+		}
 	}
 	if runs, err = p.withoutRepaired(ctx, runs); err != nil {
 		return err
@@ -211,15 +215,23 @@ func (p *pruning) sweepVersions(ctx context.Context) error {
 	})
 }
 
-// shrink rewrites each run that is half trimmed, or that holds an erased event.
+// shrink rewrites each run that is half trimmed, or that holds an erased event. Those that keep the least go first,
+// since in a full repository they make room for the others.
 func (p *pruning) shrink(ctx context.Context, objects []object) error {
-	writing := make(chan struct{}, writesAtOnce)
-	return each(objects, runsAtOnce, func(i int, o object) error {
-		if due, err := p.isDue(ctx, o); err != nil || !due {
-			return err
+	parts := make([]float64, len(objects))
+	unread := each(objects, runsAtOnce, func(i int, o object) (err error) {
+		parts[i], err = p.duePart(ctx, o)
+		return err
+	})
+	var due []int
+	for i, part := range parts {
+		if part > 0 {
+			due = append(due, i)
 		}
-		writing <- struct{}{}
-		defer func() { <-writing }()
+	}
+	slices.SortStableFunc(due, func(a, b int) int { return cmp.Compare(parts[b], parts[a]) })
+	return cmp.Or(each(due, writesAtOnce, func(_, i int) error {
+		o := objects[i]
 		return p.replace(ctx, objects[i:i+1], func(d io.Writer) (run.Info, error) {
 			r, err := run.Open(o.Info, p.oldest.runs[i].file)
 			if err != nil {
@@ -227,27 +239,45 @@ func (p *pruning) shrink(ctx context.Context, objects []object) error {
 			}
 			return r.WriteKept(ctx, d, p.oldest.runs[i].file, p.oldest.firstKept)
 		})
-	})
+	}), unread)
 }
 
-func (p *pruning) isDue(ctx context.Context, o object) (bool, error) {
+// duePart returns about what part of a run is trimmed, or zero if it is not to be rewritten.
+func (p *pruning) duePart(ctx context.Context, o object) (float64, error) {
 	if o.Events == 0 || o.ID == p.Oldest {
-		return false, nil
+		return 0, nil
 	}
 	erased := o.Index < p.oldest.Erasure
 	r, err := run.Open(o.Info, p.reader(ctx, o, erased))
 	if err != nil {
-		return false, err
+		return 0, err
 	} else if erased {
-		return r.HoldsTrimmed(p.oldest.firstKept)
+		if holds, err := r.HoldsTrimmed(p.oldest.firstKept); err != nil || !holds {
+			return 0, err
+		}
+		part, err := p.trimmedPart(r, firstSample)
+		return max(part, math.SmallestNonzeroFloat64), err
 	}
 	// Each event of a sample may cost a request, and most runs have nothing trimmed, so a small one comes first.
-	if part, err := p.trimmedPart(r, 4); err != nil || part == 0 {
-		return false, err
+	if part, err := p.trimmedPart(r, firstSample); err != nil || part == 0 {
+		return 0, err
 	}
-	part, err := p.trimmedPart(r, 32)
-	return part >= 0.5, err
+	if part, err := p.trimmedPart(r, secondSample); err != nil || part < 0.2 {
+		return 0, err
+	} else if part >= 0.5 {
+		return part, nil
+	}
+	// The sample is too close to tell, so the whole index decides.
+	if r, err = run.Open(o.Info, p.reader(ctx, o, true)); err != nil {
+		return 0, err
+	} else if kept, err := r.KeptBytes(p.oldest.firstKept); err != nil || 2*kept > r.IndexOffset() {
+		return 0, err
+	}
+	return 0.5, nil
 }
+
+// Each sample misses a run that is half trimmed less than once in a thousand times.
+const firstSample, secondSample = 12, 32
 
 func (p *pruning) trimmedPart(r *run.Reader, samples int) (part float64, _ error) {
 	sample, err := r.Sample(samples)
