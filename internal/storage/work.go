@@ -27,6 +27,9 @@ const (
 	lostAfter = 2 * time.Second
 	// With less room than this, nothing is kept that can go.
 	shortOfSpace = 4 << 30
+	// The last of the reserve is kept from copies of sealed runs. A follower that could not write its log would never
+	// learn of the trims that free its disk.
+	logRoom = Reserve / 2
 )
 
 // work is what a set is doing toward its runs. It needs the set's lock, but for its atomic fields.
@@ -41,6 +44,9 @@ type work struct {
 	awaitsBundle atomic.Bool
 	// unlisted says that the set has dropped this node, which then copies no more and has no problem with it.
 	unlisted atomic.Bool
+	// starved says that less than logRoom is free, and copyingBytes is the size of the copies under way.
+	starved      atomic.Bool
+	copyingBytes atomic.Int64
 }
 
 // rest says when a task ended, and how.
@@ -64,6 +70,7 @@ func (s *set) planAll() {
 	s.tasks.Go(func() { // a stalled disk must not hold up decisions
 		for dropping.Wait(s.ctx) {
 			short.Store(!s.hasRoom(shortOfSpace))
+			s.starved.Store(short.Load() && !s.hasRoom(logRoom))
 			_ = s.problems.report(droppingLog, s.dropBundles(below.Load(), !short.Load()))
 		}
 	})
@@ -158,6 +165,7 @@ func nodesOf(state *pb.SetState) (members, joining []uint64) {
 func (s *set) view(now clock.Instant, short bool) *plan.View {
 	v := &plan.View{Chain: s.chain, Self: s.cfg.ID, Spared: s.spared(s.state), SealedWindows: s.state.GetSealedWindows(),
 		Runs: s.catalog.Runs(), Peers: s.watcher.peerViews(now), Wrong: s.wrong, Checked: s.checked, Short: short, Cores: s.cfg.Cores}
+	v.Starved = s.starved.Load()
 	v.Current = v.Current && s.node.current(s.chain.Known)
 	v.Members, v.Joining = nodesOf(s.state)
 	for _, w := range s.windows[:len(s.windows)-1] {
@@ -176,7 +184,7 @@ func (s *set) view(now clock.Instant, short bool) *plan.View {
 // able reports whether the peers may wait for this node. It needs s.mu.
 func (s *set) able(now clock.Instant) bool {
 	stalled := func(since int64) bool { return since != 0 && now.Sub(clock.Instant(since)) >= stalledAfter }
-	return s.state != nil && !s.node.speed.slow.Load() && !stalled(s.behindSince.Load()) && !s.problems.any(logging, indexing, sealing) &&
+	return s.state != nil && !s.node.speed.slow.Load() && !s.starved.Load() && !stalled(s.behindSince.Load()) && !s.problems.any(logging, indexing, sealing) &&
 		!slices.ContainsFunc(s.busy, func(r *running) bool { return r.Kind != plan.Copy && stalled(r.progress.Load()) })
 }
 

@@ -48,6 +48,8 @@ type View struct {
 	Wrong, Checked []run.Info
 	// Short says that no sealed window may be kept once a run holds it: the disk is short of space, or an erasure is under way.
 	Short bool
+	// Starved says that the disk has only the room that the log needs. The node then leaves runs to its peers, if those are a majority.
+	Starved bool
 	// Cores is how many the node has.
 	Cores int
 }
@@ -244,6 +246,9 @@ func (p *planner) disputed(w Window, own catalog.Run) (disputed bool) {
 
 // obtain sorts a window or checks a peer's run of it, if it is this node's turn or the others take too long.
 func (p *planner) obtain(w Window, number uint64) {
+	if p.standsAside(w) {
+		return
+	}
 	before := Before(p.Self, Turns(p.Members, p.Joining, p.Spared, number), p.Peers)
 	late := w.Waited >= time.Duration(before)*stepIn
 	// The cuts of a log of version 1 may differ between nodes, so each sorts those windows by itself.
@@ -409,7 +414,7 @@ func (p *planner) forget() {
 	}
 	for p.Forget = oldest; p.Forget < sealed; p.Forget++ {
 		w, left := p.Windows[p.Forget], sealed-p.Forget
-		inRun := p.trusted.Reach(w.After) >= w.Through
+		inRun := p.trusted.Reach(w.After) >= w.Through || p.leavesToPeers(w)
 		if w.Indexed && (!inRun || left == 1 && !p.Short) {
 			break
 		}
