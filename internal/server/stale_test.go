@@ -2,9 +2,11 @@ package server_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +62,10 @@ func TestStaleReadsOutlastARestartOfTheStorageNodesWithNoLeader(t *testing.T) {
 	}
 	c.stop(c.layout.Servers[1])
 	c.stop(c.layout.Servers[2])
+	c.until("nobody leads", func() bool {
+		status, err := c.client.Admin().Status(c.ctx)
+		return err == nil && status.Leader == 0
+	})
 	c.restartStorage()
 	for i := range historyStreams {
 		c.wantStale(last, streamName(i), 110)
@@ -103,7 +109,7 @@ func TestAStaleReadGivesNothingOfAHistoryThatTheNodesHaveLeft(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	c.useStorageNodes()
 	c.check(c.write(10))
-	saved, away, aside := t.TempDir(), c.layout.Servers[0], t.TempDir()
+	saved, away := t.TempDir(), c.layout.Servers[0]
 	c.saveLogs(saved)
 	appendTo := func(shard string) {
 		l, err := c.client.Acquire(c.ctx, shard)
@@ -117,12 +123,15 @@ func TestAStaleReadGivesNothingOfAHistoryThatTheNodesHaveLeft(t *testing.T) {
 	}
 	appendTo("lost")
 	c.awaitStale(away, "lost", 1)
+	time.Sleep(time.Second) // for it to save how far the log is committed
 	c.check(c.client.Close())
 	for _, n := range c.layout.Servers {
 		c.stop(n)
 	}
-	replace(filepath.Join(aside, "data"), away.Dir)
-	replace(filepath.Join(aside, "witness"), away.WitnessDir)
+	for _, dir := range []string{away.Dir, away.WitnessDir} { // a copy's witness would not count
+		c.check(os.Rename(dir, dir+"-aside"))
+		replace(dir, dir+"-aside")
+	}
 	for _, n := range c.layout.Servers {
 		replace(filepath.Join(n.Dir, "log"), filepath.Join(saved, n.Name))
 		c.check(os.RemoveAll(n.WitnessDir))
@@ -134,15 +143,20 @@ func TestAStaleReadGivesNothingOfAHistoryThatTheNodesHaveLeft(t *testing.T) {
 		status, err := c.client.Admin().Status(c.ctx)
 		return err == nil && len(status.Reasons) == 0
 	})
+	time.Sleep(time.Second) // for them to note that on their disks
 	c.check(c.client.Close())
 	for _, n := range slices.Backward(c.layout.Servers) {
 		c.stop(n)
 	}
 	c.restartStorage()
-	replace(away.Dir, filepath.Join(aside, "data"))
-	replace(away.WitnessDir, filepath.Join(aside, "witness"))
+	for _, dir := range []string{away.Dir, away.WitnessDir} {
+		c.check(os.RemoveAll(dir))
+		c.check(os.Rename(dir+"-aside", dir))
+	}
 	c.start(away)
-	if events, _ := c.staleRead(away, "lost", 6*time.Second); events > 0 {
+	if events, err := c.staleRead(away, "lost", 8*time.Second); events > 0 {
 		t.Error("a stale read gave an event that was given up")
+	} else if strings.Contains(fmt.Sprint(err), "not sure") {
+		t.Errorf("the server did not try: %v", err)
 	}
 }

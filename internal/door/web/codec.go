@@ -23,7 +23,7 @@ type jsonCodec struct {
 
 func codecs(to *door.Door, d decoding) connect.HandlerOption {
 	var all []connect.HandlerOption
-	for _, c := range []connect.Codec{jsonCodec{"json", d}, jsonCodec{"json; charset=utf-8", d}, binaryCodec{d}} {
+	for _, c := range []appendingCodec{jsonCodec{"json", d}, jsonCodec{"json; charset=utf-8", d}, binaryCodec{d}} {
 		all = append(all, connect.WithCodec(inTurns{c, to}))
 	}
 	return connect.WithHandlerOptions(all...)
@@ -31,14 +31,17 @@ func codecs(to *door.Door, d decoding) connect.HandlerOption {
 
 func (c jsonCodec) Name() string { return c.name }
 
-func (jsonCodec) Marshal(m any) ([]byte, error) {
+func (c jsonCodec) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m) }
+
+// MarshalAppend lets Connect reuse its buffers. The garbage collector works outside the readers' turns.
+func (jsonCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
 	switch page := m.(type) {
 	case *pb.ReadResponse:
-		return readJSON(page), nil
+		return readJSON(b, page), nil
 	case *pb.FeedResponse:
-		return feedJSON(page), nil
+		return feedJSON(b, page), nil
 	}
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(m.(proto.Message))
+	return protojson.MarshalOptions{EmitDefaultValues: true}.MarshalAppend(b, m.(proto.Message))
 }
 
 func (c jsonCodec) Unmarshal(data []byte, m any) error {

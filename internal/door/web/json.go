@@ -3,6 +3,7 @@ package web
 import (
 	"encoding/base64"
 	"encoding/json"
+	"slices"
 	"strconv"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -14,20 +15,20 @@ import (
 // eventOverhead is at least what an event's JSON takes apart from its data.
 const eventOverhead = 128
 
-func readJSON(page *pb.ReadResponse) []byte {
-	out := make([]byte, 0, eventsSize(page.GetEvents()))
+func readJSON(out []byte, page *pb.ReadResponse) []byte {
+	out = slices.Grow(out, eventsSize(page.GetEvents()))
 	out = appendEvents(append(out, `{"events":`...), page.GetEvents())
 	out = strconv.AppendUint(append(out, `,"next":"`...), page.GetNext(), 10)
 	out = strconv.AppendUint(append(out, `","end":"`...), page.GetEnd(), 10)
 	return append(out, `"}`...)
 }
 
-func feedJSON(page *pb.FeedResponse) []byte {
+func feedJSON(out []byte, page *pb.FeedResponse) []byte {
 	size := 0
 	for _, s := range page.GetStreams() {
 		size += eventsSize(s.GetEvents())
 	}
-	out := appendList(append(make([]byte, 0, size), `{"streams":`...), page.GetStreams(), func(out []byte, s *pb.StreamEvents) []byte {
+	out = appendList(append(slices.Grow(out, size), `{"streams":`...), page.GetStreams(), func(out []byte, s *pb.StreamEvents) []byte {
 		return append(appendEvents(append(openShard(out, s.GetShard()), `,"events":`...), s.GetEvents()), '}')
 	})
 	out = base64.StdEncoding.AppendEncode(append(out, `,"position":"`...), page.GetPosition())

@@ -9,9 +9,14 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
+type appendingCodec interface {
+	connect.Codec
+	MarshalAppend([]byte, any) ([]byte, error)
+}
+
 // inTurns codes pages of events in the readers' turns.
 type inTurns struct {
-	connect.Codec
+	appendingCodec
 	door *door.Door
 }
 
@@ -19,13 +24,7 @@ func (c inTurns) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m)
 
 func (c inTurns) MarshalAppend(b []byte, m any) (coded []byte, _ error) {
 	err := c.door.InReadersTurn(context.Background(), pageWeight(m), func() (err error) {
-		if appender, ok := c.Codec.(interface {
-			MarshalAppend([]byte, any) ([]byte, error)
-		}); ok {
-			coded, err = appender.MarshalAppend(b, m)
-		} else if coded, err = c.Codec.Marshal(m); len(b) > 0 {
-			coded = append(b, coded...)
-		}
+		coded, err = c.appendingCodec.MarshalAppend(b, m)
 		return err
 	})
 	return coded, err
