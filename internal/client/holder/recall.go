@@ -12,6 +12,9 @@ import (
 // A release may take this share of the lease before renewals mention it.
 const promptReleaseShare = 4
 
+// They mention it for at most so many lease times. The worker's door may be stuck, and the shard must move in the end.
+const longestFlush = 5
+
 // recall is one that the service has offered to extend.
 type recall struct {
 	lease *Lease
@@ -25,7 +28,7 @@ func (s *Session) isFlushing() (flushing bool) {
 	s.recalls = slices.DeleteFunc(s.recalls, func(r recall) bool { return r.lease.phase >= PhaseReleased })
 	for _, r := range s.recalls {
 		switch l, waited := r.lease, c.now.Sub(r.at); {
-		case l.phase == PhaseLive && waited >= s.duration:
+		case l.phase == PhaseLive && waited >= s.duration, waited >= longestFlush*s.duration:
 			return false
 		case l.phase == PhaseReleasing && waited >= s.duration/promptReleaseShare:
 			flushing = flushing || !l.Pending() || !c.flowTo(c.setOf(l)).turnedBack

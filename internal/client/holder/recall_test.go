@@ -50,3 +50,13 @@ func TestAFlushKeepsNoOtherRecallUnheededForLong(t *testing.T) {
 	h.want("at first", h.saysFlushingAfter(testLease/2))
 	h.want("after a lease time", !h.saysFlushingAfter(testLease/2))
 }
+
+// Its door may be cut off from the lease's set, and another worker may not be.
+func TestARecallIsNotExtendedForEver(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	h.send(l, 1)
+	h.recall("a", true)
+	l.Release()
+	h.want("with no answer for six lease times", !h.saysFlushingAfter(6*testLease))
+}

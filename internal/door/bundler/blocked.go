@@ -21,6 +21,17 @@ type blockage struct {
 	// late says that the last bundle to be answered came too late to count, and idle for how many beats none has followed.
 	late bool
 	idle int
+	// arrivals is the sum of the links' counts, and quiet for how many beats it has not changed.
+	arrivals uint64
+	quiet    int
+}
+
+// isArriving reports whether a node has lately said that it is getting a bundle. On a full link that can take any time.
+func (b *blockage) isArriving(arrivals uint64) bool {
+	if b.quiet++; arrivals != b.arrivals {
+		b.arrivals, b.quiet = arrivals, 0
+	}
+	return arrivals != 0 && b.quiet < 2*beatsPerSecond
 }
 
 // onBeat takes how the queue stands, and returns for how many beats it has been blocked.
@@ -61,7 +72,14 @@ func (q *queue) blockedFor(l *layout) int {
 		return 0
 	}
 	connected := q.pipeline.Reaches(func(node uint64) bool { return l.nodes[node] != nil && l.nodes[node].Connected() })
-	return q.blockage.onBeat(q.pipeline.Stored(), q.pipeline.Waiting() > 0, unanswered, connected)
+	var arrivals uint64
+	for _, m := range q.members {
+		if n := l.nodes[m.GetId()]; n != nil {
+			arrivals += n.Arrivals()
+		}
+	}
+	arriving := q.blockage.isArriving(arrivals)
+	return q.blockage.onBeat(q.pipeline.Stored(), q.pipeline.Waiting() > 0 && !arriving, unanswered, connected)
 }
 
 func (s *Bundler) measureBlockage(beat int64) {

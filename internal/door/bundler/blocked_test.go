@@ -52,3 +52,13 @@ func TestABacklogThatMovesIsNoBlockage(t *testing.T) {
 		}
 	}
 }
+
+func TestABundleThatIsStillArrivingIsNoBlockage(t *testing.T) {
+	var b blockage
+	for beat := range 200 {
+		arriving := b.isArriving(uint64(1 + min(beat, 100)/10)) // the node says so once a second, and then no more
+		if blocked := b.onBeat(0, !arriving, true, true) >= wire.BlockedBeats; blocked && beat < 120 || !blocked && beat > 160 {
+			t.Fatalf("at beat %d, blocked is %v", beat, blocked)
+		}
+	}
+}

@@ -21,6 +21,7 @@ type storing struct {
 	pipeline   *sets.Pipeline[*bundle]
 	// held are the packed bundles that wait for their screening or for an earlier one's, oldest first. They count as in flight.
 	held     []*bundle
+	members  []*pb.SetMember
 	blockage blockage
 }
 
@@ -84,6 +85,7 @@ func (s *storing) setView(set *pb.Layout_Set, diskFull bool) {
 	s.pipelineMu.Lock()
 	defer s.pipelineMu.Unlock()
 	s.pipeline.SetView(sets.Window{Number: set.GetWindow(), Slack: set.GetSlack()}, sets.QuorumOf(set))
+	s.members = sets.Nodes(set)
 	s.diskFull.Store(diskFull)
 }
 

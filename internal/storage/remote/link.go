@@ -149,6 +149,9 @@ func (l *Link) Send(set wire.SetID, name wire.BundleName, body []byte) bool {
 // Connected reports whether there is a connection. An idle one may lead nowhere: see Recheck.
 func (l *Link) Connected() bool { return l.out.Load() != nil }
 
+// Arrivals returns a number that rises while the node says that a large bundle is reaching it.
+func (l *Link) Arrivals() uint64 { return l.progress.Arriving.Load() }
+
 // Recheck makes the connection afresh, unless the node has answered on it since the last call.
 func (l *Link) Recheck() {
 	now := l.progress.Answered.Load()
