@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one trial, such as core/throttled-leader-is-not-replaced, in namespaces of its own.
+# Runs one trial, such as repairs/leader-change-undoes-a-skip-of-a-gap, in namespaces of its own.
 # It exits 1 if the bug shows, 0 if it does not, and 2 if the set-up failed. With --vet it only checks the trial's Go code.
 set -u
 cd "$(dirname "$0")/.." || exit 2
@@ -10,7 +10,6 @@ lib=$(dirname "$trial")/lib
 work=$(mktemp -d) && witness=$(mktemp -d -p /dev/shm) || exit 2
 trap 'rm -rf "$work" "$witness"' EXIT
 tools=${XDG_CACHE_HOME:-$HOME/.cache}/driftproof-ci
-python=python3
 
 unready() {
   echo "set-up failed: $*"
@@ -31,22 +30,12 @@ compile() {
   go $verb -overlay "$work/overlay.json" "${output[@]}" "${files[@]}"
 }
 
-# The trials of the clients use what .ci/python.sh and .ci/typescript.sh have installed.
-find_clients() {
-  local checkout
-  checkout=$(pwd | cksum | cut -d ' ' -f 1)
-  python=$tools/python-env/$checkout/bin/python3
-  export NODE_PROJECT=$tools/typescript/$checkout
-  [ -x "$python" ] && [ -d "$NODE_PROJECT" ] && go build -C examples/nats -o "$work/nats" .
-}
-
 compile || unready "the trial does not build"
 [ $verb = build ] || exit 0
 if [ -n "${DP:-}" ]; then cp "$DP" "$work/driftproof"; else go build -o "$work/driftproof" ./cmd/driftproof; fi || unready "the program does not build"
-[[ $1 != clients/* ]] || find_clients || unready "source .ci/python.sh and .ci/typescript.sh first"
 
 command=("$work/program")
-[ ! -f "$trial/trial.py" ] || command=("$python" -u "$trial/trial.py")
+[ ! -f "$trial/trial.py" ] || command=(python3 -u "$trial/trial.py")
 user=(--user --map-root-user)
 ((EUID)) || user=()
 for name in "${!DRIFTPROOF_@}"; do unset "$name"; done
