@@ -48,6 +48,7 @@ type conn struct {
 
 	dropAt     atomic.Int64 // the beat by which more of the frame being read must come, or 0
 	unanswered atomic.Int32 // requests
+	hasRoom    atomic.Bool  // in Door.frameRoom
 	load       load
 
 	welcomed    bool                     // guarded by Door.mu
@@ -106,7 +107,7 @@ func (c *conn) dropIfStalled(now int64) {
 	if writes, busy := c.out.Progress(); !busy || writes != c.writes {
 		c.writes, c.wroteAt = writes, now
 	}
-	if at := c.dropAt.Load(); at != 0 && now > at || now > c.wroteAt+frameBeats {
+	if at := c.dropAt.Load(); at != 0 && now > at-c.dropEarlierBy() || now > c.wroteAt+frameBeats {
 		_ = c.raw.Close()
 	}
 }

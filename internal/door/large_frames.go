@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -15,10 +16,17 @@ import (
 // client's TCP window closes meanwhile. One key cannot take all the room, since it could keep that by sending slowly.
 const maxArriving, maxArrivingPerKey = 256 << 20, 192 << 20
 
+// A frame that fits in modestFrame never waits. That is any that a client has joined from small appends.
+const modestFrame = 512 << 10
+
+// While others wait, a connection that has room is dropped after a silence of roomBeats. Its network may be gone.
+const roomBeats = 5 * beatsPerSecond
+
 // frameRoom bounds the buffers of the large frames that are arriving.
 type frameRoom struct {
-	all   *semaphore.Weighted
-	byKey sync.Map // of *semaphore.Weighted, by the key's id
+	all     *semaphore.Weighted
+	byKey   sync.Map // of *semaphore.Weighted, by the key's id
+	waiting atomic.Int32
 }
 
 // take waits for room, and returns what gives it back.
@@ -28,6 +36,8 @@ func (r *frameRoom) take(ctx context.Context, key uint64, size int64) (release f
 		found, _ = r.byKey.LoadOrStore(key, semaphore.NewWeighted(maxArrivingPerKey))
 	}
 	own := found.(*semaphore.Weighted)
+	r.waiting.Add(1)
+	defer r.waiting.Add(-1)
 	if err := own.Acquire(ctx, size); err != nil {
 		return nil, err
 	}
@@ -46,7 +56,7 @@ var errMustLeave = errors.New("a large frame is not read in a round")
 
 // awaitRoom is the Admit of c.frames.
 func (c *conn) awaitRoom(size int) (err error) {
-	if c.releaseRoom != nil {
+	if c.releaseRoom != nil || size <= modestFrame {
 		return nil
 	} else if c.inRound {
 		return errMustLeave
@@ -58,12 +68,22 @@ func (c *conn) awaitRoom(size int) (err error) {
 	telling := d.cfg.Clock.AfterFunc(beat, func() { clock.Every(waiting, d.cfg.Clock, beat, c.sayReceiving) })
 	defer telling.Stop()
 	c.releaseRoom, err = d.frameRoom.take(waiting, c.key.GetId(), int64(size))
+	c.hasRoom.Store(err == nil)
 	return err
+}
+
+// dropEarlierBy returns how many beats sooner than others the connection is dropped for a silence.
+func (c *conn) dropEarlierBy() int64 {
+	if c.hasRoom.Load() && c.door.frameRoom.waiting.Load() > 0 {
+		return frameBeats - roomBeats
+	}
+	return 0
 }
 
 // leaveRoom follows each frame, and the connection's end.
 func (c *conn) leaveRoom() {
 	if c.releaseRoom != nil {
+		c.hasRoom.Store(false)
 		c.frames.Rest()
 		c.releaseRoom()
 		c.releaseRoom = nil

@@ -29,8 +29,8 @@ func TestALargeFrameWaitsForRoomAndGivesItBack(t *testing.T) {
 	hog := must(r.door.frameRoom.take(t.Context(), key, maxArrivingPerKey))
 	must(r.door.frameRoom.take(t.Context(), key+1, maxClientFrame))() // another key still has room
 
-	large.append(1, 100_000)
-	small.append(1, 100)
+	go large.append(1, 600_000)
+	small.append(1, 300_000)
 	first := <-r.servers[0].Bundles
 	r.servers[0].Store(first)
 	small.expect(wire.TypeAcks)
@@ -53,4 +53,21 @@ func TestALargeFrameWaitsForRoomAndGivesItBack(t *testing.T) {
 	if !r.door.frameRoom.all.TryAcquire(maxArriving) {
 		t.Error("some room was not given back")
 	}
+}
+
+func TestASilentSenderGivesUpItsRoomToOneThatWaits(t *testing.T) {
+	r := newRig(t)
+	silent := r.greet()
+	conn := r.conns()[0]
+	defer must(r.door.frameRoom.take(t.Context(), conn.key.GetId(), maxArrivingPerKey-1<<20))()
+	must(silent.Write(wire.AppendFrame(nil, wire.TypeAppends, make([]byte, 600_000))[:100]))
+	r.until("the door waits for the rest", func() bool { return conn.dropAt.Load() > helloBeats })
+	if r.pass(frameBeats / 4); conn.dropEarlierBy() != 0 {
+		t.Fatal("it is to be dropped though nobody waits")
+	}
+	go r.greet().append(1, 600_000)
+	r.until("the other's append is read", func() bool {
+		r.door.onSecond(r.door.beats.Load())
+		return len(r.servers[0].Bundles) > 0
+	})
 }

@@ -16,7 +16,7 @@ too. Nothing counted a frame until all of it was read.
 ## Fix
 
 A door's connections keep at most 4 KiB for reading, and borrow larger buffers and the scratch slices from pools. A
-frame of over 64 KiB first waits for room for all of it, of which the door has 256 MiB and one key may take 192.
+frame of over 512 KiB first waits for room for all of it, of which the door has 256 MiB and one key may take 192.
 Meanwhile the door tells the client that it is receiving. The same test now peaks at 462 MiB.
 
 Counting bytes as they arrive was rejected, since half-read frames could wait for each other. A refusal would have the

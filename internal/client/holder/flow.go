@@ -107,21 +107,23 @@ func (f *flow) maySend(now clock.Instant) bool {
 
 // fits reports whether the pending batches fill less than so many quarters of the flow's room. That is twice the
 // credit, which is one flight on its way and one gathering. Any further backlog stays with the caller, who
-// can make larger batches of it, and those cost everyone less. While answers are slow, it is also no more than two flights.
-func (f *flow) fits(quarters int) bool {
+// can make larger batches of it, and those cost everyone less. While answers are slow, it is also no more than two flights,
+// except for a lease's first batch: a program that sends one from each grant's hook cannot wait.
+func (f *flow) fits(quarters int, first bool) bool {
 	room := 2 * f.credit
-	if f.flight.slow {
+	if f.flight.slow && !first {
 		room = min(room, 2*f.flight.bound())
 	}
 	return f.arena.used < sendBufferBytes*quarters/4 && f.pending <= room*quarters/4
 }
 
 // admit reports whether the flow has room for one more batch. If not, the session is owed a Writable.
-func (f *flow) admit(s *Session) bool {
+func (f *flow) admit(l *Lease) bool {
+	s := l.session
 	if f.pending == 0 {
 		f.flight.fade(s.core.now)
 	}
-	if f.fits(4) {
+	if f.fits(4, !l.Pending()) {
 		return true
 	}
 	if !slices.Contains(s.blockedIn, f) {

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -138,4 +139,14 @@ func TestASlowLinkGetsOnlyWhatItCarriesInAFewSeconds(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALeaseWithNothingPendingMayAppendWhileAnswersAreSlow(t *testing.T) {
+	h := newHarness(t)
+	busy, idle := h.acquire("a"), h.acquire("b")
+	events := [][]byte{make([]byte, 4*leastFlight)}
+	h.want("the first append is taken", busy.Append(0, nil, events) == nil)
+	h.core.flowTo(0).flight.slow = true
+	h.want("a backlog is not", errors.Is(busy.Append(0, nil, events), ErrWindowFull))
+	h.want("but another lease's first append is", idle.Append(0, nil, events) == nil)
 }

@@ -175,7 +175,7 @@ func (l *Lease) admit(cursor []byte) error {
 		return ErrCursorRequired
 	case !l.Held():
 		return ErrSuspended
-	case !s.core.flowTo(s.core.setOf(l)).admit(s):
+	case !s.core.flowTo(s.core.setOf(l)).admit(l):
 		return ErrWindowFull
 	}
 	l.hasCursor = len(cursor) > 0
