@@ -20,6 +20,9 @@ The last 128 MiB are kept for the log. No copy of a sealed run above 1 MiB may t
 new windows to its peers if those are an able majority, and steps in if they have not sealed one in 10 s. It lets go of
 a sealed window once a majority offers its run, which lets its log be cut. It copies the runs when it has room.
 
+The fix is not complete. The first script passed once, and then showed the bug again on a busy machine: 70 s and a restart after the trim,
+the follower was still stuck, with 200 MiB of log and 253 MiB free. The cause of that is not known, and the expected failure stays.
+
 ## Cost
 
 Events that are sealed meanwhile are on a majority only, and reads of them go to those nodes. Before, the full follower
