@@ -27,12 +27,12 @@ func (c *historyCluster) readUpToGap(shard string, o driftproof.ReadOptions) (ev
 
 // The log counts appends whose bundles are on no disk, as an old log does if it has an entry that was never committed.
 func TestALostBundleCostsItsStreamsNoEarlierEvent(t *testing.T) {
-	c := startHistoryCluster(t, nil)
+	c := startRoomyCluster(t)
 	c.useStorageNodes()
 	began := time.Now().Add(-time.Hour)
 	c.check(c.write(100))
 	c.check(c.client.Admin().Erase(c.ctx)) // which seals
-	c.check(c.write(10))                   // more could fill the window, and then a run would have them
+	c.check(c.write(20))
 	c.check(c.client.Admin().PutGroup(c.ctx, driftproof.Group{Name: "early", Shares: 1}))
 	c.check(c.client.Admin().SkipTrimmed(c.ctx, "early", false)) // which is too early to cover the loss
 	for _, n := range c.holders {
@@ -48,7 +48,7 @@ func TestALostBundleCostsItsStreamsNoEarlierEvent(t *testing.T) {
 		loss, err = c.client.Admin().AcceptLoss(c.ctx)
 		return err == nil
 	})
-	if loss.Streams != historyStreams || loss.Lost[0].Before != 111 {
+	if loss.Streams != historyStreams || loss.Lost[0].Before != 121 {
 		t.Fatalf("the loss is %+v", loss)
 	}
 	c.wantGroupToPassGaps("early")
@@ -62,14 +62,14 @@ func TestALostBundleCostsItsStreamsNoEarlierEvent(t *testing.T) {
 		for i := range historyStreams {
 			shard := streamName(i)
 			for _, o := range []driftproof.ReadOptions{{}, {Since: began}} {
-				if events, after := c.readUpToGap(shard, o); events != 100 || after != 111 {
+				if events, after := c.readUpToGap(shard, o); events != 100 || after != 121 {
 					t.Fatalf("reading %s with %+v gave %d events, and then a gap up to %d", shard, o, events, after)
 				}
 			}
-			if events, after := c.readUpToGap(shard, driftproof.ReadOptions{From: 111}); events != int(c.leases[i].Next()-111) || after != 0 {
+			if events, after := c.readUpToGap(shard, driftproof.ReadOptions{From: 121}); events != int(c.leases[i].Next()-121) || after != 0 {
 				t.Fatalf("after its gap %s has %d events, and a gap up to %d", shard, events, after)
 			}
-			ends[shard] = 111
+			ends[shard] = 121
 		}
 		c.wantMissed(nil, ends)
 		c.wantGroupToPassGaps(fmt.Sprint("group-", sealed))

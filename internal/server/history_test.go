@@ -55,9 +55,16 @@ func scan(shard string, seq driftproof.Seq) []byte {
 }
 
 func startHistoryCluster(t *testing.T, bucket archive.Bucket) *historyCluster {
+	return startWithWindows(t, bucket, 32<<10)
+}
+
+// startRoomyCluster has windows that 20 events of each stream cannot fill, in however many bundles they come.
+func startRoomyCluster(t *testing.T) *historyCluster { return startWithWindows(t, nil, 64<<10) }
+
+func startWithWindows(t *testing.T, bucket archive.Bucket, windowBytes int) *historyCluster {
 	t.Parallel()
 	c := &historyCluster{t: t, options: storage.Options{FanIn: 3, Bucket: bucket, ScrubPause: time.Hour},
-		limits: replica.Limits{WindowBytes: 32 << 10}, clock: new(steppedClock), running: map[*local.Node]interface{ Stop() error }{}}
+		limits: replica.Limits{WindowBytes: windowBytes}, clock: new(steppedClock), running: map[*local.Node]interface{ Stop() error }{}}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(context.Background(), 2*time.Minute)
 	var err error

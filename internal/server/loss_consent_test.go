@@ -45,7 +45,7 @@ func (c *historyCluster) loseFolders(names ...string) {
 }
 
 func TestNoMoreIsGivenUpThanWasListed(t *testing.T) {
-	c := startHistoryCluster(t, nil)
+	c := startRoomyCluster(t)
 	c.useStorageNodes()
 	c.check(c.write(100))
 	c.check(c.client.Admin().Erase(c.ctx)) // which seals

@@ -44,7 +44,7 @@ func (c *historyCluster) writeRun(events int, pattern string) string {
 
 // unmergedSet has storage nodes take the events, and merge nothing.
 func unmergedSet(t *testing.T) *historyCluster {
-	c := startHistoryCluster(t, nil)
+	c := startRoomyCluster(t)
 	c.options.FanIn = 1000
 	c.useStorageNodes()
 	return c
