@@ -1,12 +1,18 @@
 package storage
 
-import "testing"
+import (
+	"sync/atomic"
+	"testing"
+)
 
 func TestANodeHoldsASealedWindowBeforeItHasItsRun(t *testing.T) {
 	t.Parallel()
 	h, fs := newHistory(5, 20), newMem(1)
 	h.windowWeight = 1 << 30
-	n := newSet(t, h, small, fs, newMem(2), newMem(3))[0]
+	// Its writes will fail though it has room. A node that is out of room may leave a sealed window to its peers.
+	roomy := crowdedFS{fs, new(atomic.Uint64)}
+	roomy.free.Store(1 << 40)
+	n := newSet(t, h, small, roomy, newMem(2), newMem(3))[0]
 	h.grow(20)
 	n.apply()
 	n.until("it has synced the bundles", func() bool { return n.report().GetComplete() == h.last() })
