@@ -168,5 +168,6 @@ The last column marks each entry whose design has been replaced since.
 | [audit-runs](audit-runs.md) | The results of the audit and of the long scenarios, by commit | |
 | [close-reading](close-reading.md) | Faults that a close reading of the event path found | |
 | [second-close-reading](second-close-reading.md) | Faults that a close reading of backups, feeds and pacing found | |
+| [caveats](caveats.md) | What became of each caveat and contradiction in the manual of b4c77bc | |
 | [replaced-tests](replaced-tests.md) | Checking that rewritten tests are as strict as the old ones | |
 | [one-word-one-place](one-word-one-place.md) | Removing duplicates, dead code and private words | |
