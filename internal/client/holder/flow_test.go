@@ -150,3 +150,19 @@ func TestALeaseWithNothingPendingMayAppendWhileAnswersAreSlow(t *testing.T) {
 	h.want("a backlog is not", errors.Is(busy.Append(0, nil, events), ErrWindowFull))
 	h.want("but another lease's first append is", idle.Append(0, nil, events) == nil)
 }
+
+// The first appends of other leases can keep a slow flow above its bound for as long as they come.
+func TestAWriterIsWokenOnceItsLeaseHasNothingPending(t *testing.T) {
+	h := newHarness(t)
+	waiter, other := h.acquire("a"), h.acquire("b")
+	small := h.send(waiter, 1)
+	h.core.flowTo(0).flight.slow = true
+	events := [][]byte{make([]byte, 4*leastFlight)}
+	h.want("another lease's first append is taken", other.Append(0, nil, events) == nil)
+	h.want("a backlog is not", errors.Is(waiter.Append(0, nil, events), ErrWindowFull))
+	h.pass(flightTime)
+	h.ack(wire.Stored, small...)
+	h.want("the flow is still slow and full", !h.core.flowTo(0).fits(4, false))
+	h.want("the writer is woken", h.count(Writable) == 1)
+	h.want("and has room", waiter.Append(0, nil, events) == nil)
+}

@@ -129,7 +129,7 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	w.lastFree = at
 	c.host.Answered(a)
 
-	if len(f.blocked) > 0 && f.fits(3, false) { // so that each wake-up finds room for many appends
+	if len(f.blocked) > 0 && f.fits(3, !l.Pending()) { // so that each wake-up finds room for many appends
 		f.wakeWriters()
 	}
 	if !l.Pending() {
