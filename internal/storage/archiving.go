@@ -84,7 +84,7 @@ func (ar *archiver) archiveOnce(ctx context.Context, lead bool, signs []string) 
 	if lead {
 		uploaded, failed := ar.uploadNext(ctx, archived)
 		if failed != nil {
-			uploaded = ar.uploadSmallest(ctx)
+			uploaded, ar.collector.uploadFailed = ar.uploadSmallest(ctx), true
 		} else if uploaded == "" {
 			uploaded, failed = ar.nextStray(ctx, names)
 		}
@@ -275,6 +275,8 @@ type collector struct {
 	needless map[string]int64 // since which service time, by name
 	// listedMilli is the service time of the last listing.
 	listedMilli int64
+	// uploadFailed says that an upload has failed since, perhaps for lack of the space that a broken one has taken.
+	uploadFailed bool
 	// late has the needless objects from before an erasure that the ledger did not name, until their versions are gone.
 	late map[string]bool
 }
@@ -285,7 +287,7 @@ func (ar *archiver) collect(ctx context.Context, committed []string, archived ca
 	// The runs' indexes show what they replace, so the listing waits for those.
 	fetched := !slices.ContainsFunc(archived, func(a catalog.Run) bool { r, _ := ar.set.runs().Next(a.After); return !r.Covers(a.Extent) })
 	erased, grace := ar.set.layout.Load().state.GetErasure().GetDone(), min(deleteGrace, ar.set.cfg.KeepLocal)
-	lookAgain := erased != 0 && len(committed) > 0 && (time.Duration(now-c.listedMilli)*time.Millisecond).Abs() >= max(grace, leastListingPause)
+	lookAgain := (c.uploadFailed || erased != 0 && len(committed) > 0) && (time.Duration(now-c.listedMilli)*time.Millisecond).Abs() >= max(grace, leastListingPause)
 	if fetched && (lookAgain || !slices.Equal(committed, c.listedAt)) {
 		names, err := ar.set.node.archive.List(ctx)
 		if err != nil {
@@ -303,9 +305,11 @@ func (ar *archiver) collect(ctx context.Context, committed []string, archived ca
 					c.late[name] = true
 				}
 				needless[name] = cmp.Or(c.needless[name], now)
+			} else if ours && c.uploadFailed && name != ar.objectName(info) && ar.holdsLocally(info) {
+				needless[name] = cmp.Or(c.needless[name], now)
 			}
 		}
-		c.listedAt, c.listedMilli, c.needless = committed, now, needless
+		c.listedAt, c.listedMilli, c.needless, c.uploadFailed = committed, now, needless, false
 		if ar.spareLastCopies(names, archived) {
 			c.listedAt = nil // the successor may be put back
 		}
@@ -322,6 +326,12 @@ func (ar *archiver) collect(ctx context.Context, committed []string, archived ca
 		}
 	}
 	return nil
+}
+
+// holdsLocally reports whether a run, or one that has taken its place, is on this node's disk.
+func (ar *archiver) holdsLocally(info run.Info) bool {
+	r, ok := ar.set.settled().Next(info.After)
+	return ok && !r.Archived && (r.Info == info || ar.replaces(r.Info, info))
 }
 
 // collected returns those of the superseded runs that the collector has seen to. The ledger names the others until then,

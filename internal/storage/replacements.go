@@ -10,7 +10,7 @@ import (
 )
 
 // The rewrite of an archived run frees no local space. It is a replacement, which takes its whole size on the disk until
-// it has been uploaded. So such rewrites keep pace with the uploads, and leave the reserve alone.
+// it has been uploaded. So such rewrites keep pace with the uploads, and leave the reserve alone while those work.
 
 const (
 	// Reserve is the free space that a node keeps for renewals, trims and snapshots.
@@ -21,6 +21,8 @@ const (
 	maxWaitingBytes = 256 << 20
 	// So many replacements that keep so little may wait even on a full disk. They free a full archive, which then frees the disk.
 	maxSlight, slightBytes = 16, 1 << 20
+	// While uploads fail, replacements may take this much of the reserve, or else a full archive would keep the disk full.
+	lentOfReserve = Reserve / 4
 	// After a failed upload, a round tries so many replacements.
 	triesAfterFailure = 3
 )
@@ -48,11 +50,13 @@ func (r round) mayFetch(c *claim, bytes int64) bool {
 
 // checkFetch fails if an archived run must not be rewritten now. Its replacement needs so many bytes, of which kept are events.
 func (r round) checkFetch(c *claim, in catalog.Run, kept, need int64) error {
-	waiting := len(r.replacements())
+	waiting := r.replacements()
 	switch {
-	case kept == 0, kept <= slightBytes && waiting < maxSlight, r.mayFetch(c, need):
+	case kept == 0, kept <= slightBytes && len(waiting) < maxSlight, r.mayFetch(c, need):
 		return nil
-	case waiting > 0 || r.hasRoom(need+Reserve+fetchMargin):
+	case r.problems.any(archiving) && waiting.Bytes()+need <= lentOfReserve && r.hasRoomBeside(c, need+Reserve/2):
+		return nil
+	case len(waiting) > 0 || r.hasRoom(need+Reserve+fetchMargin):
 		return errAwaitsUpload
 	}
 	return errNoRoomFor(in, need)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 func (h *history) addNoise(id wire.ShardID, size int) {
@@ -138,5 +140,81 @@ func TestTrimsFreeAFullArchive(t *testing.T) {
 	has := func(r catalog.Run) bool { return slices.Contains(names, n.archiver.objectName(r.Info)) }
 	if n.check(); !has(old[0]) || has(old[1]) {
 		t.Errorf("of %v, the archive has %v", old, names)
+	}
+}
+
+// bucketOfSize refuses an object that would take it past its limit.
+type bucketOfSize struct {
+	archive.Folder
+	limit atomic.Int64
+}
+
+func (b *bucketOfSize) used(ctx context.Context) (total int64) {
+	names, _ := b.List(ctx)
+	for _, name := range names {
+		data, _ := disk.ReadFile(b.FS, name)
+		total += int64(len(data))
+	}
+	return total
+}
+
+func (b *bucketOfSize) Put(ctx context.Context, name string, data *io.SectionReader) error {
+	if limit := b.limit.Load(); limit > 0 && b.used(ctx)+data.Size() > limit {
+		return syscall.ENOSPC
+	}
+	return b.Folder.Put(ctx, name, data)
+}
+
+func TestTrimsFreeAFullArchiveWhenTheDiskIsFullToo(t *testing.T) {
+	t.Parallel()
+	fs, bucket, r := crowdedFS{newMem(1), new(atomic.Uint64)}, &bucketOfSize{Folder: archive.Folder{FS: newMem(9)}}, new(record)
+	fs.free.Store(1 << 40)
+	n := newNode(t, newHistory(1, 6), fs, withBucket(bucket))
+	n.addRun(1_500_000, 1_500_000, 1_500_000, 700_000, 700_000)
+	must(t, n.tryArchive(r, true))
+	bucket.limit.Store(bucket.used(t.Context()) + 2_000_000)
+	n.addRun(0, 0, 0, 700_000, 700_000, 1_500_000)
+	if n.tryArchive(r, true) == nil {
+		t.Fatal("the archive is not full")
+	}
+	fs.free.Store(Reserve)
+	for id := range wire.ShardID(3) {
+		n.history.trim(id, 1<<40)
+	}
+	n.settle()
+	must(t, n.tryReclaim(true))
+	_ = n.tryArchive(r, true) // the round that deletes the old object begins with an upload that fails
+	must(t, n.tryArchive(r, true))
+	if n.check(); n.countRuns(isArchived) != 2 {
+		t.Errorf("the runs are %v", n.runs())
+	}
+}
+
+func TestWhatAKilledUploadLeftDoesNotKeepTheArchiveFull(t *testing.T) {
+	t.Parallel()
+	bucket, r := &bucketOfSize{Folder: archive.Folder{FS: newMem(9)}}, new(record)
+	n := newNode(t, newHistory(1, 1), newMem(1), withBucket(bucket))
+	n.addRun(50_000)
+	must(t, n.tryArchive(r, true))
+	n.addRun(50_000)
+	put := func(name string) {
+		must(t, bucket.Put(t.Context(), name, io.NewSectionReader(bytes.NewReader(make([]byte, 40_000)), 0, 40_000)))
+	}
+	ofLostHistory := n.runs()[1].Info
+	ofLostHistory.Digest++
+	foreign := n.archiver.objectName(ofLostHistory) + ".copy"
+	put(foreign)
+	bucket.limit.Store(bucket.used(t.Context()) + 60_000)
+	put(n.archiver.objectName(n.runs()[1].Info) + ".RANDOM.tmp")
+	n.mu.Lock()
+	n.serviceMilli += deleteGrace.Milliseconds()
+	n.mu.Unlock()
+	if _, err := n.archiver.archiveOnce(t.Context(), true, nil); err == nil {
+		t.Fatal("the archive is not full")
+	}
+	must(t, n.tryArchive(r, true))
+	names, err := bucket.List(t.Context())
+	if n.check(); err != nil || n.countRuns(isArchived) != 2 || !slices.Contains(names, foreign) {
+		t.Errorf("the runs are %v, and the archive has %v (%v)", n.runs(), names, err)
 	}
 }
