@@ -52,6 +52,7 @@ func Compare(servers []Server, expected []Copy) (v Result) {
 		}
 	}
 	slices.Sort(v.StorageNodes)
+	v.StorageNodes = slices.Compact(v.StorageNodes)
 	v.findOutliers(states)
 	for _, c := range expected {
 		if !answered[c.Node] {

@@ -29,3 +29,10 @@ func TestVerifyNamesTheCopyThatDiffersFromMost(t *testing.T) {
 		t.Errorf("got %d events and %q", v.Events, v.Problems)
 	}
 }
+
+func TestANodeThatHoldsTwoSetsIsListedOnce(t *testing.T) {
+	digest := &pb.Digest{Copies: []*pb.CopyDigest{{Node: 1}, {Set: 1, Node: 11}, {Set: 2, Node: 11}}}
+	if v := Compare([]Server{{ID: 1, Digest: digest}}, nil); !slices.Equal(v.StorageNodes, []uint64{11}) {
+		t.Errorf("the storage nodes are %v", v.StorageNodes)
+	}
+}
