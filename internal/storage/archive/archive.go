@@ -90,9 +90,12 @@ func New(b Bucket, c clock.Clock) *Archive {
 // call makes a request until it succeeds, up to so many times. One that hangs gets only the quick tries.
 func (a *Archive) call(ctx context.Context, what string, tries int, timeout time.Duration, f func(context.Context) error) error {
 	for try, pause := 1, firstPause; ; try++ {
-		timedOut, err := a.callOnce(ctx, timeout, f)
+		timedOut, moved, err := a.callOnce(ctx, timeout, f)
 		if err == nil {
 			return nil
+		}
+		if timedOut && moved { // its bytes may have been on their way, in buffers that hide their progress
+			timeout *= 2
 		}
 		again := try < tries && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) && !errors.Is(err, ErrShort) && !errors.Is(err, fs.ErrPermission)
 		if again && try >= quickTries {
@@ -105,14 +108,14 @@ func (a *Archive) call(ctx context.Context, what string, tries int, timeout time
 	}
 }
 
-func (a *Archive) callOnce(ctx context.Context, timeout time.Duration, f func(context.Context) error) (timedOut bool, _ error) {
+func (a *Archive) callOnce(ctx context.Context, timeout time.Duration, f func(context.Context) error) (timedOut, moved bool, _ error) {
 	ctx, cancel := whileMoving(ctx, a.clock, timeout)
 	defer cancel()
 	err := f(ctx)
 	if err != nil && ctx.Err() != nil {
-		return true, context.Cause(ctx)
+		return true, hasMoved(ctx), context.Cause(ctx)
 	}
-	return false, err
+	return false, false, err
 }
 
 // List returns the names of all objects.

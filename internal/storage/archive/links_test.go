@@ -55,3 +55,25 @@ func TestRequestsAreSignedWithTheStoresTime(t *testing.T) {
 		}
 	}
 }
+
+// bufferedBucket takes a whole upload at once, as a proxy or a socket's buffer does, and answers much later.
+type bufferedBucket struct {
+	Bucket
+	clock *clock.Manual
+	takes time.Duration
+}
+
+func (b bufferedBucket) Put(ctx context.Context, _ string, data *io.SectionReader) error {
+	_, _ = io.Copy(io.Discard, data)
+	b.clock.Advance(b.takes)
+	return ctx.Err()
+}
+
+func TestAnUploadThatWaitsInABufferIsGivenLonger(t *testing.T) {
+	for takes, ends := range map[time.Duration]bool{90 * time.Second: true, 100 * time.Second: false} {
+		clk := new(clock.Manual)
+		if err := New(bufferedBucket{clock: clk, takes: takes}, clk).Put(t.Context(), "run", section(make([]byte, 4<<20))); (err == nil) != ends {
+			t.Errorf("an upload that takes %v gave %v", takes, err)
+		}
+	}
+}

@@ -16,6 +16,8 @@ type progress struct {
 	timer   clock.Timer
 	timeout time.Duration
 	moved   atomic.Int64
+	// prolonged says that its time has begun again.
+	prolonged atomic.Bool
 }
 
 type progressKey struct{}
@@ -33,8 +35,14 @@ func whileMoving(ctx context.Context, c clock.Clock, timeout time.Duration) (con
 func noteMoved(ctx context.Context, bytes int) {
 	if p, ok := ctx.Value(progressKey{}).(*progress); ok && p.moved.Add(int64(bytes)) >= leastProgress && ctx.Err() == nil {
 		p.moved.Store(0)
+		p.prolonged.Store(true)
 		p.timer.Reset(p.timeout)
 	}
+}
+
+func hasMoved(ctx context.Context) bool {
+	p, ok := ctx.Value(progressKey{}).(*progress)
+	return ok && p.prolonged.Load()
 }
 
 // sending returns a part of data whose reading counts as the progress of ctx's request.
