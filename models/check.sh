@@ -75,7 +75,7 @@ expect safe logged FLAW=NONE "${refilled[@]}"
 expect unsafe logged FLAW=NO_RESCUE "${refilled[@]}"
 
 expect safe move FLAW=NONE ENTRIES=7
-for flaw in ANY_SET NO_BARRIER PRESENT_ONLY LAGGING_READ LAGGING_FEED; do
+for flaw in ANY_SET NO_BARRIER PRESENT_ONLY LAGGING_READ LAGGING_FEED PASS_FORMER; do
   expect unsafe move FLAW=$flaw ENTRIES=7
 done
 

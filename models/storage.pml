@@ -111,6 +111,7 @@ inline relist(present, coming) {
 
 #define me _pid
 #define PEER_HAS_RUN (runs[0] > runs[me] || runs[1] > runs[me] || runs[2] > runs[me] || runs[3] > runs[me])
+#define HAS_SEALED(n) (n != me && runs[n] >= sealed)
 #define NEEDS_BUNDLE (verdict[0] == runs[me] + 1 || verdict[1] == runs[me] + 1)
 
 inline restart() { restarts++; incarnation[me]++ }
@@ -132,8 +133,9 @@ end:	do
 		k = me * (CUTS + 1) + runs[me]; sealable[k] = sealable[k] | BIT(incarnation[me]) }
 	:: d_step { /* copy a sealed run */
 		LISTED(me) && runs[me] < sealed && PEER_HAS_RUN -> runs[me]++; settle() }
-	:: d_step { /* drop the bundle */
-		(bundle & BIT(me)) && sealed >= (FLAW == DROP_AT_OWN_SEAL -> 1 : 2) && runs[me] >= sealed ->
+	:: d_step { /* drop the bundle. A node whose disk is full leaves the runs to a majority of others. */
+		(bundle & BIT(me)) && sealed >= (FLAW == DROP_AT_OWN_SEAL -> 1 : 2) &&
+		(runs[me] >= sealed || MAJORITY(members, WHO(HAS_SEALED))) ->
 		bundle = bundle & ~BIT(me); settle() }
 
 	:: d_step { restarts < RESTARTS -> restart(); settle() }
