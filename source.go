@@ -22,6 +22,9 @@ type SourceInfo struct {
 	Origin uint64
 	// First is the number of the oldest item that is kept, and End that of the next to be written.
 	First, End uint64
+	// Copies lets reading go on in another history that has the last stored item at the same number, as a restored
+	// stream has. Set it only if no writer can repeat an item's identity: JetStream's times are the server's, but Kafka's are not.
+	Copies bool
 }
 
 // Appender is a *Block, for which T is Item, or a *Lease, for which T is []byte.
@@ -34,7 +37,7 @@ type Appender[T any] interface {
 //
 // A number alone cannot do that, since a source uses its numbers again when it is created anew or loses its last
 // writes. So the cursor also has checksums of the source's history and of the last item, and reading resumes at that
-// item, which must not have changed. If the source has dropped that item, its history must be the same.
+// item, which must not have changed. The history must be the same too, unless SourceInfo.Copies allows another.
 //
 // The cursor is the text "COUNT HISTORY ITEM", where COUNT is how many numbers lie between Origin and the next
 // item. COUNT alone is a cursor too, and is trusted. A "!" at the end says that the source was seen to lose items that
@@ -55,6 +58,8 @@ type Source[T any] struct {
 }
 
 // ResumeSource checks the grant's cursor against the source. Read from Source.Next on, and give each item to Source.Send.
+// A reader that names its source can find a new one, so once it is open, ask the source again and call Source.Check.
+//
 // With no cursor, reading starts at the oldest item that is kept. It then sends a cursor for that place, as the
 // Appender's Send does, so that a later grant notices if the source drops items before any is stored.
 func ResumeSource[T any](to Appender[T], info SourceInfo) (*Source[T], error) {
@@ -73,7 +78,7 @@ func ResumeSource[T any](to Appender[T], info SourceInfo) (*Source[T], error) {
 	}
 	s.due = info.Origin + count
 	s.rereading = count > 0 && info.First < s.due && s.due <= info.End
-	if !s.rereading && s.recreated() {
+	if s.recreated() && (!s.rereading || !info.Copies) {
 		return nil, errRecreated
 	}
 	if err := s.Check(info); err != nil {
@@ -132,10 +137,13 @@ func (s *Source[T]) Next() uint64 {
 	return s.due
 }
 
-// Check compares the cursor with what the source says now. Call it when the source has been quiet for a while.
+// Check compares the cursor with what the source says now. Call it after opening a reader and before sending any of
+// its items, and when the source has been quiet for a while.
 func (s *Source[T]) Check(info SourceInfo) error {
-	switch {
-	case checksum([]byte(info.History)) != s.history:
+	switch changed := checksum([]byte(info.History)) != s.history; {
+	case changed && s.savedHistory == "": // the next grant would trust the count in the new history
+		return s.doubt(errRecreated)
+	case changed:
 		return errRecreated
 	case info.End < s.due:
 		return s.doubt(fmt.Errorf("%w: it has lost items that were stored, and will use the numbers %d to %d again", ErrSourceChanged, info.End, s.due-1))

@@ -22,7 +22,8 @@ Both source examples saved a bare number. Seven trials broke them:
 | A checksum of the last item | seen | seen | Retention drops that item from any idle partition |
 | **The id and the checksum** | seen | seen | |
 
-The item outranks the id. If the item is the same, a different id is accepted, so a stream that was restored or mirrored with its numbers and times goes on.
+With `SourceInfo.Copies`, the item outranks the id, so a stream that was restored or mirrored with its numbers and times goes on.
+Without it a different id is refused, since [a writer may repeat an item exactly](bugs/recreated-source-is-read-from-the-old-cursor.md).
 The price is one item read again for each grant, one FNV hash for each item, and 34 more bytes in a cursor.
 One case is left: numbers are reused under the same id, and the source then drops exactly the items up to the cursor before any worker looks.
 [No check can see that](bugs/refused-source-is-resumed-in-silence.md). What a worker has seen is noted in the cursor.

@@ -4,7 +4,9 @@ package main
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -58,10 +60,16 @@ func (k *broker) dropBefore(offset int64) {
 	k.request(&kmsg.DeleteRecordsRequest{Topics: []kmsg.DeleteRecordsRequestTopic{{Topic: topic, Partitions: []kmsg.DeleteRecordsRequestTopicPartition{{Offset: offset}}}}})
 }
 
-func (k *broker) recreate() {
+func (k *broker) recreate(options ...kgo.Opt) {
 	k.request(&kmsg.DeleteTopicsRequest{TopicNames: []string{topic}, Topics: []kmsg.DeleteTopicsRequestTopic{{Topic: kmsg.StringPtr(topic)}}})
 	k.request(&kmsg.CreateTopicsRequest{Topics: []kmsg.CreateTopicsRequestTopic{{Topic: topic, NumPartitions: 1, ReplicationFactor: 1}}})
-	k.connect()
+	k.connect(options...)
+}
+
+func (k *broker) transact(s *sourcetest.Story, scans string, end kgo.TransactionEndTry) {
+	sourcetest.Check(k.t, k.producer.BeginTransaction())
+	s.Publish(scans)
+	sourcetest.Check(k.t, k.producer.EndTransaction(k.t.Context(), end))
 }
 
 func TestEachScanIsStoredOnceAndInOrder(t *testing.T) {
@@ -112,6 +120,67 @@ func TestARecreatedTopicIsRefused(t *testing.T) {
 	s.AwaitRefusal("created again", "abc")
 }
 
+// recreateAfterOffsets has the topic created again and filled just as a worker is told where the old one ends.
+func (k *broker) recreateAfterOffsets(end int64, fill func()) {
+	k.cluster.ControlKey(kmsg.ListOffsets.Int16(), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		if r.(*kmsg.ListOffsetsRequest).Topics[0].Partitions[0].Timestamp != latest {
+			return nil, nil, false
+		}
+		k.cluster.DropControl()
+		k.cluster.SleepControl(func() { k.recreate(); fill() })
+		response := r.ResponseKind().(*kmsg.ListOffsetsResponse)
+		response.Topics = []kmsg.ListOffsetsResponseTopic{{Topic: topic, Partitions: []kmsg.ListOffsetsResponseTopicPartition{{Offset: end}}}}
+		return response, nil, true
+	})
+}
+
+func TestATopicThatIsRecreatedJustAfterItWasCheckedIsRefused(t *testing.T) {
+	k := startKafka(t)
+	s := sourcetest.NewStory(t, k.env(), k.publish)
+	s.StoreAndStop("abc")
+	k.dropBefore(3)
+	k.recreateAfterOffsets(3, func() { s.Publish("vwxyz") })
+	s.StartWorker()
+	s.AwaitRefusal("created again", "abc")
+}
+
+// A producer chooses its records' times, so one that fills a new topic can repeat a record exactly.
+func TestARecreatedTopicIsRefusedThoughItRepeatsTheLastRecord(t *testing.T) {
+	k := startKafka(t)
+	s := sourcetest.NewStory(t, k.env(), func(_ int, parcel string, scan []byte) error {
+		return k.producer.ProduceSync(t.Context(), &kgo.Record{Key: []byte(parcel), Value: scan, Timestamp: time.Unix(1e9, 0)}).FirstErr()
+	})
+	s.StoreAndStop("abc")
+	k.recreate()
+	s.Publish("vwcyz")
+	s.StartWorker()
+	s.AwaitRefusal("created again", "abc")
+}
+
+func TestRecordsOfARecreatedTopicAreNotTakenForAborted(t *testing.T) {
+	k := startKafka(t, kgo.TransactionalID("scanner"))
+	s := sourcetest.NewStory(t, k.env(), k.publish)
+	k.transact(s, "a", kgo.TryCommit)
+	k.transact(s, "wxyz", kgo.TryAbort) // the offsets 2 to 5
+	var fetched, recreated atomic.Bool
+	k.cluster.ControlKey(kmsg.Fetch.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		fetched.Store(true)
+		return nil, nil, false
+	})
+	k.cluster.ControlKey(kmsg.Metadata.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		if fetched.Load() && !recreated.Swap(true) { // this is the client that is to read the aborted records
+			k.cluster.SleepControl(func() {
+				k.recreate(kgo.TransactionalID("another"))
+				k.transact(s, "bcd", kgo.TryCommit)
+			})
+		}
+		return nil, nil, false
+	})
+	s.StartWorker()
+	s.AwaitRefusal("created again", "a")
+	s.AwaitCursor(2)
+}
+
 func TestABrokerThatCannotTellOfARecreatedTopicIsRefused(t *testing.T) {
 	k := startKafkaAs(t, []kfake.Opt{kfake.MaxVersions(kversion.V3_0_0())})
 	s := sourcetest.NewStory(t, k.env(), k.publish)
@@ -123,20 +192,15 @@ func TestABrokerThatCannotTellOfARecreatedTopicIsRefused(t *testing.T) {
 func TestTransactionsLeaveNoGapThatStopsThePartition(t *testing.T) {
 	k := startKafka(t, kgo.TransactionalID("scanner"))
 	s := sourcetest.NewStory(t, k.env(), k.publish)
-	transact := func(scans string, end kgo.TransactionEndTry) {
-		sourcetest.Check(t, k.producer.BeginTransaction())
-		s.Publish(scans)
-		sourcetest.Check(t, k.producer.EndTransaction(t.Context(), end))
-	}
-	transact("ab", kgo.TryCommit) // the offsets 0 and 1, and its marker at 2
-	transact("xy", kgo.TryAbort)
-	transact("c", kgo.TryCommit) // its marker is at 7
+	k.transact(s, "ab", kgo.TryCommit) // the offsets 0 and 1, and its marker at 2
+	k.transact(s, "xy", kgo.TryAbort)
+	k.transact(s, "c", kgo.TryCommit) // its marker is at 7
 	s.StartWorker()
 	s.AwaitCursor(8)
 	s.StopWorker()
 	k.dropBefore(8)
-	transact("z", kgo.TryAbort)
-	transact("d", kgo.TryCommit)
+	k.transact(s, "z", kgo.TryAbort)
+	k.transact(s, "d", kgo.TryCommit)
 	s.StartWorker()
 	s.AwaitStored("abcd")
 }

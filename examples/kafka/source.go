@@ -23,12 +23,17 @@ const (
 	// From this version on, which came with Kafka 3.1, a fetch names its topic by id. An earlier one would go on from
 	// the same offset in a topic that was created again, and so skip that topic's first records.
 	fetchByID = 13
+	// These stand for times when Kafka is asked for an offset.
+	earliest, latest = -2, -1
 )
+
+var errRewritten = errors.New("the partition has lost records since they were fetched, and the next grant reads it again")
 
 // partition is one grant's reading of a partition. There is no consumer group: Driftproof deals the partitions and keeps the offsets.
 type partition struct {
-	block  *driftproof.Block
-	source *driftproof.Source[driftproof.Item]
+	block   *driftproof.Block
+	source  *driftproof.Source[driftproof.Item]
+	topicID string // of the topic that the cursor was checked against
 }
 
 // copyPartition stores a partition's committed records from the block's cursor on, until the block is draining.
@@ -49,6 +54,7 @@ func copyPartition(b *driftproof.Block) error {
 	if p.source, err = driftproof.ResumeSource(b, info); err != nil {
 		return err
 	}
+	p.topicID = info.History
 	p.consume(kafka)
 	for {
 		records, err := p.poll(kafka)
@@ -56,7 +62,7 @@ func copyPartition(b *driftproof.Block) error {
 			return err
 		}
 		for _, r := range records {
-			if err := p.passAborted(uint64(r.Offset)); err != nil {
+			if err := p.passAborted(r); err != nil {
 				return err
 			}
 			if r.Attrs.IsControl() { // the end of a transaction has an offset too
@@ -71,10 +77,10 @@ func copyPartition(b *driftproof.Block) error {
 	}
 }
 
-// passAborted moves the cursor up to an offset, over the records of aborted transactions, which ReadCommitted hides.
+// passAborted moves the cursor up to a record, over the records of aborted transactions, which ReadCommitted hides.
 // It reads them, because a gap that compaction left looks the same, and that one must stop the handler.
-func (p *partition) passAborted(offset uint64) error {
-	if p.source.Next() >= offset {
+func (p *partition) passAborted(next *kgo.Record) error {
+	if p.source.Next() >= uint64(next.Offset) {
 		return nil
 	}
 	kafka, err := connect(kgo.ReadUncommitted())
@@ -89,8 +95,10 @@ func (p *partition) passAborted(offset uint64) error {
 			return err
 		}
 		for _, r := range records {
-			if uint64(r.Offset) >= offset {
+			if r.Offset >= next.Offset {
 				return nil
+			} else if !r.Attrs.IsTransactional() || r.LeaderEpoch > next.LeaderEpoch {
+				return errRewritten
 			}
 			if err := p.send(r); err != nil {
 				return err
@@ -124,6 +132,14 @@ func (p *partition) poll(kafka *kgo.Client) ([]*kgo.Record, error) {
 	ctx, cancel := context.WithTimeout(p.block.Draining(), patience)
 	defer cancel()
 	fetches := kafka.PollRecords(ctx, 1000)
+	// A client keeps to the topic that it finds at its first fetch, which may be newer than the one that was checked.
+	for _, fetch := range fetches {
+		for _, t := range fetch.Topics {
+			if id := string(t.TopicID[:]); t.TopicID != [16]byte{} && id != p.topicID {
+				return nil, p.source.Check(driftproof.SourceInfo{History: id})
+			}
+		}
+	}
 	if err := fetches.Err(); !errors.Is(err, context.DeadlineExceeded) {
 		return fetches.Records(), err
 	}
@@ -162,7 +178,6 @@ func (p *partition) describe(kafka *kgo.Client) (info driftproof.SourceInfo, err
 		return info, fmt.Errorf("asking Kafka about the topic: %w", err)
 	}
 	info.History = string(metadata.Topics[0].TopicID[:])
-	const earliest, latest = -2, -1
 	if info.First, err = p.listOffset(ctx, kafka, earliest); err == nil {
 		info.End, err = p.listOffset(ctx, kafka, latest)
 	}

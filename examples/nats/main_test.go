@@ -3,12 +3,16 @@
 package main
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -106,6 +110,49 @@ func TestARecreatedStreamIsRefused(t *testing.T) {
 	sourcetest.Check(t, n.js.DeleteStream(t.Context(), "SCANS_0"))
 	n.createStream(0)
 	s.Publish("vwxyz")
+	s.AwaitRefusal("created again", "abc")
+}
+
+// before returns the address of a proxy, which calls act before it first passes on a request that has the text.
+func (n *broker) before(text string, act func()) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	sourcetest.Check(n.t, err)
+	n.t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		worker, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer worker.Close()
+		server, err := net.Dial("tcp", strings.TrimPrefix(n.url, "nats://"))
+		if err != nil {
+			return
+		}
+		defer server.Close()
+		go func() { _, _ = io.Copy(worker, server) }()
+		for lines, once := bufio.NewReader(worker), sync.OnceFunc(act); err == nil; {
+			var line string
+			if line, err = lines.ReadString('\n'); strings.Contains(line, text) {
+				once()
+			}
+			_, _ = io.WriteString(server, line) // a failure shows in the worker
+		}
+	}()
+	return "nats://" + listener.Addr().String()
+}
+
+func TestAStreamThatIsRecreatedJustAfterItWasCheckedIsRefused(t *testing.T) {
+	n := startNATS(t, t.TempDir())
+	s := sourcetest.NewStory(t, n.env(), n.publish)
+	s.StoreAndStop("abc")
+	stream, err := n.js.Stream(t.Context(), "SCANS_0")
+	sourcetest.Check(t, err)
+	sourcetest.Check(t, stream.Purge(t.Context()))
+	s.StartWorkerWith("NATS_URL=" + n.before("CONSUMER.CREATE", func() {
+		sourcetest.Check(t, n.js.DeleteStream(t.Context(), "SCANS_0"))
+		n.createStream(0)
+		s.Publish("vwxyz")
+	}))
 	s.AwaitRefusal("created again", "abc")
 }
 

@@ -30,10 +30,7 @@ func copyPartition(b *driftproof.Block, js jetstream.JetStream) error {
 	if err != nil {
 		return fmt.Errorf("opening the stream: %w", err)
 	}
-	info := stream.CachedInfo()
-	source, err := driftproof.ResumeSource(b, driftproof.SourceInfo{
-		History: fmt.Sprint(info.Created.UnixNano()), Origin: 1, First: info.State.FirstSeq, End: info.State.LastSeq + 1,
-	})
+	source, err := driftproof.ResumeSource(b, describe(stream.CachedInfo()))
 	if err != nil {
 		return err
 	}
@@ -45,6 +42,14 @@ func copyPartition(b *driftproof.Block, js jetstream.JetStream) error {
 	})
 	if err != nil {
 		return fmt.Errorf("opening the stream: %w", err)
+	}
+	// The consumer names its stream, which may have been created again since the cursor was checked.
+	info, err := stream.Info(opening)
+	if err != nil {
+		return fmt.Errorf("opening the stream: %w", err)
+	}
+	if err := source.Check(describe(info)); err != nil {
+		return err
 	}
 	messages, err := consumer.Messages()
 	if err != nil {
@@ -71,6 +76,12 @@ func copyPartition(b *driftproof.Block, js jetstream.JetStream) error {
 		}
 	}
 	return nil
+}
+
+func describe(info *jetstream.StreamInfo) driftproof.SourceInfo {
+	return driftproof.SourceInfo{
+		History: fmt.Sprint(info.Created.UnixNano()), Origin: 1, First: info.State.FirstSeq, End: info.State.LastSeq + 1, Copies: true,
+	}
 }
 
 // next waits for the consumer's delivery with this number, for as long as NATS answers and has nothing to send.

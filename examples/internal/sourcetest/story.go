@@ -37,6 +37,12 @@ func (s *Story) Publish(scans string) {
 // StartWorker runs the example.
 func (s *Story) StartWorker() { s.worker = s.startWorker("worker") }
 
+// StartWorkerWith runs the example with another variable for where the source is.
+func (s *Story) StartWorkerWith(env string) {
+	s.env = env
+	s.StartWorker()
+}
+
 // StopWorker sends SIGTERM, and checks that the worker hands its block on and exits cleanly.
 func (s *Story) StopWorker() {
 	Check(s.t, s.worker.Process.Signal(syscall.SIGTERM))

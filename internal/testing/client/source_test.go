@@ -20,6 +20,7 @@ type letters struct {
 	cursor []byte
 	stored string
 	saves  int
+	copies bool
 }
 
 func (l *letters) Cursor() []byte { return l.cursor }
@@ -34,7 +35,7 @@ func (l *letters) Send(_ context.Context, cursor []byte, events ...byte) error {
 func (l *letters) read(history, items string, origin uint64) error {
 	end := origin + uint64(len(items))
 	first := end - uint64(len(strings.TrimLeft(items, ".")))
-	source, err := driftproof.ResumeSource(l, driftproof.SourceInfo{History: history, Origin: origin, First: first, End: end})
+	source, err := driftproof.ResumeSource(l, driftproof.SourceInfo{History: history, Origin: origin, First: first, End: end, Copies: l.copies})
 	if err != nil {
 		return err
 	}
@@ -51,7 +52,6 @@ func TestSourceResumesOrSaysWhyNot(t *testing.T) {
 		{name: "grown", items: "abcde", stored: "abcde"},
 		{name: "stored items dropped", items: "...de", stored: "abcde"},
 		{name: "last stored item deleted", items: "ab.de", stored: "abcde"},
-		{name: "copied whole", history: "new", items: "abcde", stored: "abcde"},
 		{name: "unstored items dropped", items: "....e", reason: "has dropped"},
 		{name: "compacted", items: "abcd.f", stored: "abcd", reason: "has dropped"},
 		{name: "tail lost", items: "a", reason: "has lost items"},
@@ -66,8 +66,8 @@ func TestSourceResumesOrSaysWhyNot(t *testing.T) {
 		{name: "moved to the start", cursor: "0", history: "new", items: "vw", stored: "abcvw"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			for origin := range uint64(2) {
-				var l letters
+			for variant := range uint64(4) {
+				l, origin := letters{copies: variant >= 2}, variant%2
 				if err := l.read("", "abc", origin); err != nil {
 					t.Fatal(err)
 				}
@@ -85,6 +85,29 @@ func TestSourceResumesOrSaysWhyNot(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAnotherHistoryWithTheSameLastItemIsACopyOnlyIfTheCallerSaysSo(t *testing.T) {
+	var l letters
+	check(t, l.read("", "abc", 1))
+	if err := l.read("new", "vwcyz", 1); !errors.Is(err, driftproof.ErrSourceChanged) || l.stored != "abc" {
+		t.Fatalf("it stored %q, and gave %v", l.stored, err)
+	}
+	l.copies = true
+	if check(t, l.read("new", "abcde", 1)); l.stored != "abcde" {
+		t.Fatalf("%q is stored", l.stored)
+	}
+}
+
+func TestACountAloneIsNotTrustedInASourceThatWasSeenToChange(t *testing.T) {
+	l := letters{cursor: []byte("3"), copies: true}
+	source, err := driftproof.ResumeSource(&l, driftproof.SourceInfo{End: 3})
+	check(t, err)
+	for _, err := range []error{source.Check(driftproof.SourceInfo{History: "new", End: 5}), l.read("new", "vwxyz", 0)} {
+		if !errors.Is(err, driftproof.ErrSourceChanged) || l.stored != "" {
+			t.Fatalf("it stored %q, and gave %v", l.stored, err)
+		}
 	}
 }
 
