@@ -11,17 +11,17 @@ Another client's waiter came 2 s later, and got the shard first.
 
 ## Cause
 
-Such a call has no place in the queue until the release is done, since the client does not count a lease that is being
+Such a call had no place in the queue until the release was done, since the client did not count a lease that is being
 released as a claim on the name.
 
 ## Fix
 
-It is still open, and no fix has been tried. The lead is to count that lease, so that the call takes a spare session.
+That lease counts, as it does in Go, so the call takes its place in a spare session.
 
 ## Cost
 
-None yet.
+A spare session for such a call.
 
 ## Test
 
-None yet.
+The conformance rule `AWaiterBehindItsOwnReleaseKeepsItsPlace`.

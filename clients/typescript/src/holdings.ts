@@ -39,10 +39,10 @@ export class Holdings implements Holder {
     return [...this.#grants.values()];
   }
 
-  /** Says whether it holds the shard or waits for it. */
+  /** Says whether it holds the shard, waits for it or is still releasing it. */
   claims(shard: string): boolean {
     const claim = this.#claims.get(shard);
-    return Boolean(claim?.answer || claim?.grant?.live);
+    return Boolean(claim?.answer || claim?.grant);
   }
 
   /** Says whether it has had no claim since the last call. */
@@ -55,7 +55,7 @@ export class Holdings implements Holder {
   /** The service sees one request or grant for a name at a time, so a change that names it is never ambiguous. */
   async acquire(shard: string, wait: boolean, signal: AbortSignal | undefined, placed?: () => void): Promise<Grant> {
     for (let earlier = this.#claims.get(shard); earlier; earlier = this.#claims.get(shard)) {
-      if (!wait && this.claims(shard)) {
+      if (!wait && (earlier.answer || earlier.grant?.live)) {
         throw new DriftproofError("busy", `the shard ${JSON.stringify(shard)} is held or awaited by this client`);
       }
       await unlessAborted(earlier.gone.wait(), signal);

@@ -65,7 +65,7 @@ export class Named {
     }
   }
 
-  /** Returns the first open session that neither holds the shard nor waits for it. */
+  /** Returns the first open session that has no claim on the shard. */
   #sessionFor(shard: string | undefined): Session {
     if (this.#closed) throw closed();
     const usable = this.sessions.filter(({ open }) => open);

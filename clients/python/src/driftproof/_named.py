@@ -51,7 +51,7 @@ class Named:
             pass_turn()
 
     def _session_for(self, shard: str | None) -> Session:
-        """Return the first open session that neither holds the shard nor waits for it."""
+        """Return the first open session that has no claim on the shard."""
         if self._closed:
             raise ClosedError("the client is closed")
         usable = [s for s in self.sessions if s.is_open]

@@ -96,9 +96,9 @@ class Session:
         return not self.error and not self._closing
 
     def claims(self, shard: str) -> bool:
-        """Say whether it holds the shard or waits for it."""
+        """Say whether it holds the shard, waits for it or is still releasing it."""
         claim = self._claims.get(shard)
-        return claim is not None and not claim.outcome.cancelled() and not (claim.lease and claim.lease._refusal)
+        return claim is not None and (claim.lease is not None or not claim.outcome.cancelled())
 
     async def _close_when_idle(self) -> None:
         """After two lease times with no claim, any lease that was revoked has expired."""
@@ -316,7 +316,7 @@ class Session:
 
     async def acquire(self, shard: str, wait: bool, placed: Callable[[], None] | None = None) -> Lease:
         while earlier := self._claims.get(shard):
-            if not wait and self.claims(shard):
+            if not wait and self.claims(shard) and not (earlier.lease and earlier.lease._refusal):
                 raise BusyError(f"the shard {shard!r} is held or awaited by this client")
             await earlier.gone.wait()
         if self.error or self._closing or not self._may_acquire:
