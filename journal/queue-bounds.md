@@ -68,7 +68,7 @@ connections that are within the share B, so that one client's flood does not shu
 | An `AppendStream` that sends nothing | 60 s | it ends |
 | A Python session's unanswered appends | 4 MiB, and one append more | `send` waits |
 | A TypeScript session's unanswered appends | 4 MiB, and one append more for each sender | `send` waits |
-| A TypeScript lease's sends that are not awaited | 64 MiB; 1 GiB with its calls of `append` | the append is refused and the lease is released |
+| A TypeScript lease's unanswered appends | 1 GiB | the append is refused and the lease is released |
 | A client's sessions for calls that wait for the same name | 64 | the call waits in the client |
 | A call's wait for a leader | 10 s beyond the wait that it asked for | unavailable; it may still take effect |
 | A `Follow` that finds no server | 5 tries, about 5 s | unavailable |

@@ -42,7 +42,7 @@ In Python, `send` waits for room and then numbers the events, so that a cancelle
 cancelled, and callers often start several before they await one. So here a call copies and numbers its events at once, and then waits,
 as a Node.js stream's `write` does. The order is that of the calls with no lock, and `flush` and `release` cover every earlier call.
 
-The price is that a caller who never awaits is not held back. At 64 MiB the lease is released, and its earlier appends are flushed.
+The price is that a caller who never awaits is not held back. At 1 GiB the lease is released, and its earlier appends are flushed.
 Refusing only that append was the other option, but a later one could then be stored with a cursor that skips it.
 
 ## Renewals and the event loop

@@ -148,6 +148,54 @@ func aLostLeaseSettlesItsAppends(w *world) {
 	w.equal("the stream", w.text("dock"), "[warm stored]")
 }
 
+// A driver starts its commands side by side, and nothing shows that an append has begun to wait.
+const timeToBegin = 500 * time.Millisecond
+
+// The append waits because the lease is suspended, so it has no number yet when the flush is called.
+func aFlushCoversAnAppendThatWaits(w *world) {
+	d := w.driver(longLease)
+	token := d.acquire("dock").Token
+	flushBehindAnAppend := func() (waiting, flush call) {
+		d.hold(everything)
+		d.stepClock(time.Minute)
+		w.equal("held", d.holds("dock"), false)
+		waiting = d.append("dock", "", "a")
+		time.Sleep(timeToBegin)
+		flush = d.start(command{Op: "flush", Shard: "dock"})
+		time.Sleep(timeToBegin)
+		return waiting, flush
+	}
+	waiting, flush := flushBehindAnAppend()
+	d.hold(nothing)
+	w.equal("the flush", flush.succeeds().Next, waiting.succeeds().Seq+1)
+
+	waiting, flush = flushBehindAnAppend()
+	w.must(w.client.Admin().Revoke(w.ctx, "dock", token))
+	d.hold(nothing)
+	waiting.fails("lost not_stored")
+	flush.fails("lost not_stored")
+	d.start(command{Op: "flush", Shard: "dock"}).fails("lost not_stored")
+	w.equal("the stream", w.text("dock"), "[a]")
+}
+
+// A program may start appends, and leave it to a flush to tell how they went.
+func aFlushTellsOfARefusedAppend(w *world) {
+	d := w.driver(longLease)
+	token := d.acquire("dock").Token
+	d.append("dock", "c", "a").succeeds()
+	d.append("dock", "", "no cursor").fails("invalid not_stored")
+	w.must(w.client.Admin().Revoke(w.ctx, "dock", token))
+	w.await("the holder has heard of it", func() bool { return !d.holds("dock") })
+	w.equal("the flush", d.do(command{Op: "flush", Shard: "dock"}).Next, 2)
+	d.append("dock", "c", "b").fails("lost not_stored")
+	d.start(command{Op: "flush", Shard: "dock"}).fails("lost not_stored")
+
+	d.acquire("yard")
+	d.do(command{Op: "release", Shard: "yard"})
+	d.append("yard", "", "late").fails("released not_stored")
+	d.do(command{Op: "release", Shard: "yard"})
+}
+
 func aPausedHolderIsFenced(w *world) {
 	d := w.driver(shortLease)
 	d.acquire("dock")

@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/driftproof/driftproof"
@@ -65,6 +66,39 @@ func aStoppedSetHoldsUpNoOtherSettling(w *world) {
 			}
 		}
 	}
+}
+
+// The release waits for an append, and that waits for a stopped set.
+func aWaiterBehindItsOwnReleaseKeepsItsPlace(w *world) {
+	cluster := w.twoSets()
+	d := w.driver(longLease, "DRIFTPROOF_ADDR="+strings.Join(cluster.Addrs(), ","))
+	var shard string
+	var token driftproof.Token
+	for id := range slices.Index(sets.Balance(nil, []wire.SetID{0, 1})[:8], 1) + 1 {
+		shard = fmt.Sprint("dock-", id)
+		token = d.acquire(shard).Token
+	}
+	for _, n := range cluster.Storage {
+		n.Kill()
+	}
+	d.do(command{Op: "send", Shard: shard, Events: []string{"a"}})
+	release := d.start(command{Op: "release", Shard: shard})
+	w.await("the release has begun", func() bool { return !d.holds(shard) })
+	first := d.start(command{Op: "acquire", Shard: shard, Wait: true})
+	waiters := func(n int) func() bool {
+		return func() bool {
+			status, err := w.client.Describe(w.ctx, shard)
+			return err == nil && status.Waiters == n
+		}
+	}
+	w.await("the waiter is queued", waiters(1))
+	w.driver(longLease, "DRIFTPROOF_ADDR="+strings.Join(cluster.Addrs(), ",")).start(command{Op: "acquire", Shard: shard, Wait: true})
+	w.await("the later waiter is queued", waiters(2))
+	for _, n := range cluster.Storage {
+		w.must(n.Start(w.ctx))
+	}
+	release.succeeds()
+	w.equal("the next token", first.succeeds().Token, token+1)
 }
 
 // Every shard is sent more than a whole window, while some of them have no set to take it.

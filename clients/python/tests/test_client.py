@@ -8,6 +8,7 @@ import os
 import re
 import shutil
 import tempfile
+import threading
 import time
 import unittest
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -204,6 +205,46 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
         lease = await cancel_behind_a_full_window("cancelled and released")
         await lease.release()
         self.assertEqual((await self.data(lease.shard))[4:], [b"cancelled"])
+
+    async def test_a_flush_covers_the_calls_that_wait_for_room(self) -> None:
+        lease = await self.client.acquire("flush behind calls")
+        await lease.send(*[bytes(1 << 20)] * 4)
+        withdrawn = asyncio.create_task(lease.send(b"withdrawn", cursor=b"c"))
+        await asyncio.sleep(0)
+        with self.assertRaises(driftproof.NotStoredError):
+            await lease.append(b"no cursor")
+        withdrawn.cancel()
+        await asyncio.wait([withdrawn])
+        await lease.send(*[bytes(1 << 20)] * 4)
+        sending = asyncio.create_task(lease.send(b"waits"))
+        await asyncio.sleep(0)
+        self.assertEqual((await lease.flush(), await sending), (10, 9))
+
+    async def test_a_release_reports_a_waiting_append_that_it_refuses(self) -> None:
+        for kinds, failures in ("send", 1), ("send flush", 2), ("send append", 3):
+            lease = await self.client.acquire(f"released behind {kinds}")
+            await lease.send(*[bytes(1 << 20)] * 4)
+            calls = [lease.flush() if kind == "flush" else getattr(lease, kind)(b"a") for kind in kinds.split()]
+            outcomes = await asyncio.gather(*calls, lease.release(), return_exceptions=True)
+            self.assertEqual(sum(isinstance(o, driftproof.NotStoredError) for o in outcomes), failures, outcomes)
+
+    async def test_another_thread_may_ask_whether_a_lease_is_held(self) -> None:
+        asking, overtaken = threading.Event(), threading.Event()
+
+        def clock() -> float:
+            now = time.monotonic()
+            if threading.current_thread() is not threading.main_thread():
+                asking.set()
+                overtaken.wait(0.2)  # the event loop's thread may now read a later time
+            return now
+
+        async with driftproof.Client(lease=30, clock=clock) as other:
+            lease = await other.acquire("threads")
+            asked = asyncio.get_running_loop().run_in_executor(None, lambda: lease.held)
+            asking.wait()
+            self.assertTrue(lease.held)
+            overtaken.set()
+            self.assertEqual((await asked, lease.held), (True, True))
 
     async def test_closing_flushes_releases_and_ends_a_follower(self) -> None:
         async with driftproof.Client(lease=30) as other:

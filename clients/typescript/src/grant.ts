@@ -7,8 +7,7 @@ import type { Pipeline } from "./pipeline.js";
 import type { Term } from "./term.js";
 import { Condition, sharedController, turnIfDue } from "./waiting.js";
 
-// A caller that awaits each send is held back long before the first. Any number may each await an append, up to the second.
-const MOST_SENT_BYTES = 64 << 20;
+// One caller that awaits each send is held back long before this, but many may each await their own.
 const MOST_UNANSWERED_BYTES = 1 << 30;
 const NO_CURSOR = new Uint8Array();
 // These are shared, since making an error for each of a million leases is slow.
@@ -46,8 +45,8 @@ export class Grant implements Lease {
   /** The program has released it. */
   #letGo = false;
   #revoked = false;
-  /** The bytes of the unanswered appends whose callers wait for their outcome. */
-  #awaitedBytes = 0;
+  /** It has refused an append that a flush must report, since the caller may leave the outcome to that. */
+  #appendRefused = false;
 
   constructor(holder: Holder, change: Change) {
     this.shard = change.shard;
@@ -122,20 +121,17 @@ export class Grant implements Lease {
 
   /** Makes one call of `add`, and waits for its outcome. */
   async store<T>(add: () => T): Promise<T> {
-    const before = this.outbox.size;
+    if (this.#refusal && !this.#letGo) this.#appendRefused = true;
     const result = add();
-    const size = this.outbox.size - before;
-    this.#awaitedBytes += size;
-    try {
-      await this.outcome(this.outbox.made);
-    } finally {
-      this.#awaitedBytes -= size;
-    }
+    await this.outcome(this.outbox.made);
     return result;
   }
 
-  flush(): Promise<number> {
-    return this.outcome(1);
+  async flush(): Promise<number> {
+    const refusal = this.#appendRefused && this.#refusal;
+    const next = await this.outcome(1);
+    if (refusal) throw new AppendError(this, "not_stored", next, refusal);
+    return next;
   }
 
   async release(): Promise<void> {
@@ -154,9 +150,8 @@ export class Grant implements Lease {
     const seq = this.outbox.next;
     try {
       // Refusing only this append would let a later one be stored without it.
-      if (this.outbox.size - this.#awaitedBytes > MOST_SENT_BYTES) {
-        this.#refuse(invalid("64 MiB of sends were unanswered, so the lease is released: await each send"));
-      } else if (this.outbox.size > MOST_UNANSWERED_BYTES) {
+      if (!this.#refusal && this.outbox.size > MOST_UNANSWERED_BYTES) {
+        this.#appendRefused = true;
         this.#refuse(invalid("1 GiB of appends were unanswered, so the lease is released: make fewer at once"));
       }
       if (this.#refusal) throw this.#refusal;

@@ -44,7 +44,10 @@ export interface Lease extends AsyncDisposable {
   /** Is like `send`, but resolves once the events are durable. It waits out failovers and suspensions. */
   append(events: Data | readonly Data[], options?: AppendOptions): Promise<number>;
 
-  /** Waits for every append so far. It resolves with the next number, or rejects with AppendError. */
+  /**
+   * Waits for every append so far. It resolves with the next number, or rejects with AppendError, also if a call of
+   * `append` was refused because the lease was lost.
+   */
   flush(): Promise<number>;
 
   /** Stops holding, flushes, and gives the shard back. It rejects if an append failed or the lease was lost first. */

@@ -97,13 +97,12 @@ test("appends keep the order of their calls and the bytes that they were given",
   await assert.rejects(text(reader, "order", { from: 1.5 }), { code: "invalid" });
 });
 
-test("sends that are not awaited are bounded, and leave no gap", async () => {
-  await using client = await Client.connect();
-  const lease = await client.acquire("unawaited");
+test("many callers that each await a send are all served", async () => {
+  await using client = await Client.connect({ leaseMs: 60_000 });
+  const lease = await client.acquire("concurrent sends");
   const event = Buffer.alloc(1 << 20);
-  const sends = await Promise.allSettled(Array.from({ length: 70 }, () => lease.send(event)));
-  assert.equal(sends.map(({ status }) => status[0]).join(""), "f".repeat(64) + "r".repeat(6));
-  assert.equal(await lease.flush(), 65);
+  const numbers = await Promise.all(Array.from({ length: 100 }, () => lease.send(event)));
+  assert.deepEqual([numbers.at(-1), await lease.flush(), lease.held], [100, 101, true]);
 });
 
 test("many callers that each await an append are all served", async () => {

@@ -66,7 +66,7 @@ class Block(_Dealt):
         """
         lease, batch = self._lease, self._batch(items, cursor)
         if not lease._may_add():
-            await lease._wait_for_room(lease._line_up())
+            await lease._wait_to_send(cursor)
         lease._add(*batch)
 
     def _batch(
@@ -90,10 +90,7 @@ class Block(_Dealt):
 
     async def flush(self) -> int:
         """Wait for every batch so far. Return how many there are, or raise AppendError unless all are stored."""
-        await self._lease._await_appends()
-        made = self._lease._outbox.made
-        await self._lease.flush()
-        return made
+        return (await self._lease._flush())[1]
 
 
 class Share(_Dealt):

@@ -34,7 +34,8 @@ class Lease:
         self.shard, self.token, self.cursor = grant.shard, grant.token, grant.cursor
         self.index = grant.pool_index if grant.pool else None
         self._session, self._outbox = session, Outbox(grant.shard_id, grant.token, grant.next, self._answered)
-        self._has_cursor, self._block_shards = bool(grant.cursor), grant.block_shards
+        self._block_shards = grant.block_shards
+        self._cursors = int(bool(grant.cursor))  # how many the stream was given, or is about to be
         self._moved = Signal()  # an append was answered, or it takes no more
         self._refusal: DriftproofError | None = None  # why it takes no more appends
         self._loss: DriftproofError | None = None
@@ -42,9 +43,9 @@ class Lease:
         self._on_drain: list[Callable[[], None]] = []
         self._flushes: deque[tuple[int, asyncio.Future[None]]] = deque()
         self._waiting: deque[asyncio.Future[None]] = deque()  # the calls that wait for room; the first has its turn
-        self._appending: set[asyncio.Task[int]] = set()  # the appends among them, which outlive their callers
-        self._adds: dict[asyncio.Future[None], Callable[[], int]] = {}  # what each of those is to add, by its turn
-        self._unsent: BaseException | None = None  # why such an append failed, if its caller had left
+        self._appending: set[asyncio.Task[None]] = set()  # the appends among them, which outlive their callers
+        self._adds: dict[asyncio.Future[None], Callable[[], object]] = {}  # what those and flushes add, by their turns
+        self._refused_calls, self._append_refused = 0, False  # sends and appends; an append from before the release
         self._release_queued = False
         self._let_go = self._revoked = False  # the program has released it; the service has ended its token
 
@@ -59,11 +60,15 @@ class Lease:
     @property
     def remaining(self) -> float:
         """The seconds for which the lease is held without another renewal, or 0 if it is not held."""
-        return 0.0 if self._refusal else self._session.term.remaining()
+        remaining = self._session.term.remaining()  # first, since the lease may end while another thread asks
+        return 0.0 if self._refusal else remaining
 
     @property
     def held(self) -> bool:
-        """Whether the lease is held at this instant. The process may pause right after, so only the token is safe."""
+        """Whether the lease is held at this instant. The process may pause right after, so only the token is safe.
+
+        Any thread may read this, `remaining` and `draining`.
+        """
         return self.remaining > 0
 
     @property
@@ -101,7 +106,7 @@ class Lease:
         """
         size = self._check(events, cursor)
         if not self._may_add():
-            await self._wait_for_room(self._line_up())
+            await self._wait_to_send(cursor)
         return self._add(events, None, cursor, size)
 
     def _may_add(self) -> bool:
@@ -115,6 +120,19 @@ class Lease:
         self._waiting.append(turn)
         return turn
 
+    def _leave_line(self, turn: asyncio.Future[None]) -> None:
+        self._adds.pop(turn, None)
+        self._waiting.remove(turn)
+        if self._waiting and not self._waiting[0].done():
+            self._waiting[0].set_result(None)
+
+    async def _wait_to_send(self, cursor: bytes) -> None:
+        try:
+            await self._wait_for_room(self._line_up())
+        except asyncio.CancelledError:
+            self._cursors -= bool(cursor)
+            raise
+
     async def _wait_for_room(self, turn: asyncio.Future[None]) -> None:
         pipeline = self._session.pipeline
         try:
@@ -123,60 +141,50 @@ class Lease:
             while not self._refusal and not pipeline.has_room(self._outbox):
                 await (self._moved if pipeline.window.holds_back(self._outbox) else pipeline.writable).wait()
         finally:
-            self._waiting.remove(turn)
-            if self._waiting and not self._waiting[0].done():
-                self._waiting[0].set_result(None)
+            self._leave_line(turn)
 
     async def _append(self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
         """Add a batch and flush. Once called, the batch is sent even if the caller is cancelled, or `flush` raises."""
-
         numbered: int | None = None
+        late = self._let_go
 
         def add() -> int:
             nonlocal numbered
             if numbered is None:
+                self._append_refused |= bool(self._refusal) and not late
                 numbered = self._add(events, shards, cursor, size)
             return numbered
 
-        async def add_in_turn(turn: asyncio.Future[None]) -> int:
-            try:
-                await self._wait_for_room(turn)
-                return add()
-            finally:
-                del self._adds[turn]
+        async def add_in_turn(turn: asyncio.Future[None]) -> None:
+            await self._wait_for_room(turn)
+            with contextlib.suppress(AppendError):  # the caller may have left, and `flush` reports it
+                add()
 
-        def note_failure(task: asyncio.Task[int]) -> None:
-            self._unsent = self._unsent or (None if task.cancelled() else task.exception())
-
-        if self._may_add():
-            seq = add()
-        else:
+        if not self._may_add():
             turn = self._line_up()
             self._adds[turn] = add
             adding = asyncio.create_task(add_in_turn(turn))
             self._appending.add(adding)
             adding.add_done_callback(self._appending.discard)
-            try:
-                seq = await asyncio.shield(adding)
-            except asyncio.CancelledError:
-                if adding.done():
-                    note_failure(adding)
-                adding.add_done_callback(note_failure)
-                raise
+            await asyncio.shield(adding)
+            if numbered is None:
+                raise self._not_taken(0)
+        seq = add()
         await self._flush_added()
         return seq
 
     def _add(self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
         if self._refusal:
-            raise NotStoredError(self.shard, self.token, 0, self._refusal)
-        if cursor:
-            self._has_cursor = True
-        elif self._has_cursor:
-            raise self._invalid("the stream has a cursor, so every append must carry one")
+            self._refused_calls += 1
+            raise self._not_taken(0)
         return self._session.pipeline.add(self._outbox, events, shards, cursor, size)
 
+    def _not_taken(self, seq: int) -> AppendError:
+        assert self._refusal
+        return NotStoredError(self.shard, self.token, seq, self._refusal)
+
     def _check(self, events: tuple[bytes, ...], cursor: bytes) -> int:
-        """Return what the events count for in the window."""
+        """Take note of a call, which only the lease's end can refuse from now on. Return its size in the window."""
         size = 0
         for event in events:
             if not isinstance(event, bytes):
@@ -194,6 +202,10 @@ class Lease:
             raise self._invalid(f"a cursor must be bytes, not {type(cursor).__name__}")
         if len(cursor) > MAX_CURSOR_BYTES:
             raise self._invalid(f"a cursor is at most {MAX_CURSOR_BYTES} bytes, and this one has {len(cursor)}")
+        if cursor:
+            self._cursors += 1
+        elif self._cursors and not self._refusal:
+            raise self._invalid("the stream has a cursor, so every append must carry one")
         return size + EVENT_COST * (len(events) or 1)
 
     def _invalid(self, message: str) -> AppendError:
@@ -207,16 +219,28 @@ class Lease:
         return await self._append(events, None, cursor, self._check(events, cursor))
 
     async def flush(self) -> int:
-        """Wait for every append made so far. Return the next number, or raise AppendError unless all are stored."""
-        await self._await_appends()
-        end = await self._flush_added()
-        if self._unsent:
-            raise self._unsent
-        return end
+        """Wait for every append made so far. Return the next number, or raise AppendError unless all are stored.
 
-    async def _await_appends(self) -> None:
-        if self._appending:
-            await asyncio.wait(self._appending)
+        That includes the calls of `append` and `send` that still wait for room.
+        """
+        return (await self._flush())[0]
+
+    async def _flush(self) -> tuple[int, int]:
+        """Return the next number, and how many appends there were."""
+        refused_before, released = self._refused_calls, self._let_go
+        if self._waiting:
+            turn = self._line_up()
+            self._adds[turn] = lambda: None
+            try:
+                await turn
+            finally:
+                self._leave_line(turn)
+        # Calls are refused in their order, so these were earlier ones. A send that a release refuses does not fail it.
+        refused = self._append_refused or (self._refused_calls > refused_before and not released)
+        made, end = self._outbox.made, await self._flush_added()
+        if refused:
+            raise self._not_taken(end)
+        return end, made
 
     async def _flush_added(self) -> int:
         outbox = self._outbox
@@ -281,9 +305,8 @@ class Lease:
         self._give_back_if_revoked()
         if not self._refusal:
             # The appends that wait for room go now, up to the first `send`, which is refused.
-            with contextlib.suppress(AppendError):
-                for turn in itertools.takewhile(self._adds.__contains__, self._waiting):
-                    self._adds[turn]()
+            for turn in itertools.takewhile(self._adds.__contains__, self._waiting):
+                self._adds[turn]()
             self._refuse(ReleasedError("the lease is released"))
             self._answered()
 
