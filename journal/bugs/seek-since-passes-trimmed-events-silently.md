@@ -18,9 +18,8 @@ marks of the trimmed events lay before that place.
 
 The search ends just after the last event that is too early, so the feed meets every mark that may be of a later event.
 
-A freed event has no label. So one case remains: a freed event that was late enough lies before a kept event that is too
-early. That takes a clock that stepped back, by under a second or before version 4. Reporting every mark there would
-stop every group that is moved while retention runs.
+A freed event has no label. That left [one case](seek-since-passes-a-trim-behind-a-clock-step.md), which has its own fix: a freed
+event that was late enough lies before a kept event that is too early.
 
 ## Cost
 

@@ -36,8 +36,9 @@ type feedPage struct {
 	group  *state.Group // nil unless the feed is a share of one
 	// inherited says that the prefix is wider than the caller gave it. See resumedPrefix.
 	inherited bool
-	// waiting, unless it is nil, stands in for the position of a share that was moved to a time still to come.
-	waiting []byte
+	// For a share that was moved to a time, start stands in for the position until that time has come and it has been told of the doubted streams.
+	start   state.Start
+	doubted []doubt
 
 	// The page has so many events, and may have limit, unless that is 0. Past that, cut is the place at which it ends.
 	events, limit int
@@ -55,10 +56,10 @@ type feedPage struct {
 	ranges  []wire.ShardID
 	memory  *memory
 	lineage state.Lineage
-	// For a share that was moved to a time: where events that are late enough may lie, and whether the state knows any labels.
-	stretches   []state.Stretch
-	labelsNoted bool
-	surveyed    uint64 // the end of the survey of earlier labels, or 0 until it gets there
+	// For a share that was moved to a time: where events that are late enough may lie, and how far those stretches cover the freed ones.
+	stretches []state.Stretch
+	accounted uint64
+	surveyed  uint64 // the end of the survey of earlier labels, or 0 until it gets there
 
 	firsts []firstEvent // of an early page. It may have more than the page does
 
@@ -73,11 +74,11 @@ type feedPage struct {
 
 // fill codes the page's events, and returns its other fields.
 func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) {
-	if f.waiting != nil {
-		return &pb.FeedResponse{Position: f.waiting, CaughtUp: true}, nil
-	}
 	query := storage.PageQuery{Match: f.hasPrefix(&f.memory.names, f.prefix)}
 	f.page, f.kept, f.lookUpStream, query.Ranges = p, 0, f.nameStream, f.ranges
+	if told := f.tellDoubts(); !told || f.start.FromNow {
+		return &pb.FeedResponse{Position: f.start.Encode(), CaughtUp: told, Missed: f.named(f.missed), Skipped: f.named(f.skipped)}, nil
+	}
 	if len(f.ranges) > 0 {
 		query.Ranges = f.narrow(f.prefix, f.ranges, f.behind())
 	}
@@ -118,8 +119,7 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 				return err
 			}
 			if start, _ := state.ParseStart(req.GetPosition()); start.SinceUnixMilli != 0 {
-				f.stretches = m.StretchesFrom(start.SinceUnixMilli)
-				_, f.labelsNoted = m.HighestLabel()
+				f.stretches, f.accounted = m.StretchesFrom(start.SinceUnixMilli), m.Accounted(start.Index)
 				if after, through := m.Unsurveyed(); after >= through {
 					f.surveyed = after
 				}
@@ -175,10 +175,7 @@ func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
 	case start.Index > f.index:
 		return f.unavailable("has not reached the feed's position yet")
 	case start.SinceUnixMilli != 0:
-		var reached bool
-		if f.at.At, reached, err = f.placeAtTime(start); !reached {
-			f.waiting = start.Waiting(time.Duration(f.nowMs) * time.Millisecond)
-		}
+		err = f.placeAtTime(start)
 	case start.FromNow:
 		f.at.At = place{After: start.Index, Milli: start.Time.Milliseconds()}
 	default:

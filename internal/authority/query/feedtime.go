@@ -3,6 +3,8 @@ package query
 import (
 	"context"
 	"errors"
+	"math"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -29,6 +31,9 @@ type timeSearch struct {
 	early    mark
 	searched uint64
 	done     bool
+	// sure, in a stretch whose labels are not in order, is the index through which even the freed events were too early.
+	sure   uint64
+	doubts doubts
 
 	stretch state.Stretch
 	pass    pass
@@ -56,36 +61,51 @@ const (
 	passLast
 )
 
-// placeAtTime returns the place from which a share gets the first event that has a start's time label or a later one.
-// If reached is false, that time is still to come.
-func (f *feedPage) placeAtTime(start state.Start) (_ place, reached bool, _ error) {
+// placeAtTime finds the place from which a share gets the first event that has a start's time label or a later one.
+// No clock decides whether that time has come: only such an event does.
+func (f *feedPage) placeAtTime(start state.Start) error {
 	since := start.SinceUnixMilli
-	s := f.memory.searches.keep(searchKey{start.Index, since}, &timeSearch{turn: make(chan struct{}, 1), since: since, early: mark{Index: state.Origin}})
+	s := f.memory.searches.keep(searchKey{start.Index, since}, &timeSearch{turn: make(chan struct{}, 1), since: since, early: mark{Index: state.Origin}, sure: math.MaxUint64})
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
 	case <-f.ctx.Done():
-		return place{}, false, f.ctx.Err()
+		return f.ctx.Err()
 	}
-	if s.early.Index > f.index || s.pass != noPass && s.through > f.index { // a request with a later state has come in between
-		return place{}, false, errOvertaken
+	if s.early.Index > f.index || s.pass != noPass && s.through > f.index || s.doubts.goal > f.index { // a request with a later state has come in between
+		return errOvertaken
 	}
 	if s.pass == passScan && !s.stretch.Known && s.stretch.After < f.surveyed { // the leader's survey has made the scan needless
 		s.pass, s.found = noPass, false
 	}
 	for s.goOn(f.stretches, len(f.sources)) {
-		src := f.sources[s.set]
-		f.nodes.AwaitOwn(f.ctx, src)
-		err := f.admittedTo(f.sources).InTurn(responseFeed, func(ctx context.Context) error {
-			return f.nodes.Ask(ctx, src, f.local, func(h storage.History) error { return s.probe(ctx, h, src.At) })
-		})
-		if err != nil {
-			return place{}, false, err
+		if err := f.probeSet(s.set, s.probe); err != nil {
+			return err
 		}
 	}
-	// Where the state has noted no labels, all the late events may have been trimmed. Only the clock says that there can have been none.
-	reached = s.done || !f.labelsNoted && since <= f.cfg.Clock.Wall().UnixMilli()
-	return place{After: s.early.Index, Milli: s.early.Milli}, reached, nil
+	passed := s.early.Index
+	if !s.done {
+		passed = f.index
+	}
+	if err := f.findDoubts(&s.doubts, start.Index, min(s.sure, f.accounted), passed); err != nil {
+		return err
+	}
+	if !s.done {
+		start.Time, start.FromNow = time.Duration(f.nowMs)*time.Millisecond, true
+	} else if start.FromNow { // the share was not told of the doubts that came up behind it while it waited
+		start.Told, start.FromNow = 0, false
+	}
+	f.at.At, f.start, f.doubted = place{After: s.early.Index, Milli: s.early.Milli}, start, s.doubts.sorted
+	return nil
+}
+
+// probeSet runs one step of a search in a turn.
+func (f *feedPage) probeSet(set int, probe func(context.Context, storage.History, storage.At) error) error {
+	src := f.sources[set]
+	f.nodes.AwaitOwn(f.ctx, src)
+	return f.admittedTo(f.sources).InTurn(responseFeed, func(ctx context.Context) error {
+		return f.nodes.Ask(ctx, src, f.local, func(h storage.History) error { return probe(ctx, h, src.At) })
+	})
 }
 
 // goOn moves to the next set, pass and stretch as far as they are finished, and reports whether another probe is due.
@@ -108,8 +128,11 @@ func (s *timeSearch) goOn(stretches []state.Stretch, sets int) bool {
 			return true
 		case s.set < sets:
 			s.set, s.late, s.middle = s.set+1, s.through, 0
-		case s.pass == passScan, s.pass == passBound && s.stretch.Disorder > 0:
-			s.begin(s.pass + 1)
+		case s.pass == passBound && s.stretch.Disorder > 0:
+			s.sure = s.early.Index
+			s.begin(passScan)
+		case s.pass == passScan:
+			s.begin(passLast)
 		default: // a stretch that is known has had an append which was late enough, though its events may be gone
 			s.pass, s.searched, s.done = noPass, s.through, s.found || s.stretch.Known
 		}

@@ -56,9 +56,16 @@ func (r *rig) share() *pb.ShardInfo {
 	return r.call(&pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{Shard: "g/0"}}}).GetShard()
 }
 
-// seekGroup moves the group to a time, and returns the request for its first page.
+func (r *rig) seekTo(unixMilli int64) *pb.Request {
+	return r.stamped(&pb.Request{Body: &pb.Request_Seek{Seek: &pb.SeekRequest{Name: "g", To: &pb.SeekRequest_SinceUnixMs{SinceUnixMs: unixMilli}}}})
+}
+
+// seekGroup moves the group to a time, through a door whose clock is so far ahead that it refuses none. It returns the request for the first page.
 func (r *rig) seekGroup(unixMilli int64) *pb.FeedRequest {
-	r.call(r.stamped(&pb.Request{Body: &pb.Request_Seek{Seek: &pb.SeekRequest{Name: "g", To: &pb.SeekRequest_SinceUnixMs{SinceUnixMs: unixMilli}}}}))
+	const year = int64(365 * 24 * time.Hour)
+	r.wallAhead.Add(year)
+	r.call(r.seekTo(unixMilli))
+	r.wallAhead.Add(-year)
 	return &pb.FeedRequest{Group: "g", Position: r.share().GetCursor()}
 }
 
@@ -144,15 +151,120 @@ func TestAGroupThatWasMovedToATimeIsToldOfFreedEvents(t *testing.T) {
 				r.sealWith(6)
 				upgrade()
 				req := r.seekGroup(r.call(read("a")).GetRead().GetEvents()[1].GetTimeUnixMs())
-				r.call(trim("a", before))
-				r.call(&pb.Request{Body: &pb.Request_Erase{Erase: &pb.EraseRequest{}}})
-				r.until("the space is freed", func() bool { return r.stored().Events == 7-before })
+				r.trimAndFree(7-before, before, "a")
 				if got, missed := r.catchUp(req); !missed {
 					r.t.Errorf("the group got %v, and was told of no missed events", got)
 				}
 			})
 		})
 	}
+}
+
+// trimAndFree trims streams, and waits until runs hold only so many events.
+func (r *rig) trimAndFree(left, before uint64, streams ...string) {
+	for _, name := range streams {
+		r.call(trim(name, before))
+	}
+	r.call(&pb.Request{Body: &pb.Request_Erase{Erase: &pb.EraseRequest{}}})
+	r.until("the space is freed", func() bool { return r.stored().Events == left })
+}
+
+// The first event that is late enough lies before one that is too early, and its label goes with it.
+func TestAGroupIsToldOfAFreedEventFromBeforeTheClockSteppedBack(t *testing.T) {
+	for _, step := range []time.Duration{900 * time.Millisecond, time.Hour} {
+		for _, trimmedFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(step, " ", trimmedFirst), func(t *testing.T) {
+				inBothVersions(t, func(r *rig, upgrade func()) {
+					must(0, r.putGroup("s/"))
+					a, b := r.acquire("s/a"), r.acquire("s/b")
+					since := r.cfg.Clock.Wall().Add(2 * time.Hour)
+					for i, label := range []time.Time{since.Add(-2 * time.Hour), since, since.Add(-step), since.Add(time.Minute)} {
+						r.wallAhead.Add(int64(label.Sub(r.cfg.Clock.Wall())))
+						if i == 1 {
+							r.fill(a, 1, 1, 100_000)
+						} else {
+							r.fill(b, wire.Seq(max(i, 1)), 1, 10)
+						}
+					}
+					r.sealWith(4)
+					if trimmedFirst {
+						r.trimAndFree(3, 2, "s/a")
+						upgrade()
+					}
+					req := r.seekGroup(since.UnixMilli())
+					if !trimmedFirst {
+						r.trimAndFree(3, 2, "s/a")
+						upgrade()
+					}
+					if got, missed := r.catchUp(req); missed == trimmedFirst || !slices.Contains(got, 3) || slices.Contains(got, 1) {
+						r.t.Errorf("the group got %v, and that it was told of missed events is %v", got, missed)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAGroupIsToldOfMoreFreedEventsThanAPageCanName(t *testing.T) {
+	r := startAlone(t)
+	must(0, r.putGroup("s/"))
+	kept, since := r.acquire("s/kept"), r.cfg.Clock.Wall().UnixMilli()
+	var streams []string
+	for i := range 10 {
+		streams = append(streams, fmt.Sprint("s/", i))
+		r.fill(r.acquire(streams[i]), 1, 1, 100_000)
+	}
+	r.wallAhead.Add(int64(-time.Hour))
+	r.fill(kept, 1, 1, 10)
+	r.sealWith(11)
+	req := r.seekGroup(since)
+	r.trimAndFree(1, 2, streams...)
+	for _, when := range []string{"while it waits for its time", "when it begins"} {
+		var named []string
+		pages := 0
+		for caughtUp := false; !caughtUp; pages++ {
+			page := r.call(&pb.Request{Body: feed(req).Body, PageBytes: 1000}).GetFeed()
+			for _, m := range page.GetMissed() {
+				named = append(named, m.GetShard())
+			}
+			req.Position, caughtUp = page.GetPosition(), page.GetCaughtUp()
+		}
+		if !slices.Equal(named, streams) || pages < 2 {
+			t.Errorf("%s, %d pages name %v", when, pages, named)
+		}
+		r.wallAhead.Add(int64(2 * time.Hour))
+		r.fill(kept, 2, 1, 10)
+	}
+}
+
+// A server of the release before would take such a time for the present.
+func TestATimeThatIsStillToComeIsRefusedDuringAnUpgrade(t *testing.T) {
+	r := startAlone(t)
+	must(0, r.putGroup("a"))
+	soon := r.cfg.Clock.Wall().Add(time.Hour).UnixMilli()
+	if _, err := r.try(r.root, r.seekTo(soon)); pb.CodeOf(err) != pb.Code_CODE_REFUSED || r.share().GetCursor() != nil {
+		t.Fatalf("the seek gave %v", err)
+	}
+	r.call(r.seekTo(r.cfg.Clock.Wall().Add(-time.Hour).UnixMilli()))
+	r.raiseTo4()
+	r.until("the door takes it", func() bool { _, err := r.try(r.root, r.seekTo(soon)); return err == nil })
+}
+
+func TestAReadersClockDoesNotSayThatAGroupsTimeHasCome(t *testing.T) {
+	inBothVersions(t, func(r *rig, upgrade func()) {
+		must(0, r.putGroup("a"))
+		l := r.acquire("a")
+		r.append(l, 1, "old")
+		upgrade()
+		req := r.seekGroup(r.cfg.Clock.Wall().Add(time.Hour).UnixMilli())
+		r.wallAhead.Add(int64(2 * time.Hour))
+		r.catchUp(req)
+		r.wallAhead.Add(int64(-2 * time.Hour))
+		r.append(l, 2, "too early")
+		if got, _ := r.catchUp(req); got != nil {
+			r.t.Errorf("the group got %v before its time", got)
+		}
+	})
 }
 
 func TestAGroupWaitsForATimeThatIsStillToCome(t *testing.T) {

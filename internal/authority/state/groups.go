@@ -36,12 +36,6 @@ func (g *Group) Start() Start { return Start{Index: g.Index, Time: g.Created, Fr
 // SkipsLike reports whether two copies of a group leave out the same events.
 func (g *Group) SkipsLike(other *Group) bool { return slices.Equal(g.skipped, other.skipped) }
 
-// Waiting returns the start as a share's position for as long as its time is still to come. The share has caught up at now.
-func (s Start) Waiting(now time.Duration) []byte {
-	s.Time, s.FromNow = now, true
-	return s.encode()
-}
-
 // Share is the grant of one share.
 type Share struct {
 	Token wire.Token

@@ -28,7 +28,10 @@ type Stretch struct {
 }
 
 // labelBook has consecutive stretches from the first append of version 4 on, and those that have been surveyed from the origin on.
-type labelBook struct{ stretches, surveyed Stretches }
+type labelBook struct {
+	stretches, surveyed Stretches
+	surveyedAt          uint64 // the log index of the survey's latest step
+}
 
 func (lb *labelBook) noteLabel(index uint64, label int64) {
 	label = max(label, 0) // no search is for an earlier time
@@ -85,7 +88,7 @@ func (lb *labelBook) appendLabels(b []byte) []byte {
 			b = varint.Append(b, s.After, s.Through, uint64(s.Lowest), uint64(s.Highest), uint64(s.Disorder))
 		}
 	}
-	return b
+	return varint.Append(b, lb.surveyedAt)
 }
 
 func (m *Machine) readLabels(d *decoder) {
@@ -95,4 +98,5 @@ func (m *Machine) readLabels(d *decoder) {
 			*all = append(*all, Stretch{After: d.upTo(m.index), Through: d.upTo(m.index), Known: true, Lowest: milli(), Highest: milli(), Disorder: milli()})
 		}
 	}
+	m.surveyedAt = d.upTo(m.index)
 }

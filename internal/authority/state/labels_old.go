@@ -63,6 +63,18 @@ func (lb *labelBook) Surveyed() uint64 {
 	return lb.surveyed[len(lb.surveyed)-1].Through
 }
 
+// Accounted returns the log index through which the stretches cover the label of every event that was still kept at another index.
+// The survey learns nothing of an event that is freed before it gets there.
+func (m *Machine) Accounted(keptAt uint64) uint64 {
+	switch after, through := m.Unsurveyed(); {
+	case m.notedFrom == 0 || keptAt < m.surveyedAt:
+		return Origin
+	case after < through:
+		return after
+	}
+	return m.index
+}
+
 // takeSurvey refuses a step that does not follow the last, such as a late copy.
 func (m *Machine) takeSurvey(survey *pb.LabelSurvey) error {
 	after, end := m.Unsurveyed()
@@ -74,7 +86,7 @@ func (m *Machine) takeSurvey(survey *pb.LabelSurvey) error {
 			return invalid("the stretch of labels through log entry %d is malformed", s.GetThrough())
 		}
 		m.surveyed.Add(Stretch{After: after, Through: s.GetThrough(), Known: true, Lowest: s.GetLowest(), Highest: s.GetHighest(), Disorder: s.GetDisorder()})
-		after = s.GetThrough()
+		after, m.surveyedAt = s.GetThrough(), m.index
 	}
 	return nil
 }

@@ -23,16 +23,19 @@ type Start struct {
 	// Index and Time are the log index and the service time of the decision. What was trimmed by then is not missed.
 	Index uint64
 	Time  time.Duration
-	// With neither of these, it begins at the oldest kept event.
+	// With neither of these, it begins at the oldest kept event. With both, the share has caught up at Time, and its time is still to come.
 	FromNow        bool
 	SinceUnixMilli int64
+	// Told says that a share which is moved to a time has been told what it may have missed of the streams with lower ids.
+	Told wire.ShardID
 }
 
 // startTag begins a coded Start. A feed's position begins with its version, which is lower.
 const startTag = 0xff
 
-func (s Start) encode() []byte {
-	return varint.Append([]byte{startTag}, s.Index, uint64(s.Time), uint64(one(s.FromNow)), uint64(s.SinceUnixMilli))
+// Encode returns the start as a share's position. Told shares a field with FromNow, so that earlier releases can read it.
+func (s Start) Encode() []byte {
+	return varint.Append([]byte{startTag}, s.Index, uint64(s.Time), uint64(s.Told)<<1|uint64(one(s.FromNow)), uint64(s.SinceUnixMilli))
 }
 
 // ParseStart returns the Start that a cursor holds, if it is one.
@@ -41,7 +44,8 @@ func ParseStart(cursor []byte) (_ Start, ok bool) {
 		return Start{}, false
 	}
 	r := varint.Reader{Rest: cursor[1:]}
-	s := Start{r.Next(), time.Duration(r.Next()), r.Next() == 1, int64(r.Next())}
+	index, at, flags, since := r.Next(), r.Next(), r.Next(), r.Next()
+	s := Start{index, time.Duration(at), flags&1 == 1, int64(since), wire.ShardID(flags >> 1)}
 	return s, !r.Bad && len(r.Rest) == 0 && s.Index >= Origin
 }
 
@@ -137,7 +141,7 @@ func (m *Machine) cursorFor(id wire.ShardID, r *pb.SeekRequest) ([]byte, error) 
 	case share && byCursor:
 		return nil, invalid("%q reads the feed, so it moves to the start, to a time or to the present, and not to a cursor", r.GetName())
 	case share:
-		return Start{m.index, m.clock.now, r.GetNow() != nil, max(r.GetSinceUnixMs(), 0)}.encode(), nil
+		return Start{m.index, m.clock.now, r.GetNow() != nil, max(r.GetSinceUnixMs(), 0), 0}.Encode(), nil
 	case byTime || r.GetNow() != nil:
 		return nil, invalid("the cursor of %q is a position in its source, which alone knows the times: give the cursor", r.GetName())
 	case byCursor && (len(r.GetCursor()) == 0 || len(r.GetCursor()) > wire.MaxCursorBytes):
