@@ -89,13 +89,17 @@ func (c retentionRemoveCmd) Run(a *app) error {
 		if err != nil {
 			return err
 		}
+		// It is sent even if there is no such rule, since a command that sets one may still be on its way.
+		if err := client.Admin().PutRetention(ctx, driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix}); err != nil {
+			return err
+		}
 		// A slip here would leave in force a rule that goes on deleting.
 		if !slices.ContainsFunc(rules, func(r driftproof.Retention) bool {
 			return r.IsPrefix == c.Prefix && (r.Name == c.Name || c.Prefix && prefix.Parse(r.Name).Stem == prefix.Parse(c.Name).Stem)
 		}) {
 			return fmt.Errorf("there is no such rule for %q; `driftproof retention list` shows the rules, and which need --prefix", c.Name)
 		}
-		return client.Admin().PutRetention(ctx, driftproof.Retention{Name: c.Name, IsPrefix: c.Prefix})
+		return nil
 	})
 }
 
