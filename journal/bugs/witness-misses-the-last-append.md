@@ -30,6 +30,9 @@ of a message's numbers. Earlier releases ignore both, so there is no new cluster
 The cluster can need a vouch where nothing was lost. That takes a server that loses its disk but not its witness, with an entry that no other has, while
 enough others to make a majority with it reboot. The disks and witnesses are then the same as after the loss.
 
+The simulation met this at seed 8800856, in about one run of 60, and waited for a vouch that its operator never gave. That operator
+now vouches when the status gives this reason and only a minority of the disks is bad. The checker still allows no loss there.
+
 ## Test
 
 `TestOneWitnessProtectsTheLastCommit` and `TestRecoveryDoesWithoutWhatALeaderNeverCommitted` in `internal/authority/consensus`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -114,6 +115,7 @@ func (c *cluster) monitor(ctx context.Context) {
 		}
 		limit := 3 * time.Second
 		if w.stormy.Err() != nil {
+			c.vouchIfAsked(ctx, client, status)
 			limit = patience // nothing will interrupt it, and a long history takes its time
 		}
 		short, cancel := clock.WithTimeout(ctx, w.observer, limit)
@@ -126,6 +128,29 @@ func (c *cluster) monitor(ctx context.Context) {
 			})
 		}
 		cancel()
+	}
+}
+
+var unprovenEntry = regexp.MustCompile(`lost on server ([0-9]+), which had acknowledged entry .* too few servers have a witness`)
+
+// vouchIfAsked follows the runbook in the one case in which a minority of bad disks makes a cluster wait for good: a server has
+// lost an entry that was never committed, and the others have lost the witnesses that would show that. Nothing may be lost by it.
+// See journal/bugs/witness-misses-the-last-append.md.
+func (c *cluster) vouchIfAsked(ctx context.Context, client *driftproof.Client, status driftproof.Status) {
+	found := unprovenEntry.FindStringSubmatch(strings.Join(status.Reasons, "\n"))
+	if found == nil {
+		return
+	}
+	var named []*node
+	c.w.locked(func() {
+		if servers := c.servers(); 2*len(slices.DeleteFunc(slices.Clone(c.harmed), (*node).isStorage)) < len(servers) && !slices.ContainsFunc(servers, isDown) {
+			named = slices.DeleteFunc(servers, func(n *node) bool { return !n.isHarmed() || fmt.Sprint(n.id) != found[1] })
+		}
+	})
+	ctx, cancel := clock.WithTimeout(ctx, c.w.observer, 2*time.Second)
+	defer cancel()
+	for _, n := range named {
+		c.w.notef("as the status asks, vouch for %v: %v", n, client.Admin().Vouch(ctx, n.id))
 	}
 }
 
