@@ -8,11 +8,14 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // A wait for the reader looks again after pauses that double between these.
@@ -27,6 +30,8 @@ type delivery struct {
 	file    *os.File // the one that out writes to
 	mode    fs.FileMode
 	syncErr error
+	// If the file may not be read, the file endNote says where it last ended with a whole line. end is that text as of the last page.
+	endNote, end string
 }
 
 func (d *delivery) watch(f *os.File) error {
@@ -42,17 +47,15 @@ const maxLine = 16 << 20
 
 // endAtLine leaves an output file ending with a whole line. A run that was killed or met a full disk can leave half of one,
 // which lies past its saved position, and the next event would be joined to it. Only a run that resumes may cut it off.
-func (d *delivery) endAtLine(resuming bool) error {
+func (d *delivery) endAtLine(resuming bool, endNote string) error {
 	info, err := d.file.Stat()
-	if err != nil || !d.mode.IsRegular() || info.Size() == 0 {
+	if err != nil || !d.mode.IsRegular() {
 		return err
 	}
 	file, err := os.Open(fmt.Sprint("/dev/fd/", d.file.Fd())) // the output itself is open only for writing
-	if errors.Is(err, fs.ErrPermission) {                     // another user has opened it for this process
-		notef("the output file may not be read, so a half-written line at its end would stay")
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("looking at the end of the output file: %w", err)
+	if err != nil {                                           // as when another user has opened it for this process
+		d.endNote = endNote
+		return d.checkNotedEnd(info, err)
 	}
 	defer file.Close()
 	tail := make([]byte, min(info.Size(), maxLine))
@@ -71,6 +74,38 @@ func (d *delivery) endAtLine(resuming bool) error {
 		return err
 	}
 	_, err = d.file.Seek(0, io.SeekEnd)
+	return err
+}
+
+const endFormat = "inode %d ends with a whole line at byte %d\n"
+
+func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+
+// checkNotedEnd refuses a file that cannot be read, unless it is empty or ends where a run has noted the end of a line.
+// What lies beyond that place is not cut off, since another program may have written it.
+func (d *delivery) checkNotedEnd(info fs.FileInfo, unreadable error) error {
+	var inode uint64
+	var size int64
+	text, _ := disk.ReadText(d.endNote) // none says as little as a damaged one
+	if _, err := fmt.Sscanf(string(text), endFormat, &inode, &size); err != nil || inode != inodeOf(info) || size > info.Size() {
+		size = 0
+	}
+	if size == info.Size() {
+		return nil
+	}
+	return fmt.Errorf("the output file may end in the middle of a line, to which the first event would be joined, and cannot be read after byte %d "+
+		"to check that (%w): let this user read it, or write to an empty file", size, unreadable)
+}
+
+// endPage is called when all that was printed has been handed over, so that the output ends with a whole line.
+func (d *delivery) endPage() error {
+	if d.endNote == "" {
+		return nil
+	}
+	info, err := d.file.Stat()
+	if err == nil {
+		d.end = fmt.Sprintf(endFormat, inodeOf(info), info.Size())
+	}
 	return err
 }
 
@@ -110,5 +145,8 @@ func (d *delivery) sync() error {
 	if d.mode.IsRegular() && d.syncErr == nil {
 		d.syncErr = d.file.Sync()
 	}
-	return d.syncErr
+	if d.syncErr != nil || d.end == "" {
+		return d.syncErr
+	}
+	return security.WriteFile(d.endNote, []byte(d.end))
 }

@@ -55,7 +55,7 @@ func (c feedCmd) Run(a *app) error {
 		if err := out.watch(os.Stdout); err != nil {
 			return err
 		}
-		if err := out.endAtLine(position != nil); err != nil {
+		if err := out.endAtLine(position != nil, c.PositionFile+".end"); err != nil {
 			return err
 		}
 	}
@@ -85,6 +85,9 @@ func (c feedCmd) Run(a *app) error {
 						return err
 					}
 				}
+			}
+			if err := out.endPage(); err != nil {
+				return err
 			}
 			delivered = page.Position
 			if a.clock.Now().Sub(checkpoint) < checkpointEvery {

@@ -20,9 +20,8 @@ A feed that may not read its output says so, and goes on.
 
 ## Cost
 
-Such a feed can still join an event to a half-written line. Saving the size of the output with the position would cure
-that, but changes the position file.
+Such a feed could still join an event to a half-written line, so [a later fix](feed-joins-an-event-to-a-line-it-may-not-read.md) replaced this one.
 
 ## Test
 
-`TestAFeedResumesIntoAFileThatItMayNotRead`.
+`TestAFeedResumesIntoAFileThatItMayNotReadOnlyAtTheEndOfALine`.
