@@ -26,6 +26,19 @@ func TestAProbeSaysWhetherTheDoorHoldsAppends(t *testing.T) {
 	}
 }
 
+func TestAClientIsToldOfAnEntryThatIsOnItsWay(t *testing.T) {
+	r := newRig(t)
+	c, asking := r.greet(), wire.AppendProbe(nil)
+	r.servers[0].Out.Send(wire.TypeCarrying, func(b []byte) []byte { return b })
+	r.until("the door has heard of it", r.door.upstream.Carrying)
+	if !c.probe(asking).Receiving || wire.ParseProbed(c.expect(wire.TypeProbed)).Receiving {
+		t.Error("the client must be told, and then get its answer")
+	}
+	if r.door.upstream.OnBeat(beatsPerSecond); c.probe(asking).Receiving {
+		t.Error("it is told so after the leader has stopped saying it")
+	}
+}
+
 func TestNothingIsTakenBehindARefusedAppend(t *testing.T) {
 	r := newRig(t)
 	leader, c := r.servers[0], r.greet()

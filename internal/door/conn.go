@@ -167,6 +167,9 @@ func (c *conn) handleFrame(t wire.Type, body []byte) error {
 	case wire.TypeRequest:
 		return c.onRequest(body)
 	case wire.TypeProbe:
+		if c.door.upstream.Carrying() && wire.AsksAboutAppends(body) {
+			c.sayReceiving() // or else the client would take the door for stuck, and send its appends again through another
+		}
 		answer := wire.Probed{HasLeader: c.door.InTouch(), HoldsAppends: wire.AsksAboutAppends(body) && c.appends.Held()}
 		c.out.Send(wire.TypeProbed, answer.AppendTo)
 		return nil

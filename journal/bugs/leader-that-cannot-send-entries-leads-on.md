@@ -24,7 +24,7 @@ A leader may step down at any time, so no rule of safety changed.
 
 ## Cost
 
-A leader whose link needs over 3 s for one message of 1 MiB also steps down.
+A leader whose link needed over 3 s for one message also stepped down, until [arriving entries counted as progress](one-large-append-on-slow-server-links-never-ends.md).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# One large append on slow links between servers never ends
+# One large append on slow links between servers never ended
 
 ## Found by
 
@@ -11,16 +11,36 @@ nearly all other appends, and leaders stepped down. b4c77bc stalls too.
 
 ## Cause
 
-It is not proven. The leader seems to send the entry again before it has arrived.
+Six rules took a transfer that was still moving for a failed one:
+
+- The leader dialled a follower afresh after 3 s with no answer to an append.
+- It stepped down after 3 s with no commit.
+- While Raft probed a follower, the whole entry was queued again every 100 ms.
+- `TCP_USER_TIMEOUT` ended a stripe whose window stayed shut for 4 s, as it does while the reader is busy with another.
+- A server that repaired or copied a log asked again for a piece that was arriving.
+- Clients left a door that answered nothing for 4 s, and their appends were logged again.
 
 ## Fix
 
-It is still open, and no fix has been tried. The lead is to count arriving bytes as a follower's progress.
+A follower's replies to heartbeats say how many bytes of a large append have come. While that grows by 16 KiB in 10 s, the
+leader neither dials afresh nor gives up, unless the entry has had to start again three times. It also tells the doors, which
+tell the clients that probe them, and it calls no door slow meanwhile. These messages begin with cluster version 4.
+
+A probe goes without its entries if they are large. Only the control connection has the limit on retransmissions, and its
+end closes the bulk connection too. A supply that is arriving is not asked for again.
+
+Three such appends now take about 40 s at 10 Mbit/s. One takes 43 s at 2 Mbit/s.
+
+A first attempt kept the limit of 3 s between pieces. At 2 Mbit/s TCP held single stripes back for longer, and leaders still stepped down.
 
 ## Cost
 
-None yet.
+A leader whose link fails in the middle of a large entry steps down after 13 s, not 3 s. One whose link is only slow keeps the
+lead until its entry has arrived. Other appends and renewals still wait behind that entry, since the log has one order. A follower that is
+probed with large entries needs one more round trip.
 
 ## Test
 
-The expected failure `overload/one-large-append-on-slow-server-links-never-ends`.
+`TestAnEntryThatIsStillArrivingIsNeitherGivenUpNorRepeated`, `TestALargeEntryIsNotSentWithEachProbe`,
+`TestALeaderGivesWayIfItsEntryAlwaysStartsAgain` and `TestASupplyThatIsArrivingIsNotAskedForAgain` in
+`internal/authority/consensus`, and `TestAClientIsToldOfAnEntryThatIsOnItsWay` in `internal/door`.

@@ -27,6 +27,11 @@ func (w *answerWatch) answered() {
 	}
 }
 
+// moved starts the wait again, since a large message is still on its way, and makes it last for pieceGap.
+func (w *answerWatch) moved() {
+	w.ticks, w.last = min(w.ticks, 1), max(w.last, int(pieceGap/TickEvery)/2)
+}
+
 // overdue counts a tick, and reports whether the wait is given up.
 func (w *answerWatch) overdue() bool {
 	if w.ticks == 0 {
@@ -43,6 +48,7 @@ func (w *answerWatch) overdue() bool {
 type bulkWatch struct {
 	out, in answerWatch
 	arrived atomic.Bool // bytes have come in since the last tick
+	taken   uint64      // of a large append, as in the other server's latest reply to a heartbeat
 }
 
 func (w *bulkWatch) sent(m *Message) {
@@ -55,8 +61,12 @@ func (w *bulkWatch) sent(m *Message) {
 }
 
 func (w *bulkWatch) received(m *Message) {
-	if m.Kind == KindAppended {
+	switch {
+	case m.Kind == KindAppended:
 		w.out.answered()
+	case m.Kind == KindHeartbeatReply && m.Beat != w.taken:
+		w.taken = m.Beat
+		w.out.moved()
 	}
 }
 

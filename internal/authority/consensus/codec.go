@@ -110,6 +110,16 @@ type decoder struct{ *bufio.Reader }
 
 func newDecoder(r io.Reader) decoder { return decoder{bufio.NewReaderSize(r, connBuffer)} }
 
+// readBody calls arriving with the bytes so far, after each piece but the last.
+func (d decoder) readBody(body []byte, arriving func(Kind, int)) error {
+	for rest := body; ; arriving(Kind(body[0]), len(body)-len(rest)) {
+		n, err := io.ReadAtLeast(d, rest, min(len(rest), arrivalPiece))
+		if rest = rest[n:]; err != nil || len(rest) == 0 {
+			return err
+		}
+	}
+}
+
 // ready reports whether decode would return without waiting.
 func (d decoder) ready() bool {
 	if d.Buffered() < messageHeader {
@@ -119,7 +129,7 @@ func (d decoder) ready() bool {
 	return int(le.Uint32(header[1:])) <= d.Buffered()-messageHeader
 }
 
-func (d decoder) decode() (Message, error) {
+func (d decoder) decode(arriving func(Kind, int)) (Message, error) {
 	header, err := d.Peek(messageHeader)
 	if err != nil {
 		return Message{}, err
@@ -133,7 +143,7 @@ func (d decoder) decode() (Message, error) {
 	}
 	_, _ = d.Discard(messageHeader)
 	body := make([]byte, size)
-	if _, err := io.ReadFull(d, body); err != nil {
+	if err := d.readBody(body, arriving); err != nil {
 		return Message{}, err
 	}
 	if crc32.Checksum(body, castagnoli) != sum {

@@ -37,7 +37,7 @@ func fullMessage() Message {
 
 func TestMessageRoundTrip(t *testing.T) {
 	want := fullMessage()
-	got, err := newDecoder(bytes.NewReader(encoded(t, want))).decode()
+	got, err := newDecoder(bytes.NewReader(encoded(t, want))).decode(func(Kind, int) {})
 	if err != nil || len(got.Members) != 1 || got.Members[0].PeerAddr != "peer-2" {
 		t.Fatal(got, err)
 	}
@@ -51,8 +51,8 @@ func TestGarbledMessageIsRefused(t *testing.T) {
 	for i := range good {
 		bad := bytes.Clone(good)
 		bad[i] ^= 0x40
-		_, flipped := newDecoder(bytes.NewReader(bad)).decode()
-		_, cut := newDecoder(bytes.NewReader(good[:i])).decode()
+		_, flipped := newDecoder(bytes.NewReader(bad)).decode(func(Kind, int) {})
+		_, cut := newDecoder(bytes.NewReader(good[:i])).decode(func(Kind, int) {})
 		if flipped == nil || cut == nil || i == 0 && !errors.Is(flipped, wire.ErrVersion) {
 			t.Errorf("at byte %d: flipped: %v; cut: %v", i, flipped, cut)
 		}

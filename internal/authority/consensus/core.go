@@ -114,6 +114,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 		c.fromFollower(&m)
 	case KindHeartbeatReply:
 		c.peer(m.From).stranded = m.Hint
+		c.handover.progress.takePieces(c, &m)
 		c.fromFollower(&m)
 	case KindPreVote, KindVote:
 		c.peer(m.From).campaignedWith = m.position()
@@ -201,7 +202,7 @@ func (c *Core) send(m Message) {
 		m.Snapshot = c.snapshot.index
 	}
 	if m.Kind == KindHeartbeatReply {
-		m.Hint = c.repair.stranded
+		m.Hint, m.Beat = c.repair.stranded, c.peer(m.To).arriving
 	}
 	if !c.sure() {
 		m.Nonce = c.nonce
@@ -381,6 +382,8 @@ type peer struct {
 	incarnation   uint64
 	unsure, unfit bool
 	stranded      uint64 // as in its repair
+	// arriving is how far the latest large append from it has come, and taken how far the latest to it has.
+	arriving, taken uint64
 	// campaignedWith is where its log ended when it last asked for a vote.
 	campaignedWith position
 	speed          peerSpeed

@@ -32,6 +32,8 @@ type follower struct {
 	probed   uint64
 	probedAt time.Duration
 	snapshot uint64 // the index of its snapshot
+	// restarts counts the large appends that have begun to arrive afresh since it last took entries.
+	restarts int
 }
 
 func (c *Core) beginLeading() {
@@ -97,13 +99,15 @@ func (c *Core) stepDown(because string) {
 func (c *Core) present(id uint64) bool { return c.time.since(c.peer(id).heardAt) < presentFor }
 
 // match returns the last index that a member is known to have synced.
-func (c *Core) match(member uint64) (match uint64) {
+func (c *Core) match(member uint64) uint64 { return c.progressOf(member).Match }
+
+func (c *Core) progressOf(member uint64) (found tracker.Progress) {
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == member {
-			match = p.Match
+			found = p
 		}
 	})
-	return match
+	return found
 }
 
 func (c *Core) canPropose() bool { return c.leading() && c.handover.to == 0 }
@@ -137,7 +141,8 @@ func (c *Core) proposeEntries(entries ...*raftpb.Entry) {
 }
 
 // sendAppend leaves out repeated probes. Raft sends one, entries and all, for each heartbeat that is
-// answered, and reads cause thousands of heartbeats a second.
+// answered, and reads cause thousands of heartbeats a second. A probe with large entries goes without them, since its
+// copies would fill a slow link. Raft sends them once it has the answer.
 func (c *Core) sendAppend(m Message) {
 	if m.To != dummyID && len(m.Entries) > 0 {
 		p := c.peer(m.To)
@@ -145,6 +150,9 @@ func (c *Core) sendAppend(m Message) {
 			return
 		}
 		p.probed, p.probedAt = m.Index, c.time.age
+		if c.log.end(m.Index+uint64(len(m.Entries)))-c.log.end(m.Index) > arrivalPiece && c.progressOf(m.To).State == tracker.StateProbe {
+			m.Entries = nil
+		}
 	}
 	c.send(m)
 }
@@ -177,7 +185,9 @@ func (c *Core) fromFollower(m *Message) {
 		c.discount(m)
 	}
 	if m.Kind == KindAppended {
-		p.probedAt = never
+		if p.probedAt = never; !m.Reject && m.Index > c.match(m.From) {
+			p.restarts = 0
+		}
 		if m.Reject && m.Hint < c.match(m.From) { // it lacks what it once acknowledged
 			c.forgetProgress(m.From)
 		}

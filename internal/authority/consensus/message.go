@@ -21,6 +21,7 @@ const (
 	// nonce, and is committed.
 	KindHeartbeat
 	// KindHeartbeatReply has in Hint a damaged entry that the sender cannot repair or drop, or zero.
+	// Beat is how many bytes of the latest large append had come when that was last seen unfinished.
 	KindHeartbeatReply
 	KindPreVote
 	KindPreVoteReply

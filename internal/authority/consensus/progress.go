@@ -1,6 +1,9 @@
 package consensus
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Heartbeats are small and have a connection of their own, so they may pass where entries do not.
 // A leader is therefore also judged by whether its entries are committed.
@@ -8,6 +11,8 @@ const (
 	// A leader whose entries have got no further for stalledAfter says so, and after giveUpAfter lets the others try.
 	stalledAfter = 2 * time.Second
 	giveUpAfter  = 3 * time.Second
+	// Once a commit has waited for carryAfter, the leader says so if that is for an entry which is on its way.
+	carryAfter = time.Second
 	// It has the longest log, and would win the election. So it does not campaign for this long,
 	abstainFor = 3 * time.Second
 	// and is unfit for this long, which also keeps its successor from giving up in turn.
@@ -19,6 +24,8 @@ type progress struct {
 	reached uint64
 	movedAt time.Duration
 	commit  uint64 // at the last tick, under any leader
+	// committedAt is when there was last nothing to commit, or a commit. pieceAt is when a follower last got a piece of what is next.
+	committedAt, pieceAt time.Duration
 
 	gaveUp   bool // until a successor has shown that it does better
 	gaveUpAt time.Duration
@@ -28,13 +35,13 @@ type progress struct {
 func (p *progress) tick(c *Core) {
 	if c.state.Commit != p.commit {
 		before := p.commit
-		p.commit = c.state.Commit
+		p.commit, p.committedAt = c.state.Commit, c.time.age
 		if p.gaveUp && c.time.since(p.gaveUpAt) >= discreditFor && c.log.holds(position{before, c.state.Term}) { // more than a term's first entry, which is small
 			p.gaveUp, p.rest = false, 0
 		}
 	}
 	if !c.leading() || c.writer.synced <= c.state.Commit {
-		p.movedAt = c.time.age
+		p.movedAt, p.committedAt = c.time.age, c.time.age
 		return
 	}
 	// A follower that is catching up brings the next commit nearer too.
@@ -45,7 +52,7 @@ func (p *progress) tick(c *Core) {
 			able++
 		}
 	}
-	if reached != p.reached {
+	if reached != p.reached || p.carrying(c) {
 		p.reached, p.movedAt = reached, c.time.age
 	}
 	// Followers whose own disks are the trouble say that they are unfit. The others must make a majority without this server.
@@ -54,6 +61,23 @@ func (p *progress) tick(c *Core) {
 	}
 	p.gaveUp, p.gaveUpAt, p.rest = true, c.time.age, min(max(2*p.rest, discreditFor), longestRest)
 	c.stepDown("its entries do not reach the others, although they answer its heartbeats")
+}
+
+// takePieces takes a reply to a heartbeat. An entry that is arriving at a voter brings the next commit nearer, if that voter lacks it.
+func (p *progress) takePieces(c *Core, m *Message) {
+	from := c.peer(m.From)
+	if from.taken == m.Beat {
+		return
+	} else if m.Beat < from.taken {
+		from.restarts++
+	}
+	if from.taken = m.Beat; c.leading() && from.restarts <= mostRestarts && slices.Contains(c.otherVoters(), m.From) && c.match(m.From) <= c.state.Commit {
+		p.pieceAt = c.time.age
+	}
+}
+
+func (p *progress) carrying(c *Core) bool {
+	return c.leading() && c.time.since(p.committedAt) >= carryAfter && p.pieceAt > p.committedAt && c.time.since(p.pieceAt) < pieceGap
 }
 
 func (p *progress) stalled(c *Core) bool {

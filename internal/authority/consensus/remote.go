@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/transport"
@@ -34,6 +35,15 @@ type remote struct {
 	inbound       map[transport.Service]net.Conn
 	unanswered    int // ticks since the first message that nothing has followed; zero if there is none
 	watch         bulkWatch
+	// arriving has the bytes and, in its lowest 8 bits, the Kind of a message of which a piece has come since the last tick.
+	arriving atomic.Uint64
+}
+
+// endArrival keeps the Core from hearing of a message's pieces after the message itself.
+func (r *remote) endArrival(m *Message) {
+	if len(m.Entries) > 0 {
+		r.arriving.Store(0)
+	}
 }
 
 // remote needs n.mu.
@@ -41,10 +51,10 @@ func (n *Node) remote(id uint64) *remote {
 	r := n.remotes[id]
 	if r == nil {
 		ctx, cancel := context.WithCancel(n.ctx)
-		r = &remote{
-			control: n.startSender(ctx, id, transport.Raft), bulk: n.startSender(ctx, id, transport.RaftBulk),
-			cancel: cancel, inbound: map[transport.Service]net.Conn{},
-		}
+		r = &remote{cancel: cancel, inbound: map[transport.Service]net.Conn{}}
+		r.bulk = n.startSender(ctx, id, transport.RaftBulk, func() {})
+		// Only the control connection has a limit on TCP's retransmissions, so its end stands for that of both.
+		r.control = n.startSender(ctx, id, transport.Raft, r.bulk.hangUp)
 		n.remotes[id] = r
 	}
 	return r
@@ -69,6 +79,7 @@ func (n *Node) updateRemotes() {
 		}
 	}
 	for id, r := range n.remotes {
+		n.noteArrival(id, r)
 		r.redialStalledBulk()
 		member := find(members, id) != nil
 		if r.unanswered > 0 || !member && len(r.inbound) == 0 {
@@ -84,6 +95,17 @@ func (n *Node) updateRemotes() {
 			r.cancel()
 			delete(n.remotes, id)
 		}
+	}
+}
+
+func (n *Node) noteArrival(from uint64, r *remote) {
+	arriving := r.arriving.Swap(0)
+	if arriving == 0 {
+		return
+	}
+	r.watch.in.moved()
+	if kind := Kind(arriving); kind != KindAppend || n.config.Net.Versions().Current() >= ArrivalsSince {
+		n.core.Arriving(from, kind, arriving>>8)
 	}
 }
 
@@ -135,8 +157,10 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 func (n *Node) receive(d decoder, from uint64, r *remote) error {
 	var batch []Message
 	var roster Roster
+	arriving := func(kind Kind, bytes int) { r.arriving.Store(uint64(bytes)<<8 | uint64(kind)) }
 	for {
-		m, err := d.decode()
+		m, err := d.decode(arriving)
+		r.endArrival(&m)
 		if err != nil {
 			return err
 		}
@@ -169,6 +193,7 @@ type sender struct {
 	to      uint64
 	service transport.Service
 	bell    wake.Bell
+	lost    func() // follows the end of each connection
 
 	mu    sync.Mutex
 	queue []Message
@@ -177,8 +202,8 @@ type sender struct {
 	end   context.CancelFunc // ends the present dial or connection
 }
 
-func (n *Node) startSender(ctx context.Context, to uint64, service transport.Service) *sender {
-	s := &sender{node: n, to: to, service: service, bell: wake.NewBell(), end: func() {}}
+func (n *Node) startSender(ctx context.Context, to uint64, service transport.Service, lost func()) *sender {
+	s := &sender{node: n, to: to, service: service, bell: wake.NewBell(), lost: lost, end: func() {}}
 	n.group.Go(func() { s.run(ctx) })
 	return s
 }
@@ -257,6 +282,7 @@ func (s *sender) connect(ctx context.Context, end context.CancelFunc) error {
 	if err != nil {
 		return err
 	}
+	defer s.lost()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	n.group.Go(func() { // nothing comes back, so this only notices the end
 		_, _ = conn.Read(make([]byte, 1))

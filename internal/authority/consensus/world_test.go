@@ -203,7 +203,7 @@ func (w *world) step() {
 		case p.data == nil:
 			s.core.Disconnected(p.from)
 		default:
-			m, err := decoder{bufio.NewReaderSize(bytes.NewReader(p.data), 16)}.decode()
+			m, err := decoder{bufio.NewReaderSize(bytes.NewReader(p.data), 16)}.decode(func(Kind, int) {})
 			w.must(err)
 			m.From = p.from
 			s.core.Step(m, s.now())

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/outlier"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -30,7 +31,8 @@ type doors struct {
 	links map[uint32]*doorLink
 	// renewals are the doors' connections for renewals, which get only results. They are numbered with the links.
 	renewals map[uint32]*doorLink
-	slow     []string // see judgeDoors
+	slow     []string    // see judgeDoors
+	carrying atomic.Bool // see tellOfCarrying
 }
 
 type doorLink struct {
@@ -161,6 +163,19 @@ func (d *doors) dropSilent() {
 		if l.silent.Add(1) == silentBeats && l.gateway != "" {
 			go l.conn.Close() // closing TLS may block, and the reader reports the end
 		}
+	}
+}
+
+// tellOfCarrying runs at each beat.
+func (r *Replica) tellOfCarrying() {
+	carrying := r.raft.Load().Leading && r.cfg.Net.Versions().Current() >= consensus.ArrivalsSince && r.node.Carrying()
+	if r.doors.carrying.Store(carrying); !carrying {
+		return
+	}
+	r.doors.mu.RLock()
+	defer r.doors.mu.RUnlock()
+	for _, l := range r.doors.links {
+		l.out.Send(wire.TypeCarrying, func(b []byte) []byte { return b })
 	}
 }
 

@@ -157,6 +157,7 @@ func Start(cfg Config) (*Replica, error) {
 			r.space.recheck.Ring()
 			r.controller.OnBeat()
 			r.doors.dropSilent()
+			r.tellOfCarrying()
 			r.judgeDoors()
 			r.balanceDoors()
 		})

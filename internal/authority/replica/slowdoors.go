@@ -14,6 +14,7 @@ func (r *Replica) judgeDoors() {
 	r.leader.mu.Lock()
 	backlogged := r.leader.lanes.Backlogged()
 	r.leader.mu.Unlock()
+	backlogged = backlogged || r.doors.carrying.Load()
 	s, d := r.raft.Load(), &r.doors
 	var gateways, servers []outlier.Speed
 	d.mu.RLock()

@@ -196,6 +196,8 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 			if err = wire.ParseMessage(body, shed); err == nil {
 				u.events.Shed(shed)
 			}
+		case wire.TypeCarrying:
+			u.carryingUntil.Store(u.beats.Load() + quietBeats)
 		case wire.TypeProbed:
 			if probe, timed := wire.ParseLinkProbe(body); timed {
 				l.lastTrip.Store(int64(u.cfg.Clock.Now()) - probe.SentAt)

@@ -67,7 +67,9 @@ type Upstream struct {
 	diskFull atomic.Bool
 	load     atomic.Uint64
 	pauses   pauses
-	blocked  atomic.Pointer[wire.Blocked]
+	// carryingUntil is the beat at which the leader's last TypeCarrying stops counting.
+	carryingUntil atomic.Int64
+	blocked       atomic.Pointer[wire.Blocked]
 	// appliedVersion is the highest that a leader's state has had, and barredKeys are those of the latest leader.
 	appliedVersion atomic.Uint32
 	barredKeys     atomic.Pointer[[]uint64]

@@ -58,6 +58,9 @@ func (u *Upstream) InTouch() bool {
 	return u.leader != nil && u.leader.alive()
 }
 
+// Carrying reports whether the leader's answers wait for a large entry that is still on its way to its followers.
+func (u *Upstream) Carrying() bool { return u.beats.Load() < u.carryingUntil.Load() }
+
 // DoorToSpare returns the leader's door if the followers can do without it, and otherwise "".
 func (u *Upstream) DoorToSpare() string {
 	defer u.mu.UnlockLow(u.mu.LockLow())

@@ -197,6 +197,7 @@ func (n *Network) Dial(ctx context.Context, to *pb.Member, svc Service) (net.Con
 
 // retransmitFor is how long a connection for Raft may go unacknowledged. It carries messages one way, so its sender may
 // hear the other end on another while this one is blocked. TCP would then take up to minutes to notice the repair.
+// A bulk connection has no such limit, which would also end one whose reader is busy with another stripe.
 const retransmitFor = 4 * time.Second
 
 func (n *Network) dialAddr(ctx context.Context, to *pb.Member, svc Service) (net.Conn, error) {
@@ -208,7 +209,7 @@ func (n *Network) dialAddr(ctx context.Context, to *pb.Member, svc Service) (net
 	if err != nil {
 		return nil, err
 	}
-	if svc == Raft || svc == RaftBulk {
+	if svc == Raft {
 		socket.LimitRetransmission(raw, retransmitFor)
 	}
 	raw = socket.Wrap(raw)

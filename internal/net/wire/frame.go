@@ -57,6 +57,7 @@ const (
 	TypeBundle                     // the leader's term u64, a log entry
 	TypeResults                    // bundle number u64, then a Status for each append, or pb.Responses
 	TypeShed                       // pb.Shed
+	TypeCarrying                   // empty: the leader's answers wait for a large entry, which is still on its way to its followers
 )
 
 // TypePeer and the types above it belong to the services that servers offer each other.

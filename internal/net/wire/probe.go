@@ -8,6 +8,7 @@ type Probed struct {
 	// HoldsAppends says that some of the connection's appends await the leader's answer.
 	HoldsAppends bool
 	// Receiving answers no probe. It says that a frame of the client's is still arriving, and any probe is behind it.
+	// It also comes before the answer to a probe while the leader's answers wait behind a large entry that is on its way.
 	Receiving bool
 }
 
