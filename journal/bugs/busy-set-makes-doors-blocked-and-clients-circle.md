@@ -16,7 +16,7 @@ Its share of a full link can need longer for one.
 
 ## Fix
 
-A node already tells a door that a large bundle is arriving. That now counts as progress for 2 s.
+A node already tells a door that a large bundle is arriving. That now counts as progress for 2 s, [within a bound](door-whose-link-to-a-set-crawls-keeps-its-clients.md).
 
 ## Cost
 

@@ -19,19 +19,9 @@ type blockage struct {
 	beats  int
 	stored uint64 // the pipeline's count at the last beat
 	// late says that the last bundle to be answered came too late to count, and idle for how many beats none has followed.
-	late bool
-	idle int
-	// arrivals is the sum of the links' counts, and quiet for how many beats it has not changed.
-	arrivals uint64
-	quiet    int
-}
-
-// isArriving reports whether a node has lately said that it is getting a bundle. On a full link that can take any time.
-func (b *blockage) isArriving(arrivals uint64) bool {
-	if b.quiet++; arrivals != b.arrivals {
-		b.arrivals, b.quiet = arrivals, 0
-	}
-	return arrivals != 0 && b.quiet < 2*beatsPerSecond
+	late     bool
+	idle     int
+	transfer transfer
 }
 
 // onBeat takes how the queue stands, and returns for how many beats it has been blocked.
@@ -78,7 +68,11 @@ func (q *queue) blockedFor(l *layout) int {
 			arrivals += n.Arrivals()
 		}
 	}
-	arriving := q.blockage.isArriving(arrivals)
+	size := 0
+	if b := q.pipeline.Oldest(); b != nil {
+		size = b.size
+	}
+	arriving := q.blockage.transfer.isOnItsWay(q.pipeline.Stored(), size, arrivals)
 	return q.blockage.onBeat(q.pipeline.Stored(), q.pipeline.Waiting() > 0 && !arriving, unanswered, connected)
 }
 

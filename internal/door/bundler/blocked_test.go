@@ -1,10 +1,15 @@
 package bundler
 
 import (
+	"io"
+	"net"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/remote"
+	"github.com/driftproof/driftproof/internal/testing/doortest"
 )
 
 func TestADoorWhoseBundlesAlwaysComeTooLateCountsAsBlocked(t *testing.T) {
@@ -56,9 +61,54 @@ func TestABacklogThatMovesIsNoBlockage(t *testing.T) {
 func TestABundleThatIsStillArrivingIsNoBlockage(t *testing.T) {
 	var b blockage
 	for beat := range 200 {
-		arriving := b.isArriving(uint64(1 + min(beat, 100)/10)) // the node says so once a second, and then no more
+		arriving := b.transfer.isOnItsWay(0, 4<<20, uint64(1+min(beat, 100)/10)) // the node says so once a second, and then no more
 		if blocked := b.onBeat(0, !arriving, true, true) >= wire.BlockedBeats; blocked && beat < 120 || !blocked && beat > 160 {
 			t.Fatalf("at beat %d, blocked is %v", beat, blocked)
+		}
+	}
+}
+
+func TestADoorWhoseLinkOnlyCrawlsIsBlockedOnceItsBundleHasHadItsTime(t *testing.T) {
+	s, servers := start(t)
+	server, outboxes := servers[1], make(chan *wire.Outbox, 64)
+	server.Network.Handle(transport.Bundles, func(conn net.Conn, _ uint64) {
+		outboxes <- wire.NewOutbox(conn, 1<<20)
+		_, _ = io.Copy(io.Discard, conn)
+	})
+	node := &pb.SetMember{Id: server.Member.GetId(), PeerAddr: server.Member.GetPeerAddr(), Incarnation: 1}
+	q, link, out := s.newQueue(1), s.link(node), <-outboxes
+	t.Cleanup(link.Close)
+	doortest.Until(t, "the link is up", link.Connected)
+	l := &layout{nodes: map[uint64]*nodeLink{node.GetId(): link}}
+	l.Owners = []wire.SetID{1}
+	q.setView(&pb.Layout_Set{Members: []*pb.SetMember{node}}, false)
+	q.send(&bundle{queue: q, size: 10 * leastRate})
+
+	for second := 1; second <= 15; second++ {
+		out.Send(remote.TypeArriving, func(b []byte) []byte { return b })
+		doortest.Until(t, "the door has heard the node", func() bool { return link.Arrivals() == uint64(second) })
+		beats := 0
+		for range beatsPerSecond {
+			beats = q.blockedFor(l)
+		}
+		if blocked := beats >= wire.BlockedBeats; blocked != (second >= 13) {
+			t.Fatalf("after %d s it has been blocked for %d beats", second, beats)
+		}
+	}
+}
+
+func TestBundlesThatAreAllSlowGetLongerButNotWithoutBound(t *testing.T) {
+	var way transfer
+	var arrivals uint64
+	for stored, want := range []int{10, 20, 40, 80, 80} {
+		excused := 0
+		for range 100 * beatsPerSecond {
+			if arrivals++; way.isOnItsWay(uint64(stored), 10*leastRate, arrivals) {
+				excused++
+			}
+		}
+		if got := (excused + beatsPerSecond/2) / beatsPerSecond; got != want {
+			t.Errorf("bundle %d had %d s, and not %d", stored, got, want)
 		}
 	}
 }
