@@ -50,6 +50,9 @@ func (f Folder) Put(ctx context.Context, name string, data *io.SectionReader) er
 	}
 	// An old leader and a new one may upload the same run at once, so each needs its own temporary file.
 	own := f.path(name) + "." + rand.Text()
+	if keepsExisting(ctx) {
+		own = disk.Candidate(f.path(name))
+	}
 	err := disk.Replace(f.FS, own, func(w io.Writer) error {
 		for {
 			if _, err := io.CopyN(w, data, chunkSize); errors.Is(err, io.EOF) {
@@ -63,7 +66,7 @@ func (f Folder) Put(ctx context.Context, name string, data *io.SectionReader) er
 		return errors.Join(ctx.Err(), f.FS.Remove(own))
 	} else if err == nil && keepsExisting(ctx) {
 		if err = disk.RenameNew(f.FS, own, f.path(name)); errors.Is(err, fs.ErrExist) {
-			err = f.FS.Remove(own)
+			err = nil
 		}
 	} else if err == nil {
 		err = f.FS.Rename(own, f.path(name))

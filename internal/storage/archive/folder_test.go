@@ -42,6 +42,54 @@ func TestPutNewInAFolderLeavesAnObjectThatComesAtTheLastMoment(t *testing.T) {
 	}
 }
 
+// linkless is a folder with no hard links, whose next rename to the name "run" waits for a rival.
+type linkless struct {
+	disk.FS
+	rival func()
+}
+
+func (l *linkless) Rename(from, to string) error {
+	if rival := l.rival; to == "run" && rival != nil {
+		l.rival = nil
+		rival()
+	}
+	return l.FS.Rename(from, to)
+}
+
+func TestPutNewReplacesNothingInAFolderWithNoHardLinks(t *testing.T) {
+	for _, rivalHasLinks := range []bool{false, true} {
+		dir := disk.Dir(t.TempDir())
+		var rivals disk.FS = dir
+		if rivalHasLinks {
+			rivals = disk.WriteOnce{Dir: dir}
+		}
+		a := New(Folder{FS: &linkless{dir, func() {
+			if err := New(Folder{FS: rivals}, clock.System{}).PutNew(t.Context(), "run", section([]byte("rival"))); err != nil {
+				t.Error(err)
+			}
+		}}}, clock.System{})
+		err := a.PutNew(t.Context(), "run", section([]byte("new")))
+		names, _ := dir.List(".")
+		if got, _ := disk.ReadFile(dir, "run"); err != nil || string(got) != "rival" || len(names) != 1 {
+			t.Errorf("the folder has %v, and the object holds %q (%v)", names, got, err)
+		}
+	}
+}
+
+func TestPutNewTriesAgainIfARivalOustsItAndDies(t *testing.T) {
+	dir := disk.Dir(t.TempDir())
+	a := New(Folder{FS: &linkless{dir, func() {
+		names, _ := dir.List(".")
+		if err := dir.Rename(names[0], disk.Candidate("run")); err != nil {
+			t.Error(err)
+		}
+	}}}, clock.System{})
+	err := a.PutNew(t.Context(), "run", section([]byte("new")))
+	if names, _ := dir.List("."); err != nil || len(names) != 1 || names[0] != "run" {
+		t.Errorf("the folder has %v (%v)", names, err)
+	}
+}
+
 // hanging is a share whose calls wait until back is closed.
 type hanging struct {
 	disk.FS
