@@ -56,9 +56,8 @@ type layout struct {
 	// stopped are the sets that the leader finds unable to take appends.
 	stopped []uint32
 	doubted []*nodeLink
-	// erasure is the index of the latest, of which the door has known since the beat erasureSeen.
-	erasure     uint64
-	erasureSeen int64
+	// erasure is the index of the latest.
+	erasure uint64
 }
 
 type nodeLink struct {
@@ -86,10 +85,7 @@ func (s *Bundler) OnTopology(t *pb.Topology) {
 	}
 	old := s.layout.Load()
 	next := &layout{Placement: sets.PlacementOf(t.GetLayout()), queues: slices.Clone(old.queues), nodes: map[uint64]*nodeLink{},
-		stopped: t.GetStoppedSets(), erasure: t.GetLayout().GetErasure(), erasureSeen: old.erasureSeen}
-	if next.erasure != old.erasure {
-		next.erasureSeen = s.beats.Load()
-	}
+		stopped: t.GetStoppedSets(), erasure: t.GetLayout().GetErasure()}
 	for id, set := range t.GetLayout().GetSets() {
 		if id == len(next.queues) {
 			next.queues = append(next.queues, s.newQueue(wire.SetID(id)))

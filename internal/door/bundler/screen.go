@@ -3,7 +3,6 @@ package bundler
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -11,24 +10,20 @@ import (
 )
 
 // A bundle is stored before apply finds an append to be a repeat. So an append that a paused door or the network has held
-// could put erased events on disk again. For a while after it learns of an erasure, a door therefore has a server screen each
-// bundle's heads first, and answers such appends without storing them.
-
-// waryBeats is that while. Beats do not count a pause. By its end, TCP's keep-alive has closed a connection whose path is dead.
-const waryBeats = int64(3 * time.Minute / wire.Beat)
+// could put erased events on disk again. Nothing bounds how long a proxy holds one. So once the cluster has had an erasure, a door
+// has a server screen each bundle's heads first, and answers such appends without storing them.
 
 // screeningVersion is the first whose servers screen.
 const screeningVersion = 4
 
 func (s *Bundler) screens() bool { return s.cfg.Net.Versions().Current() >= screeningVersion }
 
-// longPastErasure returns the latest erasure if an append that arrives now needs no screening, or else 0.
-func (s *Bundler) longPastErasure() uint64 {
-	l := s.layout.Load()
-	if s.screens() && s.beats.Load()-l.erasureSeen < waryBeats {
+// unscreenedErasure returns the latest erasure while the servers cannot screen, or else 0.
+func (s *Bundler) unscreenedErasure() uint64 {
+	if s.screens() {
 		return 0
 	}
-	return l.erasure
+	return s.layout.Load().erasure
 }
 
 // screenIfDue needs the pipeline's lock.

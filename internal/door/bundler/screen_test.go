@@ -3,6 +3,7 @@ package bundler
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -47,11 +48,16 @@ func TestALateAppendOfErasedEventsIsAnsweredAndNotStored(t *testing.T) {
 		t.Errorf("the statuses are %v, and the leader got %d bundles", got, len(servers[0].Bundles))
 	}
 
-	for range waryBeats {
+	for range time.Hour / wire.Beat {
 		s.OnBeat()
 	}
-	servers[0].Deaf.Store(true)
-	servers[1].Deaf.Store(true)
-	offer(kept + 2)
-	<-servers[0].Bundles // with no question first
+	offer(4)
+	select {
+	case <-servers[0].Bundles:
+		t.Error("an append that came an hour late was stored")
+	case got := <-answers:
+		if !bytes.Equal(got, []byte{byte(wire.Repeated)}) {
+			t.Errorf("an hour later, the statuses are %v", got)
+		}
+	}
 }
