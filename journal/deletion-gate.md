@@ -22,7 +22,7 @@ The check was meant for faulty memory. Its mistake was of a kind: a node destroy
 | Bundles, whose segments are then written over | `gate.go`, `dropBundles` | Their window is sealed, and apply refuses their names. The log drops only what it would also refuse to store | **Confirmed, and then dropped** |
 | Old segments, in an erasure | `gate.go`, `purgeFiles` | The erasure. Every later bundle has been read and written again | **A bundle that failed to read went too** |
 | A segment with no record, at a start | `bundlelog.Open` | None is needed, since it was read whole | **One that failed to read counted as empty** |
-| `abandoned`, and a set that the node has left | `gate.go`, `purgeFiles` and `removeRunsBefore` | The erasure, and a state that no longer lists the node | The same |
+| `abandoned`, and a set that the node has left | `gate.go`, `purgeFiles` and `removeLeftRuns` | The erasure, and a state that no longer lists the node | The same |
 | An object in the archive | `gate.go`, `deleteObject` | A committed run supersedes it, or its name is that of a broken upload | The same, judged up to a minute earlier |
 | An object, by an upload of the same name | `upload` | None is needed, since the name holds the checksum, and the file is verified first | The same |
 | Unfinished uploads | `endInArchive` | The erasure. They are no object yet | The same |

@@ -40,7 +40,7 @@ func ErasureWaits(e *pb.ErasureState, views []View, servers []*pb.Member, report
 		nodes[m.GetId()] = true
 	}
 	for _, id := range slices.Sorted(maps.Keys(nodes)) {
-		if wait := nodeWait(index, concerned, id, nodes[id], reports[id]); wait != "" {
+		if wait := cmp.Or(nodeWait(index, concerned, id, nodes[id], reports[id]), lostSetWait(views, reports[id])); wait != "" {
 			waits = append(waits, fmt.Sprintf("node %d: %s", id, wait))
 		}
 	}
@@ -58,6 +58,16 @@ func nodeWait(index uint64, views []View, id uint64, isServer bool, r Report) st
 	}
 	if isServer && r.GetLogErased() != index {
 		return "it is erasing its log and its snapshots"
+	}
+	return ""
+}
+
+// lostSetWait names a set that only entries which the log has lost had added. No ledger reaches its files, and they may be last copies.
+func lostSetWait(views []View, r Report) string {
+	for _, own := range r.GetSets() {
+		if !slices.ContainsFunc(views, func(v View) bool { return uint32(v.ID) == own.GetSet() }) {
+			return fmt.Sprintf("its folder \"sets/%d\" is of a history that was given up, and may hold erased events: stop the node, and move that folder off its disk or delete it", own.GetSet())
+		}
 	}
 	return ""
 }

@@ -31,6 +31,7 @@ func TestAnErasureTakesEveryNodeAndThenEachSetsArchive(t *testing.T) {
 		"a member's files":        func(r map[uint64]Report) { r[3].Sets[1].Erased = 7 },
 		"a set that is not open":  func(r map[uint64]Report) { r[3].Sets = r[3].Sets[:1] },
 		"a silent node":           func(r map[uint64]Report) { delete(r, 6) },
+		"a lost history's set":    func(r map[uint64]Report) { r[5].Sets = append(r[5].Sets, &pb.SetReport{Set: 3}) },
 		"a former member's files": func(r map[uint64]Report) { r[5].Sets = append(r[5].Sets, &pb.SetReport{Set: 1}) },
 	} {
 		reports := erased()

@@ -37,11 +37,14 @@ func (s *set) noneAbandoned(index uint64) error {
 	if err != nil {
 		return err
 	}
+	s.mu.Lock()
+	staleLedger := s.erasure.disowned // it may be the lost history's own
+	s.mu.Unlock()
 	cleanEnds, count := map[At]bool{}, 0
 	for _, r := range runs {
 		knewOfIt := slices.ContainsFunc(r.Cuts, func(c run.Cut) bool {
 			at := At{Index: c.Index, Digest: c.Digest}
-			return c.Index >= index && c.Digest != 0 && (cleanEnds[at] || s.hasCut(at))
+			return c.Index >= index && c.Digest != 0 && (cleanEnds[at] || !staleLedger && s.hasCut(at))
 		})
 		if knewOfIt && (endedSince || r.After >= index) {
 			cleanEnds[At{Index: r.Through, Digest: r.Digest}] = true

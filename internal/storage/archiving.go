@@ -32,8 +32,7 @@ type archiver struct {
 	unread unreadObjects
 	opened openedObjects
 	probe  lateProbe
-	// marked says that this process has seen the set's marker.
-	marked atomic.Bool
+	marker knownMarker
 	// firstHeld is the first run that this process has read back from a bucket with no marker.
 	firstHeld atomic.Pointer[run.Info]
 	// leads says that this node led the latest round.
@@ -52,6 +51,7 @@ const failedBlocksKept = 256
 
 func (ar *archiver) init(s *set) {
 	ar.set, ar.collector.late = s, map[string]bool{}
+	ar.marker.load(s.fs)
 	ar.failedBlocks, _ = lru.New[run.Info, int64](failedBlocksKept) // fails only for a size below 1
 }
 
@@ -266,7 +266,11 @@ func (ar *archiver) put(ctx context.Context, r catalog.Run) error {
 	if err := h.Verify(ctx, h.File); err != nil {
 		return err
 	}
-	return ar.set.node.archive.PutClaimed(ctx, ar.objectName(r.Info), io.NewSectionReader(ar.guardUpload(ctx, r, h.File), 0, r.Bytes))
+	store, name, data := ar.set.node.archive, ar.objectName(r.Info), io.NewSectionReader(ar.guardUpload(ctx, r, h.File), 0, r.Bytes)
+	if r.Events == 0 {
+		return store.PutClaimed(ctx, name, data)
+	}
+	return store.PutRevocable(ctx, name, data, func(note string) error { return ar.checkBegunHere(ctx, note) })
 }
 
 // collector is what the node that leads knows of the objects that are no longer needed.

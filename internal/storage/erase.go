@@ -3,7 +3,6 @@ package storage
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -45,6 +43,8 @@ type erasure struct {
 	// left says that the set has dropped this node, and leaving that the node is erasing its files. They need the set's lock.
 	left, leaving bool
 	leftAt        uint64
+	// disowned says that nothing can rely on the node's files any more, since it has taken no update in this incarnation. It needs that lock.
+	disowned bool
 	// strays need s.archiver.working.
 	strays []run.Info
 
@@ -234,47 +234,6 @@ func (s *set) purge(ctx context.Context, e *pb.ErasureState, below uint64, stays
 		s.erasure.ended.Store(index)
 	}
 	return err
-}
-
-// eraseLeft takes the state of a set that does not list this node. The node cannot learn which events are trimmed,
-// so it removes all that it has from before an erasure. The set's members have sealed that.
-//
-// The state may be old, and the node listed again since. That does no harm if nothing has relied on these files after it:
-// if it is no older than this process, and than all that the node has been sent. No update is taken meanwhile.
-func (s *set) eraseLeft(state *pb.SetState) {
-	e := state.GetErasure()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.erasure.leaving || !s.node.current(state.GetAsOf()) || state.GetAsOf() < s.chain.Known {
-		return
-	}
-	if s.erasure.follow(e, false); e.GetSealed() == 0 || s.erasure.ended.Load() == e.GetIndex() {
-		return
-	}
-	s.erasure.left, s.erasure.leaving, s.erasure.leftAt = true, true, state.GetAsOf()
-	go func() {
-		s.calls.RLock()
-		defer s.calls.RUnlock()
-		if s.ctx.Err() == nil {
-			_ = s.problems.report(erasingRuns, s.removeLeft(e, sets.Window{Number: state.GetSealedWindows(), Slack: state.GetSealedSlack()}.Oldest()))
-		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.erasure.leaving = false
-	}()
-}
-
-func (s *set) removeLeft(e *pb.ErasureState, below uint64) error {
-	for job := range s.jobs {
-		s.jobs[job].Lock()
-		defer s.jobs[job].Unlock()
-	}
-	defer s.runsChanged()
-	s.setFloor(below)
-	if err := s.removeRunsBefore(e.GetIndex()); err != nil {
-		return fmt.Errorf("this node has left the set: %w", err)
-	}
-	return s.purge(s.ctx, e, below, func(catalog.Run) bool { return false })
 }
 
 // NoteLogErased adds to the node's reports that an erasure has ended in its server's Raft log.

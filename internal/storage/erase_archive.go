@@ -32,6 +32,9 @@ func (ar *archiver) endInArchive(ctx context.Context, index uint64) error {
 		if err == nil {
 			names, err = ar.set.node.archive.List(ctx)
 		}
+		if err == nil {
+			err = ar.checkMarkerIn(names)
+		}
 	} else if len(archived) > 0 {
 		err = errNoArchive
 	}
@@ -42,7 +45,7 @@ func (ar *archiver) endInArchive(ctx context.Context, index uint64) error {
 		switch {
 		case !ours || !dirty(name) || err != nil:
 		case name != ar.objectName(info): // a broken upload, or one that must fail now
-			err = ar.set.deleteObject(ctx, name)
+			clean, err = false, ar.set.deleteObject(ctx, name) // it may have ended since the listing
 		case covered && (a.Info == info || ar.replaces(a.Info, info)):
 			clean = false
 		case (!covered || !a.Supersedes(info)) && ar.isOfThisHistory(info):

@@ -80,6 +80,45 @@ func TestAnErasureTakesTheBundlesOfALostHistory(t *testing.T) {
 	}
 }
 
+func TestANodeThatHasLeftASetErasesALostHistoryToo(t *testing.T) {
+	t.Parallel()
+	for _, restart := range []bool{false, true} {
+		h, mem := newHistory(4, 40), newMem(1)
+		n := newNode(t, h, mem, small)
+		h.grow(400)
+		n.seal()
+		secret, stored := []byte("an event that the next history stores again"), make(chan error, 1)
+		n.log.Append(wire.BundleName{Window: 1000, Door: 1, Count: 1}, wire.BundleSum(secret), secret, func(err error) { stored <- err })
+		if must(t, <-stored); restart {
+			n.shut()
+			n.open()
+		}
+		// The new history lists the node only in another set. It is shorter, and so its erasure has a low index.
+		runs := n.catalog.Runs()
+		asOf, e := runs[len(runs)-1].After, &pb.ErasureState{Index: runs[0].Through, BeganMs: 7, Cut: runs[0].Through, Sealed: runs[0].Through}
+		n.node.drawIncarnation()
+		tell := func() {
+			n.node.shown.Store(&shownAt{n.node.incarnation.Load(), asOf})
+			n.node.UpdateLedger(&pb.LedgerUpdate{After: e.Cut, Through: e.Cut,
+				State: &pb.SetState{Members: []*pb.SetMember{{Id: 99}}, Sealed: e.Cut, SealedWindows: 2, Erasure: e, AsOf: asOf}})
+		}
+		eventually(t, "it has ended or waits", func() bool {
+			tell()
+			return n.report().GetErased() == e.Index || strings.Contains(n.problem(), catalog.AbandonedDir)
+		})
+		if aside := n.setAside(); len(aside) != 1 || n.report().GetErased() == e.Index {
+			t.Fatalf("restart=%v: it has set aside %v of %v, and reports %v", restart, aside, n.catalog.Runs(), n.report())
+		}
+		must(t, mem.Remove(catalog.AbandonedDir+"/"+n.setAside()[0]))
+		eventually(t, "it has ended", func() bool { tell(); return n.report().GetErased() == e.Index })
+		for _, name := range mem.Files() {
+			if file, _ := disk.ReadFile(mem, name); bytes.Contains(file, secret) || strings.HasPrefix(name, catalog.Dir+"/") {
+				t.Errorf("restart=%v: %s still has events of the lost history", restart, name)
+			}
+		}
+	}
+}
+
 func TestAnErasureKeepsUnsealedBundlesFromBeforeARestart(t *testing.T) {
 	t.Parallel()
 	h := newHistory(1, 40)

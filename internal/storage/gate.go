@@ -133,11 +133,16 @@ func (s *set) removeReplaced(ctx context.Context, index uint64) error {
 	return err
 }
 
-// removeRunsBefore removes, for an erasure, the runs of a set that this node has left. The set's members have sealed them.
-func (s *set) removeRunsBefore(index uint64) error {
-	err := s.allowErasure(index)
-	for _, r := range s.catalog.Runs().Overlap(0, index) {
-		if err == nil {
+// removeLeftRuns removes, for an erasure, the runs of a set that this node has left, but for some later ones. The set's members have their events.
+// A run that reaches beyond the log is of a lost history and may be a last copy, so it is only set aside.
+func (s *set) removeLeftRuns(state *pb.SetState, later catalog.Runs) error {
+	err := s.allowErasure(state.GetErasure().GetIndex())
+	for _, r := range s.catalog.Runs() {
+		switch {
+		case err != nil || slices.Contains(later, r):
+		case r.Through > state.GetAsOf():
+			err = s.catalog.Abandon(r)
+		default:
 			err = s.catalog.Remove(r)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +15,8 @@ import (
 )
 
 // An erasure waits for the uploads of every member, but not for those of a node that was removed while it was paused.
-// Such a node stops by itself. Nothing can stop a request that it had all but sent, so the collector also looks for late objects.
+// So an upload shows in the archive before it asks a majority whether it may go on. Either it is refused, or the erasure finds it
+// and makes it fail. The collector still looks for late objects, since an earlier release uploads in one request.
 
 const (
 	// uploadGrant is how long an upload goes on after a majority has agreed to it.
@@ -54,6 +56,22 @@ func (g *guardedUpload) ReadAt(p []byte, offset int64) (int, error) {
 		g.askedAt.Store(&now)
 	}
 	return n, err
+}
+
+// checkBegunHere fails unless an upload that has yet to send any event has begun in the set's own bucket. No other takes its parts,
+// so none is left with events that an erasure cannot reach.
+func (ar *archiver) checkBegunHere(ctx context.Context, note string) error {
+	names, err := ar.set.node.archive.List(ctx)
+	if err != nil {
+		return err
+	} else if !slices.Contains(names, note) {
+		return errNotListed(note)
+	}
+	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
+	if len(archived) > 0 && !ar.listsMarker(names) && !ar.listsAny(names, signsAmong(archived)) {
+		return errOtherArchive
+	}
+	return ar.checkMarkerIn(names)
 }
 
 // deleteLateVersions deletes what a versioned bucket keeps of the late objects that the collector has deleted.

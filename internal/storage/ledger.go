@@ -97,7 +97,7 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 		}
 		s.restart(state)
 	}
-	s.term, s.fedAt = u.GetTerm(), now
+	s.term, s.fedAt, s.erasure.disowned = u.GetTerm(), now, false
 	if s.borrowed = u.GetLoan() != nil; !s.borrowed {
 		s.follower.follow(u)
 	}

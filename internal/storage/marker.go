@@ -2,53 +2,148 @@ package storage
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // A marker shows a bucket to be the set's archive even if it has lost its runs. Any one upload may land in a wrong bucket, so a marker
-// is two objects with one random name. The second is written only once the first has been listed in the right bucket, and so no other has both.
+// is two objects with one random number. The second is written only once the first has been listed in the right bucket, and so no other has both.
 // An operator, who can see which bucket it is, makes a marker of one object. See journal/bugs/stray-marker-and-run-make-a-wrong-bucket-pass.md.
+//
+// Each node keeps the number of the first marker that it sees on its disk. From then on it takes no bucket for the archive, and
+// vouches for none to a peer, that has neither that marker nor an operator's.
 
 const firstHalf, secondHalf = ".1", ".2"
+
+// markerFile has the number of the marker that the node knows.
+const markerFile = "archive-marker"
+
+// operatorsMarker stands for the marker that has no number.
+const operatorsMarker = 1
+
+// knownMarker is the marker of the bucket that this node takes for the archive.
+type knownMarker struct {
+	// number is 0 until the node has seen one, and saved is as in markerFile.
+	number, saved atomic.Uint64
+	saving        sync.Mutex
+}
+
+func (k *knownMarker) load(folder disk.FS) {
+	k.saved.Store(disk.ReadNumber(folder, markerFile))
+	k.number.Store(k.saved.Load())
+}
+
+// save may fail, since archiving must be able to free a full disk. Each later sight of the marker tries again.
+func (k *knownMarker) save(folder disk.FS) {
+	k.saving.Lock()
+	defer k.saving.Unlock()
+	if number := k.number.Load(); number != k.saved.Load() && disk.WriteNumber(folder, markerFile, number) == nil {
+		k.saved.Store(number)
+	}
+}
 
 // markerName is the name of an operator's marker, and begins those of the set's own.
 func (ar *archiver) markerName() string { return ar.objectPrefix() + "marker" }
 
+func (ar *archiver) markerHalves(number uint64) []string {
+	stem := fmt.Sprintf("%s.%d", ar.markerName(), number)
+	return []string{stem + firstHalf, stem + secondHalf}
+}
+
+// wholeMarkers returns the numbers of the set's own markers of which a listing has both halves.
+func (ar *archiver) wholeMarkers(names []string) (numbers []uint64) {
+	prefix := ar.markerName() + "."
+	for _, name := range names {
+		if rest, isMarker := strings.CutPrefix(name, prefix); isMarker && strings.HasSuffix(rest, firstHalf) {
+			number, err := strconv.ParseUint(strings.TrimSuffix(rest, firstHalf), 10, 64)
+			if err == nil && slices.Contains(names, ar.markerHalves(number)[1]) {
+				numbers = append(numbers, number)
+			}
+		}
+	}
+	return numbers
+}
+
+// listsMarker reports whether a listing has a marker that this node accepts. The node then knows that one.
 func (ar *archiver) listsMarker(names []string) bool {
-	own := ar.markerName()
-	return slices.ContainsFunc(names, func(name string) bool {
-		stem, isFirst := strings.CutSuffix(name, firstHalf)
-		return name == own || isFirst && strings.HasPrefix(stem, own+".") && slices.Contains(names, stem+secondHalf)
-	})
+	known, whole, byOperator := ar.marker.number.Load(), ar.wholeMarkers(names), slices.Contains(names, ar.markerName())
+	seen := known
+	switch {
+	case slices.Contains(whole, known):
+	case len(whole) > 0 && (known == 0 || byOperator):
+		seen = whole[0]
+	case byOperator:
+		seen = operatorsMarker
+	default:
+		return false
+	}
+	if !ar.marker.number.CompareAndSwap(known, seen) {
+		return ar.listsMarker(names)
+	}
+	ar.marker.save(ar.set.fs)
+	return true
+}
+
+// knowsMarker reports whether the archive is a bucket, and this node has seen its marker.
+func (ar *archiver) knowsMarker() bool {
+	return ar.marker.number.Load() != 0 && !ar.set.node.archive.IsFolder()
+}
+
+// checkMarkerIn fails if a listing is of another bucket than the one that this node knows.
+func (ar *archiver) checkMarkerIn(names []string) error {
+	if !ar.listsMarker(names) && ar.knowsMarker() {
+		return ar.errNoMarker()
+	}
+	return nil
+}
+
+// checkMarker is checkMarkerIn for the archive as it is now. It spares the listing if it can read the known marker.
+func (ar *archiver) checkMarker(ctx context.Context) error {
+	store, known := ar.set.node.archive, ar.marker.number.Load()
+	unread := func(name string) bool {
+		_, err := store.Reader(ctx, name, 1, false).ReadAt(make([]byte, 1), 0)
+		return err != nil
+	}
+	if store.IsFolder() || known > operatorsMarker && known == ar.marker.saved.Load() && !slices.ContainsFunc(ar.markerHalves(known), unread) {
+		return nil
+	}
+	names, err := store.List(ctx)
+	if err != nil {
+		return err
+	}
+	return ar.checkMarkerIn(names)
 }
 
 func (ar *archiver) errNoMarker() error {
 	return fmt.Errorf("the archive lacks the set's marker: check that it is the right one. If it is, create an object named %q under the cluster's id in it", ar.markerName())
 }
 
-// mark leaves a marker in a bucket that has just been found to hold a run, and to have no marker.
+// mark leaves a marker in a bucket that has just been found to hold a run, and to have no marker. It then has a majority see it.
 func (ar *archiver) mark(ctx context.Context, held run.Info) error {
-	if ar.marked.Load() || ar.set.node.archive.IsFolder() {
+	if ar.knowsMarker() || ar.set.node.archive.IsFolder() {
 		return nil
 	}
 	ar.firstHeld.CompareAndSwap(nil, &held)
-	stem, text := ar.markerName()+"."+rand.Text(), strings.NewReader("Driftproof keeps old runs here. Do not delete this object.\n")
-	for _, name := range []string{stem + firstHalf, stem + secondHalf} {
+	text := strings.NewReader("Driftproof keeps old runs here. Do not delete this object.\n")
+	for _, name := range ar.markerHalves(rand.Uint64() | 1<<63) { //nolint:gosec // it need only be new
 		if err := ar.set.node.archive.PutOnce(ctx, name, io.NewSectionReader(text, 0, text.Size())); err != nil {
 			return err
 		} else if err := ar.checkListed(ctx, held, name); err != nil {
 			return err
 		}
 	}
-	return nil
+	return ar.askMajorityToFind(ctx, held)
 }
 
 // checkFirstPlace keeps a set that has committed no run to the bucket in which this process has read its first one back.

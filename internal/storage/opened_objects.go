@@ -76,6 +76,9 @@ func (ar *archiver) openObjects() {
 		if slices.ContainsFunc(unopened, func(r catalog.Run) bool { return ar.unread.failure(r) != nil }) {
 			return
 		}
+		if len(unopened) > 0 && !ar.knowsMarker() {
+			_ = ar.checkMarker(s.ctx) // a new node learns it here, or else when it is next asked to find an object
+		}
 		tasks, failing := errgroup.WithContext(s.ctx)
 		tasks.SetLimit(opensAtOnce)
 		for _, r := range unopened {

@@ -28,21 +28,24 @@ func (ar *archiver) checkListed(ctx context.Context, info run.Info, also ...stri
 	}
 	for _, name := range append(also, ar.objectName(info)) {
 		if !slices.Contains(names, name) {
-			return fmt.Errorf("the archive does not list %s: check that it is the right one, and is mounted", name)
+			return errNotListed(name)
 		}
 	}
 	if ar.set.node.archive.IsFolder() {
 		return nil // the listing was of the cluster's own folder
 	} else if ar.listsMarker(names) {
-		ar.marked.Store(true)
 		return nil
 	}
 	signs := signsAmong(archived)
 	others := slices.DeleteFunc(slices.Clone(signs), func(a catalog.Run) bool { return info.Supersedes(a.Info) })
-	if len(signs) > 0 && (ar.marked.Load() || !ar.listsAny(names, signs) || !ar.listsAll(names, others)) {
+	if ar.knowsMarker() || len(signs) > 0 && (!ar.listsAny(names, signs) || !ar.listsAll(names, others)) {
 		return ar.errNoMarker()
 	}
 	return nil
+}
+
+func errNotListed(name string) error {
+	return fmt.Errorf("the archive does not list %s: check that it is the right one, and is mounted", name)
 }
 
 // claimArchive has a node with no peers, which can ask nobody whether they see its uploads, make sure of the archive before the first.
@@ -76,7 +79,7 @@ func (ar *archiver) checkDestination(ctx context.Context, r catalog.Run) error {
 	return err
 }
 
-// checkSameArchive fails unless the archive is shared, and holds one of the cluster's committed runs, if there are any.
+// checkSameArchive fails unless the archive is shared, has any marker that this node knows, and holds one of the cluster's committed runs, if there are any.
 func (ar *archiver) checkSameArchive(ctx context.Context, archived catalog.Runs) error {
 	signs := signsAmong(archived)
 	if len(signs) > 0 && ar.find(ctx, signs[len(signs)-1].Info) != nil || len(signs) == 0 && len(ar.otherSets) > 0 {
@@ -85,6 +88,9 @@ func (ar *archiver) checkSameArchive(ctx context.Context, archived catalog.Runs)
 		} else if !ar.listsAny(names, signs) && !slices.ContainsFunc(ar.otherSets, func(name string) bool { return slices.Contains(names, name) }) {
 			return errOtherArchive
 		}
+	}
+	if err := ar.checkMarker(ctx); err != nil {
+		return err
 	}
 	return ar.checkShared(ctx)
 }
@@ -102,7 +108,7 @@ func (ar *archiver) listOwnArchive(ctx context.Context, archived catalog.Runs) (
 	case ar.listsMarker(names):
 	case !ar.listsAny(names, signsAmong(archived)):
 		err = fmt.Errorf("%w. If all of it is lost, create an object named %q under the cluster's id in it", errOtherArchive, ar.markerName())
-	case ar.marked.Load(): // those runs may be uploads that went astray
+	case ar.knowsMarker(): // those runs may be uploads that went astray
 		err = ar.errNoMarker()
 	}
 	if err != nil {

@@ -118,6 +118,14 @@ func (ar *archiver) find(ctx context.Context, info run.Info) error {
 	return err
 }
 
+// findForPeer is find, but only in the archive that this node knows for the set's own.
+func (ar *archiver) findForPeer(ctx context.Context, info run.Info) error {
+	if err := ar.find(ctx, info); err != nil {
+		return err
+	}
+	return ar.checkMarker(ctx)
+}
+
 // errUnsound marks an object that this node could not read whole, for whatever reason.
 var errUnsound = errors.New("the archive's copy does not read back")
 

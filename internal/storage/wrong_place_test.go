@@ -207,6 +207,7 @@ func TestAStrayMarkerAndAStrayRunDoNotMakeABucketTheArchive(t *testing.T) {
 				must(t, proper.Remove(name))
 			}
 		}
+		must(t, n.fs.Remove(markerFile))
 		for _, before := range []func(string) error{astray(store, wrong, nth, isMarker), astray(store, wrong, 1, objectHasEvents), astray(store, wrong, 1, objectHasEvents)} {
 			n.shut()
 			n.open()
@@ -240,4 +241,79 @@ func TestABucketThatIsSwappedInAtTheFirstMarkerTakesNoRun(t *testing.T) {
 	store.swap(proper)
 	must(t, n.tryArchive(r, true))
 	n.check()
+}
+
+// withoutMarkers returns a bucket that has a stray copy of every run of another.
+func withoutMarkers(t *testing.T, proper *disk.Mem) *disk.Mem {
+	wrong := proper.Clone()
+	for _, name := range wrong.Files() {
+		if isMarker(name) {
+			must(t, wrong.Remove(name))
+		}
+	}
+	return wrong
+}
+
+func TestABucketWithAStrayCopyOfEveryRunIsNotTheArchive(t *testing.T) {
+	t.Parallel()
+	for name, forget := range map[string]func(*node){
+		"after a restart":                    func(*node) {},
+		"to a leader that never knew it":     func(n *node) { _ = n.fs.Remove(markerFile) },
+		"with a marker that nobody has seen": nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, proper, r := newHistory(1, 40), newMem(9), new(record)
+			store := &volume{mem: proper}
+			nodes := setWith(t, h, store, store)
+			n := nodes[0]
+			must(t, n.tryArchive(r, true))
+			wrong := withoutMarkers(t, proper)
+			for i, n := range nodes {
+				if n.shut(); i == 0 && forget != nil {
+					forget(n)
+				}
+			}
+			if forget == nil {
+				for _, half := range n.archiver.markerHalves(1 << 63) {
+					must(t, archive.Folder{FS: wrong}.Put(t.Context(), half, io.NewSectionReader(strings.NewReader("x"), 0, 1)))
+				}
+			}
+			store.swap(wrong)
+			for _, n := range nodes {
+				n.open()
+			}
+			h.grow(400)
+			n.settle()
+			committed := slices.Clone(r.runs)
+			if err := n.tryArchive(r, true); err == nil || !slices.Equal(r.runs, committed) || store.uploads != len(committed) {
+				t.Fatalf("%d runs were in the right bucket, %d are uploaded and %d committed (%v)", len(committed), store.uploads, len(r.runs), err)
+			}
+			if n.archiver.endInArchive(t.Context(), 1) == nil {
+				t.Error("an erasure ended in the wrong bucket")
+			}
+			store.swap(proper)
+			must(t, n.tryArchive(r, true))
+			n.check()
+		})
+	}
+}
+
+func TestAnOperatorsMarkerMovesTheArchiveForGood(t *testing.T) {
+	t.Parallel()
+	h, first, r := newHistory(1, 40), newMem(9), new(record)
+	store := &volume{mem: first}
+	n := setWith(t, h, store)[0]
+	must(t, n.tryArchive(r, true))
+	second := withoutMarkers(t, first)
+	must(t, disk.Replace(second, n.archiver.markerName(), func(io.Writer) error { return nil }))
+	for _, bucket := range []*disk.Mem{second, first} {
+		store.swap(bucket)
+		n.shut()
+		n.open()
+		h.grow(400)
+		n.settle()
+		if err := n.tryArchive(r, true); (err == nil) != (bucket == second) {
+			t.Errorf("in the operator's bucket: %v, archiving gave %v", bucket == second, err)
+		}
+	}
 }

@@ -18,7 +18,7 @@ The erasure [waits for the operator](erasure-deletes-other-streams-abandoned-eve
 
 Of the bundles that were stored before the node's start, or before its ledger went back, it keeps only those that a verdict names. Their receipts are void, so a current ledger has every verdict that relied on them. Marking the segments would have changed their format.
 
-A node that has left the set has no ledger, and still goes by the numbers alone.
+A node that has left the set has no ledger, and needed [a fix of its own](left-set-keeps-a-lost-historys-events.md).
 
 ## Cost
 

@@ -16,7 +16,7 @@ An erasure rules out late uploads by waiting for each member, and a removed node
 
 An upload gets a run's bytes only while a majority of the set has said, within half a second on the boot clock, that it knows of no erasure which forbids that run. This covers every try and every part, and a run that is put back.
 
-No fence can stop a request whose last bytes have been read, since the store knows nothing of the cluster's members. So after any erasure the collector also lists the archive every minute. It deletes a late object that a committed run supersedes, and then its old versions. A late object that nothing supersedes stays until the next erasure, because it cannot be told from a later leader's upload.
+[A later fix](late-or-stray-upload-keeps-erased-events.md) also stops a request whose last bytes have been read. This one could not, since the store knows nothing of the cluster's members. So after any erasure the collector also lists the archive every minute. It deletes a late object that a committed run supersedes, and then its old versions. A late object that nothing supersedes stays until the next erasure, because it cannot be told from a later leader's upload.
 
 ## Cost
 

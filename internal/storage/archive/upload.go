@@ -64,9 +64,20 @@ func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) 
 	defer a.Forget()
 	b, inParts := a.bucket.(multipart)
 	if inParts && data.Size() > partSize {
-		return a.putInParts(ctx, b, name, data)
+		return a.putInParts(ctx, b, name, data, func(string) error { return nil })
 	}
 	return a.putWhole(ctx, name, quickTries, data)
+}
+
+// PutRevocable is PutClaimed, but listings show the upload before any of data is read, and it fails if what they show is deleted.
+// In a folder that is its temporary file. In a bucket it goes in parts whatever its size, and only if begun accepts its note.
+func (a *Archive) PutRevocable(ctx context.Context, name string, data *io.SectionReader, begun func(note string) error) error {
+	b, inParts := a.bucket.(multipart)
+	if !inParts {
+		return a.PutClaimed(ctx, name, data)
+	}
+	defer a.Forget()
+	return a.putInParts(ctx, b, name, data, begun)
 }
 
 // PutOnce uploads a small object in one request, which it does not repeat. So the object cannot land in two places.
@@ -92,7 +103,7 @@ func (a *Archive) PutNew(ctx context.Context, name string, data *io.SectionReade
 	return nil
 }
 
-func (a *Archive) putInParts(ctx context.Context, b multipart, name string, data *io.SectionReader) error {
+func (a *Archive) putInParts(ctx context.Context, b multipart, name string, data *io.SectionReader, begun func(note string) error) error {
 	note := name + "." + rand.Text() + noteExt
 	var upload string
 	err := a.call(ctx, "beginning to write "+name, patientTries, callTimeout, func(ctx context.Context) (err error) {
@@ -104,7 +115,10 @@ func (a *Archive) putInParts(ctx context.Context, b multipart, name string, data
 	if err != nil {
 		return err
 	}
-	tags, err := a.sendParts(ctx, b, name, upload, data)
+	var tags []string
+	if err = begun(note); err == nil {
+		tags, err = a.sendParts(ctx, b, name, upload, data)
+	}
 	if err == nil {
 		err = a.call(ctx, "joining the parts of "+name, patientTries, uploadTimeout(data.Size()), func(ctx context.Context) error {
 			err := b.joinParts(ctx, name, upload, tags)
