@@ -270,7 +270,7 @@ type Loss struct {
 	// Streams counts them. Lost has the first 1,000, each with the number from which it is whole.
 	Streams int
 	Lost    []Missed
-	// TrimmedStreams counts those that are trimmed, and so lose their earlier events too. The others only get gaps.
+	// TrimmedStreams counts those that are trimmed, since no event before the lost ones can be read. The others get gaps.
 	// Trimmed has the first 1,000, each with its new first number. They come first in Lost.
 	TrimmedStreams int
 	Trimmed        []Missed
@@ -284,9 +284,9 @@ func (a Admin) FindLoss(ctx context.Context) (Loss, error) {
 	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_FIND_LOSS)
 }
 
-// AcceptLoss gives up the events that are gone from every disk of their set, so that the set goes on. They usually leave a gap, at which
-// a read ends with a TrimmedError. The streams in Loss.Trimmed are trimmed instead, which deletes any earlier
-// events too. It fails with ErrRefused if it would give up more than this leader's last
+// AcceptLoss gives up the events that are gone from every disk of their set, so that the set goes on. They leave a gap, at which
+// a read ends with a TrimmedError, unless their stream is in Loss.Trimmed. It fails with ErrRefused if it would have to delete
+// an event that can be read, as FindLoss then does, or give up more than this leader's last
 // FindLoss has listed. If it fails, call FindLoss and then AcceptLoss again.
 func (a Admin) AcceptLoss(ctx context.Context) (Loss, error) {
 	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,28 +81,92 @@ func TestALostBundleCostsItsStreamsNoEarlierEvent(t *testing.T) {
 	}
 }
 
-// wantGroupToPassGaps requires that a group which has read nothing stops at the gaps, until it is told to skip what is gone so far.
-func (c *historyCluster) wantGroupToPassGaps(group string) {
-	admin := c.client.Admin()
-	c.check(admin.PutGroup(c.ctx, driftproof.Group{Name: group, Shares: 1}))
-	readAll := func() (failure error) {
-		ctx, stop := context.WithCancel(c.ctx)
-		defer stop()
-		_ = c.client.Consume(ctx, group, func(share *driftproof.Share) error { // it ends with ctx
-			for page, err := range share.Pages(driftproof.PageOptions{}) {
-				if ctx.Err() == nil && (err != nil || page.CaughtUp) {
-					failure = err
+// A vouch may leave new gaps, and the state cannot tell those from the ones that a group was to skip.
+func TestASkipOfAGapOutlastsAChangeOfLeaderButNoVouch(t *testing.T) {
+	c := unmergedSet(t)
+	c.writeRun(10, "*-80e-*")
+	c.check(c.write(10))
+	c.loseFolders("bundles")
+	c.acceptGaps()
+	for _, group := range []string{"group", "idle"} {
+		c.wantGroupToStopAtGaps(group)
+		c.check(c.client.Admin().SkipTrimmed(c.ctx, group, false))
+	}
+	for _, n := range c.layout.Servers {
+		c.stop(n)
+		c.start(n)
+		c.awaitHealth()
+	}
+	c.wantGroupToGoOn("group")
+
+	for _, n := range c.layout.Servers {
+		c.stop(n)
+	}
+	for _, n := range c.layout.Servers[1:] {
+		c.check(errors.Join(os.RemoveAll(n.Dir), os.RemoveAll(n.WitnessDir)))
+	}
+	for _, n := range c.layout.Servers[:2] {
+		c.start(n)
+	}
+	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+	c.until("an empty disk is vouched for", func() bool { return c.client.Admin().Vouch(c.ctx, 2) == nil })
+	c.wantGroupToStopAtGaps("idle")
+}
+
+// consume gives a group's pages to take, until it has caught up or failed.
+func (c *historyCluster) consume(group string, o driftproof.PageOptions, take func(driftproof.FeedPage, error)) {
+	c.t.Helper()
+	ctx, stop := context.WithCancel(c.ctx)
+	defer stop()
+	ended := false
+	err := c.client.Consume(ctx, group, func(share *driftproof.Share) error {
+		for page, err := range share.Pages(o) {
+			if ctx.Err() == nil {
+				if take(page, err); err != nil || page.CaughtUp {
+					ended = true
 					stop()
 				}
 			}
-			return nil
-		})
-		return failure
+		}
+		return nil
+	})
+	if !ended {
+		c.t.Fatalf("the group %s has neither caught up nor failed: %v", group, err)
 	}
-	if _, stopped := errors.AsType[*driftproof.TrimmedError](readAll()); !stopped {
-		c.t.Fatal("the group did not stop at the gaps")
+}
+
+// wantGroupToStopAtGaps requires that a group which has read nothing stops at the gaps.
+func (c *historyCluster) wantGroupToStopAtGaps(group string) {
+	c.t.Helper()
+	c.check(c.client.Admin().PutGroup(c.ctx, driftproof.Group{Name: group, Shares: 1}))
+	var failure error
+	c.consume(group, driftproof.PageOptions{}, func(_ driftproof.FeedPage, err error) { failure = err })
+	if _, stopped := errors.AsType[*driftproof.TrimmedError](failure); !stopped {
+		c.t.Fatalf("the group did not stop at the gaps: %v", failure)
 	}
-	c.check(admin.SkipTrimmed(c.ctx, group, false))
+}
+
+// wantGroupToGoOn requires that a group is told of what it skips, and gets to each stream's end.
+func (c *historyCluster) wantGroupToGoOn(group string) {
+	c.t.Helper()
 	c.check(c.write(1))
-	c.check(readAll())
+	var failure error
+	missed, next := 0, map[string]driftproof.Seq{}
+	c.consume(group, driftproof.PageOptions{}, func(page driftproof.FeedPage, err error) {
+		failure, missed = err, missed+len(page.Missed)
+		for _, e := range page.Events {
+			next[e.Shard] = e.Seq + 1
+		}
+	})
+	if c.check(failure); missed == 0 || slices.ContainsFunc(c.leases, func(l *driftproof.Lease) bool { return next[l.Shard()] != l.Next() }) {
+		c.t.Fatalf("the group was told of %d gaps, and got as far as %v", missed, next)
+	}
+}
+
+// wantGroupToPassGaps requires that a group stops at the gaps, until it is told to skip what is gone so far.
+func (c *historyCluster) wantGroupToPassGaps(group string) {
+	c.t.Helper()
+	c.wantGroupToStopAtGaps(group)
+	c.check(c.client.Admin().SkipTrimmed(c.ctx, group, false))
+	c.wantGroupToGoOn(group)
 }

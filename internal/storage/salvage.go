@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ type Holding struct {
 	// Listed says that the run was not read, so that Object and Spans say nothing.
 	Listed bool
 	Object ObjectState
-	// Spans have only their Shard, First, End, Trimmed and Gap.
+	// Spans have only their Shard, First, End, Trimmed and Gap. A stand-in's gap also has its LastIndex.
 	Spans []run.Span
 }
 
@@ -301,7 +302,7 @@ func (m *marks) Next() bool {
 
 func (m *marks) Span() run.Span {
 	span := m.Spans[m.taken-1]
-	span.LastIndex, span.Trimmed = m.Through, true
+	span.LastIndex, span.Trimmed = cmp.Or(span.LastIndex, m.Through), true
 	return span
 }
 
@@ -320,6 +321,9 @@ func appendHolding(b []byte, h Holding) []byte {
 	b = varint.Append(b, h.After, h.Through, h.AfterDigest, h.Digest, uint64(h.Level), uint64(h.Sum), bit(h.Bundle), bit(h.Listed), uint64(h.Object))
 	for _, span := range h.Spans {
 		b = varint.Append(b, uint64(span.Shard), uint64(span.First), uint64(span.End), bit(span.Trimmed)+bit(span.Gap))
+		if span.Gap {
+			b = varint.Append(b, span.LastIndex)
+		}
 	}
 	return b
 }
@@ -330,7 +334,9 @@ func parseHolding(b []byte) (h Holding, _ error) {
 	h.Sum, h.Bundle, h.Listed, h.Object = uint32(r.Next()), r.Next() == 1, r.Next() == 1, ObjectState(r.Next())
 	for len(r.Rest) > 0 && !r.Bad {
 		span, kind := run.Span{Shard: wire.ShardID(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next())}, r.Next()
-		span.Trimmed, span.Gap = kind > 0, kind > 1
+		if span.Trimmed, span.Gap = kind > 0, kind > 1; span.Gap {
+			span.LastIndex = r.Next()
+		}
 		h.Spans = append(h.Spans, span)
 	}
 	if r.Bad {

@@ -22,7 +22,7 @@ A run can have a **gap span**: a trimmed span that says nothing of earlier event
 
 Nobody knows which of several lost pieces held which numbers. A chain of backups that has some of those pieces may therefore not fit the gap, and the next backup then begins a new chain. At first it also did so if a backup taken at the same time ended inside one of its runs, which the simulation found with seed 5179.
 
-A stream is still trimmed if it has no readable event before the lost ones, which deletes nothing. It also is at version 3, in runs of the first release, if the lost pieces are of several sets, and past the limits in `salvage_gaps.go`.
+A stream is still trimmed if it has no readable event before the lost ones, which deletes nothing. Where no gap can be left, the command [is now refused](lost-run-of-a-moved-stream-deletes-its-earlier-events.md).
 
 ## Cost
 

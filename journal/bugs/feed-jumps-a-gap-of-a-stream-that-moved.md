@@ -16,13 +16,17 @@ A round of the feed relies on a stream being in one set. `survey.mark` makes the
 
 ## Fix
 
-It is still open, and no fix has been tried. The lead is to leave out a piece unless the stream belonged to that set at
-its index.
+Gaps and the marks of trims go only into pieces [during which the stream was in that
+set](lost-run-of-a-moved-stream-deletes-its-earlier-events.md).
+
+It was also suspected that a resumed feed does not report a gap that has since been trimmed. Neither a reading of the
+code nor a test has shown that, for a lost run or lost bundles, before or after the space is freed.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 
-The expected failure `repairs/feed-jumps-a-gap-of-a-stream-that-moved`.
+`TestAFeedReportsTheGapOfAStreamThatMovedBeforeItGoesOn` and `TestAResumedFeedReportsAGapThatHasSinceBeenTrimmed` in
+`internal/server`.

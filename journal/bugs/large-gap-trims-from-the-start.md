@@ -16,7 +16,7 @@ Each lost number's mark was an append of its own, and all went into one bundle's
 
 Up to 4,096 marks share an append, so a stand-in holds over six million. Those that do not fit go into the window's earlier lost bundles. The last bundle always gets a mark, so that every feed meets the gap. A loss of 7,000,000 events left a gap on real processes.
 
-A stream is still trimmed if the lost bundles that may have held its events have no room left. The dry run does not say which streams get a gap.
+If the lost bundles that may have held its events have no room left, the command [is refused](lost-run-of-a-moved-stream-deletes-its-earlier-events.md).
 
 ## Cost
 

@@ -15,13 +15,14 @@ leader](old-skip-lets-a-group-pass-a-later-loss.md).
 
 ## Fix
 
-It is still open, and no fix has been tried. The lead is to count only a leader whose term has leapt, as it does at a
-vouch.
+The state keeps the term of its last entry. A new leader counts only if its term has leapt, as at a vouch, or has gone
+back, as at a restore.
 
 ## Cost
 
-None yet.
+One more number in the state of version 4. If every server goes back to an earlier disk and loses its witness, nothing
+shows a break in the log. A group's skip from before then covers the gaps that this leaves, though it is still told of them.
 
 ## Test
 
-The expected failure `repairs/leader-change-undoes-a-skip-of-a-gap`.
+`TestASkipOfAGapOutlastsAChangeOfLeaderButNoVouch` in `internal/server`.

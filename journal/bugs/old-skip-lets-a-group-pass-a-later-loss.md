@@ -22,8 +22,8 @@ the two.
 
 ## Cost
 
-One more number in the state of version 4. If the leader changes between a skip and the moment at which a share reaches
-the gap, the group stops once more and needs another skip.
+One more number in the state of version 4. At first [any change of leader undid a
+skip](leader-change-undoes-a-skip-of-a-gap.md).
 
 ## Test
 

@@ -15,6 +15,10 @@ const vouchWait = 500 * time.Millisecond
 // termLeap is more terms than a history that is given up can have gone through.
 const termLeap = 1 << 20
 
+// Leapt reports whether a vouch, or a restore, may lie between the terms of two consecutive entries. The entry before a
+// vouch may be of a somewhat later term than the one from which the vouch leapt.
+func Leapt(from, to uint64) bool { return to < from || to-from >= termLeap/2 }
+
 // vouch lets a recovery end without the servers that do not answer, and in spite of lost writes. It gives up
 // nothing that another disk still has: the server first copies the freshest log that it has heard of.
 // Otherwise a majority of vouched servers could elect one of themselves, and overwrite that log.

@@ -21,8 +21,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// History that is gone from every disk of its set leaves holes in streams. Accepting the loss marks each as a gap where that
-// spares earlier events, and otherwise trims the stream through it. Only then do the nodes store stand-ins, with which they go on.
+// History that is gone from every disk of its set leaves holes in streams. Accepting the loss trims a stream through those before
+// which nothing can be read, and marks the others as gaps. Only then do the nodes store stand-ins, with which they go on.
 // See journal/accepting-a-loss.md.
 
 const (
@@ -40,12 +40,12 @@ type lostPiece struct {
 }
 
 // heldStretch is consecutive events of a stream that some node of a set has. The first is in the piece `in`,
-// and the last in one that begins after the log index `last` and ends at `through`.
+// and the last in the piece `out`, after the log index `last`.
 type heldStretch struct {
-	first, end    wire.Seq
-	in            run.Extent
-	last, through uint64
-	set           wire.SetID
+	first, end wire.Seq
+	in, out    run.Extent
+	last       uint64
+	set        wire.SetID
 }
 
 // survey is what all nodes hold, as against one state.
@@ -81,6 +81,8 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	plan := c.planLoss(ctx, found)
 	answer, trims := plan.describe(c.nameOf), new(pb.TrimMany)
 	if err := c.checkRewrites(found, plan); err != nil {
+		return nil, err
+	} else if err := plan.checkSpares(c.nameOf, found.mayLeaveGaps); err != nil {
 		return nil, err
 	} else if dryRun {
 		c.listedLoss.Store(plan)
@@ -141,20 +143,47 @@ func (c *Controller) planLoss(ctx context.Context, found *survey) *lossPlan {
 	plan := &lossPlan{streams: map[wire.ShardID]streamLoss{}, absent: found.absent}
 	inRuns := found.leaveGapsInRuns()
 	for id := range wire.ShardID(len(found.ends)) {
-		first, afterGaps := c.server.FirstKept(id), wire.Seq(0)
+		if whole, _ := found.lastStretch(id); whole.first <= 1 && found.holes[id] == 0 {
+			continue
+		}
+		first, stream, afterGaps := c.server.FirstKept(id), c.lostStream(ctx, found, id), wire.Seq(0)
 		if found.holes[id] != 0 {
-			if afterGaps = max(inRuns[id], found.leaveGaps(id, c.holders(id), first)); afterGaps != 0 {
+			if afterGaps = max(inRuns[id], found.leaveGaps(stream, first)); afterGaps != 0 {
 				whole, _ := found.lastStretch(id)
 				found.holes[id] = max(whole.first, found.gone[id])
 			}
 		}
-		if before := max(c.markGap(ctx, found, id), found.holes[id]); before > first {
+		if before := max(found.markTrim(stream), found.holes[id]); before > first {
 			plan.streams[id] = streamLoss{max(before, afterGaps), before}
+			if found.readsBefore(id, first) {
+				plan.unspared = append(plan.unspared, id)
+			}
 		} else if afterGaps > first {
 			plan.streams[id] = streamLoss{whole: afterGaps}
 		}
 	}
 	return plan
+}
+
+// readsBefore reports whether some node can read a kept event of a stream before the last hole that has not become a gap.
+func (v *survey) readsBefore(id wire.ShardID, firstKept wire.Seq) bool {
+	whole, _ := v.lastStretch(id)
+	lowest := v.readable.lowest[id]
+	return lowest != 0 && max(lowest, firstKept) < max(whole.first, v.gone[id])
+}
+
+func (c *Controller) lostStream(ctx context.Context, v *survey, id wire.ShardID) lostStream {
+	m, _ := c.server.RLock()
+	defer c.server.RUnlock()
+	return lostStream{id, m.Stays(id), func(set wire.SetID, in run.Extent, seq wire.Seq) (index uint64) {
+		_ = c.Nodes.Ask(ctx, v.sources[set], false, func(h storage.History) error {
+			return h.Read(ctx, storage.At{Index: in.Through, Digest: in.Digest}, id, seq, seq+1, in.Through, func(e storage.Event) bool {
+				index = e.Index
+				return false
+			})
+		})
+		return index
+	}}
 }
 
 func (c *Controller) nameOf(id wire.ShardID) string {
@@ -309,14 +338,17 @@ func (v *survey) add(set wire.SetID, h storage.Holding) {
 		if int(span.Shard) >= len(v.ends) || span.First >= v.ends[span.Shard] {
 			continue // it is newer than the state
 		}
-		joined := heldStretch{span.First, span.End, h.Extent, h.After, h.Through, set}
+		joined := heldStretch{span.First, span.End, h.Extent, h.Extent, h.After, set}
 		apart := slices.DeleteFunc(v.held[span.Shard], func(o heldStretch) bool {
 			if o.set != set || o.end < span.First || span.End < o.first {
 				return false
 			} else if o.first < joined.first {
 				joined.first, joined.in = o.first, o.in
 			}
-			joined.end, joined.last, joined.through = max(joined.end, o.end), max(joined.last, o.last), max(joined.through, o.through)
+			if o.end > joined.end {
+				joined.end, joined.out = o.end, o.out
+			}
+			joined.last = max(joined.last, o.last)
 			return true
 		})
 		v.held[span.Shard] = append(apart, joined)
@@ -351,35 +383,26 @@ func (v *survey) findLost(src query.Source, runs []run.Extent, bundles map[uint6
 	}
 }
 
-// markGap returns the number from which a stream is whole, or 0 if no lost piece can have held any of it. In each set that may
-// have held it, it marks the last lost piece before that event, so that a feed learns of the gap before it goes on.
-func (c *Controller) markGap(ctx context.Context, v *survey, id wire.ShardID) (before wire.Seq) {
-	whole, index := v.lastStretch(id)
-	if whole.first <= 1 {
+// markTrim returns the number from which a stream is whole, or 0 if no lost piece can have held any of it. In each set that may
+// have held it, it marks the last lost piece before that event, so that a feed learns of the trim before it goes on.
+func (v *survey) markTrim(s lostStream) (before wire.Seq) {
+	whole, index := v.lastStretch(s.id)
+	if whole.first <= 1 || len(v.lost) == 0 {
 		return 0
 	}
-	holders := c.holders(id)
 	// If the slot has moved, another set's lost pieces may lie beside the run that has the event.
-	if len(holders) > 1 && whole.in.Through > whole.in.After+1 {
-		src := v.sources[whole.set]
-		_ = c.Nodes.Ask(ctx, src, false, func(h storage.History) error { // or else a feed is told later in that run's time
-			return h.Read(ctx, storage.At{Index: index, Digest: whole.in.Digest}, id, whole.first, whole.first+1, index, func(e storage.Event) bool {
-				index = e.Index
-				return false
-			})
-		})
+	if len(s.stays) > 1 && whole.in.Through > whole.in.After+1 {
+		index = cmp.Or(s.indexOf(whole.set, whole.in, whole.first), index) // or else a feed is told later in that run's time
 	}
-	return v.mark(id, holders, whole, index)
-}
-
-// mark is markGap for a stream that is whole from a stretch on, whose first event is at or before a log index.
-func (v *survey) mark(id wire.ShardID, holders []wire.SetID, whole heldStretch, index uint64) (before wire.Seq) {
-	for _, set := range holders {
-		for i, p := range slices.Backward(v.lost) {
-			if p.set == set && p.After+1 < index && v.fitsGap(p, id, whole.first) {
-				v.lost[i].Spans, before = append(p.Spans, run.Span{Shard: id, First: whole.first - 1, End: whole.first}), whole.first
-				break
-			}
+	var marked [sets.Max]bool
+	for i, p := range slices.Backward(v.lost) {
+		if marked[p.set] {
+			continue
+		}
+		parts := s.inSet(p.set, period{p.After, p.Through})
+		if len(parts) > 0 && parts[0].after+1 < index && v.fitsGap(p, s.id, whole.first) {
+			v.lost[i].Spans, before = append(p.Spans, run.Span{Shard: s.id, First: whole.first - 1, End: whole.first}), whole.first
+			marked[p.set] = true
 		}
 	}
 	return before

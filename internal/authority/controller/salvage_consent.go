@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,14 +17,16 @@ import (
 // An operator accepts the loss that a dry run has listed. So the leader remembers that, and refuses to give up more.
 // See journal/bugs/accept-loss-gives-up-more-than-it-listed.md.
 
-// An answer names at most so many streams.
-const maxLostNamed = 1000
+// An answer names at most maxLostNamed streams, and a refusal maxUnsparedNamed.
+const maxLostNamed, maxUnsparedNamed = 1000, 100
 
 // lossPlan is what accepting a loss gives up.
 type lossPlan struct {
 	streams map[wire.ShardID]streamLoss
 	// absent are the nodes that have not been asked.
 	absent []uint64
+	// unspared are the streams whose trims would delete events that can be read.
+	unspared []wire.ShardID
 }
 
 // streamLoss has the number from which a stream is whole, and the one before which it is trimmed, or 0 if it only gets gaps.
@@ -48,6 +51,24 @@ func (p *lossPlan) describe(name func(wire.ShardID) string) *pb.StorageSet {
 		answer.TrimmedBefore = append(answer.TrimmedBefore, uint64(p.streams[id].trim))
 	}
 	return answer
+}
+
+// checkSpares fails if the plan would delete an event that can be read. Only the operator's own trim may do that.
+func (p *lossPlan) checkSpares(name func(wire.ShardID) string, mayLeaveGaps bool) error {
+	if len(p.unspared) == 0 {
+		return nil
+	}
+	why := "No gap can be left in a run of the first release, for events that a lost trim has freed, for many millions of unsealed events, " +
+		"or while a node cannot read the events beside it. Try again once every node is well"
+	if !mayLeaveGaps {
+		why = "No gap can be left during an upgrade. Run `driftproof upgrade finish`, and try again"
+	}
+	var trims []string
+	for _, id := range p.unspared[:min(len(p.unspared), maxUnsparedNamed)] {
+		trims = append(trims, fmt.Sprintf("%q before %d", name(id), p.streams[id].trim))
+	}
+	return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because events that can still be read would be deleted with the lost ones (such streams: %d). %s. "+
+		"Or else save those events, and delete them with `driftproof trim`: %s", len(p.unspared), why, strings.Join(trims, ", "))
 }
 
 // checkListed fails if the plan goes beyond that of the latest dry run. With no dry run, every node must have been asked.

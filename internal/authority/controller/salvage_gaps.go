@@ -59,15 +59,15 @@ func (d *damage) mayHold(gap run.Span) bool {
 
 // leaveGaps marks a stream's gaps, from the last one back, for as long as that saves earlier events.
 // It returns the number after the last gap that it has marked, or 0.
-func (v *survey) leaveGaps(id wire.ShardID, holders []wire.SetID, firstKept wire.Seq) (after wire.Seq) {
-	for v.mayLeaveGaps {
+func (v *survey) leaveGaps(stream lostStream, firstKept wire.Seq) (after wire.Seq) {
+	for id := stream.id; v.mayLeaveGaps; {
 		whole, _ := v.lastStretch(id)
 		i := slices.IndexFunc(v.held[id], func(s heldStretch) bool { return s.end < whole.first }) // they are sorted, the latest first
 		if i < 0 || v.held[id][i].end <= max(firstKept, v.gone[id]) {
 			break
 		}
 		gap := run.Span{Shard: id, First: v.held[id][i].end, End: whole.first, Trimmed: true}
-		if v.damage.mayHold(gap) || !v.spread(gap, v.placesFor(gap, holders)) {
+		if v.damage.mayHold(gap) || !v.spread(gap, v.placesFor(stream, gap)) {
 			break
 		}
 		after = max(after, gap.End)
@@ -77,9 +77,9 @@ func (v *survey) leaveGaps(id wire.ShardID, holders []wire.SetID, firstKept wire
 
 // spread puts a gap in the last lost run among some places, or else its marks in the latest bundles that have room. It changes nothing
 // unless all of it fits. The last place always gets some, so that every feed that has yet to pass the gap meets it.
-func (v *survey) spread(gap run.Span, places []*lostPiece) bool {
-	parts, left, marks := map[*lostPiece]run.Span{}, gap, map[setWindow]int{}
-	inRun := slices.ContainsFunc(places, func(p *lostPiece) bool { return !p.Bundle })
+func (v *survey) spread(gap run.Span, places []place) bool {
+	parts, left, marks := map[place]run.Span{}, gap, map[setWindow]int{}
+	inRun := slices.ContainsFunc(places, func(p place) bool { return !p.Bundle })
 	for i, p := range slices.Backward(places) {
 		part, window := left, setWindow{p.set, p.window}
 		room := min(maxMarks-p.marks, maxWindowMarks-v.windowMarks[window]-marks[window])
@@ -92,6 +92,8 @@ func (v *survey) spread(gap run.Span, places []*lostPiece) bool {
 		if part.Gap = !p.Bundle; p.Bundle {
 			part.First = left.End - min(left.End-left.First, wire.Seq(max(room, 0)))
 			marks[window] += int(part.End - part.First)
+		} else {
+			part.LastIndex = p.through
 		}
 		if part.First == part.End {
 			continue
@@ -108,7 +110,8 @@ func (v *survey) spread(gap run.Span, places []*lostPiece) bool {
 	for _, p := range places {
 		if part, has := parts[p]; has {
 			p.Spans = append(p.Spans, part)
-			v.held[gap.Shard] = append(v.held[gap.Shard], heldStretch{part.First, part.End, p.Extent, p.After, p.Through, p.set})
+			at := run.Extent{After: p.after, Through: p.through}
+			v.held[gap.Shard] = append(v.held[gap.Shard], heldStretch{part.First, part.End, at, at, p.after, p.set})
 			if count := int(part.End - part.First); p.Bundle {
 				p.marks += count
 				v.windowMarks[setWindow{p.set, p.window}] += count
@@ -121,31 +124,4 @@ func (v *survey) spread(gap run.Span, places []*lostPiece) bool {
 type setWindow struct {
 	set    wire.SetID
 	window int
-}
-
-// placesFor returns the lost pieces that may have held a gap's events, in order. It returns none if they are of several sets,
-// or if one is a run of format version 1.
-func (v *survey) placesFor(gap run.Span, holders []wire.SetID) (places []*lostPiece) {
-	held := v.held[gap.Shard]
-	for i := range v.lost {
-		p := &v.lost[i]
-		if !slices.Contains(holders, p.set) || p.After >= v.lastAppends[gap.Shard] || slices.ContainsFunc(held, func(s heldStretch) bool {
-			return s.first < gap.First && s.last >= p.Through || s.first >= gap.End && s.in.Through <= p.After
-		}) {
-			continue
-		}
-		if !p.Bundle && p.Digest == 0 || len(places) > 0 && places[0].set != p.set {
-			return nil
-		}
-		places = append(places, p)
-	}
-	// Another set's run may lie beside a piece, and then their order is not known.
-	for i, p := range slices.Backward(places) {
-		if slices.ContainsFunc(held, func(s heldStretch) bool {
-			return s.first < gap.First && s.through > p.After || s.first >= gap.End && s.in.After < p.Through
-		}) {
-			return places[i+1:]
-		}
-	}
-	return places
 }

@@ -1,13 +1,22 @@
 package controller
 
 import (
+	"math"
 	"slices"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
+
+// streamIn returns stream 0, of whose events those in a map can be read.
+func streamIn(indexes map[wire.Seq]uint64, stays ...state.Stay) lostStream {
+	return lostStream{0, stays, func(_ wire.SetID, _ run.Extent, seq wire.Seq) uint64 { return indexes[seq] }}
+}
+
+var unmoved = streamIn(nil, state.Stay{Through: math.MaxUint64})
 
 // A mark that stands before lower numbers, or after higher ones, makes its window impossible to sort.
 func TestALostEventIsMarkedOnlyWhereItKeepsItsSetInOrder(t *testing.T) {
@@ -20,8 +29,7 @@ func TestALostEventIsMarkedOnlyWhereItKeepsItsSetInOrder(t *testing.T) {
 	v.add(0, piece(11, 12, run.Span{First: 5, End: 8}))
 	v.add(1, piece(15, 100, run.Span{First: 9, End: 11}))
 	v.add(0, piece(29, 30, run.Span{First: 11, End: 13}))
-	whole, index := v.lastStretch(0)
-	before := v.mark(0, []wire.SetID{0, 1}, whole, index)
+	before := v.markTrim(streamIn(nil, state.Stay{Through: 12}, state.Stay{Set: 1, After: 12, Through: 20}, state.Stay{After: 20, Through: math.MaxUint64}))
 	if before != 9 || len(v.lost[0].Spans)+len(v.lost[1].Spans) > 0 || !slices.Equal(v.lost[2].Spans, []run.Span{{First: 8, End: 9}}) {
 		t.Errorf("the stream is whole from %d, and the lost pieces are %+v", before, v.lost)
 	}
@@ -36,7 +44,9 @@ func TestAGapEndsInTheLastPieceThatMayHaveHeldItsEvents(t *testing.T) {
 		return lostPiece{Holding: storage.Holding{Extent: run.Extent{After: 10, Through: 15, Digest: digest}}}
 	}
 	marks := func(first wire.Seq) []run.Span { return []run.Span{{First: first, End: 13, Trimmed: true}} }
-	gap := func(end wire.Seq) []run.Span { return []run.Span{{First: 8, End: end, Trimmed: true, Gap: true}} }
+	gap := func(end wire.Seq) []run.Span {
+		return []run.Span{{First: 8, End: end, Trimmed: true, Gap: true, LastIndex: 15}}
+	}
 	for name, c := range map[string]struct {
 		lost []lostPiece
 		want [][]run.Span
@@ -49,7 +59,7 @@ func TestAGapEndsInTheLastPieceThatMayHaveHeldItsEvents(t *testing.T) {
 	} {
 		v := &survey{ends: []wire.Seq{13}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{30}, lost: c.lost, mayLeaveGaps: true}
 		v.add(0, storage.Holding{Extent: run.Extent{After: 1, Through: 10}, Spans: []run.Span{{First: 1, End: 8}}})
-		after := v.leaveGaps(0, []wire.SetID{0}, 1)
+		after := v.leaveGaps(unmoved, 1)
 		if (after == 13) != (len(slices.Concat(c.want...)) > 0) || !slices.EqualFunc(v.lost, c.want, func(p lostPiece, want []run.Span) bool { return slices.Equal(p.Spans, want) }) {
 			t.Errorf("%s: the stream goes on at %d, and the pieces are %+v", name, after, v.lost)
 		}
@@ -69,7 +79,7 @@ func withAGap(end wire.Seq) *survey {
 func TestALargeGapIsSpreadOverTheLostBundles(t *testing.T) {
 	for _, end := range []wire.Seq{600_000, 2*maxMarks + 100} {
 		v, next := withAGap(end), wire.Seq(8)
-		after := v.leaveGaps(0, []wire.SetID{0}, 1)
+		after := v.leaveGaps(unmoved, 1)
 		for _, p := range v.lost {
 			for _, span := range p.Spans {
 				if span.First == next && span.End-span.First <= maxMarks {
@@ -81,7 +91,7 @@ func TestALargeGapIsSpreadOverTheLostBundles(t *testing.T) {
 			t.Errorf("a gap up to %d ends at %d, the stream is whole from %d, and the pieces are %+v", end, after, whole.first, v.lost)
 		}
 	}
-	if v := withAGap(4 * maxMarks); v.leaveGaps(0, []wire.SetID{0}, 1) != 0 || v.lost[2].Spans != nil {
+	if v := withAGap(4 * maxMarks); v.leaveGaps(unmoved, 1) != 0 || v.lost[2].Spans != nil {
 		t.Errorf("a gap that does not fit has left %+v", v.lost)
 	}
 }
@@ -100,8 +110,44 @@ func TestADamagedRunRulesOutOnlyTheGapsWhoseNumbersItHas(t *testing.T) {
 		if v.damage.note(0, storage.Holding{Extent: extent, Object: storage.CopyDamaged}); c.unread != nil {
 			v.damage.note(0, storage.Holding{Extent: extent, Object: storage.CopyUnread, Spans: c.unread})
 		}
-		if after := v.leaveGaps(0, []wire.SetID{0}, 1); after != c.after {
+		if after := v.leaveGaps(unmoved, 1); after != c.after {
 			t.Errorf("%s: the gap ends at %d", name, after)
+		}
+	}
+}
+
+// The stream is in set 0 through index 20, in set 1 through 40, and then in set 0 again. It has lost events 8 to 12.
+func TestAGapOfAMovedStreamLiesWhereTheStreamWas(t *testing.T) {
+	stays := []state.Stay{{Through: 20}, {Set: 1, After: 20, Through: 40}, {After: 40, Through: math.MaxUint64}}
+	lostRun := func(set wire.SetID, after, through uint64) lostPiece {
+		return lostPiece{set: set, Holding: storage.Holding{Extent: run.Extent{After: after, Through: through, Digest: 1}}}
+	}
+	bundle := func(set wire.SetID, index uint64) lostPiece {
+		return lostPiece{set: set, Holding: storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}}
+	}
+	gapAt := func(index uint64) []run.Span {
+		return []run.Span{{First: 8, End: 13, Trimmed: true, Gap: true, LastIndex: index}}
+	}
+	marks := []run.Span{{First: 8, End: 13, Trimmed: true}}
+	for name, c := range map[string]struct {
+		earlier, later run.Extent // the runs of set 0 that have the other events
+		indexes        map[wire.Seq]uint64
+		lost           []lostPiece
+		want           [][]run.Span
+	}{
+		"runs that overlap":       {run.Extent{After: 1, Through: 30}, run.Extent{After: 30, Through: 60}, nil, []lostPiece{lostRun(1, 10, 50)}, [][]run.Span{gapAt(40)}},
+		"a bundle after the move": {run.Extent{After: 1, Through: 30}, run.Extent{After: 50, Through: 60}, nil, []lostPiece{bundle(1, 35), bundle(1, 45)}, [][]run.Span{marks, nil}},
+		"losses in two sets":      {run.Extent{After: 1, Through: 10}, run.Extent{After: 30, Through: 60}, nil, []lostPiece{lostRun(0, 10, 30), lostRun(1, 1, 50)}, [][]run.Span{nil, gapAt(40)}},
+		"away during one run":     {run.Extent{After: 1, Through: 60}, run.Extent{After: 1, Through: 60}, map[wire.Seq]uint64{7: 15, 13: 45}, []lostPiece{lostRun(1, 1, 50)}, [][]run.Span{gapAt(40)}},
+		"away before the gap":     {run.Extent{After: 1, Through: 50}, run.Extent{After: 55, Through: 60}, nil, []lostPiece{lostRun(0, 50, 55), lostRun(1, 1, 50)}, [][]run.Span{gapAt(55), nil}},
+		"events that do not read": {run.Extent{After: 1, Through: 60}, run.Extent{After: 1, Through: 60}, nil, []lostPiece{lostRun(1, 1, 50)}, [][]run.Span{nil}},
+	} {
+		v := &survey{ends: []wire.Seq{15}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{60}, lost: c.lost, mayLeaveGaps: true}
+		v.add(0, storage.Holding{Extent: c.earlier, Spans: []run.Span{{First: 1, End: 8}}})
+		v.add(0, storage.Holding{Extent: c.later, Spans: []run.Span{{First: 13, End: 15}}})
+		after := v.leaveGaps(streamIn(c.indexes, stays...), 1)
+		if (after == 13) != (len(slices.Concat(c.want...)) > 0) || !slices.EqualFunc(v.lost, c.want, func(p lostPiece, want []run.Span) bool { return slices.Equal(p.Spans, want) }) {
+			t.Errorf("%s: the stream goes on at %d, and the pieces are %+v", name, after, v.lost)
 		}
 	}
 }

@@ -57,6 +57,7 @@ func (r *Replica) proposed(e consensus.Entry) bool { return e.Term == r.leader.l
 // applyBatch applies the batch's entries, which are the first of those that wait. It reports whether a ledger grew.
 func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool) {
 	r.mu.Lock()
+	r.machine.NoteTerm(entries[0].Index, entries[0].Term, consensus.Leapt) // a term begins with an entry that is a batch by itself
 	outcomes, err := r.batch.Apply(r.noteStored)
 	if err != nil {
 		r.mu.Unlock()

@@ -50,11 +50,21 @@ type logNotes struct {
 	// labelDue says that the last mark was of an entry with no label.
 	labelDue bool
 	lastGap  uint64
+	// term is that of the last entry.
+	term uint64
 }
 
 // LastGap returns the latest log index at which a stream may have got a gap that no trim accounts for: where a loss was
-// accepted, or where a leader began, perhaps after a vouch. Before version 4 that may be any time.
+// accepted, or where the first leader after a vouch began. Before version 4 that may be any time.
 func (m *Machine) LastGap() uint64 { return cmp.Or(m.lastGap, m.index+1) }
+
+// NoteTerm takes the term of the entry that is about to be applied. leapt says whether a vouch may lie between two terms.
+func (m *Machine) NoteTerm(index, term uint64, leapt func(from, to uint64) bool) {
+	if m.notedFrom != 0 && leapt(m.term, term) {
+		m.lastGap = index
+	}
+	m.term = term
+}
 
 // Lineage returns that of the log so far. It stays valid without the machine's lock.
 func (n *logNotes) Lineage() Lineage { return n.lineage }
@@ -68,10 +78,8 @@ func (m *Machine) noteEntry(index uint64, e wire.Entry, out *Outcome) {
 		m.noteLabel(index, e.UnixMilli)
 	}
 	first := m.notedFrom == 0
-	if first || e.Kind == 0 {
-		m.lastGap = index
-	}
 	if first {
+		m.lastGap = index
 		if m.notedFrom = index; m.totals.Events == 0 && len(m.stretches) == 0 { // no label is unknown
 			m.stretches = []Stretch{{After: min(Origin, index), Through: index, Known: true}}
 		}
@@ -84,7 +92,7 @@ func (m *Machine) noteEntry(index uint64, e wire.Entry, out *Outcome) {
 }
 
 func (n *logNotes) appendNotes(b []byte) []byte {
-	b = varint.Append(b, n.notedFrom, n.lastGap, uint64(one(n.labelDue)), uint64(len(n.lineage.marks)))
+	b = varint.Append(b, n.notedFrom, n.lastGap, n.term, uint64(one(n.labelDue)), uint64(len(n.lineage.marks)))
 	for _, mark := range n.lineage.marks {
 		b = varint.Append(b, mark.index, uint64(mark.sum))
 	}
@@ -92,7 +100,7 @@ func (n *logNotes) appendNotes(b []byte) []byte {
 }
 
 func (m *Machine) readNotes(d *decoder) {
-	m.notedFrom, m.lastGap, m.labelDue = d.upTo(m.index), d.upTo(m.index), d.bool()
+	m.notedFrom, m.lastGap, m.term, m.labelDue = d.upTo(m.index), d.upTo(m.index), d.upTo(math.MaxUint64), d.bool()
 	for range d.upTo(maxMarks) {
 		m.lineage.marks = append(m.lineage.marks, logMark{d.upTo(m.index), uint32(d.upTo(math.MaxUint32))})
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -97,6 +98,27 @@ func (m *Machine) placements(id wire.ShardID) iter.Seq2[wire.SetID, uint64] {
 		}
 		yield(0, 0)
 	}
+}
+
+// Stay is the log indexes above After, through Through, at which a stream's appends went to one set.
+type Stay struct {
+	Set            wire.SetID
+	After, Through uint64
+}
+
+// Stays returns a stream's stays, oldest first. The last has no end.
+func (m *Machine) Stays(id wire.ShardID) (stays []Stay) {
+	through := uint64(math.MaxUint64)
+	for set, since := range m.placements(id) {
+		if n := len(stays); n > 0 && stays[n-1].Set == set {
+			stays[n-1].After = since
+		} else if since < through {
+			stays = append(stays, Stay{set, since, through})
+		}
+		through = since
+	}
+	slices.Reverse(stays)
+	return stays
 }
 
 // Holders returns the sets that may hold some of a stream's history, the present one first.
