@@ -23,7 +23,7 @@ The first attempt made a position 131 bytes long, which no cursor holds. The set
 ## Cost
 
 Positions have version 4 once the cluster has, and snapshots keep up to 8,192 marks. A position that was saved before
-version 4, or more than about 4,000 elections ago, cannot be checked and is accepted.
+version 4, or more than about 4,000 elections ago, can be checked [only in part](position-from-before-the-upgrade-skips-events-after-a-vouch.md).
 
 ## Test
 

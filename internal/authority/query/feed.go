@@ -25,7 +25,8 @@ const (
 // Feed sends a page of the feed.
 func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 	// An early page gets its barrier when it is confirmed, and never counts as caught up. This server has seen the feed's last page.
-	if err := a.freshen(a.isEarly && a.continues && a.server.KeepingUp()); err != nil {
+	stale := a.isEarly && a.continues && a.server.KeepingUp()
+	if err := a.freshen(stale); err != nil {
 		return err
 	}
 	given := req.GetPrefix()
@@ -46,9 +47,9 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 			_ = clock.Sleep(pollContext, a.cfg.Clock, pause)
 		}
 	}
-	for began, behind, first := a.cfg.Clock.Now(), 0, true; ; first = false {
+	for began, behind, first, pin := a.cfg.Clock.Now(), 0, true, false; ; first = false {
 		grew, leader := a.grew.Wait(), a.server.UnderLeader()
-		f := &feedPage{Call: a, group: group, inherited: group == nil && req.GetPrefix() != given}
+		f := &feedPage{Call: a, group: group, pin: pin, current: !stale, inherited: group == nil && req.GetPrefix() != given}
 		if err := f.begin(req); errors.Is(err, errOvertaken) {
 			continue
 		} else if err != nil {
@@ -63,11 +64,11 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 			}
 			outdated := first && wake.Fired(grew) // by the wait for its turn
 			over := behind == emptyTurns || rest.GetCaughtUp() && !outdated && (req.GetWaitMs() == 0 || pollContext.Err() != nil)
-			if len(p.body) == 0 && len(f.missed)+len(f.skipped) == 0 && !over {
+			if len(p.body) == 0 && len(f.missed)+len(f.skipped) == 0 && f.cut == nil && !over {
 				return false, nil
 			}
 			if a.packed && len(p.body) > 0 {
-				if p.packHeads(f.events, a.cfg.ID); a.isEarly {
+				if p.packHeads(f.events, a.cfg.ID); a.isEarly && !f.careful { // a client joins early pages, and a careful one must stay small
 					p.setEarlyID(a.rememberEarly(&earlyPage{index: f.index, leader: leader, streams: f.firsts, authorize: unchanged(group, authorize)}))
 				}
 			}
@@ -77,7 +78,7 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 		if sent || err != nil {
 			return err
 		}
-		if req.Position = rest.GetPosition(); !rest.GetCaughtUp() {
+		if req.Position, pin = rest.GetPosition(), f.pin; !rest.GetCaughtUp() {
 			behind++
 			continue
 		}

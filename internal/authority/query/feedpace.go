@@ -50,6 +50,11 @@ func (p pace) next(share state.Share, nowMilli int64) int {
 	return max(min(fit, max(int(p.Limit), pageGrowth*events), math.MaxUint16), 1)
 }
 
+// suspect reports whether a new holder follows one that failed, or that saved nothing, as when an event kills its process.
+func (p pace) suspect(share state.Share) bool {
+	return p.Token != uint16(share.Token) && (share.Failed || p.Token != uint16(share.Token-1))
+}
+
 // caution keeps a holder's pages small for about as many events as the page had on which the last holder failed. So each failure
 // narrows down the event at fault, and after a few the saved position lies just before it.
 type caution struct {

@@ -43,6 +43,12 @@ type feedPage struct {
 	// The page has so many events, and may have limit, unless that is 0. Past that, cut is the place at which it ends.
 	events, limit int
 	cut           *place
+	// pin says that the share may fail on the page's one event. The page then ends before that event, unless the position that it
+	// began from fixes it. careful says that the page counts toward the position's caution.
+	pin, careful bool
+	from         position
+	// current says that the state has all that was committed before the request came.
+	current bool
 	// Where the present stretch of events began, and what the page had then.
 	stretch       place
 	beforeStretch contents
@@ -92,6 +98,9 @@ func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) 
 	if f.group != nil {
 		f.at.Pace.Milli, f.at.Pace.Events = uint32(f.serviceMilli()), uint16(min(f.events, math.MaxUint16))
 	}
+	if f.careful && f.events == 0 { // the holder has come no nearer to the event at fault
+		f.at.Caution.Pages++
+	}
 	f.at.Lineage, f.at.OwnPrefix = f.lineage.Sum(f.at.highest()), !f.inherited
 	rest := &pb.FeedResponse{Position: f.at.encode(), CaughtUp: f.caughtUp(), Missed: f.named(f.missed), Skipped: f.named(f.skipped)}
 	if !rest.CaughtUp {
@@ -139,20 +148,32 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 		return err
 	}
 	if f.limit = int(req.GetLimit()); share.Lease > 0 {
+		suspect, caution := f.at.Pace.suspect(share), f.at.Caution
 		f.limit = f.at.plan(share, f.nowMs, f.limit)
+		f.careful = caution.Pages > 0 || f.at.Caution != caution
+		f.pin, f.from = f.limit == 1 && (f.pin || suspect || f.careful), f.at
 	} else {
 		f.at.Pace = pace{}
 	}
 	switch highest := f.at.highest(); {
-	case highest <= f.index && f.lineage.Contradicts(highest, f.at.Lineage):
-		return errLostPosition
 	case highest > f.index || int(f.at.Set) >= len(f.sources):
-		return f.unavailable("has not reached the feed's position yet")
+		return f.notReached()
+	case f.lineage.Contradicts(highest, f.at.Lineage):
+		return errLostPosition
 	}
 	for _, src := range f.sources {
 		f.nodes.AwaitOwn(f.ctx, src)
 	}
 	return nil
+}
+
+// notReached answers a position that lies past the state. A position is only ever given for what is committed, so if the state is
+// current, the log has lost that part. Waiting would let other entries take its indexes.
+func (f *feedPage) notReached() error {
+	if f.current {
+		return errLostPosition
+	}
+	return f.unavailable("has not reached the feed's position yet")
 }
 
 // locate finds where the page begins. f.at has the request's streams, and no place yet.
@@ -164,6 +185,8 @@ func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
 		if f.at, err = parsePosition(f.cfg.Cluster, req); err == nil && split.Of > 1 && f.at.Share != split {
 			err = pb.Errorf(pb.Code_CODE_INVALID, "the position comes from a feed that splits its streams in another way, and would skip events: "+
 				"a consumer group's positions are good only for that group, and it takes no others")
+		} else if err == nil && f.at.Lineage == 0 && f.lineage.Sum(f.at.highest()) != 0 { // its log had an earlier version there than this one
+			err = errLostPosition
 		}
 		return err
 	case f.group != nil:
@@ -173,7 +196,7 @@ func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
 	}
 	switch f.at.Began = start.Index; {
 	case start.Index > f.index:
-		return f.unavailable("has not reached the feed's position yet")
+		return f.notReached()
 	case start.SinceUnixMilli != 0:
 		err = f.placeAtTime(start)
 	case start.FromNow:
@@ -210,7 +233,7 @@ func (f *feedPage) advance(ctx context.Context, query storage.PageQuery) error {
 			}
 		}
 		switch {
-		case f.cut != nil && f.events == 0: // see cutBefore
+		case f.cut != nil && f.events == 0 && f.cut.Seq == 0: // see cutBefore
 			f.cut = nil
 		case at.At.After < at.To.Index:
 			if len(f.sources) == 1 { // no other set waits its turn, so the next page may aim further

@@ -39,6 +39,12 @@ type positionTail struct {
 // highest returns the highest log index that the position refers to.
 func (p *position) highest() uint64 { return max(p.Began, p.At.After, p.At.Through, p.To.Index) }
 
+// fixes reports whether a set's event of some log index lies in the stretch that the position has begun in the order of streams. That
+// order never changes. Beyond the stretch, which event comes next depends on what has been sealed or appended by then.
+func (p *position) fixes(set wire.SetID, index uint64) bool {
+	return set == p.Set && index <= p.At.Through
+}
+
 // mark is a log index, and a service time that the feed has reached once it is there.
 type mark struct {
 	Index uint64

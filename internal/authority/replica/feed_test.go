@@ -189,7 +189,7 @@ func TestAFeedRefusesForeignPositions(t *testing.T) {
 		want     pb.Code
 	}{
 		{[]byte("nonsense"), pb.Code_CODE_INVALID}, {flipped, pb.Code_CODE_INVALID}, {append(coded("test", 1), 0), pb.Code_CODE_INVALID},
-		{coded("other", 1), pb.Code_CODE_WRONG_CLUSTER}, {coded("test", 1<<40), pb.Code_CODE_UNAVAILABLE},
+		{coded("other", 1), pb.Code_CODE_WRONG_CLUSTER}, {coded("test", 1<<40), pb.Code_CODE_WRONG_CLUSTER},
 	} {
 		if _, err := r.door.Call(r.ctx, r.root, feed(&pb.FeedRequest{Position: c.position})); pb.CodeOf(err) != c.want {
 			t.Errorf("position %x: got %v, want %v", c.position, err, c.want)

@@ -46,6 +46,33 @@ func TestAPositionOfAnotherHistoryIsRefused(t *testing.T) {
 	}
 }
 
+// A position from before version 4 has no lineage.
+func TestAnEarlierPositionOfAnotherHistoryIsRefused(t *testing.T) {
+	var position []byte
+	t.Run("the lost history", func(t *testing.T) { // it waits for the rig, which runs in parallel
+		t.Run("rig", func(t *testing.T) {
+			r, req := startAlone(t), new(pb.FeedRequest)
+			r.fill(r.acquire("a"), 1, 400, 1)
+			r.catchUp(req)
+			position = req.GetPosition()
+			r.raiseTo4()
+			r.catchUp(req) // in its own history it stays good
+		})
+	})
+	for _, upgraded := range []bool{false, true} { // the log has yet to reach the position, or has passed it in version 4
+		t.Run(fmt.Sprint(upgraded), func(t *testing.T) {
+			r := startAlone(t)
+			if upgraded {
+				r.raiseTo4()
+				r.fill(r.acquire("a"), 1, 1000, 1)
+			}
+			if _, err := r.door.Call(r.ctx, r.root, feed(&pb.FeedRequest{Position: position})); pb.CodeOf(err) != pb.Code_CODE_WRONG_CLUSTER {
+				t.Errorf("the position got %v", err)
+			}
+		})
+	}
+}
+
 func TestAPrefixWithAStarIsNotOneWithout(t *testing.T) {
 	r := startAlone(t)
 	r.raiseTo4()
