@@ -19,8 +19,8 @@ It says so for five lease times at most.
 
 ## Cost
 
-Such a shard moves after six lease times, where the release took one. The service sets no bound of its own, so an HTTP
-worker that always sets `flushing` keeps its shards until they are revoked.
+Such a shard moves after six lease times, where the release took one. The service now has
+[the same bound](worker-that-always-says-flushing-keeps-its-shards.md).
 
 ## Test
 

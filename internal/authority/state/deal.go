@@ -188,6 +188,9 @@ func (m *Machine) recall(p *pool, block uint32) {
 	}
 }
 
+// A recall is extended by at most so many lease times, whatever its worker says.
+const longestFlush = 5
+
 // extendRecalls gives an edited session's recalls one lease from now. Its worker is waiting for the service, so a
 // revoke would only cost it the appends that load has delayed.
 func (m *Machine) extendRecalls(s *session) {
@@ -195,7 +198,8 @@ func (m *Machine) extendRecalls(s *session) {
 	s.timers.items = nil
 	for _, t := range all {
 		if t.phase == recalled {
-			t.at = m.clock.now + s.lease
+			by := min(m.clock.now+s.lease-t.at, longestFlush*s.lease-t.extended)
+			t.at, t.extended = t.at+by, t.extended+by
 		}
 		if m.pending(t) {
 			s.timers.add(t)

@@ -175,7 +175,7 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 }
 
 // appendSession writes one byte for a free id.
-func appendSession(b []byte, s *session) []byte {
+func appendSession(b []byte, s *session, format uint8) []byte {
 	if s == nil {
 		return append(b, 0)
 	}
@@ -196,6 +196,9 @@ func appendSession(b []byte, s *session) []byte {
 	b = varint.Append(b, uint64(s.timers.Len()))
 	for _, t := range s.timers.items {
 		b = varint.Append(b, uint64(t.at), uint64(t.token), uint64(t.shard), uint64(t.phase))
+		if format >= 4 {
+			b = varint.Append(b, uint64(t.extended))
+		}
 	}
 	b = varint.Append(b, s.log.forgotten, uint64(len(s.log.changes)))
 	for i := range s.log.changes {
@@ -241,7 +244,10 @@ func (m *Machine) readSession(d *decoder, at sessionID) *session {
 		m.addWaiter(s, id, ticket)
 	}
 	for n := d.count(); n > 0 && d.ok(); n-- {
-		t := timer{d.duration(), d.token(), wire.ShardID(d.below(m.shardCount)), phase(d.below(int(phases)))}
+		t := timer{at: d.duration(), token: d.token(), shard: wire.ShardID(d.below(m.shardCount)), phase: phase(d.below(int(phases)))}
+		if d.version >= 4 {
+			t.extended = time.Duration(d.upTo(uint64(longestFlush * s.lease)))
+		}
 		d.require(t.phase > held && !s.ended && (!m.pending(t) || m.shard(t.shard).holder == at), "a timer is not valid")
 		s.timers.add(t)
 	}

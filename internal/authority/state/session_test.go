@@ -27,7 +27,8 @@ func TestTheShortestLeaseFollowsTheOpenSessions(t *testing.T) {
 	want(0)
 }
 
-func TestARecallWaitsWhileItsWorkerIsFlushing(t *testing.T) {
+// recalledWorker returns a crew whose one shard has just been recalled, and a function that renews for a while.
+func recalledWorker(t *testing.T) (_ *crew, renewFor func(d time.Duration, flushing bool) phase) {
 	c := newCrew(t, 1)
 	c.m.version = 4
 	c.must(&pb.PoolSpec{Name: "p", Shards: 1})
@@ -40,7 +41,7 @@ func TestARecallWaitsWhileItsWorkerIsFlushing(t *testing.T) {
 	if !c.m.page(s, s.log.version()-1, 1).GetChanges()[0].GetExtendable() {
 		t.Fatal("the recall is not extendable")
 	}
-	renewFor := func(d time.Duration, flushing bool) phase {
+	return c, func(d time.Duration, flushing bool) phase {
 		for range d / tickEvery {
 			c.apply(wire.TickEntry(tickEvery))
 			c.must(&pb.RenewRequest{Session: c.ids[0], Number: s.number + 1, Heard: s.number, Have: s.log.version(), Flushing: flushing})
@@ -48,6 +49,24 @@ func TestARecallWaitsWhileItsWorkerIsFlushing(t *testing.T) {
 		}
 		return c.m.shard(0).phase
 	}
+}
+
+func TestARecallEndsAfterSixLeasesWhateverItsWorkerSays(t *testing.T) {
+	c, renewFor := recalledWorker(t)
+	lease := c.session(0).lease
+	renewFor(3*lease, true)
+	c.twin = reload(t, snapshotOf(c.m))
+	if got := renewFor(3*lease-tickEvery, true); got != recalled {
+		t.Fatalf("just before, the shard is in phase %v", got)
+	}
+	if got := renewFor(tickEvery, true); got != revoked {
+		t.Errorf("then the shard is in phase %v", got)
+	}
+}
+
+func TestARecallWaitsWhileItsWorkerIsFlushing(t *testing.T) {
+	c, renewFor := recalledWorker(t)
+	s := c.session(0)
 	if renewFor(3*s.lease, true) != recalled || renewFor(s.lease-tickEvery, false) != recalled {
 		t.Fatal("the recall did not wait for a lease time after the flush")
 	}

@@ -127,7 +127,7 @@ func (s *Snapshot) appendItem(b []byte) []byte {
 			b = append(b, saved...)
 			delete(s.savedSessions, s.nextSlot)
 		} else {
-			b = appendSession(b, s.m.sessions[s.nextSlot])
+			b = appendSession(b, s.m.sessions[s.nextSlot], s.format)
 		}
 		s.nextSlot++
 	}
@@ -192,6 +192,6 @@ func (s *Snapshot) saveSession(at sessionID) {
 		return
 	}
 	if _, ok := s.savedSessions[at]; !ok {
-		s.savedSessions[at] = appendSession(nil, s.m.sessions[at])
+		s.savedSessions[at] = appendSession(nil, s.m.sessions[at], s.format)
 	}
 }

@@ -102,6 +102,8 @@ type timer struct {
 	token wire.Token
 	shard wire.ShardID
 	phase phase
+	// extended is how much later at is than at first, because the worker was flushing.
+	extended time.Duration
 }
 
 func firesFirst(a, b timer) bool {
@@ -129,7 +131,7 @@ func (m *Machine) setTimer(s *session, id wire.ShardID, at time.Duration) {
 		}
 	}
 	sh := m.shard(id)
-	s.timers.add(timer{at, sh.token, id, sh.phase})
+	s.timers.add(timer{at: at, token: sh.token, shard: id, phase: sh.phase})
 }
 
 func (m *Machine) fire(t timer) {
