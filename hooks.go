@@ -59,6 +59,16 @@ func (h host) NewLease(s *holder.Session) *holder.Lease {
 	return &l.core
 }
 
+func (h host) Waiter(l *holder.Lease) any {
+	switch w := l.Owner.(*Lease).waits; {
+	case w != nil && len(w.flushes) > 0:
+		return w.flushes[0]
+	case w != nil && len(w.blocked) > 0:
+		return w.blocked[0]
+	}
+	return nil
+}
+
 func (h host) Answered(a holder.Answer) {
 	l := a.Lease.Owner.(*Lease)
 	err := l.answered(a)

@@ -35,6 +35,6 @@ A test of the state machine checks the answers. We have not filled a set on real
 
 ## What is left
 
-Until the leader finds that a set has stopped, its appends look slow rather than refused, and can fill the window. With all of a set's nodes paused,
-floods to the other set took 1.4 s in Python and TypeScript, against 0.2 s in Go, in one run each. A program that
+Until the leader finds that a set has stopped, its appends look slow rather than refused, so each client now has
+[a window for each set](bugs/slow-set-delays-the-answers-for-other-sets.md) after all. A program that
 calls `Send` for all its leases from one loop waits at a held-back lease, and so does one that takes `ErrWindowFull` to be about the whole client.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -249,7 +250,7 @@ func (d *goDriver) handle(ctx context.Context, l *driftproof.Lease, c command) e
 	n, _ := strconv.Atoi(string(l.Cursor()))
 	for n < c.Items && l.Draining().Err() == nil {
 		n++
-		if err := l.Send(ctx, fmt.Append(nil, n), fmt.Append(nil, "scan ", n)); err != nil {
+		if err := l.Send(ctx, fmt.Append(nil, n), fmt.Append(nil, "scan ", n, strings.Repeat(" ", c.Size))); err != nil {
 			return err
 		}
 		if n%10 == 0 || n == c.Items {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
@@ -13,6 +15,13 @@ import (
 
 // twoSets starts another cluster, which has a set beside the servers' own, and points the world's client at it.
 func (w *world) twoSets() *local.Cluster {
+	cluster := w.oneSet()
+	w.addSet(cluster)
+	return cluster
+}
+
+// oneSet is twoSets before the second set is added.
+func (w *world) oneSet() *local.Cluster {
 	cluster, err := local.Open(local.Config{Dir: w.TempDir(), Servers: 1, StorageSets: 1})
 	w.must(err)
 	w.Cleanup(func() { _ = cluster.Close() })
@@ -20,13 +29,16 @@ func (w *world) twoSets() *local.Cluster {
 	w.client, err = driftproof.Dial(w.ctx, driftproof.Config{Addrs: cluster.Addrs()})
 	w.must(err)
 	w.Cleanup(func() { _ = w.client.Close() })
+	return cluster
+}
+
+func (w *world) addSet(cluster *local.Cluster) {
 	admin := w.client.Admin()
 	var nodes []driftproof.StorageNode
 	for _, n := range cluster.Storage {
 		nodes = append(nodes, driftproof.StorageNode{ID: n.ID, PeerAddr: n.Peer})
 	}
 	w.await("the set is added", func() bool { _, err := admin.AddSet(w.ctx, nodes...); return err == nil })
-	return cluster
 }
 
 // The leases are lost and granted again after storing events, so only their sets can tell where those end.
@@ -99,6 +111,39 @@ func aWaiterBehindItsOwnReleaseKeepsItsPlace(w *world) {
 	}
 	release.succeeds()
 	w.equal("the next token", first.succeeds().Token, token+1)
+}
+
+// The set pauses again and again, never for long enough to count as stopped. The shards were granted before it was added.
+func aSlowSetHoldsUpNoOtherShard(w *world) {
+	const shards, pause = 8, 400 * time.Millisecond
+	cluster := w.oneSet()
+	d := w.driver(longLease, "DRIFTPROOF_ADDR="+strings.Join(cluster.Addrs(), ","))
+	name := func(id int) string { return fmt.Sprint("dock-", id) }
+	for id := range shards {
+		d.acquire(name(id))
+	}
+	w.addSet(cluster)
+	placed := sets.Balance(nil, []wire.SetID{0, 1})[:shards]
+	well, slow := name(slices.Index(placed, 0)), name(slices.Index(placed, 1))
+	signal := func(s syscall.Signal) {
+		for _, n := range cluster.Storage {
+			w.must(n.Signal(s))
+		}
+	}
+	w.await("an append is answered while a whole window waits for the other set", func() bool {
+		d.append(slow, "", "a").succeeds()
+		signal(syscall.SIGSTOP)
+		flood := d.start(command{Op: "flood", Shard: slow, Items: 80, Size: 64 << 10})
+		time.Sleep(pause / 2)
+		other := d.append(well, "", "a")
+		time.Sleep(pause / 2)
+		overtook := len(other.replied) > 0 && len(flood.replied) == 0
+		signal(syscall.SIGCONT)
+		other.succeeds()
+		flood.succeeds()
+		time.Sleep(pause)
+		return overtook
+	})
 }
 
 // Every shard is sent more than a whole window, while some of them have no set to take it.

@@ -138,6 +138,27 @@ func aBlockIsHandedOverWithNoRevoke(w *world) {
 	w.equal("revokes", w.metric(w.cluster.Leader(), "driftproof_revokes_total"), "0")
 }
 
+// The handler returns at the recall, and its release waits.
+func aRecallWaitsForLateAnswers(w *world) { w.recallBehindASlowLink(math.MaxInt32) }
+
+// The handler has sent its last item, and cannot see the recall before its own flush returns.
+func aRecallWaitsForAHandlerThatIsFlushing(w *world) { w.recallBehindASlowLink(4) }
+
+// recallBehindASlowLink recalls a shard whose worker has sent appends that its link needs two lease times for.
+func (w *world) recallBehindASlowLink(items int) {
+	const size = 800_000
+	w.pool(1, 1)
+	d := w.driver(shortLease)
+	d.relayDatagrams(w.T, w.cluster.Servers())
+	d.rate.Store(4 * size / int64(2*shortLease/time.Second))
+	d.start(command{Op: "work", Pool: "scans", Items: items, Size: size})
+	w.await("the appends are on their way", func() bool { return d.sent.Load() > size/4 })
+	w.must(w.client.Admin().PausePool(w.ctx, "scans"))
+	w.await("the shard is free", func() bool { return !w.describe("scans/0").Held })
+	w.equal("revokes", w.metric(w.cluster.Leader(), "driftproof_revokes_total"), "0")
+	w.equal("all that was sent is stored", w.describe("scans/0").Next > 4, true)
+}
+
 // workThroughFaults has three drivers, each with one more variable, share the work through lost replies,
 // a pause, a stopped leader, a kill and a step of a clock.
 func (w *world) workThroughFaults(work command, shards int, env [3]string) []*driver {

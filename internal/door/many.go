@@ -32,6 +32,8 @@ type Batch struct {
 	// Status and Err are what Door.Append would return. A batch that already has an Err is not sent.
 	Status wire.Status
 	Err    error
+	// Set is the storage set that it was sent to.
+	Set wire.SetID
 }
 
 // AppendStream is one caller's requests of many batches. It gets the share of the door that a connection does.
@@ -98,8 +100,8 @@ func (s *AppendStream) Start(batches []Batch) *Appends {
 		}
 		t := bundler.Tagged{Tag: number | uint32(i)}
 		coded.events = b.code(&t, coded.events, binding)
-		set := s.door.bundler.SetOf(b.Shard)
-		coded.parts[set] = append(coded.parts[set], t)
+		b.Set = s.door.bundler.SetOf(b.Shard)
+		coded.parts[b.Set] = append(coded.parts[b.Set], t)
 	}
 	for set, part := range coded.parts {
 		if len(part) == 0 {

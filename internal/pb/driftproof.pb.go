@@ -708,7 +708,8 @@ type RenewRequest struct {
 	// The worker's monotonic clock since it opened the session. It only feeds the clock-rate metric.
 	ClockMs uint64 `protobuf:"varint,5,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// The worker has stopped work on a recalled lease, and waits only for the answers to its appends or its release.
-	// The session's recalls then run for another lease time. Set it only after a recall that was extendable.
+	// The session's recalls then run for another lease time, up to six in all. Set it only after a recall that was
+	// extendable.
 	Flushing      bool `protobuf:"varint,6,opt,name=flushing,proto3" json:"flushing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1218,6 +1219,8 @@ type Change struct {
 	BlockShards uint32 `protobuf:"varint,11,opt,name=block_shards,json=blockShards,proto3" json:"block_shards,omitempty"`
 	// Recalled: a renewal may set flushing.
 	Extendable bool `protobuf:"varint,12,opt,name=extendable,proto3" json:"extendable,omitempty"`
+	// Granted: the shard's storage set at present. It only tells which appends are best kept on one stream.
+	Set uint32 `protobuf:"varint,13,opt,name=set,proto3" json:"set,omitempty"`
 	// Granted: the shard's slot, which decides its storage set.
 	Slot          uint32 `protobuf:"varint,30,opt,name=slot,proto3" json:"slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1336,6 +1339,13 @@ func (x *Change) GetExtendable() bool {
 		return x.Extendable
 	}
 	return false
+}
+
+func (x *Change) GetSet() uint32 {
+	if x != nil {
+		return x.Set
+	}
+	return 0
 }
 
 func (x *Change) GetSlot() uint32 {
@@ -1783,7 +1793,9 @@ type AppendManyResponse struct {
 	// How many of the request's batches are durable: all but those in `failures`.
 	Stored uint32 `protobuf:"varint,1,opt,name=stored,proto3" json:"stored,omitempty"`
 	// In the order of the batches.
-	Failures      []*BatchFailure `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	Failures []*BatchFailure `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	// The storage set of each batch, as in Change. It is empty if they are all 0.
+	Sets          []uint32 `protobuf:"varint,3,rep,packed,name=sets,proto3" json:"sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1828,6 +1840,13 @@ func (x *AppendManyResponse) GetStored() uint32 {
 func (x *AppendManyResponse) GetFailures() []*BatchFailure {
 	if x != nil {
 		return x.Failures
+	}
+	return nil
+}
+
+func (x *AppendManyResponse) GetSets() []uint32 {
+	if x != nil {
+		return x.Sets
 	}
 	return nil
 }
@@ -5631,7 +5650,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0eChangesRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\x86\x04\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\x98\x04\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.driftproof.v1.Change.KindR\x04kind\x12\x14\n" +
@@ -5648,7 +5667,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fblock_shards\x18\v \x01(\rR\vblockShards\x12\x1e\n" +
 	"\n" +
 	"extendable\x18\f \x01(\bR\n" +
-	"extendable\x12\x12\n" +
+	"extendable\x12\x10\n" +
+	"\x03set\x18\r \x01(\rR\x03set\x12\x12\n" +
 	"\x04slot\x18\x1e \x01(\rR\x04slot\"\x88\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
@@ -5692,10 +5712,11 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\t_shard_id\"u\n" +
 	"\x11AppendManyRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12.\n" +
-	"\abatches\x18\x02 \x03(\v2\x14.driftproof.v1.BatchR\abatches\"e\n" +
+	"\abatches\x18\x02 \x03(\v2\x14.driftproof.v1.BatchR\abatches\"y\n" +
 	"\x12AppendManyResponse\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\rR\x06stored\x127\n" +
-	"\bfailures\x18\x02 \x03(\v2\x1b.driftproof.v1.BatchFailureR\bfailures\"q\n" +
+	"\bfailures\x18\x02 \x03(\v2\x1b.driftproof.v1.BatchFailureR\bfailures\x12\x12\n" +
+	"\x04sets\x18\x03 \x03(\rR\x04sets\"q\n" +
 	"\fBatchFailure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\x05error\x12\x1f\n" +

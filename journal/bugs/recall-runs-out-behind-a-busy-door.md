@@ -20,7 +20,7 @@ A backlog that was taken before the door slowed down can still outlast a recall.
 
 The earlier release refuses a renewal with a field that it does not know, so the client sets the field only after a recall marked `extendable`. A door that has yet to hear of version 4 clears it.
 
-The Python and TypeScript clients do not set it.
+The Python and TypeScript clients [set it too](load-revokes-a-recall-while-the-worker-waits.md).
 
 ## Cost
 

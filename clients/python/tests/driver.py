@@ -84,7 +84,7 @@ class Driver:
         n = int(lease.cursor or b"0")
         while n < items and not lease.draining:
             n += 1
-            await lease.send(b"scan %d" % n, cursor=b"%d" % n)
+            await lease.send(b"scan %d" % n + b" " * c["size"], cursor=b"%d" % n)
             if n % 10 == 0 or n == items:
                 say(stored=lease.shard, token=lease.token, next=await lease.flush())
         await lease.wait_draining()

@@ -17,7 +17,7 @@ const DRAINING = new DriftproofError("draining", "the shard is being handed on")
 /** What a lease needs of its session. */
 export interface Holder {
   readonly term: Term;
-  readonly pipeline: Pipeline;
+  pipelineFor(set: number): Pipeline;
   giveBack(grant: Grant): void;
 }
 
@@ -29,6 +29,8 @@ export class Grant implements Lease {
   readonly cursor: Buffer;
   readonly blockShards: number;
   readonly outbox: Outbox;
+  /** That of its storage set. */
+  pipeline: Pipeline;
   releaseQueued = false;
   drainReason: DriftproofError | undefined;
   readonly #holder: Holder;
@@ -47,6 +49,7 @@ export class Grant implements Lease {
   #revoked = false;
   /** It has refused an append that a flush must report, since the caller may leave the outcome to that. */
   #appendRefused = false;
+  #waitingForRoom = 0;
 
   constructor(holder: Holder, change: Change) {
     this.shard = change.shard;
@@ -57,6 +60,7 @@ export class Grant implements Lease {
     const ref = { shardId: change.shardId, token: change.token };
     this.outbox = new Outbox(ref, Number(change.next), () => this.#answered());
     this.#holder = holder;
+    this.pipeline = holder.pipelineFor(change.set);
     this.#hasCursor = this.cursor.length > 0;
   }
 
@@ -76,6 +80,11 @@ export class Grant implements Lease {
     return !this.#refusal;
   }
 
+  /** How many appends it has taken, and one more for each sender that waits for room. */
+  get calls(): number {
+    return this.outbox.made + this.#waitingForRoom;
+  }
+
   get draining(): boolean {
     return this.drainReason !== undefined;
   }
@@ -92,8 +101,7 @@ export class Grant implements Lease {
 
   /** Waits until the lease is held, or else draining. */
   async untilHeld(): Promise<void> {
-    while (!this.held && !this.draining)
-      await Promise.race([this.#holder.pipeline.writable.wait(), this.#changed.wait()]);
+    while (!this.held && !this.draining) await Promise.race([this.pipeline.writable.wait(), this.#changed.wait()]);
   }
 
   async send(events: Data | readonly Data[], options?: AppendOptions): Promise<number> {
@@ -105,14 +113,15 @@ export class Grant implements Lease {
 
   /** Returns a promise if a sender must wait before its next append. */
   room(): Promise<void> | undefined {
-    return this.#refusal || this.#holder.pipeline.hasRoom(this.outbox) ? turnIfDue() : this.#waitForRoom();
+    return this.#refusal || this.pipeline.hasRoom(this.outbox) ? turnIfDue() : this.#waitForRoom();
   }
 
   async #waitForRoom(): Promise<void> {
-    const { pipeline } = this.#holder;
-    while (!this.#refusal && !pipeline.hasRoom(this.outbox)) {
-      await (pipeline.window.holdsBack(this.outbox) ? this.#moved : pipeline.writable).wait();
+    this.#waitingForRoom++;
+    while (!this.#refusal && !this.pipeline.hasRoom(this.outbox)) {
+      await (this.pipeline.window.holdsBack(this.outbox) ? this.#moved : this.pipeline.writable).wait();
     }
+    this.#waitingForRoom--;
   }
 
   append(events: Data | readonly Data[], options?: AppendOptions): Promise<number> {
@@ -163,7 +172,7 @@ export class Grant implements Lease {
       else if (copies.length + mark.length === 0) throw invalid("an append needs an event or a cursor");
       this.#hasCursor = mark.length > 0;
       const size = bytes + EVENT_COST * Math.max(copies.length, 1);
-      this.#holder.pipeline.add(this.outbox, { events: copies, shards, cursor: mark, size });
+      this.pipeline.add(this.outbox, { events: copies, shards, cursor: mark, size });
     } catch (error) {
       throw error instanceof DriftproofError ? new AppendError(this, "not_stored", 0, error) : error;
     }
@@ -199,6 +208,14 @@ export class Grant implements Lease {
     }
   }
 
+  /** Goes on in the pipeline of another storage set. */
+  move(pipeline: Pipeline): void {
+    this.pipeline.remove(this.outbox);
+    this.pipeline.writable.notify();
+    this.pipeline = pipeline;
+    pipeline.adopt(this.outbox);
+  }
+
   drain(reason = DRAINING): void {
     if (this.drainReason) return;
     this.drainReason = reason;
@@ -229,7 +246,7 @@ export class Grant implements Lease {
     if (this.#refusal) return;
     this.#refusal = reason;
     this.drain(reason);
-    this.#holder.pipeline.writable.notify();
+    this.pipeline.writable.notify();
     this.#answered();
   }
 

@@ -5,6 +5,7 @@ import { type Change, Change_Kind } from "./gen/driftproof/v1/driftproof_pb.js";
 import { Grant, type Holder } from "./grant.js";
 import type { Outbox } from "./outbox.js";
 import { Pipeline } from "./pipeline.js";
+import { Recalls } from "./recalls.js";
 import { Settling } from "./settling.js";
 import type { Term } from "./term.js";
 import { Condition, unlessAborted } from "./waiting.js";
@@ -16,8 +17,11 @@ const keyOf = (ref: Outbox["ref"]) => `${ref.shardId} ${ref.token}`;
 /** The leases that a session holds or has asked for. Its Session brings the changes and sends the commands. */
 export class Holdings implements Holder {
   readonly commands = new Commands();
-  readonly pipeline: Pipeline;
+  readonly recalls = new Recalls();
   readonly settling: Settling;
+  readonly #doors: Doors;
+  readonly #run: (pipeline: Pipeline) => void;
+  readonly #pipelines = new Map<number, Pipeline>();
   readonly #dealt: ((grant: Grant) => void) | undefined;
   readonly #grants = new Map<string, Grant>();
   readonly #claims = new Map<string, Claim>();
@@ -28,11 +32,31 @@ export class Holdings implements Holder {
   constructor(
     doors: Doors,
     readonly term: Term,
+    run: (pipeline: Pipeline) => void,
     dealt?: (grant: Grant) => void,
   ) {
-    this.pipeline = new Pipeline(doors, term, (outbox, error) => this.#appendFailed(outbox, error));
+    this.#doors = doors;
+    this.#run = run;
     this.settling = new Settling(doors);
     this.#dealt = dealt;
+  }
+
+  pipelineFor(set: number): Pipeline {
+    let pipeline = this.#pipelines.get(set);
+    if (!pipeline) {
+      pipeline = new Pipeline(this.#doors, this.term, set, {
+        failed: (outbox, error) => this.#appendFailed(outbox, error),
+        moved: (outbox, to) => this.#grants.get(keyOf(outbox.ref))?.move(this.pipelineFor(to)),
+      });
+      this.#pipelines.set(set, pipeline);
+      this.#run(pipeline);
+    }
+    return pipeline;
+  }
+
+  /** Follows a renewal that was confirmed. */
+  resume(): void {
+    for (const pipeline of this.#pipelines.values()) pipeline.resume();
   }
 
   grants(): Grant[] {
@@ -96,6 +120,7 @@ export class Holdings implements Holder {
         break;
       case Change_Kind.RECALLED:
         grant?.drain();
+        if (grant && change.extendable) this.recalls.add(grant);
         break;
       case Change_Kind.REVOKED:
         if (grant) this.#finish(grant, grant.releaseQueued ? undefined : REVOKED);
@@ -165,7 +190,8 @@ export class Holdings implements Holder {
     grant.end(loss);
     const claim = this.#claims.get(grant.shard);
     if (claim?.grant === grant) this.#vacate(claim);
-    this.pipeline.remove(outbox);
+    this.recalls.delete(grant);
+    grant.pipeline.remove(outbox);
     // After a conflict, the numbers below the token's end may hold other bytes.
     if (loss?.code === "conflict") outbox.giveUp(false);
     else if (outbox.pending) this.settling.add(outbox);

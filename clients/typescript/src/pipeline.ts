@@ -22,14 +22,24 @@ const STOPPED_SET_PAUSE_MS = 500;
 /** The batches of one request. */
 type Flight = { outbox: Outbox; batch: Batch }[];
 
-/** Sends a session's appends down one stream, and sends them again until they are answered. */
+/** What a pipeline tells its session. */
+export interface Outcomes {
+  failed(outbox: Outbox, error: DriftproofError): void;
+  moved(outbox: Outbox, set: number): void;
+}
+
+/**
+ * Sends a session's appends to one storage set down one stream, and sends them again until they are answered.
+ * A stream's replies come in order, so each set has its own. An older door names no sets, and all share one.
+ */
 export class Pipeline {
   readonly writable = new Condition();
   readonly window = new Window();
   readonly #sendable = new Condition();
   readonly #watch: Watch;
   readonly #term: Term;
-  readonly #failed: (outbox: Outbox, error: DriftproofError) => void;
+  readonly #set: number;
+  readonly #outcomes: Outcomes;
   /** The outboxes that have appends pending. */
   readonly #active = new Set<Outbox>();
   /** The outboxes that have batches to send, in turn. */
@@ -42,10 +52,11 @@ export class Pipeline {
   /** When the wait for the latest reply began. */
   #waitingSince = 0;
 
-  constructor(doors: Doors, term: Term, failed: (outbox: Outbox, error: DriftproofError) => void) {
+  constructor(doors: Doors, term: Term, set: number, outcomes: Outcomes) {
     this.#watch = doors.watch;
     this.#term = term;
-    this.#failed = failed;
+    this.#set = set;
+    this.#outcomes = outcomes;
   }
 
   hasRoom(outbox: Outbox): boolean {
@@ -55,7 +66,18 @@ export class Pipeline {
   add(outbox: Outbox, append: Append): void {
     outbox.add(append);
     this.window.count(outbox, append.size);
-    if (outbox.parked || this.#ready.has(outbox)) return;
+    if (!outbox.parked && !this.#ready.has(outbox)) this.#activate(outbox);
+  }
+
+  /** Takes over what another pipeline has removed. */
+  adopt(outbox: Outbox): void {
+    if (!outbox.pending) return;
+    outbox.rewind();
+    this.window.count(outbox, outbox.size);
+    this.#activate(outbox);
+  }
+
+  #activate(outbox: Outbox): void {
     this.#ready.add(outbox);
     this.#active.add(outbox);
     this.#sendable.notify();
@@ -66,7 +88,7 @@ export class Pipeline {
     this.writable.notify();
   }
 
-  /** Sends no more for a lease that has ended. Settling decides what it has pending. */
+  /** Sends no more for a lease that has moved or ended. Settling decides what an ended one has pending. */
   remove(outbox: Outbox): void {
     if (!this.#active.delete(outbox)) return;
     this.#ready.delete(outbox);
@@ -87,7 +109,7 @@ export class Pipeline {
         });
       } catch (error) {
         if (!(error instanceof NoAnswerError)) throw error;
-        this.#watch.failed(door, "appends", this.#waitingSince);
+        this.#watch.failed(door, `appends to set ${this.#set}`, this.#waitingSince);
       }
       this.#stalled = false;
       for (const outbox of this.#active) {
@@ -146,7 +168,7 @@ export class Pipeline {
         beginWait();
         if (!this.#stalled) {
           this.#pauseMs = FIRST_PAUSE_MS;
-          this.#watch.succeeded(door, "appends");
+          this.#watch.succeeded(door, `appends to set ${this.#set}`);
         } else if (flights.length === 0) {
           throw new NoAnswerError("it pushes appends back");
         }
@@ -191,8 +213,10 @@ export class Pipeline {
         this.#resting.delete(outbox);
         if (!outbox.pending) this.remove(outbox);
         else if (outbox.sendable) this.#ready.add(outbox);
+        const set = reply.sets[index] ?? 0;
+        if (set !== this.#set) this.#outcomes.moved(outbox, set);
       } else if (!isTemporary(code)) {
-        this.#failed(outbox, fromService(failure.error));
+        this.#outcomes.failed(outbox, fromService(failure.error));
       } else if (failure.setStopped) {
         this.#park(outbox);
       } else if (!this.#resting.has(outbox)) {

@@ -7,6 +7,7 @@ import { closed, DriftproofError, messageOf, NoAnswerError, SessionEndedError } 
 import type { Session as Id, SessionUpdate } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Grant } from "./grant.js";
 import { Holdings } from "./holdings.js";
+import type { Pipeline } from "./pipeline.js";
 import type { Settings } from "./settings.js";
 import { type Sending, Term } from "./term.js";
 import { jitter, onAbort, pause, sharedController } from "./waiting.js";
@@ -34,7 +35,7 @@ export class Session {
     this.#doors = doors;
     this.#settings = settings;
     this.term = new Term(settings.clock, () => this.#renewNow.abort());
-    this.holdings = new Holdings(doors, this.term, dealt);
+    this.holdings = new Holdings(doors, this.term, (pipeline) => this.#run(pipeline), dealt);
     this.ended = new Promise((resolve) => onAbort(this.#stop.signal, resolve));
     this.#start(this.#open());
   }
@@ -97,7 +98,11 @@ export class Session {
     this.#start(this.#keepRenewing(session, sent.at));
     this.#start(this.#watch(session));
     this.#start(this.#sendCommands(session));
-    this.#start(this.holdings.pipeline.run(session, this.#stop.signal));
+  }
+
+  /** Only a grant makes a pipeline, so the session has its id by then. */
+  #run(pipeline: Pipeline): void {
+    if (this.#id) this.#start(pipeline.run(this.#id, this.#stop.signal));
   }
 
   /**
@@ -131,7 +136,8 @@ export class Session {
     const { watch } = this.#doors;
     const sent = this.term.sending();
     const clockMs = BigInt(Math.max(Math.round(sent.at - openedAt), 0));
-    const request = { session, number, heard: this.#heard, have: this.#have, clockMs };
+    const flushing = this.holdings.recalls.flushing(leaseMs);
+    const request = { session, number, heard: this.#heard, have: this.#have, clockMs, flushing };
     const complain = () => {
       if (this.#heard < number) watch.stuck(door, "renewals");
     };
@@ -155,7 +161,7 @@ export class Session {
     await this.#catchUp(session, update, until);
     if (this.#have < update.version) return;
     this.term.confirm(sent, Math.min(update.holdMs, this.#settings.leaseMs));
-    this.holdings.pipeline.resume();
+    this.holdings.resume();
   }
 
   async #watch(session: Id): Promise<void> {

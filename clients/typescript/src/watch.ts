@@ -18,7 +18,7 @@ const WARN_AFTER_MS = 5000;
 const LONGEST_SYN_GAP_MS = 4000;
 const SHORTEST_PACE_MS = 500;
 
-export type Kind = "renewals" | "sessions" | "appends" | "reads";
+export type Kind = "renewals" | "sessions" | "appends" | `appends to set ${number}` | "reads";
 type Job = "examine" | "search" | "vigil" | "leave slow" | "to a gateway";
 
 /** What is known of the present door. */

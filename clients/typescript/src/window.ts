@@ -3,7 +3,7 @@ import type { Outbox } from "./outbox.js";
 const WINDOW_BYTES = 4 << 20;
 
 /**
- * Bounds the memory of a session's unanswered appends. A lease whose storage set has stopped is parked: its appends
+ * Bounds the memory of a pipeline's unanswered appends. A lease whose storage set has stopped is parked: its appends
  * are counted apart, so that other shards go on.
  *
  * Only a refusal shows which leases a set has, so each of them could fill the window once before it is parked. Once

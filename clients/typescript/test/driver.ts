@@ -48,13 +48,13 @@ function leaseOf({ shard }: Command): Lease {
   return lease;
 }
 
-async function handle(lease: Lease, { items, fail = 0, linger_ms }: Command): Promise<void> {
+async function handle(lease: Lease, { items, size, fail = 0, linger_ms }: Command): Promise<void> {
   if (++calls <= fail) {
     await setTimeout(linger_ms);
     throw new Error("this handler is meant to fail");
   }
   for (let n = Number(lease.cursor.toString()) + 1; n <= items && !lease.draining; n++) {
-    await lease.send(`scan ${n}`, { cursor: String(n) });
+    await lease.send(`scan ${n}${" ".repeat(size)}`, { cursor: String(n) });
     if (n % 10 === 0 || n === items) say({ stored: lease.shard, token: lease.token, next: await lease.flush() });
   }
   await lease.untilDraining();

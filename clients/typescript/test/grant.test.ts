@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import type { Doors } from "../src/doors.js";
 import { ChangeSchema } from "../src/gen/driftproof/v1/driftproof_pb.js";
@@ -13,7 +14,7 @@ function unconnected(): { grant: Grant; holdings: Holdings } {
     () => 0,
     () => {},
   );
-  const holdings = new Holdings({} as Doors, term);
+  const holdings = new Holdings({} as Doors, term, () => {});
   return { grant: new Grant(holdings, create(ChangeSchema, { shard: "dock", token: 1n, next: 1n })), holdings };
 }
 
@@ -22,8 +23,23 @@ test("sends that are not awaited are bounded, leave no gap, and fail the flush",
   const event = Buffer.alloc(1 << 20);
   const sends = await Promise.allSettled(Array.from({ length: 1030 }, () => grant.send(event)));
   assert.equal(sends.map(({ status }) => status[0]).join(""), "f".repeat(1024) + "r".repeat(6));
-  holdings.pipeline.window.confirm(grant.outbox, 1024);
+  grant.pipeline.window.confirm(grant.outbox, 1024);
   await assert.rejects(grant.send("after the gap"), { code: "invalid", outcome: "not_stored" });
   await assert.rejects(grant.flush(), { code: "invalid", outcome: "not_stored", seq: 1025 });
   assert.equal(holdings.commands.queue[0]?.kind, "release");
+});
+
+test("no recall is extended for a handler that goes on, if its appends are answered in time", async () => {
+  const { grant, holdings } = unconnected();
+  const leaseMs = 40;
+  const flushingLater = async () => {
+    await setTimeout(leaseMs / 2);
+    return holdings.recalls.flushing(leaseMs);
+  };
+  holdings.recalls.add(grant);
+  for (let made = 1; made <= 3; made++) {
+    grant.add("a", undefined);
+    assert.equal(await flushingLater(), false);
+    grant.pipeline.window.confirm(grant.outbox, made);
+  }
 });

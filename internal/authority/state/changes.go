@@ -195,6 +195,9 @@ func (m *Machine) page(s *session, have uint64, limit int) *pb.SessionUpdate {
 		}
 		msg.Shard, msg.ShardId, msg.Token, msg.Next = m.name(c.shard), uint32(c.shard), uint64(c.token), uint64(c.next)
 		msg.Slot, msg.Extendable = uint32(m.slotOf(c.shard)), c.kind == pb.Change_KIND_RECALLED && m.version >= 4
+		if c.kind == pb.Change_KIND_GRANTED {
+			msg.Set = uint32(m.setOf(c.shard))
+		}
 		if c.cursor != "" {
 			msg.Cursor = []byte(c.cursor)
 		}

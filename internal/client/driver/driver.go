@@ -33,6 +33,7 @@ type Owner interface {
 	NewLease(*holder.Session) *holder.Lease
 	Answered(holder.Answer)
 	Happened(holder.Event)
+	Waiter(*holder.Lease) any
 	// ClaimHooks reports whether hooks are due and nobody is running them. RunHooks then follows.
 	ClaimHooks() bool
 	RunHooks()

@@ -71,7 +71,7 @@ func (s *Session) apply(change *pb.Change) {
 		}
 	case pb.Change_KIND_RECALLED:
 		if current && change.Extendable {
-			s.recalls = append(s.recalls, recall{l, s.core.now})
+			s.recalls = append(s.recalls, recall{lease: l, at: s.core.now, free: s.core.now, waiter: s.core.host.Waiter(l)})
 		}
 		if current && l.phase == PhaseLive {
 			s.tell(Event{Kind: Recalled, Lease: l})

@@ -43,6 +43,8 @@ type Host interface {
 	// Answered gives the outcome of each append, once, and in the order of its lease.
 	Answered(Answer)
 	Happened(Event)
+	// Waiter returns a value that stands for the earliest call which waits for the lease's room or answers, or nil.
+	Waiter(*Lease) any
 }
 
 // Kind says what an Event tells.

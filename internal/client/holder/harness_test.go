@@ -18,6 +18,7 @@ const (
 
 // harness plays the door and the service, by hand, for one session.
 type harness struct {
+	waiter any
 	testing.TB
 	core        *Core
 	session     *Session
@@ -40,6 +41,8 @@ type sentRequest struct {
 func (h *harness) SendRequest(id uint64, r *pb.Request) {
 	h.requests = append(h.requests, sentRequest{id, r})
 }
+func (h *harness) Waiter(*Lease) any { return h.waiter }
+
 func (*harness) NewLease(*Session) *Lease { return new(Lease) }
 func (h *harness) SendProbe()             { h.probes++ }
 func (h *harness) Unreachable() bool      { return h.unreachable }

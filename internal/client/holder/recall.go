@@ -7,7 +7,8 @@ import (
 )
 
 // A release waits for its lease's appends, and under load that can take longer than a recall allows. The worker has done
-// its part by then, so its renewals say that it is flushing, and the service waits.
+// its part by then, so its renewals say that it is flushing, and the service waits. The same goes for a handler that
+// cannot heed the recall, because one of its calls has waited since the last renewal.
 
 // A release may take this share of the lease before renewals mention it.
 const promptReleaseShare = 4
@@ -19,6 +20,9 @@ const longestFlush = 5
 type recall struct {
 	lease *Lease
 	at    clock.Instant
+	// free is the last time that the handler was held up, or else at. waiter is its call as of the last renewal.
+	free   clock.Instant
+	waiter any
 }
 
 // isFlushing reports whether a recalled lease is waiting for the service. The extension is for all of the session's recalls,
@@ -26,13 +30,17 @@ type recall struct {
 func (s *Session) isFlushing() (flushing bool) {
 	c := s.core
 	s.recalls = slices.DeleteFunc(s.recalls, func(r recall) bool { return r.lease.phase >= PhaseReleased })
-	for _, r := range s.recalls {
-		switch l, waited := r.lease, c.now.Sub(r.at); {
-		case l.phase == PhaseLive && waited >= s.duration, waited >= longestFlush*s.duration:
-			return false
-		case l.phase == PhaseReleasing && waited >= s.duration/promptReleaseShare:
-			flushing = flushing || !l.Pending() || !c.flowTo(c.setOf(l)).turnedBack
+	unheeded := false
+	for i := range s.recalls {
+		r := &s.recalls[i]
+		l, waited, waiter := r.lease, c.now.Sub(r.at), c.host.Waiter(r.lease)
+		if l.phase == PhaseReleasing || waiter != nil && waiter == r.waiter {
+			r.free = c.now
+			releaseIsDue := l.phase == PhaseReleasing && !l.Pending()
+			flushing = flushing || waited >= s.duration/promptReleaseShare && (releaseIsDue || !c.flowTo(c.setOf(l)).turnedBack)
 		}
+		r.waiter = waiter
+		unheeded = unheeded || c.now.Sub(r.free) >= s.duration || waited >= longestFlush*s.duration
 	}
-	return flushing && c.connected
+	return flushing && !unheeded && c.connected
 }

@@ -40,6 +40,18 @@ func TestRenewalsExtendARecallWhileItsLeaseIsFlushed(t *testing.T) {
 	}
 }
 
+func TestRenewalsExtendARecallWhileOneCallOfItsHandlerWaits(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	h.waiter = "the first call"
+	h.recall("a", true)
+	h.want("while it waits", h.saysFlushingAfter(2*testLease))
+	for call := range 4 {
+		h.waiter = call
+		h.want("but not for calls that are answered in time", !h.saysFlushingAfter(time.Millisecond))
+	}
+}
+
 func TestAFlushKeepsNoOtherRecallUnheededForLong(t *testing.T) {
 	h := newHarness(t)
 	l, _ := h.acquire("a"), h.acquire("b")

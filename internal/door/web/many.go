@@ -63,6 +63,12 @@ func (s service) finishAppends(ctx context.Context, a *startedAppends) *pb.Appen
 	resp := new(pb.AppendManyResponse)
 	for i := range a.batches {
 		b := &a.batches[i]
+		if b.Set != 0 {
+			if resp.Sets == nil {
+				resp.Sets = make([]uint32, len(a.batches))
+			}
+			resp.Sets[i] = uint32(b.Set)
+		}
 		err := b.Err
 		if err == nil && b.Status == wire.Stored {
 			resp.Stored++

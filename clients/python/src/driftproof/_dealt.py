@@ -126,7 +126,7 @@ class Share(_Dealt):
             async with self.until_draining():
                 page = await anext(feed)
                 while not self.held:  # another consumer may have the share by now
-                    await self._lease._session.pipeline.writable.wait()
+                    await self._lease._pipeline.writable.wait()
             if self._lease.draining:
                 return
             if page.events or page.missed or (page.caught_up and not caught_up):

@@ -13,6 +13,7 @@ from ._tasks import Signal
 from .v1 import driftproof_pb2 as pb
 
 if TYPE_CHECKING:
+    from ._pipeline import Pipeline
     from ._session import Session
 
 MAX_EVENT_BYTES, MAX_APPEND_BYTES, MAX_APPEND_EVENTS, MAX_CURSOR_BYTES = 1 << 20, 4 << 20, 65536, 128
@@ -34,7 +35,7 @@ class Lease:
         self.shard, self.token, self.cursor = grant.shard, grant.token, grant.cursor
         self.index = grant.pool_index if grant.pool else None
         self._session, self._outbox = session, Outbox(grant.shard_id, grant.token, grant.next, self._answered)
-        self._block_shards = grant.block_shards
+        self._pipeline, self._block_shards = session.pipeline_for(grant.set), grant.block_shards
         self._cursors = int(bool(grant.cursor))  # how many the stream was given, or is about to be
         self._moved = Signal()  # an append was answered, or it takes no more
         self._refusal: DriftproofError | None = None  # why it takes no more appends
@@ -109,9 +110,13 @@ class Lease:
             await self._wait_to_send(cursor)
         return self._add(events, None, cursor, size)
 
+    @property
+    def _calls(self) -> int:
+        """How many appends it has taken, with the calls that wait."""
+        return self._outbox.made + len(self._waiting)
+
     def _may_add(self) -> bool:
-        pipeline = self._session.pipeline
-        return not self._waiting and pipeline.has_room(self._outbox) and not pipeline.slice.is_over()
+        return not self._waiting and self._pipeline.has_room(self._outbox) and not self._session.slice.is_over()
 
     def _line_up(self) -> asyncio.Future[None]:
         turn = asyncio.get_running_loop().create_future()
@@ -134,12 +139,13 @@ class Lease:
             raise
 
     async def _wait_for_room(self, turn: asyncio.Future[None]) -> None:
-        pipeline = self._session.pipeline
         try:
             await turn
             await asyncio.sleep(0)
-            while not self._refusal and not pipeline.has_room(self._outbox):
-                await (self._moved if pipeline.window.holds_back(self._outbox) else pipeline.writable).wait()
+            while not self._refusal and not self._pipeline.has_room(self._outbox):
+                await (
+                    self._moved if self._pipeline.window.holds_back(self._outbox) else self._pipeline.writable
+                ).wait()
         finally:
             self._leave_line(turn)
 
@@ -177,7 +183,7 @@ class Lease:
         if self._refusal:
             self._refused_calls += 1
             raise self._not_taken(0)
-        return self._session.pipeline.add(self._outbox, events, shards, cursor, size)
+        return self._pipeline.add(self._outbox, events, shards, cursor, size)
 
     def _not_taken(self, seq: int) -> AppendError:
         assert self._refusal
@@ -249,7 +255,7 @@ class Lease:
             answered = asyncio.get_running_loop().create_future()
             self._flushes.append((made, answered))
             await answered
-        elif self._session.pipeline.slice.is_over():
+        elif self._session.slice.is_over():
             await asyncio.sleep(0)
         if outbox.confirmed < made:
             assert self._loss
@@ -277,6 +283,13 @@ class Lease:
         else:
             self._start_release()
 
+    def _move(self, pipeline: "Pipeline") -> None:
+        """Go on in the pipeline of another storage set."""
+        left, self._pipeline = self._pipeline, pipeline
+        left.remove(self._outbox)
+        left.writable.fire()
+        pipeline.adopt(self._outbox)
+
     def _drain(self) -> None:
         if not self.draining:
             self._draining.set()
@@ -288,7 +301,7 @@ class Lease:
         self._drain()
         if self._waiting:
             self._moved.fire()
-            self._session.pipeline.writable.fire()
+            self._pipeline.writable.fire()
 
     def _note_revoked(self) -> None:
         self._revoked = True

@@ -1,4 +1,4 @@
-"""Sends a session's appends down one stream, and sends them again until they are answered."""
+"""Sends a session's appends to one storage set down one stream, and sends them again until they are answered."""
 
 import asyncio
 import random
@@ -9,7 +9,7 @@ from ._door import AppendStream, Door, NoAnswerError
 from ._doors import FIRST_PAUSE, LONGEST_PAUSE, Doors
 from ._errors import DriftproofError, exception_for
 from ._outbox import Batch, Outbox
-from ._tasks import Signal, Slice, now, wait_up_to
+from ._tasks import Signal, now, wait_up_to
 from ._term import Term
 from ._window import Window
 from .v1 import driftproof_pb2 as pb
@@ -24,9 +24,19 @@ Request = list[tuple[Outbox, Batch]]
 
 
 class Pipeline:
-    def __init__(self, doors: Doors, term: Term, failed: Callable[[Outbox, DriftproofError], None]) -> None:
-        self.writable, self.window, self.slice = Signal(), Window(), Slice()
-        self._watch, self._term, self._failed = doors.watch, term, failed
+    """A stream's replies come in order, so each set has its own. An older door names no sets, and all share one."""
+
+    def __init__(
+        self,
+        doors: Doors,
+        term: Term,
+        storage_set: int,
+        failed: Callable[[Outbox, DriftproofError], None],
+        moved: Callable[[Outbox, int], None],
+    ) -> None:
+        self.writable, self.window = Signal(), Window()
+        self._watch, self._term, self._failed, self._moved = doors.watch, term, failed, moved
+        self._set, self._kind = storage_set, f"appends to set {storage_set}"
         self._active: set[Outbox] = set()  # those with appends pending
         self._ready: dict[Outbox, None] = {}  # those with batches to send, in turn
         self._flights: deque[Request] = deque()
@@ -44,17 +54,26 @@ class Pipeline:
         outbox.add(events, shards, cursor, size)
         self.window.count(outbox, size)
         if outbox not in self._ready and not outbox.parked:
-            self._ready[outbox] = None
-            self._active.add(outbox)
-            self._sendable.fire()
+            self._activate(outbox)
         return seq
+
+    def adopt(self, outbox: Outbox) -> None:
+        """Take over what another pipeline has removed."""
+        if outbox.pending:
+            self.window.count(outbox, outbox.size)
+            self._activate(outbox)
+
+    def _activate(self, outbox: Outbox) -> None:
+        self._ready[outbox] = None
+        self._active.add(outbox)
+        self._sendable.fire()
 
     def resume(self) -> None:
         self._sendable.fire()
         self.writable.fire()
 
     def remove(self, outbox: Outbox) -> None:
-        """Send no more for a lease that is lost. Settling decides what it has pending."""
+        """Send no more for a lease that has moved or is lost. Settling decides what a lost one has pending."""
         if outbox in self._active:
             self._active.remove(outbox)
             self._ready.pop(outbox, None)
@@ -71,7 +90,7 @@ class Pipeline:
             try:
                 await self._stream(door, session)
             except NoAnswerError:
-                self._watch.failed(door, "appends", self._waiting_since)
+                self._watch.failed(door, self._kind, self._waiting_since)
             self._flights.clear()
             self._stalled = False
             for outbox in self._active:
@@ -131,16 +150,16 @@ class Pipeline:
             flight = self._flights.popleft()
             if reply.stored + len(reply.failures) != len(flight):
                 raise NoAnswerError("a reply does not match its request")
-            failures = {failure.index: failure for failure in reply.failures}
+            failures, sets = {failure.index: failure for failure in reply.failures}, list(reply.sets)
             for index, (outbox, batch) in enumerate(flight):
                 if outbox in self._active:
-                    self._answer(outbox, batch, failures.get(index))
+                    self._answer(outbox, batch, failures.get(index), sets[index] if index < len(sets) else 0)
             if not self._stalled:
                 self._pause = FIRST_PAUSE
-                self._watch.succeeded(door, "appends")
+                self._watch.succeeded(door, self._kind)
             self.resume()
 
-    def _answer(self, outbox: Outbox, batch: Batch, failure: pb.BatchFailure | None) -> None:
+    def _answer(self, outbox: Outbox, batch: Batch, failure: pb.BatchFailure | None, storage_set: int) -> None:
         # TRIMMED says that this token has stored the numbers, and the client gave them to this batch alone.
         if failure is None or failure.error.code == pb.CODE_TRIMMED:
             self.window.confirm(outbox, batch.made)
@@ -150,6 +169,8 @@ class Pipeline:
                 self._ready.pop(outbox, None)
             elif outbox.sendable:
                 self._ready[outbox] = None
+            if storage_set != self._set:
+                self._moved(outbox, storage_set)
         elif failure.error.code not in (pb.CODE_UNAVAILABLE, pb.CODE_OUT_OF_ORDER, pb.CODE_INTERNAL):
             self._failed(outbox, exception_for(failure.error))
         elif failure.set_stopped:

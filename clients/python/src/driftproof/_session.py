@@ -27,8 +27,9 @@ from ._errors import (
 from ._lease import Lease
 from ._outbox import Outbox
 from ._pipeline import Pipeline
+from ._recalls import Recalls
 from ._settling import MAX_SHARDS_PER_CALL, Settling
-from ._tasks import Tasks, log, wait_up_to
+from ._tasks import Slice, Tasks, log, wait_up_to
 from ._term import Term
 from .v1 import driftproof_pb2 as pb
 
@@ -72,12 +73,14 @@ class Session:
         self, doors: Doors, settings: SessionSettings, dealt: Callable[[Lease], None] | None = None, spare: bool = False
     ) -> None:
         self.term = Term(settings.clock)
-        self.pipeline = Pipeline(doors, self.term, self._append_failed)
+        self.slice = Slice()
         self.leases: dict[tuple[int, int], Lease] = {}
         self.ended = asyncio.Event()
         self.error: DriftproofError | None = None  # why it ended
         self._doors, self._settings, self._dealt = doors, settings, dealt
         self._id = pb.Session()
+        self._pipelines: dict[int, Pipeline] = {}
+        self._recalls = Recalls(settings.lease)
         self._have = self._heard = 0
         self._claims: dict[str, _Claim] = {}
         self._may_acquire = True
@@ -137,8 +140,18 @@ class Session:
         self._id = update.session
         await self._catch_up(update)
         self.term.confirm(sent, update.hold_ms / 1000)
-        for part in self._keep_renewing(), self._watch(), self._send_commands(), self.pipeline.run(self._id):
+        for part in self._keep_renewing(), self._watch(), self._send_commands():
             self._start(part)
+
+    def pipeline_for(self, storage_set: int) -> Pipeline:
+        if not (pipeline := self._pipelines.get(storage_set)):
+            pipeline = Pipeline(self._doors, self.term, storage_set, self._append_failed, self._moved)
+            self._pipelines[storage_set] = pipeline
+            self._start(pipeline.run(self._id))
+        return pipeline
+
+    def _moved(self, outbox: Outbox, storage_set: int) -> None:
+        self.leases[outbox.shard_id, outbox.token]._move(self.pipeline_for(storage_set))
 
     async def _keep_renewing(self) -> None:
         """Renew every third of the lease, however late the answers are. Only a failure or a move brings one forward.
@@ -166,7 +179,9 @@ class Session:
     async def _renew(self, door: Door, number: int) -> None:
         """A renewal outlasts a move to another door, since a service that is slow would never answer it otherwise."""
         lease, watch = self._settings.lease, self._doors.watch
-        request = pb.RenewRequest(session=self._id, number=number, heard=self._heard, have=self._have)
+        request = pb.RenewRequest(
+            session=self._id, number=number, heard=self._heard, have=self._have, flushing=self._recalls.flushing()
+        )
 
         def complain() -> None:
             if self._heard < number:
@@ -184,7 +199,8 @@ class Session:
             async with asyncio.timeout(lease):
                 await self._catch_up(update)  # one of the changes may revoke a lease
             self.term.confirm(sent, min(update.hold_ms / 1000, lease))
-            self.pipeline.resume()
+            for pipeline in self._pipelines.values():
+                pipeline.resume()
 
     async def _watch(self) -> None:
         while True:
@@ -216,6 +232,8 @@ class Session:
                 self._grant(change)
             case pb.Change.KIND_RECALLED if lease:
                 lease._drain()
+                if change.extendable:
+                    self._recalls.add(lease)
             case pb.Change.KIND_REVOKED if lease:
                 self._finish(lease, None if lease._release_queued else LostError(_REVOKED))
                 lease._note_revoked()
@@ -257,7 +275,8 @@ class Session:
         lease._end(loss)
         if (claim := self._claims.get(lease.shard)) and claim.lease is lease:
             self._vacate(claim)
-        self.pipeline.remove(outbox)
+        self._recalls.discard(lease)
+        lease._pipeline.remove(outbox)
         if isinstance(loss, ConflictError):  # the numbers below the token's end may hold other bytes
             outbox.give_up(settled=False)
         elif outbox.pending:

@@ -1,4 +1,4 @@
-"""Bounds the memory of a session's unanswered appends."""
+"""Bounds the memory of a pipeline's unanswered appends."""
 
 from ._outbox import Outbox
 
