@@ -4,6 +4,7 @@ import ast
 import asyncio
 import contextlib
 import io
+import math
 import os
 import re
 import shutil
@@ -49,9 +50,10 @@ class Settings(unittest.TestCase):
 
 
 class Relay:
-    """Leads to the cluster's first door until it is cut."""
+    """Leads to the cluster's first door until it is cut. Each way of a connection stops after `most` bytes."""
 
-    def __init__(self) -> None:
+    def __init__(self, most: float = math.inf) -> None:
+        self.most = most
         self.writers: list[asyncio.StreamWriter] = []
 
     async def start(self) -> str:
@@ -62,8 +64,10 @@ class Relay:
         async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
             self.writers.append(sink)
             with contextlib.suppress(OSError), contextlib.closing(sink):
+                carried = 0
                 while data := await source.read(1 << 16):
-                    sink.write(data)
+                    if (carried := carried + len(data)) <= self.most:
+                        sink.write(data)
 
         host, port = os.environ["DRIFTPROOF_ADDR"].split(",")[0].split(":")
         door_reader, door_writer = await asyncio.open_connection(host, port)
@@ -227,6 +231,33 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
             calls = [lease.flush() if kind == "flush" else getattr(lease, kind)(b"a") for kind in kinds.split()]
             outcomes = await asyncio.gather(*calls, lease.release(), return_exceptions=True)
             self.assertEqual(sum(isinstance(o, driftproof.NotStoredError) for o in outcomes), failures, outcomes)
+
+    async def test_a_call_that_has_waited_gets_its_own_outcome(self) -> None:
+        """The release adds both appends at once. The relay never lets the later one through."""
+        relay = Relay(most=6 << 20)
+        other = await driftproof.Client(await relay.start(), discover=False, lease=3).connect()
+        lease, window = await other.acquire("own outcome"), [bytes(1 << 20)] * 4
+        await lease.send(*window)
+        calls = [lease.append(window[0]), lease.flush(), lease.append(*window), lease.release()]
+        first, flush, last, release = map(asyncio.create_task, calls)
+        async with asyncio.timeout(20):
+            self.assertEqual((await first, await flush), (5, 6))
+        relay.cut()
+        with self.assertRaises(driftproof.UnavailableError):
+            await other.close()
+        for call in last, release:
+            with self.assertRaises(driftproof.OutcomeUnknownError):
+                await call
+
+    async def test_an_append_after_a_release_is_refused_before_it_can_be_cancelled(self) -> None:
+        lease = await self.client.acquire("late append")
+        await lease.send(*[bytes(1 << 20)] * 4)
+        releasing = asyncio.create_task(lease.release())
+        await asyncio.sleep(0)
+        with self.assertRaises(driftproof.NotStoredError):
+            async with asyncio.timeout(0):
+                await lease.append(b"late")
+        await releasing
 
     async def test_another_thread_may_ask_whether_a_lease_is_held(self) -> None:
         asking, overtaken = threading.Event(), threading.Event()

@@ -90,7 +90,7 @@ class Block(_Dealt):
 
     async def flush(self) -> int:
         """Wait for every batch so far. Return how many there are, or raise AppendError unless all are stored."""
-        return (await self._lease._flush())[1]
+        return (await self._lease._flush()).made
 
 
 class Share(_Dealt):

@@ -1,11 +1,12 @@
 """A lease, and the appends made under it."""
 
 import asyncio
+import bisect
 import contextlib
 import itertools
 from collections import deque
 from collections.abc import AsyncIterator, Callable
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING, NamedTuple, Self
 
 from ._errors import AppendError, DriftproofError, InvalidError, NotStoredError, OutcomeUnknownError, ReleasedError
 from ._outbox import EVENT_COST, Outbox
@@ -17,6 +18,13 @@ if TYPE_CHECKING:
     from ._session import Session
 
 MAX_EVENT_BYTES, MAX_APPEND_BYTES, MAX_APPEND_EVENTS, MAX_CURSOR_BYTES = 1 << 20, 4 << 20, 65536, 128
+
+
+class _Mark(NamedTuple):
+    """Where a call stands among the lease's appends. Later ones may be added before its caller runs again."""
+
+    seq: int
+    made: int
 
 
 class Lease:
@@ -151,15 +159,16 @@ class Lease:
 
     async def _append(self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
         """Add a batch and flush. Once called, the batch is sent even if the caller is cancelled, or `flush` raises."""
-        numbered: int | None = None
-        late = self._let_go
+        if self._let_go:  # before any wait, since no flush will report it
+            raise self._not_taken(0)
+        mark: _Mark | None = None
 
-        def add() -> int:
-            nonlocal numbered
-            if numbered is None:
-                self._append_refused |= bool(self._refusal) and not late
-                numbered = self._add(events, shards, cursor, size)
-            return numbered
+        def add() -> _Mark:
+            nonlocal mark
+            if mark is None:
+                self._append_refused |= bool(self._refusal)
+                mark = _Mark(self._add(events, shards, cursor, size), self._outbox.made)
+            return mark
 
         async def add_in_turn(turn: asyncio.Future[None]) -> None:
             await self._wait_for_room(turn)
@@ -173,10 +182,10 @@ class Lease:
             self._appending.add(adding)
             adding.add_done_callback(self._appending.discard)
             await asyncio.shield(adding)
-            if numbered is None:
+            if mark is None:
                 raise self._not_taken(0)
-        seq = add()
-        await self._flush_added()
+        seq, made = add()
+        await self._await_outcome(made, made)
         return seq
 
     def _add(self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
@@ -229,39 +238,46 @@ class Lease:
 
         That includes the calls of `append` and `send` that still wait for room.
         """
-        return (await self._flush())[0]
+        return (await self._flush()).seq
 
-    async def _flush(self) -> tuple[int, int]:
-        """Return the next number, and how many appends there were."""
+    async def _flush(self) -> _Mark:
         refused_before, released = self._refused_calls, self._let_go
+        marks: list[_Mark] = []
+
+        def mark() -> None:
+            marks.append(_Mark(self._outbox.next, self._outbox.made))
+
         if self._waiting:
             turn = self._line_up()
-            self._adds[turn] = lambda: None
+            self._adds[turn] = mark
             try:
                 await turn
             finally:
                 self._leave_line(turn)
+        mark()
         # Calls are refused in their order, so these were earlier ones. A send that a release refuses does not fail it.
         refused = self._append_refused or (self._refused_calls > refused_before and not released)
-        made, end = self._outbox.made, await self._flush_added()
+        await self._await_outcome(1, marks[0].made)
         if refused:
-            raise self._not_taken(end)
-        return end, made
+            raise self._not_taken(marks[0].seq)
+        return marks[0]
 
-    async def _flush_added(self) -> int:
+    async def _await_outcome(self, first: int, last: int) -> None:
+        """Raise unless these of the lease's appends, which count from 1, are stored."""
         outbox = self._outbox
-        end, made = outbox.next, outbox.made
-        if outbox.pending:
+        if outbox.pending and outbox.confirmed < last:
             answered = asyncio.get_running_loop().create_future()
-            self._flushes.append((made, answered))
+            if self._flushes and self._flushes[-1][0] > last:
+                bisect.insort(self._flushes, (last, answered), key=lambda flush: flush[0])
+            else:
+                self._flushes.append((last, answered))
             await answered
         elif self._session.slice.is_over():
             await asyncio.sleep(0)
-        if outbox.confirmed < made:
+        if outbox.confirmed < last:
             assert self._loss
-            failure = OutcomeUnknownError if outbox.in_doubt else NotStoredError
+            failure = OutcomeUnknownError if max(first, outbox.confirmed + 1) <= outbox.doubted else NotStoredError
             raise failure(self.shard, self.token, outbox.stored, self._loss)
-        return end
 
     async def release(self) -> None:
         """Stop holding, flush, and wait until the service has the shard back. Cancelling it does not stop that.

@@ -41,7 +41,7 @@ class Outbox:
         self.size = self._saves = 0
         self.flying: deque[Batch] = deque()
         self.waiting: deque[Batch] = deque()
-        self.in_doubt = False  # batches were given up that may be stored
+        self.doubted = 0  # the appends after `confirmed`, up to this one, were given up and may be stored
         self.parked, self.answered_in = False, 0  # see Window
 
     @property
@@ -106,6 +106,7 @@ class Outbox:
     def give_up(self, settled: bool) -> None:
         """Drop what is left. Unless the service has said where the token's numbers end, it may be stored."""
         self.rewind()
-        self.in_doubt |= not settled and any(batch.sent for batch in self.waiting)
+        if not settled:
+            self.doubted = max((batch.made for batch in self.waiting if batch.sent), default=self.doubted)
         self.waiting.clear()
         self.answered()
