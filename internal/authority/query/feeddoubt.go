@@ -55,8 +55,10 @@ func (f *feedPage) findDoubts(d *doubts, seek, from, through uint64) error {
 		case d.at.GetAfter() >= d.goal:
 			d.set, d.at = d.set+1, nil
 		default:
-			if err := f.probeSet(d.set, d.probe); err != nil {
+			if passed, err := f.probeSet(d.set, d.probe); err != nil {
 				return err
+			} else if passed {
+				d.at = &pb.FeedPlace{After: d.goal}
 			}
 			for id, before := range d.page {
 				if f.lastTrimOf(id) > seek {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/prefix"
 	"github.com/driftproof/driftproof/internal/storage"
 )
 
@@ -16,8 +17,9 @@ var errOvertaken = errors.New("the search has gone past the request's state")
 
 // searchKey lets all shares of a group use one search.
 type searchKey struct {
-	index uint64
-	since int64
+	prefix prefix.Prefix
+	index  uint64
+	since  int64
 }
 
 // timeSearch finds the last event before the first that has a time label or a later one. A feed that begins just after that
@@ -65,7 +67,7 @@ const (
 // No clock decides whether that time has come: only such an event does.
 func (f *feedPage) placeAtTime(start state.Start) error {
 	since := start.SinceUnixMilli
-	s := f.memory.searches.keep(searchKey{start.Index, since}, &timeSearch{turn: make(chan struct{}, 1), since: since, early: mark{Index: state.Origin}, sure: math.MaxUint64})
+	s := f.memory.searches.keep(searchKey{f.prefix, start.Index, since}, &timeSearch{turn: make(chan struct{}, 1), since: since, early: mark{Index: state.Origin}, sure: math.MaxUint64})
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
@@ -79,8 +81,10 @@ func (f *feedPage) placeAtTime(start state.Start) error {
 		s.pass, s.found = noPass, false
 	}
 	for s.goOn(f.stretches, len(f.sources)) {
-		if err := f.probeSet(s.set, s.probe); err != nil {
+		if passed, err := f.probeSet(s.set, s.probe); err != nil {
 			return err
+		} else if passed {
+			s.late = 0
 		}
 	}
 	passed := s.early.Index
@@ -99,13 +103,16 @@ func (f *feedPage) placeAtTime(start state.Start) error {
 	return nil
 }
 
-// probeSet runs one step of a search in a turn.
-func (f *feedPage) probeSet(set int, probe func(context.Context, storage.History, storage.At) error) error {
-	src := f.sources[set]
-	f.nodes.AwaitOwn(f.ctx, src)
-	return f.admittedTo(f.sources).InTurn(responseFeed, func(ctx context.Context) error {
-		return f.nodes.Ask(ctx, src, f.local, func(h storage.History) error { return probe(ctx, h, src.At) })
+// probeSet runs one step of a search in a turn. It passes over a set that cannot answer if no share of the group needs it.
+func (f *feedPage) probeSet(set int, probe func(context.Context, storage.History, storage.At) error) (passed bool, err error) {
+	f.nodes.AwaitOwn(f.ctx, f.sources[set])
+	err = f.admittedTo(f.sources).InTurn(responseFeed, func(ctx context.Context) (err error) {
+		passed, err = f.askOrPass(f.sources[set], storage.PageQuery{Ranges: f.ranges}, func(src Source) error {
+			return f.nodes.Ask(ctx, src, f.local, func(h storage.History) error { return probe(ctx, h, src.At) })
+		})
+		return err
 	})
+	return passed, err
 }
 
 // goOn moves to the next set, pass and stretch as far as they are finished, and reports whether another probe is due.

@@ -39,20 +39,28 @@ func (a Call) askEach(ctx context.Context, sources []Source, enough func() bool,
 	return failure
 }
 
-// takeOrPass is take, except that it passes over a set that cannot answer if none of the feed's streams has ever been there.
+// takeOrPass is take, except that it passes over a set that the feed can do without.
 func (f *feedPage) takeOrPass(ctx context.Context, src Source, query storage.PageQuery) error {
+	passed, err := f.askOrPass(src, query, func(src Source) error { return f.take(ctx, src, query) })
+	if passed {
+		f.at.At = place{After: f.at.To.Index, Milli: f.at.At.Milli}
+	}
+	return err
+}
+
+// askOrPass passes over a set that cannot answer if none of the query's streams has ever been there.
+func (f *feedPage) askOrPass(src Source, query storage.PageQuery, ask func(Source) error) (passed bool, _ error) {
 	src.Hurry = len(f.sources) > 1
-	err := f.take(ctx, src, query)
+	err := ask(src)
 	switch {
 	case !src.Hurry || pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE:
 	case !f.needs(src.Set, query):
-		f.at.At = place{After: f.at.To.Index, Milli: f.at.At.Milli}
-		return nil
+		return true, nil
 	case errors.Is(err, ErrSilent):
 		src.Hurry = false
-		return f.take(ctx, src, query)
+		return false, ask(src)
 	}
-	return err
+	return false, err
 }
 
 // needs reports whether a set may hold events of the feed's streams. It says so too if there are too many streams to go through.

@@ -6,17 +6,16 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-func TestAFeedWaitsOnlyForASetThatHasHadItsStreams(t *testing.T) {
-	r := startAlone(t)
+// loseASet stores an event of a stream in each of two sets, and stops the second.
+func (r *rig) loseASet() (names [2]string, leases [2]lease) {
 	nodes := r.addSet()
-	var names [2]string
-	var leases [2]lease
 	for i := 0; names[0] == "" || names[1] == ""; i++ {
 		name := fmt.Sprintf("s/%03d", i)
 		l := r.acquire(name)
@@ -30,6 +29,33 @@ func TestAFeedWaitsOnlyForASetThatHasHadItsStreams(t *testing.T) {
 	for _, n := range nodes {
 		n.stop()
 	}
+	return names, leases
+}
+
+func TestAGroupsSeekToATimeWaitsOnlyForASetThatHasHadItsStreams(t *testing.T) {
+	for lost := range 2 {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			r := startAlone(t)
+			names, leases := r.loseASet()
+			must(0, r.putGroup(names[lost]))
+			r.wallAhead.Add(int64(time.Hour))
+			r.append(leases[0], 2, "y")
+			req := r.seekGroup(r.call(read(names[0])).GetRead().GetEvents()[1].GetTimeUnixMs())
+			r.call(trim(names[0], 2)) // so that the search looks for marks too
+			if lost == 1 {
+				if _, err := r.door.Call(r.ctx, r.root, feed(req)); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
+					t.Errorf("the group passed a set that has its events: %v", err)
+				}
+			} else if got, missed := r.catchUp(req); !slices.Equal(got, []uint64{2}) || missed {
+				t.Errorf("the group got %v, and that it missed events is %v", got, missed)
+			}
+		})
+	}
+}
+
+func TestAFeedWaitsOnlyForASetThatHasHadItsStreams(t *testing.T) {
+	r := startAlone(t)
+	names, leases := r.loseASet()
 	r.append(leases[0], 2, "y")
 	if got, _ := r.catchUp(&pb.FeedRequest{Prefix: names[0]}); !slices.Equal(got, []uint64{1, 2}) {
 		t.Errorf("the feed gave %v", got)
