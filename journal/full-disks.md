@@ -41,7 +41,7 @@ and one that goes on writing takes whatever is freed.
 
 - The leader has every server seal its newest events and take a snapshot, if that frees at least 16 MiB of log. It also does so
   after 5 s with no append, because it cannot see how full the other servers' disks are.
-- A full server keeps no old log entries for servers that are away, and keeps only two used segments. With less than 4 GiB free, the bundle log keeps no used segments.
+- A full server keeps no old log entries for servers that are away, and keeps only two used segments, unless it can regain its reserve without them. With less than 4 GiB free, the bundle log keeps no used segments.
 - With less than 512 MiB free, a run is rewritten once a sixteenth of it is trimmed.
 - With less than 4 GiB free, a server or storage node holds 32 MiB in `spare/ballast`. It gives that up if another program takes the
   rest of the disk, so that a trim can still free space.

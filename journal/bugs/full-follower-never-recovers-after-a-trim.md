@@ -20,8 +20,9 @@ The last 128 MiB are kept for the log. No copy of a sealed run above 1 MiB may t
 new windows to its peers if those are an able majority, and steps in if they have not sealed one in 10 s. It lets go of
 a sealed window once a majority offers its run, which lets its log be cut. It copies the runs when it has room.
 
-The fix is not complete. The first script passed once, and then showed the bug again on a busy machine: 70 s and a restart after the trim,
-the follower was still stuck, with 200 MiB of log and 253 MiB free. The cause of that is not known, and the expected failure stays.
+That was not all. On a busy machine the follower stayed stuck with 200 MiB of log and 253 MiB free, though it had applied the trim.
+A full server kept two used segments for its log to go on in, beside the active and the next one, and those alone held it below its
+reserve. It now gives them back too, whenever that is enough to regain the reserve. If it is not, as when another program fills the disk, it keeps them.
 
 ## Cost
 
@@ -31,4 +32,4 @@ did not have them either.
 ## Test
 
 `TestAFullFollowerKeepsRoomForItsLogAndCatchesUpLater` and `TestFullNodesStillSealWhatTheOthersCannot` in
-`internal/storage`.
+`internal/storage`, and `TestKeptSegmentsAreGivenBackOnlyIfThatIsEnough` in `internal/authority/wal`.

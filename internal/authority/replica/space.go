@@ -41,6 +41,10 @@ func (s *space) noteAppends(logged, weight int) {
 
 func (r *Replica) diskFull() bool { return r.free.Load() < monitor.Reserve }
 
+func (r *Replica) lacking() int64 {
+	return monitor.Reserve - int64(min(r.free.Load(), monitor.Reserve))
+}
+
 func (r *Replica) watchSpace() {
 	r.tasks.Go(func() {
 		for {
@@ -55,7 +59,7 @@ func (r *Replica) watchSpace() {
 	r.tasks.Go(func() {
 		ballast := monitor.Ballast{FS: r.cfg.FS}
 		clock.Every(r.ctx, r.cfg.Clock, monitor.BallastEvery, func() {
-			if err := errors.Join(r.node.SpareSpace(r.diskFull()), ballast.Adjust()); err != nil && r.ctx.Err() == nil {
+			if err := errors.Join(r.node.SpareSpace(r.lacking()), ballast.Adjust()); err != nil && r.ctx.Err() == nil {
 				r.cfg.Logger.Warn("cannot manage the disk's spare space", "error", err)
 			}
 		})

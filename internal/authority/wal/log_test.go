@@ -409,3 +409,25 @@ func TestReleaseSpaceKeepsEnoughToGoOn(t *testing.T) {
 	mem.Crash()
 	wantLog(t, open(t, mem, tiny), more)
 }
+
+func TestKeptSegmentsAreGivenBackOnlyIfThatIsEnough(t *testing.T) {
+	mem := newDisk(1)
+	l := open(t, mem, tiny)
+	fill(t, l, 300)
+	check(t, saveSnapshot(l, 300, 10))
+	l.Compact(300)
+	check(t, errors.Join(l.Save(State{Term: 10}, nil), l.ReleaseSpace()))
+	for _, step := range []struct {
+		lacking int64
+		kept    int
+	}{{freeWhenFull*tiny.MaxSegment + 1, freeWhenFull}, {0, freeWhenFull}, {1, freeWhenFull - 1}, {tiny.MaxSegment, 0}} {
+		check(t, l.GiveBack(step.lacking))
+		if names, _ := mem.List(logDir); len(names) != len(l.segments)+step.kept {
+			t.Errorf("with %d bytes lacking, the log keeps %v", step.lacking, names)
+		}
+	}
+	more := []Entry{entry(301, 10)}
+	check(t, errors.Join(l.Save(State{Term: 10}, more), l.Maintain()))
+	mem.Crash()
+	wantLog(t, open(t, mem, tiny), more)
+}

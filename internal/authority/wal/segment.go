@@ -181,6 +181,22 @@ func (l *Log) ReleaseSpace() error {
 	return err
 }
 
+// GiveBack follows ReleaseSpace. It removes the dropped segments that were kept, if that frees the bytes which the disk lacks.
+// The log can then go on in free space, and they would be all that keeps the disk full.
+func (l *Log) GiveBack(lacking int64) error {
+	l.maintaining.Lock()
+	defer l.maintaining.Unlock()
+	keep := len(l.free)
+	for ; keep > 0 && lacking > 0; keep-- {
+		lacking -= l.free[keep-1].size
+	}
+	err := l.Err()
+	for ; lacking <= 0 && len(l.free) > keep && err == nil; l.free = l.free[:len(l.free)-1] {
+		err = l.fs.Remove(l.free[len(l.free)-1].name)
+	}
+	return err
+}
+
 func (l *Log) dropObsolete() (err error) {
 	var dropped []*segment
 	l.mu.Lock()
