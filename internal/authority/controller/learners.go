@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +22,9 @@ const nominatedBeats = 5
 
 // A learner that has had a problem for this many beats of its turn gives way to one that waits. The time doubles with each
 // turn that the waiting one has had, so that learners which all have some problem still get to finish a long copy.
+// One that shows no problem gives way in the same manner once it has come no closer to the end for stuckBeats.
 const (
+	stuckBeats    = uint64(30 * time.Second / beat)
 	troubledBeats = uint64(3 * time.Second / beat)
 	maxDoublings  = 20
 )
@@ -41,6 +44,8 @@ type turn struct {
 	learner uint64
 	// troubled counts the beats at which it had a problem, of which lastBeat is the latest.
 	troubled, lastBeat uint64
+	// lacked is the least that it has lacked of the others' runs, in bytes, first at the beat advanced.
+	lacked, advanced uint64
 	// ended says that its end has been logged.
 	ended bool
 }
@@ -100,7 +105,7 @@ func (l *learners) joiner(now uint64, servers []*pb.Member, views []sets.View, r
 	}
 	listed, next := listedLearner(servers, views[0]), (*pb.Member)(nil)
 	if id := listed.GetId(); id != l.turn.learner {
-		l.turn = turn{learner: id}
+		l.turn = turn{learner: id, lacked: math.MaxUint64, advanced: now}
 		l.turnsHad[id]++
 	}
 	for _, m := range servers {
@@ -121,11 +126,30 @@ func (l *learners) joiner(now uint64, servers []*pb.Member, views []sets.View, r
 			l.turn.troubled, l.turn.lastBeat = l.turn.troubled+1, now
 		}
 	}
-	if next != nil && l.turn.troubled > troubledBeats<<min(l.turnsHad[next.GetId()], maxDoublings) &&
+	if lacks := lackedBytes(listed.GetId(), views, reports); lacks < l.turn.lacked {
+		l.turn.lacked, l.turn.advanced = lacks, now
+	}
+	doublings := min(l.turnsHad[next.GetId()], maxDoublings)
+	if next != nil && (l.turn.troubled > troubledBeats<<doublings || now-l.turn.advanced > stuckBeats<<doublings) &&
 		!sets.HasServersEvents(listed.GetId(), views, report) {
 		return next
 	}
 	return listed
+}
+
+// lackedBytes returns how much less a learner has in runs than the best members of its sets. The bytes that it has would rise
+// with new appends alone.
+func lackedBytes(learner uint64, views []sets.View, reports map[uint64]sets.Report) (lacked uint64) {
+	for _, v := range views {
+		var most uint64
+		for _, m := range v.GetMembers() {
+			most = max(most, reports[m.GetId()].Of(v.ID).GetRunBytes())
+		}
+		if sets.Lists(v, learner) {
+			lacked += most - min(most, reports[learner].Of(v.ID).GetRunBytes())
+		}
+	}
+	return lacked
 }
 
 // listedLearner returns the learner that set 0 lists, or nil.

@@ -48,3 +48,23 @@ func TestALearnerWithNoProblemKeepsItsTurn(t *testing.T) {
 		t.Errorf("the status says %q", got)
 	}
 }
+
+func TestALearnerWhoseCopyIsStuckGivesWayThoughItShowsNoProblem(t *testing.T) {
+	servers := []*pb.Member{{Id: 1}, {Id: 2, Learner: true}, {Id: 3, Learner: true}}
+	views := []sets.View{{SetState: &pb.SetState{Members: []*pb.SetMember{{Id: 1}}, Next: []*pb.SetMember{{Id: 1}, {Id: 3}}}, OnServers: true, ChangeBegan: 9}}
+	with := func(bytes uint64) sets.Report {
+		return sets.Report{NodeReport: &pb.NodeReport{Sets: []*pb.SetReport{{RunBytes: bytes}}}}
+	}
+	for _, copies := range []uint64{0, 1} {
+		l, gaveWay := new(learners), false
+		l.begin(1)
+		for now := range 100 * troubledBeats {
+			l.nominated[2], l.nominated[3] = now, now
+			reports := map[uint64]sets.Report{1: with(1<<30 + now), 3: with(now + copies*now/troubledBeats)} // both take new appends
+			gaveWay = gaveWay || l.joiner(now, servers, views, reports).GetId() == 2
+		}
+		if gaveWay != (copies == 0) {
+			t.Errorf("a learner that copies %d bytes now and then gave way: %v", copies, gaveWay)
+		}
+	}
+}
