@@ -28,5 +28,5 @@ It refuses nothing else. When every disk stalls on a sync, reads from memory sti
 ## What is left
 
 - A disk that answers each call within 3 s is never called hung, however slow it is beside its peers.
-- A read that a server has already begun on its own disk cannot be given up. It waits until its caller does.
-- While any one call to a disk takes more than 5 s, a long job on that node is cut off, and begins again.
+- A read that a server has begun on its own disk cannot be called back, so [the door asks another server](bugs/read-on-a-hung-disk-is-never-given-up.md).
+- A long job is cut off, and begins again, if a call to the disk takes [twice as long as any before](bugs/long-job-begins-again-at-each-stall.md), or over two minutes.

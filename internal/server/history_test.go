@@ -20,6 +20,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // historyCluster is three servers whose runs are so small that a test can fill and merge many.
@@ -31,6 +32,8 @@ type historyCluster struct {
 	limits  replica.Limits
 	clock   *steppedClock
 	running map[*local.Node]interface{ Stop() error }
+	// diskOf, if set, gives a server its files.
+	diskOf func(*local.Node) disk.FS
 	// holders are the nodes that take the events, and setDir is where in their folders they keep them.
 	holders []*local.Node
 	setDir  string
@@ -117,7 +120,11 @@ func (c *historyCluster) start(n *local.Node) {
 		c.running[n] = s
 		return
 	}
-	s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Storage: c.options, Limits: c.limits})
+	config := server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Storage: c.options, Limits: c.limits}
+	if c.diskOf != nil {
+		config.FS = c.diskOf(n)
+	}
+	s, err := server.Start(config)
 	c.check(err)
 	c.running[n] = s
 }

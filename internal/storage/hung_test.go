@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -79,4 +80,29 @@ func TestACallThatWaitsForAHungDiskFallsSilent(t *testing.T) {
 	if err := <-failed; !WasSilent(err) {
 		t.Errorf("the call gave %v", err)
 	}
+}
+
+func TestALongCallOutlastsAStallThatTheDiskHasHadBefore(t *testing.T) {
+	t.Parallel()
+	h, hanging := newHistory(5, 40), &hangingDisk{FS: newMem(1)}
+	n := newNode(t, h, hanging, small)
+	h.grow(100)
+	n.seal()
+	const stall = 2 * hungLooks
+	var err error
+	for range 3 {
+		hanging.hang.Lock()
+		failed := make(chan error, 1)
+		go func() {
+			_, err := n.remote.Set(n.voter.id).Digest(t.Context(), n.latest(), Checkpoint{Index: n.sealed, Stream: func(wire.ShardID) (wire.Token, wire.Seq) { return 1, 1 }})
+			failed <- err
+		}()
+		time.Sleep(stall * diskLookEvery)
+		hanging.hang.Unlock()
+		if err = <-failed; err == nil {
+			return
+		}
+		n.until("the disk answers again", func() bool { return !n.node.Hung() })
+	}
+	t.Errorf("the third try gave %v", err)
 }

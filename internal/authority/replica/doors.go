@@ -137,7 +137,7 @@ func (r *Replica) announce() {
 	r.doors.mu.Lock()
 	defer r.doors.mu.Unlock()
 	s := r.raft.Load()
-	t := &pb.Topology{Term: s.Term, Leading: s.Leading, Serving: s.Serving(), Lagging: s.Lagging, DiskFull: r.diskFull(),
+	t := &pb.Topology{Term: s.Term, Leading: s.Leading, Serving: s.Serving(), Lagging: s.Lagging || r.storage.Hung(), DiskFull: r.diskFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(),
 		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all(), Version: r.clusterVersion()}
 	if s.Leading {

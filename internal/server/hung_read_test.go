@@ -1,0 +1,68 @@
+package server_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"path"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+// hang makes one server's disk answer no read of a run: the first that is asked for one while it is armed.
+type hang struct {
+	armed  atomic.Bool
+	victim atomic.Pointer[local.Node]
+	over   chan struct{}
+}
+
+type hangingDisk struct {
+	disk.FS
+	*hang
+	node *local.Node
+}
+
+type hangingRun struct {
+	disk.File
+	of hangingDisk
+}
+
+func (d hangingDisk) Open(name string) (disk.File, error) {
+	file, err := d.FS.Open(name)
+	if err == nil && path.Dir(name) == catalog.Dir {
+		file = hangingRun{file, d}
+	}
+	return file, err
+}
+
+func (f hangingRun) ReadAt(b []byte, offset int64) (int, error) {
+	if d := f.of; d.armed.Load() && (d.victim.CompareAndSwap(nil, d.node) || d.victim.Load() == d.node) {
+		<-d.over
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func TestAReadThatHangsOnOneServersDiskIsAnsweredByAnother(t *testing.T) {
+	c, h := startHistoryCluster(t, nil), &hang{over: make(chan struct{})}
+	defer close(h.over)
+	c.check(c.write(200))
+	c.until("some events are in runs", func() bool { return c.sealedEvents() > 400 })
+	c.diskOf = func(n *local.Node) disk.FS { return hangingDisk{disk.Dir(n.Dir), h, n} }
+	c.whileStopped(func(*local.Node) {}) // which empties the caches
+	c.awaitHealth()
+	h.armed.Store(true)
+	// Unlike the Go client, this one asks only once.
+	resp, err := (&http.Client{Timeout: 30 * time.Second}).Post("http://"+c.layout.Servers[0].Door+"/driftproof.v1.Driftproof/Read", "application/json",
+		strings.NewReader(`{"shard": "`+streamName(0)+`"}`))
+	c.check(err)
+	defer resp.Body.Close()
+	var page struct{ Events []json.RawMessage }
+	if err := json.NewDecoder(resp.Body).Decode(&page); err != nil || len(page.Events) != 200 || h.victim.Load() == nil {
+		t.Errorf("the read gave %s and %d events (%v), and hung: %v", resp.Status, len(page.Events), err, h.victim.Load() != nil)
+	}
+}
