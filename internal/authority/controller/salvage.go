@@ -75,6 +75,9 @@ type survey struct {
 func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.StorageSet, error) {
 	ctx := s.Ctx // a survey reads every index, and may outlast its request
 	found, err := c.surveyTwice(ctx, s)
+	if err == nil {
+		err = c.checkStrayCopies(ctx, found.lost)
+	}
 	if err != nil {
 		return nil, err
 	}
