@@ -216,6 +216,8 @@ func (ar *archiver) uploadNext(ctx context.Context, archived catalog.Runs) (uplo
 			a, rewritten := archived.Next(r.After)
 			if r.Archived || r.Level < archiveLevel || rewritten && !improves(r.Info, a.Info) {
 				continue
+			} else if r.Events == 0 && len(archived) == 0 && len(ar.otherSets) == 0 {
+				continue // the cluster's first upload decides which place is the archive, and this one can wait
 			} else if !ar.set.erasure.mayShare(ar.set.layout.Load().state.GetErasure().GetDisks(), r) {
 				return nil // the node has come back with an old disk
 			}

@@ -317,3 +317,22 @@ func TestAnOperatorsMarkerMovesTheArchiveForGood(t *testing.T) {
 		}
 	}
 }
+
+func TestARunWithNoEventsDoesNotChooseTheArchive(t *testing.T) {
+	t.Parallel()
+	h, store, r := newHistory(1, 40), &volume{mem: newMem(8)}, new(record)
+	n := setWith(t, h, store)[0]
+	h.trimAll()
+	n.settle()
+	n.reclaim(true)
+	must(t, n.tryArchive(r, true))
+	store.swap(newMem(9))
+	h.grow(400)
+	n.settle()
+	if must(t, n.tryArchive(r, true)); n.countRuns(isDue) > 0 {
+		t.Errorf("the node is left with %v", n.catalog.Runs())
+	}
+	n.eraseDiskFirst()
+	n.eraseArchive(r)
+	n.check()
+}
