@@ -278,7 +278,7 @@ type Loss struct {
 	Absent []uint64
 }
 
-// FindLoss says what AcceptLoss would give up, and changes nothing. It fails with ErrRefused unless every node of every set answers,
+// FindLoss says what AcceptLoss would give up, and gives nothing up. It fails with ErrRefused unless every node of every set answers,
 // apart from those in Loss.Absent.
 func (a Admin) FindLoss(ctx context.Context) (Loss, error) {
 	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_FIND_LOSS)

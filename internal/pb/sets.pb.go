@@ -283,7 +283,10 @@ type SetRecord struct {
 	Drained  bool   `protobuf:"varint,9,opt,name=drained,proto3" json:"drained,omitempty"`
 	Verdicts uint64 `protobuf:"varint,10,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The set's latest verdict when one of its nodes last restarted, perhaps without a bundle that it had given a receipt for.
-	Restarted     uint64 `protobuf:"varint,11,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	Restarted uint64 `protobuf:"varint,11,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	// Sealed windows whose runs some node may lack. So many of the verdicts that follow are theirs, and come first.
+	KeptWindows   []*SetRecord_Window `protobuf:"bytes,40,rep,name=kept_windows,json=keptWindows,proto3" json:"kept_windows,omitempty"`
+	KeptVerdicts  uint64              `protobuf:"varint,41,opt,name=kept_verdicts,json=keptVerdicts,proto3" json:"kept_verdicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +415,20 @@ func (x *SetRecord) GetVerdicts() uint64 {
 func (x *SetRecord) GetRestarted() uint64 {
 	if x != nil {
 		return x.Restarted
+	}
+	return 0
+}
+
+func (x *SetRecord) GetKeptWindows() []*SetRecord_Window {
+	if x != nil {
+		return x.KeptWindows
+	}
+	return nil
+}
+
+func (x *SetRecord) GetKeptVerdicts() uint64 {
+	if x != nil {
+		return x.KeptVerdicts
 	}
 	return 0
 }
@@ -876,10 +893,12 @@ func (x *SetSteps_Restart) GetAskedAt() uint64 {
 
 // The nodes have reached an index of a set.
 type SetSteps_Reached struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Set           uint32                 `protobuf:"varint,1,opt,name=set,proto3" json:"set,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Nodes         []*SetMember           `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Set   uint32                 `protobuf:"varint,1,opt,name=set,proto3" json:"set,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Nodes []*SetMember           `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// In a step that seals: every node has the runs through this index. It is 0 unless the state keeps sealed verdicts.
+	CopiedByAll   uint64 `protobuf:"varint,4,opt,name=copied_by_all,json=copiedByAll,proto3" json:"copied_by_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +954,13 @@ func (x *SetSteps_Reached) GetNodes() []*SetMember {
 	return nil
 }
 
+func (x *SetSteps_Reached) GetCopiedByAll() uint64 {
+	if x != nil {
+		return x.CopiedByAll
+	}
+	return 0
+}
+
 // Window adds up a stretch of verdicts.
 type SetRecord_Window struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -946,7 +972,9 @@ type SetRecord_Window struct {
 	// Some bundle went to the bundle log.
 	Stored bool `protobuf:"varint,4,opt,name=stored,proto3" json:"stored,omitempty"`
 	// A bundle counts in this window if it is named for it, for the one before, or for one of so many more before that.
-	Slack         uint64 `protobuf:"varint,5,opt,name=slack,proto3" json:"slack,omitempty"`
+	Slack uint64 `protobuf:"varint,5,opt,name=slack,proto3" json:"slack,omitempty"`
+	// The cut before it. Only a kept window has this.
+	After         uint64 `protobuf:"varint,6,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1040,13 @@ func (x *SetRecord_Window) GetStored() bool {
 func (x *SetRecord_Window) GetSlack() uint64 {
 	if x != nil {
 		return x.Slack
+	}
+	return 0
+}
+
+func (x *SetRecord_Window) GetAfter() uint64 {
+	if x != nil {
+		return x.After
 	}
 	return 0
 }
@@ -1261,7 +1296,7 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\fACTION_DRAIN\x10\x03\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x04\x12\x11\n" +
 	"\rACTION_RESUME\x10\x05\x12\x11\n" +
-	"\rACTION_CANCEL\x10\x06\"\xb7\x04\n" +
+	"\rACTION_CANCEL\x10\x06\"\xdc\x04\n" +
 	"\bSetSteps\x12A\n" +
 	"\brestarts\x18\x01 \x03(\v2%.driftproof.internal.SetSteps.RestartR\brestarts\x126\n" +
 	"\x06voters\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x06voters\x12=\n" +
@@ -1274,11 +1309,12 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\x06R\x03old\x12\x10\n" +
 	"\x03new\x18\x03 \x01(\x06R\x03new\x12\x19\n" +
-	"\basked_at\x18\x04 \x01(\x04R\aaskedAt\x1ag\n" +
+	"\basked_at\x18\x04 \x01(\x04R\aaskedAt\x1a\x8b\x01\n" +
 	"\aReached\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodes\"\xf1\x04\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodes\x12\"\n" +
+	"\rcopied_by_all\x18\x04 \x01(\x04R\vcopiedByAll\"\xf6\x05\n" +
 	"\tSetRecord\x123\n" +
 	"\x05state\x18\x01 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x12?\n" +
 	"\awindows\x18\x02 \x03(\v2%.driftproof.internal.SetRecord.WindowR\awindows\x12#\n" +
@@ -1295,13 +1331,16 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\adrained\x18\t \x01(\bR\adrained\x12\x1a\n" +
 	"\bverdicts\x18\n" +
 	" \x01(\x04R\bverdicts\x12\x1c\n" +
-	"\trestarted\x18\v \x01(\x04R\trestarted\x1a\x83\x01\n" +
+	"\trestarted\x18\v \x01(\x04R\trestarted\x12H\n" +
+	"\fkept_windows\x18( \x03(\v2%.driftproof.internal.SetRecord.WindowR\vkeptWindows\x12#\n" +
+	"\rkept_verdicts\x18) \x01(\x04R\fkeptVerdicts\x1a\x99\x01\n" +
 	"\x06Window\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12!\n" +
 	"\fmemory_bytes\x18\x03 \x01(\x04R\vmemoryBytes\x12\x16\n" +
 	"\x06stored\x18\x04 \x01(\bR\x06stored\x12\x14\n" +
-	"\x05slack\x18\x05 \x01(\x04R\x05slack\"N\n" +
+	"\x05slack\x18\x05 \x01(\x04R\x05slack\x12\x14\n" +
+	"\x05after\x18\x06 \x01(\x04R\x05after\"N\n" +
 	"\n" +
 	"SlotOwners\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1396,21 +1435,22 @@ var file_driftproof_internal_sets_proto_depIdxs = []int32{
 	10, // 5: driftproof.internal.SetSteps.copied:type_name -> driftproof.internal.SetSteps.Reached
 	16, // 6: driftproof.internal.SetRecord.state:type_name -> driftproof.internal.SetState
 	11, // 7: driftproof.internal.SetRecord.windows:type_name -> driftproof.internal.SetRecord.Window
-	3,  // 8: driftproof.internal.SetsRecord.sets:type_name -> driftproof.internal.SetRecord
-	4,  // 9: driftproof.internal.SetsRecord.owners:type_name -> driftproof.internal.SlotOwners
-	12, // 10: driftproof.internal.SetsRecord.released:type_name -> driftproof.internal.SetsRecord.ReleasedWindow
-	17, // 11: driftproof.internal.SetsRecord.erasure:type_name -> driftproof.internal.ErasureState
-	13, // 12: driftproof.internal.Layout.sets:type_name -> driftproof.internal.Layout.Set
-	14, // 13: driftproof.internal.Layout.extents:type_name -> driftproof.internal.Layout.Extent
-	8,  // 14: driftproof.internal.CompareRequest.save:type_name -> driftproof.internal.ComparedSave
-	15, // 15: driftproof.internal.SetSteps.Reached.nodes:type_name -> driftproof.internal.SetMember
-	15, // 16: driftproof.internal.Layout.Set.members:type_name -> driftproof.internal.SetMember
-	15, // 17: driftproof.internal.Layout.Set.next:type_name -> driftproof.internal.SetMember
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 8: driftproof.internal.SetRecord.kept_windows:type_name -> driftproof.internal.SetRecord.Window
+	3,  // 9: driftproof.internal.SetsRecord.sets:type_name -> driftproof.internal.SetRecord
+	4,  // 10: driftproof.internal.SetsRecord.owners:type_name -> driftproof.internal.SlotOwners
+	12, // 11: driftproof.internal.SetsRecord.released:type_name -> driftproof.internal.SetsRecord.ReleasedWindow
+	17, // 12: driftproof.internal.SetsRecord.erasure:type_name -> driftproof.internal.ErasureState
+	13, // 13: driftproof.internal.Layout.sets:type_name -> driftproof.internal.Layout.Set
+	14, // 14: driftproof.internal.Layout.extents:type_name -> driftproof.internal.Layout.Extent
+	8,  // 15: driftproof.internal.CompareRequest.save:type_name -> driftproof.internal.ComparedSave
+	15, // 16: driftproof.internal.SetSteps.Reached.nodes:type_name -> driftproof.internal.SetMember
+	15, // 17: driftproof.internal.Layout.Set.members:type_name -> driftproof.internal.SetMember
+	15, // 18: driftproof.internal.Layout.Set.next:type_name -> driftproof.internal.SetMember
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_sets_proto_init() }

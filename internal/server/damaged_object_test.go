@@ -1,14 +1,12 @@
 package server_test
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
@@ -58,18 +56,11 @@ func loseOneStream(t *testing.T, damage func(object []byte) []byte) {
 		c.start(n)
 	}
 	c.until("the loss is accepted", func() bool {
-		reading, cancel := context.WithTimeout(c.ctx, time.Second)
-		defer cancel()
-		for _, err := range c.client.Read(reading, "harmed", driftproof.ReadOptions{}) {
-			if err != nil {
-				break // it has met the damage
-			}
-		}
 		loss, err := c.client.Admin().AcceptLoss(c.ctx)
-		if loss.Streams > 1 {
+		if err == nil && loss.Streams != 1 { // though no reader has met the damage
 			t.Fatalf("the loss is %+v", loss)
 		}
-		return err == nil && loss.Streams == 1
+		return err == nil
 	})
 	c.until("the cluster is healthy", func() bool {
 		status, err := c.client.Admin().Status(c.ctx)

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"io"
@@ -10,12 +11,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -153,16 +155,9 @@ func TestABlockThatIsDamagedEverywhereCostsItsStreamNoEarlierEvent(t *testing.T)
 		file[100] ^= 1
 		c.check(os.WriteFile(c.files(n, name)[0], file, 0o600))
 	})
-	c.until("the damage is found everywhere", func() bool {
-		reading, cancel := context.WithTimeout(c.ctx, time.Second)
-		defer cancel()
-		for _, err := range c.client.Read(reading, "harmed", driftproof.ReadOptions{From: 2}) {
-			if err != nil {
-				break // it has met the damage
-			}
-		}
-		return c.findLoss().Streams > 0
-	})
+	if loss := c.findLoss(); loss.Streams != 1 {
+		t.Fatalf("before a reader has met the damage, the loss is %+v", loss)
+	}
 	ends := c.acceptGaps()
 	if events, after := c.readUpToGap("harmed", driftproof.ReadOptions{}); events != 1 || after != 3 || ends["harmed"] != 3 || len(ends) != 1 {
 		t.Fatalf("the stream has %d events, and then a gap up to %d, of the gaps %v", events, after, ends)
@@ -171,6 +166,25 @@ func TestABlockThatIsDamagedEverywhereCostsItsStreamNoEarlierEvent(t *testing.T)
 	c.wantMissed(nil, ends)
 	c.wantAgreement()
 	c.addBackup(newBucket(t, t.TempDir()))
+}
+
+// The run's other events can be read, but it cannot be written again without its index.
+func TestARunWhoseIndexIsDamagedEverywhereIsNotGivenUpWhileANodeHasIt(t *testing.T) {
+	c := unmergedSet(t)
+	c.writeRun(10, "*-80e-*")
+	name := c.writeRun(20, "*-160e-*")
+	c.whileStopped(func(n *local.Node) {
+		file, err := os.ReadFile(c.files(n, name)[0])
+		c.check(err)
+		info, _ := catalog.ParseFile(name)
+		r, err := run.Open(info.Info, bytes.NewReader(file))
+		c.check(err)
+		file[r.IndexOffset()] ^= 1
+		c.check(os.WriteFile(c.files(n, name)[0], file, 0o600))
+	})
+	c.wantLossRefused("cannot be mended")
+	c.whileStopped(func(n *local.Node) { c.check(os.Remove(c.files(n, name)[0])) })
+	c.wantGaps(10, c.acceptGaps())
 }
 
 // archiveRuns appends until the first so many runs of some nodes are archived, and returns the names of their objects.

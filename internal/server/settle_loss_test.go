@@ -13,22 +13,27 @@ import (
 )
 
 // post makes a call over HTTP, and decodes its answer.
-func (c *historyCluster) post(method, request string, answer any) (ok bool) {
+func (c *historyCluster) post(method, request string, answer any) (status int) {
 	resp, err := http.Post("http://"+c.layout.Servers[0].Door+"/driftproof.v1.Driftproof/"+method, "application/json", strings.NewReader(request))
 	c.check(err)
 	defer resp.Body.Close()
-	return resp.StatusCode == http.StatusOK && json.NewDecoder(resp.Body).Decode(answer) == nil
+	c.check(json.NewDecoder(resp.Body).Decode(answer))
+	return resp.StatusCode
 }
 
 // A token's range is in the run in which it ended, and its events may be in an earlier one.
-func TestSettleFindsTheEventsOfATokenWhoseRangeWasLost(t *testing.T) { settleAfterLoss(t, 1, "11") }
+func TestSettleFindsTheEventsOfATokenWhoseRangeWasLost(t *testing.T) { settleAfterLoss(t, 1, 0, "11") }
 
 func TestSettleCountsTheLostEventsOfATokenWhoseRangeWasLost(t *testing.T) {
-	settleAfterLoss(t, 0, "12")
+	settleAfterLoss(t, 0, 0, "12")
 }
 
-// settleAfterLoss loses the run in which a token of stream 0 ended, and with it one event of some stream.
-func settleAfterLoss(t *testing.T, harmed int, wantEnd string) {
+// Either of two tokens may have stored the lost events.
+func TestSettleDoesNotGuessWhereATokenEndedInAGap(t *testing.T) { settleAfterLoss(t, 0, 2, "") }
+
+// settleAfterLoss loses the run in which a token of stream 0 ended, and with it one event of some stream, and so many of
+// the next token. With no wantEnd, the call must fail.
+func settleAfterLoss(t *testing.T, harmed, ofNext int, wantEnd string) {
 	c := startHistoryCluster(t, nil)
 	c.options.FanIn = 1000
 	restart := func(meanwhile func()) {
@@ -56,6 +61,11 @@ func settleAfterLoss(t *testing.T, harmed int, wantEnd string) {
 	_, err := c.leases[harmed].Append(nil, []byte("lost"))
 	c.check(err)
 	regrant()
+	if ofNext > 0 {
+		_, err = c.leases[0].Append(nil, slices.Repeat([][]byte{[]byte("lost")}, ofNext)...)
+		c.check(err)
+		regrant()
+	}
 	c.check(c.client.Admin().Erase(c.ctx))
 	for range 2 {
 		_, err = c.leases[0].Append(nil, []byte("later"))
@@ -65,7 +75,7 @@ func settleAfterLoss(t *testing.T, harmed int, wantEnd string) {
 	c.check(c.client.Admin().Erase(c.ctx))
 	restart(func() {
 		for _, n := range c.holders {
-			for _, name := range c.files(n, "*-1e-*") {
+			for _, name := range c.files(n, fmt.Sprintf("*-%de-*", 1+ofNext)) {
 				c.check(os.Remove(name))
 			}
 		}
@@ -74,11 +84,15 @@ func settleAfterLoss(t *testing.T, harmed int, wantEnd string) {
 		loss, err := c.client.Admin().AcceptLoss(c.ctx)
 		return err == nil && loss.Streams == 1
 	})
-	var answer struct{ Settlements []struct{ End string } }
+	var answer struct {
+		Settlements []struct{ End string }
+		Message     string
+	}
 	c.until("the token is settled", func() bool {
-		return c.post("Settle", fmt.Sprintf(`{"leases": [{"shardId": 0, "token": %d}]}`, token), &answer)
+		status := c.post("Settle", fmt.Sprintf(`{"leases": [{"shardId": 0, "token": %d}]}`, token), &answer)
+		return status == http.StatusOK || status == http.StatusBadRequest
 	})
-	if end := answer.Settlements[0].End; end != wantEnd {
-		t.Errorf("the token's end is %q, not %s", end, wantEnd)
+	if wantEnd == "" && !strings.Contains(answer.Message, "a loss that was accepted") || wantEnd != "" && (len(answer.Settlements) != 1 || answer.Settlements[0].End != wantEnd) {
+		t.Errorf("the answer is %+v, and the token's end is %q", answer, wantEnd)
 	}
 }

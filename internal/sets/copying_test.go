@@ -95,5 +95,5 @@ func TestALostObjectHoldsUpTheReplacementOfASilentNodeToo(t *testing.T) {
 	reports[4] = Report{}
 	check("while it is silent", 1)
 	reports[2].Sets[0].Copied, reports[3].Sets[0].Copied = 10, 10
-	check("while only one node has the events", 0)
+	check("while the others lack events that were on disks", 1)
 }

@@ -30,6 +30,8 @@ type View struct {
 	Removing bool
 	// Slots counts those whose appends the set takes.
 	Slots int
+	// KeepsSealed says that the state has verdicts of sealed windows, until it is told that every node has their runs.
+	KeepsSealed bool
 }
 
 // ReportTimeout is how long the leader waits for a node's report.
@@ -76,7 +78,7 @@ func Decide(views []View, voters []*pb.SetMember, reports map[uint64]Report) *pb
 				return s.GetSealable() >= cut.Index && slices.Contains(v.Cuts, Mark{s.GetSealable(), s.GetSealableDigest()})
 			})
 			if QuorumOf(v).Met(Receipts(step.GetNodes())) {
-				steps.Sealed = append(steps.Sealed, step)
+				step.CopiedByAll, steps.Sealed = v.copiedByAll(reports), append(steps.Sealed, step)
 				break
 			}
 		}
@@ -86,6 +88,17 @@ func Decide(views []View, voters []*pb.SetMember, reports map[uint64]Report) *pb
 		return nil
 	}
 	return steps
+}
+
+func (v View) copiedByAll(reports map[uint64]Report) uint64 {
+	if !v.KeepsSealed {
+		return 0
+	}
+	through := v.GetSealed()
+	for _, m := range Nodes(v) {
+		through = min(through, reports[m.GetId()].Of(v.ID).GetCopied())
+	}
+	return through
 }
 
 // reached lists the set's nodes whose reports pass a test, each with the incarnation that reported.

@@ -37,20 +37,13 @@ func endingChanges(views []View, reports map[uint64]Report) (steps []*pb.SetStep
 	return steps
 }
 
-// SilentLeavers returns the nodes that a change drops, if they are a minority of a set's own, none of them answers, and the others
-// have copied all that is on disks. The change then waits only for an object of the archive. It must: a node that is only paused
-// may have the last copy, and put it back. But an operator may accept that object's loss without those nodes.
+// SilentLeavers returns the nodes that a change drops, and that do not answer. If events are missing, the change waits. It must: a node
+// that is only paused may have the last copy, and put it back. But an operator may accept the loss without those nodes.
 func (v View) SilentLeavers(reports map[uint64]Report) (ids []uint64) {
 	for _, m := range v.GetMembers() {
-		if r, asked := reports[m.GetId()]; v.drops(m) && (!asked || r.NodeReport != nil) {
-			return nil
-		} else if v.drops(m) {
+		if r, asked := reports[m.GetId()]; len(v.GetNext()) > 0 && v.drops(m) && asked && r.NodeReport == nil {
 			ids = append(ids, m.GetId())
 		}
-	}
-	copied := v.reached(v.ChangeBegan, reports, func(s *pb.SetReport) bool { return s.GetCopied() >= v.ChangeBegan })
-	if v.OnServers || v.Removing || 2*len(ids) >= len(v.GetMembers()) || !Majority(Receipts(v.GetNext()), Receipts(copied.GetNodes())) {
-		return nil
 	}
 	return ids
 }

@@ -34,6 +34,10 @@ const (
 	typeTrims  // repeated: shard, first, end and bytes of a stretch; or with a first of 0, a trim below end
 	typeBytes  // of a run
 	typeRunEnd // its name
+
+	// These calls came with version 4.
+	typeSurveyBundles // takes a set and some verdicts, and sends what typeSurvey does
+	typeStandInPart   // takes a set, the sum of a stand-in's verdicts and Holding, their size, an offset and the bytes there
 )
 
 // Frames of the Ledger service.

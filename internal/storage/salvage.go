@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +25,9 @@ type Salvager interface {
 	Survey(ctx context.Context, set wire.SetID, through At, yield func(Holding)) error
 	// SurveyRuns reads the listed runs, or those that have taken their place, and yields as Survey does. The list is in order.
 	SurveyRuns(ctx context.Context, set wire.SetID, listed []run.Extent, yield func(Holding)) error
-	// StandIn stores something in the place of a lost piece. It holds no event, and only tells feeds of the Spans' ends.
+	// SurveyBundles yields those that the node still has of some sealed verdicts' bundles.
+	SurveyBundles(ctx context.Context, set wire.SetID, verdicts []*pb.Verdict, yield func(Holding)) error
+	// StandIn stores something in the place of a lost piece. It holds only its Verdicts' events, and tells feeds of the Spans' ends.
 	// With an Object, it writes a run that is lost in part again: see giveUp.
 	StandIn(ctx context.Context, set wire.SetID, lost Holding) error
 	// TellTails answers a node that is setting aside a run of a lost history, if it asks. Call it over and over.
@@ -46,6 +47,8 @@ type Holding struct {
 	Object ObjectState
 	// Spans have only their Shard, First, End, Trimmed and Gap. A stand-in's gap also has its LastIndex.
 	Spans []run.Span
+	// Verdicts are those of a lost run that its stand-in is made from. Some node has each one's bundle.
+	Verdicts []*pb.Verdict
 }
 
 // CopyDamaged says that a node's own copy of a run is damaged. The Spans are then only those that it can read.
@@ -53,6 +56,9 @@ const CopyDamaged ObjectState = 16
 
 // CopyUnread follows CopyDamaged at least once, with the Spans that the node cannot read.
 const CopyUnread ObjectState = 17
+
+// CopyUnusable says that a node's own copy of a run is damaged, and that it cannot be mended or given gaps. Such a Holding is Listed.
+const CopyUnusable ObjectState = 18
 
 // unreadSince is the first version of the cluster at which no asker takes the Spans of CopyUnread for held.
 const unreadSince = 4
@@ -82,7 +88,7 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through At, yield func
 			return unavailable(errors.New("it has not been given this leader's ledger"))
 		}
 		return s.attempt(ctx, func(l *layout) error {
-			runs, err := s.surveyable(ctx, through.Index)
+			runs, err := s.surveyable(ctx, through.Index, yield)
 			if err == nil {
 				err = s.noHeirWaits(ctx)
 			}
@@ -96,10 +102,11 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through At, yield func
 			if err == nil {
 				err = s.archiver.surveyUnfetched(ctx, l, yield)
 			}
-			if err != nil {
-				return err
+			for i := 0; i < len(l.windows) && err == nil; i++ {
+				w := l.windows[i]
+				err = s.surveyBundles(ctx, w.Verdicts(l.chain.Sealed, w.Header().Through), yield)
 			}
-			return s.surveyBundles(ctx, l, yield)
+			return err
 		})
 	})
 }
@@ -107,9 +114,12 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through At, yield func
 // SurveyRuns implements Salvager.
 func (n *Node) SurveyRuns(ctx context.Context, id wire.SetID, listed []run.Extent, yield func(Holding)) error {
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
-		runs, err := s.surveyable(ctx, 0)
+		runs, err := s.surveyable(ctx, 0, yield)
 		if err != nil {
 			return err
+		}
+		if n.archive != nil {
+			n.archive.Forget() // the cache may have sound blocks of a damaged object
 		}
 		return s.surveyRuns(ctx, runs, yield, func(r catalog.Run) bool {
 			for len(listed) > 0 && listed[0].Through <= r.After {
@@ -121,7 +131,7 @@ func (n *Node) SurveyRuns(ctx context.Context, id wire.SetID, listed []run.Exten
 }
 
 // surveyable returns the runs of this history. Of those that are suspected of damage, it returns the ones that can be mended.
-func (s *set) surveyable(ctx context.Context, through uint64) (catalog.Runs, error) {
+func (s *set) surveyable(ctx context.Context, through uint64, yield func(Holding)) (catalog.Runs, error) {
 	s.mu.Lock()
 	runs, ready := s.catalog.Runs(), s.chain.Current && s.chain.Known >= through
 	_, refuted := s.chain.Judge(runs)
@@ -130,8 +140,38 @@ func (s *set) surveyable(ctx context.Context, through uint64) (catalog.Runs, err
 		return nil, unavailable(errors.New("it has not been given the whole ledger"))
 	}
 	return slices.DeleteFunc(slices.Clone(runs), func(r catalog.Run) bool {
-		return slices.Contains(refuted, r) || s.anySuspect(catalog.Runs{r}) && (r.Archived || !s.canMend(ctx, r))
+		return slices.Contains(refuted, r) || s.unusable(ctx, r, yield)
 	}), nil
+}
+
+// unusable reports whether a run is suspected of damage that mending cannot get past. Some of its events may still be read, so it says so.
+func (s *set) unusable(ctx context.Context, r catalog.Run, yield func(Holding)) bool {
+	if !s.anySuspect(catalog.Runs{r}) || !r.Archived && s.canMend(ctx, r) {
+		return false
+	} else if !r.Archived && r.Events > 0 {
+		yield(Holding{Extent: r.Extent, Sum: r.Sum, Listed: true, Object: CopyUnusable})
+	}
+	return true
+}
+
+// findDamage reads all of a run, unless it is known to be damaged. It fails if it cannot tell.
+func (s *set) findDamage(ctx context.Context, r catalog.Run) error {
+	if s.anySuspect(catalog.Runs{r}) {
+		return nil
+	} else if s.catalog.Verify(ctx, r, nil) != nil && ctx.Err() == nil {
+		s.repairer.suspect(&run.Error{Run: r.Info})
+		return nil
+	} else if !r.Archived || s.archiver.reach(ctx, r) != nil {
+		return ctx.Err()
+	}
+	return s.withIndex(ctx, r, func(h *catalog.Handle) error {
+		err := h.Verify(ctx, s.archiver.object(ctx, r.Info, scan))
+		if failed, ok := errors.AsType[*run.Error](err); ok && isObjectDamage(err) {
+			s.repairer.suspect(failed)
+			return nil
+		}
+		return err
+	})
 }
 
 // surveyRuns reads the wanted ones of some runs. For one that is replaced meanwhile, it reads what has taken its place.
@@ -166,8 +206,8 @@ func (s *set) surveyRuns(ctx context.Context, runs catalog.Runs, yield func(Hold
 
 // surveyRun also makes an unsealed run's missing bundles again, since the peers cannot check it without them.
 func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archived catalog.Runs, yield func(Holding)) error {
-	if ctx.Err() != nil {
-		return ctx.Err()
+	if err := s.findDamage(ctx, r); err != nil || s.unusable(ctx, r, yield) {
+		return err
 	}
 	spans, err := s.seek(ctx, r, 0, 0)
 	if err != nil {
@@ -231,21 +271,19 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	return nil
 }
 
-func (s *set) surveyBundles(ctx context.Context, l *layout, yield func(Holding)) error {
+func (s *set) surveyBundles(ctx context.Context, verdicts []*pb.Verdict, yield func(Holding)) error {
 	var u window.Unpacked
-	for _, w := range l.windows {
-		for _, v := range w.Verdicts(l.chain.Sealed, w.Header().Through) {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			} else if !window.HasBundle(v) || u.Unpack(v, s.loadLocal) != nil {
-				continue
-			}
-			h := Holding{Extent: run.Extent{After: v.GetIndex() - 1, Through: v.GetIndex()}, Bundle: true}
-			for a := range u.Appends {
-				h.Spans = append(h.Spans, run.Span{Shard: a.Shard, First: a.Seq, End: a.Seq + wire.Seq(a.Count)})
-			}
-			yield(h)
+	for _, v := range verdicts {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if !window.HasBundle(v) || u.Unpack(v, s.loadLocal) != nil {
+			continue
 		}
+		h := Holding{Extent: run.Extent{After: v.GetIndex() - 1, Through: v.GetIndex()}, Bundle: true}
+		for a := range u.Appends {
+			h.Spans = append(h.Spans, run.Span{Shard: a.Shard, First: a.Seq, End: a.Seq + wire.Seq(a.Count)})
+		}
+		yield(h)
 	}
 	return nil
 }
@@ -258,16 +296,7 @@ func (n *Node) StandIn(ctx context.Context, id wire.SetID, lost Holding) error {
 		} else if lost.Object != NotArchived {
 			return s.giveUp(ctx, lost)
 		}
-		lost.Spans = slices.SortedFunc(slices.Values(lost.Spans), run.CompareSpans)
-		// At the top level it is merged with nothing, and later runs are counted off from its end.
-		lost.Level = topLevel
-		now := s.serviceTime()
-		draft, err := s.write(ctx, run.Contents{Header: run.Header{Extent: lost.Extent, StartMilli: now, EndMilli: now},
-			Spans: &marks{Holding: lost}, Ended: func(func(wire.Range, error) bool) {}}, func() {})
-		if err != nil {
-			return err
-		}
-		return s.install(draft)
+		return s.standInForRun(ctx, lost)
 	})
 }
 
@@ -288,27 +317,6 @@ func (s *set) standInForBundle(lost Holding) error {
 	}
 	return s.storeRebuilt(v, &b)
 }
-
-// marks is a run.Cursor over a Holding's spans, as trimmed ones.
-type marks struct {
-	Holding
-	taken int
-}
-
-func (m *marks) Next() bool {
-	m.taken++
-	return m.taken <= len(m.Spans)
-}
-
-func (m *marks) Span() run.Span {
-	span := m.Spans[m.taken-1]
-	span.LastIndex, span.Trimmed = cmp.Or(span.LastIndex, m.Through), true
-	return span
-}
-
-func (*marks) Events() ([]Event, error) { return nil, nil }
-func (*marks) Err() error               { return nil }
-func (*marks) Close()                   {}
 
 func bit(set bool) uint64 {
 	if set {
@@ -369,25 +377,28 @@ func (r *Remote) survey(ctx context.Context, t wire.Type, request []byte, yield 
 	}})
 }
 
-// StandIn implements Salvager.
-func (r *Remote) StandIn(ctx context.Context, id wire.SetID, lost Holding) error {
-	return r.do(ctx, rpc.Call{Type: typeStandIn, Request: appendHolding(varint.Append(nil, uint64(id)), lost)})
-}
-
 func (n *Node) serveSalvage(ctx context.Context, c *rpc.Conn, t wire.Type, request []byte) error {
 	r := varint.Reader{Rest: request}
 	id := wire.SetID(r.Next())
-	if t == typeStandIn {
+	// A caller that misses a frame has lost the connection, and so gets no result.
+	send := func(h Holding) { _ = c.Send(typeBytes, appendHolding(nil, h)) }
+	switch t {
+	case typeStandIn:
 		lost, err := parseHolding(r.Rest)
 		if err != nil {
 			return err
 		}
 		return n.StandIn(ctx, id, lost)
-	}
-	// A caller that misses a frame has lost the connection, and so gets no result.
-	send := func(h Holding) { _ = c.Send(typeBytes, appendHolding(nil, h)) }
-	if t == typeSurvey {
+	case typeStandInPart:
+		return n.takeStandInPart(ctx, id, &r)
+	case typeSurvey:
 		return n.Survey(ctx, id, At{r.Next(), r.Next()}, send) // an earlier release sends no digest
+	case typeSurveyBundles:
+		verdicts, err := parseVerdicts(&r)
+		if err != nil {
+			return err
+		}
+		return n.SurveyBundles(ctx, id, verdicts, send)
 	}
 	var listed []run.Extent
 	for len(r.Rest) > 0 && !r.Bad {

@@ -55,7 +55,7 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 	if t == typeList || t == typeFind {
 		return n.servePeer(ctx, t, request)
 	}
-	if t == typeSurvey || t == typeSurveyRuns || t == typeStandIn {
+	if t == typeSurvey || t == typeSurveyRuns || t == typeStandIn || t == typeSurveyBundles || t == typeStandInPart {
 		return nil, n.serveSalvage(ctx, c, t, request)
 	}
 	args := new(pb.HistoryCall)

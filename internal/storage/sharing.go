@@ -70,7 +70,7 @@ func (ar *archiver) checkShared(ctx context.Context) error {
 func newProbe(ctx context.Context) (run.Info, *io.SectionReader, error) {
 	var b bytes.Buffer
 	extent := run.Extent{Through: catalog.Origin, AfterDigest: rand.Uint64() | 1, Digest: rand.Uint64() | 1} //nolint:gosec // it need only be new
-	info, err := run.Write(ctx, &b, run.Contents{Header: run.Header{Extent: extent}, Spans: new(marks), Ended: func(func(wire.Range, error) bool) {}})
+	info, err := run.Write(ctx, &b, run.Contents{Header: run.Header{Extent: extent}, Spans: run.Merge(), Ended: func(func(wire.Range, error) bool) {}})
 	return info, io.NewSectionReader(bytes.NewReader(b.Bytes()), 0, int64(b.Len())), err
 }
 

@@ -38,6 +38,8 @@ type work struct {
 	resting        map[plan.Task]rest
 	wrong, checked []run.Info
 	lostSince      clock.Instant
+	// arriving is the start of a stand-in that takes several calls.
+	arriving []byte
 
 	// behindSince is when the indexer took up its present verdict, or zero.
 	behindSince  atomic.Int64
@@ -91,6 +93,7 @@ func (s *set) planOnce(short bool) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.state == nil || s.erasure.left || s.unlisted.Load() {
+		s.log.KeepOldest(0)
 		return 0
 	}
 	s.watcher.watchPeers()
@@ -124,6 +127,7 @@ func (s *set) planOnce(short bool) uint64 {
 	sealed := func(i run.Info) bool { return i.Through <= s.windows[0].After }
 	s.wrong, s.checked = slices.DeleteFunc(s.wrong, sealed), slices.DeleteFunc(s.checked, sealed)
 	s.noteLost(p.Lost, now)
+	s.keepLastCopies(short && p.Lost == 0)
 	s.noteDropped(p.DropBelow, view.Current)
 	if changed {
 		s.publish()

@@ -14,7 +14,7 @@ A node sends a run unchecked. A peer that found it damaged only asked again, so 
 
 ## Fix
 
-A node checks a run once it has sent it more often than it has peers, or has failed to read it. That needs no new message, so it also works beside the earlier release. We did not have the survey read every run that a peer lacks, since that may be a whole disk.
+A node checks a run once it has sent it more often than it has peers, or has failed to read it. That needs no new message, so it also works beside the earlier release. The survey [now reads every run](accept-loss-misses-damage-that-nobody-has-read.md) as well.
 
 ## Cost
 

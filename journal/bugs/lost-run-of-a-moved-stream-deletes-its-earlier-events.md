@@ -25,6 +25,8 @@ The command also no longer falls back on a trim. If one would delete an event th
 and the command are refused, and name the streams. That is so before `upgrade finish`, for a lost run of format version 1,
 whose stand-in cannot hold a gap, and for a lost trim that has freed only later events.
 
+A run's stand-in was limited to 524,288 gaps, which had to fit in a frame. It now takes as many calls as it needs.
+
 ## Cost
 
 A gap's log index goes with it to the nodes, in version 4. In the cases above the set stays stopped until the operator

@@ -14,7 +14,7 @@ A token's range is only in the run in which it ended, and a stand-in has no rang
 
 ## Fix
 
-If no run has a range, the server searches the stream's events for the token, back from the end. So the answer covers every event that can be read. If the very next token's range is known, the token ended where that one began, so the answer covers its lost events too. Otherwise it may leave out events that were lost or trimmed, and a block's count of saves: nothing records any longer which token stored them.
+If no run has a range, the server searches the stream's events for the token, back from the end. So the answer covers every event that can be read. If the very next token's range is known, the token ended where that one began, so the answer covers its lost events too. Otherwise the call [now fails](settle-guesses-where-a-token-ended-in-a-gap.md). The answer may leave out a block's count of saves.
 
 ## Cost
 

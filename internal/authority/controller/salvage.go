@@ -37,6 +37,8 @@ type lostPiece struct {
 	storage.Holding
 	// window counts the unsealed windows before a bundle's, and marks the numbers in its gaps.
 	window, marks int
+	// saved has the periods of a run whose events its stand-in gets from bundles, in order.
+	saved []period
 }
 
 // heldStretch is consecutive events of a stream that some node of a set has. The first is in the piece `in`,
@@ -71,9 +73,9 @@ type survey struct {
 	sets         [sets.Max]inventory
 }
 
-// AcceptLoss returns the streams that have lost events. With dryRun it changes nothing.
+// AcceptLoss returns the streams that have lost events. With dryRun it gives nothing up.
 func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.StorageSet, error) {
-	ctx := s.Ctx // a survey reads every index, and may outlast its request
+	ctx := s.Ctx // a survey reads all history, and may outlast its request
 	found, err := c.surveyTwice(ctx, s)
 	if err == nil {
 		err = c.checkStrayCopies(ctx, found.lost)
@@ -87,9 +89,12 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 		return nil, err
 	} else if err := plan.checkSpares(c.nameOf, found.mayLeaveGaps); err != nil {
 		return nil, err
+	} else if err := found.checkNoneUnusable(); err != nil {
+		return nil, err
 	} else if dryRun {
 		c.listedLoss.Store(plan)
-		return answer, nil
+		// A run that can be made again in full gives nothing up, and the operator would see no reason to go on.
+		return answer, c.storeStandIns(ctx, found, func(p *lostPiece) bool { return len(p.unsaved()) == 0 })
 	} else if err := plan.checkListed(c.listedLoss.Load(), c.nameOf); err != nil {
 		return nil, err
 	}
@@ -118,12 +123,8 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	for _, src := range found.sources {
 		c.showDamage(ctx, src, &found.sets[src.Set].objects)
 	}
-	for _, piece := range found.lost {
-		if err := onEachNode(ctx, found.sources[piece.set], func(ctx context.Context, m *pb.SetMember) error {
-			return c.salvager(m).StandIn(ctx, piece.set, piece.Holding)
-		}); err != nil {
-			return nil, err
-		}
+	if err := c.storeStandIns(ctx, found, func(*lostPiece) bool { return true }); err != nil {
+		return nil, err
 	}
 	if slices.ContainsFunc(found.lost, func(p lostPiece) bool { return p.set == 0 && p.Bundle }) {
 		// A server keeps and reports a damaged log entry until the window after the entry's own is sealed.
@@ -139,6 +140,20 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	}
 	c.listedLoss.Store(nil)
 	return answer, nil
+}
+
+func (c *Controller) storeStandIns(ctx context.Context, v *survey, wanted func(*lostPiece) bool) error {
+	for _, piece := range v.lost {
+		if !wanted(&piece) {
+			continue
+		}
+		if err := onEachNode(ctx, v.sources[piece.set], func(ctx context.Context, m *pb.SetMember) error {
+			return c.salvager(m).StandIn(ctx, piece.set, piece.Holding)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // planLoss works out what each stream loses, and adds its gaps and marks to the survey's lost pieces.
@@ -221,7 +236,9 @@ func (c *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, err
 	if absent, err = c.absentNodes(ctx); err != nil {
 		return nil, err
 	}
-	if !slices.Equal(absent, v.absent) || !slices.EqualFunc(lost, v.lost, func(a, b lostPiece) bool { return a.set == b.set && a.Extent == b.Extent }) {
+	if !slices.Equal(absent, v.absent) || !slices.EqualFunc(lost, v.lost, func(a, b lostPiece) bool {
+		return a.set == b.set && a.Extent == b.Extent && slices.Equal(a.saved, b.saved)
+	}) {
 		return nil, errStillFinding()
 	}
 	maps.DeleteFunc(v.holes, func(id wire.ShardID, before wire.Seq) bool { return holes[id] != before })
@@ -231,6 +248,7 @@ func (c *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, err
 // survey adds what the nodes hold now to v, and works out afresh what is lost. The streams are those of the first call.
 func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 	var verdicts [][]*pb.Verdict
+	var kept [sets.Max][]state.KeptWindow
 	if _, err := c.server.ViewAs(s, func(m *state.Machine) error {
 		if v.sources == nil {
 			v.ends, v.held, v.freed = make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards()), make([]wire.Seq, m.Shards())
@@ -243,6 +261,7 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 		}
 		v.sources = without(v.absent, query.AllSources(m))
 		for _, src := range v.sources {
+			kept[src.Set] = m.KeptWindows(src.Set)
 			verdicts, v.readable.archived[src.Set] = append(verdicts, m.Verdicts(src.Set, 0)), storage.CountingRuns(ArchivedRuns(m, src.Set))
 		}
 		return nil
@@ -280,6 +299,11 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 			if !found.objects.goneWhole(info.Extent, len(sets.Nodes(src.State))) && slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.Set && p.After < info.Through && info.After < p.Through }) {
 				return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the archive has the run %s, which the nodes of set %d have yet to fetch", info.Name(), set)
 			}
+		}
+	}
+	for i := range v.lost {
+		if err := c.findBundles(ctx, v, &v.lost[i], kept[v.lost[i].set]); err != nil {
+			return err
 		}
 	}
 	for id := range wire.ShardID(len(v.ends)) {
@@ -402,7 +426,7 @@ func (v *survey) markTrim(s lostStream) (before wire.Seq) {
 		if marked[p.set] {
 			continue
 		}
-		parts := s.inSet(p.set, period{p.After, p.Through})
+		parts := s.lostIn(&p)
 		if len(parts) > 0 && parts[0].after+1 < index && v.fitsGap(p, s.id, whole.first) {
 			v.lost[i].Spans, before = append(p.Spans, run.Span{Shard: s.id, First: whole.first - 1, End: whole.first}), whole.first
 			marked[p.set] = true

@@ -15,7 +15,7 @@ import (
 const (
 	// gapsSince is the first version of the cluster at which every node stores such marks.
 	gapsSince = 4
-	// maxMarks keeps a stand-in's events, of a byte each, within a bundle. maxSpans keeps the call that describes it within a frame.
+	// maxMarks keeps a stand-in's events, of a byte each, within a bundle, and maxSpans its appends.
 	maxMarks, maxSpans = 6 << 20, 1 << 19
 	// maxWindowMarks bounds the memory that sorting a window takes. It is twice what a window's appends can hold.
 	maxWindowMarks = 16 << 20
@@ -97,7 +97,7 @@ func (v *survey) spread(gap run.Span, places []place) bool {
 		}
 		if part.First == part.End {
 			continue
-		} else if len(p.Spans) >= maxSpans {
+		} else if p.Bundle && len(p.Spans) >= maxSpans {
 			return false
 		}
 		parts[p], left.End = part, part.First

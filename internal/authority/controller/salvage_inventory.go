@@ -17,7 +17,7 @@ import (
 )
 
 // inventory is the runs and bundles that one set's nodes hold. All nodes list their runs, and then share the reading.
-// A run never changes, so its index is read once, however many nodes have it and however often they are asked.
+// A run never changes, so it is read once, however many nodes have it and however often they are asked.
 type inventory struct {
 	mu   sync.Mutex
 	read map[runID]bool
@@ -25,6 +25,8 @@ type inventory struct {
 	bundles map[uint64]bool
 	objects surveyedObjects
 	unasked map[runID][]uint64
+	// unusable has a node for each run of which there is such a copy: see storage.CopyUnusable.
+	unusable map[run.Extent]uint64
 }
 
 type runID struct {
@@ -39,6 +41,7 @@ func (inv *inventory) take(ctx context.Context, src query.Source, node func(*pb.
 	}
 	maps.DeleteFunc(inv.read, func(id runID, _ bool) bool { return inv.objects.unread[id.Extent] != nil }) // it may be back
 	inv.bundles, inv.objects, inv.unasked = map[uint64]bool{}, surveyedObjects{}, map[runID][]uint64{}
+	inv.unusable = map[run.Extent]uint64{}
 	from := func(m *pb.SetMember) func(storage.Holding) {
 		return func(h storage.Holding) {
 			inv.note(m.GetId(), h)
@@ -64,7 +67,10 @@ func (inv *inventory) note(node uint64, h storage.Holding) {
 	defer inv.mu.Unlock()
 	id := runID{h.Extent, h.Sum}
 	inv.unasked[id] = slices.DeleteFunc(inv.unasked[id], func(other uint64) bool { return other == node })
-	if h.Listed {
+	if h.Object == storage.CopyUnusable {
+		inv.unusable[h.Extent] = node
+		return
+	} else if h.Listed {
 		inv.unasked[id] = append(inv.unasked[id], node)
 		return
 	}
@@ -99,6 +105,20 @@ func (inv *inventory) extents() (all []run.Extent) {
 		all = append(all, id.Extent)
 	}
 	return all
+}
+
+// checkNoneUnusable fails if a lost piece's stand-in would replace a damaged copy, some of whose events may still be read.
+func (v *survey) checkNoneUnusable() error {
+	for _, p := range v.lost {
+		for extent, node := range v.sets[p.set].unusable {
+			if extent.After < p.Through && p.After < extent.Through {
+				return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because node %d has a copy of the run of set %d that ends at log entry %d, which cannot be mended, "+
+					"and some of whose events may still be read. Save those with `driftproof read`. Then stop the node, move the file that "+
+					"`driftproof status` names out of its folder, and start it again", node, p.set, extent.Through)
+			}
+		}
+	}
+	return nil
 }
 
 // onEachNode has all of a set's nodes do something at the same time.

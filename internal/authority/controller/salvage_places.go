@@ -42,12 +42,20 @@ func (s lostStream) inSet(set wire.SetID, p period) (parts []period) {
 	return parts
 }
 
+// lostIn returns the periods during which a piece may have taken events of the stream that are lost, in order.
+func (s lostStream) lostIn(p *lostPiece) (parts []period) {
+	for _, unsaved := range p.unsaved() {
+		parts = append(parts, s.inSet(p.set, unsaved)...)
+	}
+	return parts
+}
+
 // placesFor returns the places that are known to lie between the events around a gap, in order. It returns none unless the last
 // place that may have held the gap's events is among them, or if one is in a run of format version 1.
 func (v *survey) placesFor(s lostStream, gap run.Span) (places []place) {
 	for i := range v.lost {
 		piece := &v.lost[i]
-		for _, part := range s.inSet(piece.set, period{piece.After, piece.Through}) {
+		for _, part := range s.lostIn(piece) {
 			if part.after < v.lastAppends[s.id] {
 				places = append(places, place{piece, part})
 			}

@@ -78,7 +78,7 @@ func (v *survey) findRewrites() (all []*rewrite) {
 		}
 		rw.Spans, all = rw.lost, append(all, rw)
 	}
-	if slices.ContainsFunc(all, func(rw *rewrite) bool { return len(rw.Spans) > maxSpans || rw.Digest == 0 }) {
+	if slices.ContainsFunc(all, func(rw *rewrite) bool { return rw.Digest == 0 }) {
 		return nil
 	}
 	return all

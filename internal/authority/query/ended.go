@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
 )
 
@@ -28,13 +29,19 @@ func (a Call) endOf(ctx context.Context, s stream, token wire.Token) (wire.Range
 	if after.First == max(before.End, 1) {
 		return wire.Range{}, nil
 	}
-	stored, err := a.endOfEvents(ctx, s, token)
-	// Its last events may be lost too. If it stored any, it ended where the very next token began.
-	if after.Token == token+1 && (stored.End != 0 || before.Token+1 == token) {
+	// The ranges between those two have gone with a lost run.
+	stored, unread, err := a.endOfEvents(ctx, s, token, wire.Range{First: max(before.End, 1), End: after.First})
+	switch {
+	case err != nil || unread.First == unread.End:
+	case after.Token == token+1 && (stored.End != 0 || before.Token+1 == token): // it stored some, and ended where the very next token began
 		stored.Token, stored.End = token, after.First
+	default:
+		return wire.Range{}, errEndUnknown
 	}
 	return stored, err
 }
+
+var errEndUnknown = pb.Errorf(pb.Code_CODE_TRIMMED, "nothing says any longer what a token stored, since its record has gone with a loss that was accepted")
 
 // lastEnded returns the range with the highest token up to a given one, or the zero Range.
 func (a Call) lastEnded(ctx context.Context, s stream, token wire.Token) (last wire.Range, failure error) {
@@ -51,23 +58,28 @@ func (a Call) lastEnded(ctx context.Context, s stream, token wire.Token) (last w
 
 // endOfEvents finds a token's end from its events, since its range may have gone with a run whose loss was accepted.
 // Tokens only grow along a stream. Most that are asked about are recent, so it goes back from the end in growing steps.
-func (a Call) endOfEvents(ctx context.Context, s stream, token wire.Token) (stored wire.Range, _ error) {
+// It also narrows some numbers to those between the events of later tokens and those of all others. None of them can be read.
+func (a Call) endOfEvents(ctx context.Context, s stream, token wire.Token, unread wire.Range) (stored, _ wire.Range, _ error) {
 	early := func(e storage.Event) bool {
-		if e.Token == token {
+		if e.Token > token {
+			unread.End = min(unread.End, e.Seq)
+			return false
+		} else if e.Token == token {
 			stored.Token, stored.End = token, max(stored.End, e.Seq+1)
 		}
-		return e.Token <= token
+		unread.First = max(unread.First, e.Seq+1)
+		return true
 	}
 	for end, step := s.end, wire.Seq(1); end > s.first; step *= 2 {
 		probe := end - min(step, end-s.first)
 		e, found, err := a.firstHeld(ctx, s, probe, end)
 		if err != nil {
-			return wire.Range{}, err
+			return stored, unread, err
 		} else if found && early(e) {
 			_, err = a.search(ctx, s, e.Seq+1, end, early)
-			return stored, err
+			return stored, unread, err
 		}
 		end = probe
 	}
-	return stored, nil
+	return stored, unread, nil
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -23,6 +24,7 @@ type olderToken struct {
 
 // Settle tells what became of some leases. A storage set that does not answer holds up only its own: they count
 // as not yet ended, so the caller asks again. The call fails for such a set only if it has settled no lease.
+// It fails with errEndUnknown, at which clients stop asking, only if that holds for all its leases.
 func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 	leases := req.GetLeases()
 	if len(leases) > wire.MaxShardsPerCall {
@@ -30,7 +32,7 @@ func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 	}
 	settlements := make([]*pb.Settlement, len(leases))
 	bySets := map[string][]olderToken{}
-	anyEnded := false
+	anyEnded, anyKnown := false, false
 	for i, l := range leases {
 		id, token := wire.ShardID(l.GetShardId()), wire.Token(l.GetToken())
 		settlements[i] = &pb.Settlement{}
@@ -44,6 +46,7 @@ func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 				bySets[s.sets()] = append(bySets[s.sets()], olderToken{s, token, settlements[i]})
 			} else {
 				settlements[i], anyEnded = &pb.Settlement{Ended: ended, End: uint64(end), Saves: m.Saves(id, token)}, anyEnded || ended
+				anyKnown = true
 			}
 			return m.Authorize(a.key, pb.Role_ROLE_READ, string(m.AppendName(nil, id)))
 		})
@@ -51,7 +54,7 @@ func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 			return nil, err
 		}
 	}
-	if err := a.settleOlder(bySets, anyEnded); err != nil {
+	if err := a.settleOlder(bySets, anyEnded); err != nil && (!anyKnown || !errors.Is(err, errEndUnknown)) {
 		return nil, err
 	}
 	return &pb.Response{Body: &pb.Response_Settle{Settle: &pb.SettleResponse{Settlements: settlements}}}, nil
@@ -96,13 +99,14 @@ func (a Call) settleOlder(groups map[string][]olderToken, anyEnded bool) (failur
 			for _, o := range group {
 				err := a.settleOne(o)
 				mu.Lock()
+				unknown := errors.Is(err, errEndUnknown)
 				if err == nil {
 					progress()
-				} else {
+				} else if !unknown || failure == nil {
 					failure = err
 				}
 				mu.Unlock()
-				if err != nil {
+				if err != nil && !unknown {
 					return
 				}
 			}

@@ -48,6 +48,7 @@ const dueAfter = time.Second
 type ledger struct {
 	*pb.SetRecord
 	verdicts []*pb.Verdict // after State.Sealed
+	kept     []*pb.Verdict // of KeptWindows
 
 	quorum  sets.Quorum // of State
 	pending *pb.Verdict // of the entry being applied
@@ -105,9 +106,11 @@ func (l *ledger) latest() sets.Mark {
 }
 
 // after returns the verdicts above an index.
-func (l *ledger) after(index uint64) []*pb.Verdict {
-	i, _ := slices.BinarySearchFunc(l.verdicts, index+1, func(v *pb.Verdict, index uint64) int { return cmp.Compare(v.Index, index) })
-	return slices.Clip(l.verdicts[i:])
+func (l *ledger) after(index uint64) []*pb.Verdict { return verdictsAfter(l.verdicts, index) }
+
+func verdictsAfter(verdicts []*pb.Verdict, index uint64) []*pb.Verdict {
+	i, _ := slices.BinarySearchFunc(verdicts, index+1, func(v *pb.Verdict, index uint64) int { return cmp.Compare(v.Index, index) })
+	return slices.Clip(verdicts[i:])
 }
 
 // hasRoom bounds what a set that cannot seal costs the voters.
@@ -286,6 +289,7 @@ func (m *Machine) seal(l *ledger, cut uint64, nodes []wire.Receipt) {
 		return
 	}
 	windows := slices.IndexFunc(l.Windows, func(w *pb.SetRecord_Window) bool { return w.Cut == 0 || w.Cut > cut })
+	m.keepSealed(l, l.Windows[:windows])
 	l.seals = append(l.recentSeals(m.clock.now), seal{l.State.Sealed, m.clock.now})
 	l.verdicts, l.Windows = slices.Clone(rest), slices.Delete(l.Windows, 0, windows)
 	m.editState(l, func(s *pb.SetState) {

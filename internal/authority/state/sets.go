@@ -39,6 +39,7 @@ func (m *Machine) takeSteps(steps *pb.SetSteps) {
 	}
 	for _, r := range steps.GetSealed() {
 		if l := m.ledger(r.GetSet()); l != nil {
+			l.releaseKept(r.GetCopiedByAll())
 			m.seal(l, r.GetIndex(), sets.Receipts(r.GetNodes()))
 		}
 	}
@@ -242,7 +243,7 @@ func (m *Machine) Sets() []sets.View {
 	for set, l := range m.ledgers {
 		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: m.Due(wire.SetID(set)), Drained: l.Drained, Removing: m.removing(l), Latest: l.latest().Index}
 		v.Host, v.Holder = wire.SetID(l.Host), wire.SetID(slices.Index(m.ledgers, m.holder(l)))
-		v.OnServers = v.Holder == 0
+		v.OnServers, v.KeepsSealed = v.Holder == 0, len(l.KeptWindows) > 0
 		if v.Slots = bytes.Count(m.slotOwners(), []byte{byte(set)}); len(m.owners) == 0 {
 			v.Slots = sets.Slots
 		}

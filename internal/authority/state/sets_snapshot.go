@@ -22,8 +22,8 @@ func (ts *setTable) setsMessages(backup bool) []proto.Message {
 			l = l.sealedAt(l.latest())
 		}
 		record := proto.CloneOf(l.SetRecord)
-		record.Verdicts = uint64(len(l.verdicts))
-		all.Sets, messages = append(all.Sets, record), appendMessages(messages, l.verdicts)
+		record.Verdicts, record.KeptVerdicts = uint64(len(l.verdicts)), uint64(len(l.kept))
+		all.Sets, messages = append(all.Sets, record), appendMessages(appendMessages(messages, l.kept), l.verdicts)
 	}
 	return messages
 }
@@ -52,7 +52,8 @@ func (m *Machine) loadSets(d *decoder) {
 		d.require(len(o.Sets) == sets.Slots && int(slices.Max(o.Sets)) < len(all.Sets), "a slot belongs to no set")
 	}
 	for _, record := range all.Sets {
-		l := &ledger{SetRecord: record, verdicts: readMessages[pb.Verdict](d, record.Verdicts), quorum: sets.QuorumOf(record.State)}
+		l := &ledger{SetRecord: record, kept: readMessages[pb.Verdict](d, record.KeptVerdicts), quorum: sets.QuorumOf(record.State)}
+		l.verdicts = readMessages[pb.Verdict](d, record.Verdicts)
 		if d.require(l.wellFormed(), "a set's ledger is not valid") {
 			m.ledgers = append(m.ledgers, l)
 		}
@@ -62,7 +63,7 @@ func (m *Machine) loadSets(d *decoder) {
 
 func (l *ledger) wellFormed() bool {
 	return l.State != nil && len(l.Windows) > 0 && l.open().Cut == 0 &&
-		ascending(l.verdicts, func(a, b *pb.Verdict) int { return cmp.Compare(a.Index, b.Index) }) &&
+		ascending(slices.Concat(l.kept, l.verdicts), func(a, b *pb.Verdict) int { return cmp.Compare(a.Index, b.Index) }) &&
 		!slices.ContainsFunc(l.Windows[:len(l.Windows)-1], func(w *pb.SetRecord_Window) bool { return w.Cut == 0 || len(l.after(w.Cut-1)) == 0 })
 }
 

@@ -1,0 +1,71 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage"
+)
+
+// A node may still have bundles of a lost run's windows. If the state has kept their verdicts, the run's stand-in gets those events.
+// See journal/bugs/accept-loss-gives-up-a-window-that-a-node-holds.md.
+
+// findBundles asks the nodes for a lost run's bundles, and adds what they have to the survey.
+func (c *Controller) findBundles(ctx context.Context, v *survey, p *lostPiece, kept []state.KeptWindow) error {
+	kept = slices.DeleteFunc(slices.Clone(kept), func(w state.KeptWindow) bool { return w.After < p.After || w.Cut > p.Through })
+	var verdicts []*pb.Verdict
+	for _, w := range kept {
+		verdicts = append(verdicts, w.Verdicts...)
+	}
+	if len(verdicts) == 0 {
+		return nil
+	}
+	var adding sync.Mutex
+	held := map[uint64]bool{}
+	err := onEachNode(ctx, v.sources[p.set], func(ctx context.Context, m *pb.SetMember) error {
+		return c.salvager(m).SurveyBundles(ctx, p.set, verdicts, func(h storage.Holding) {
+			adding.Lock()
+			defer adding.Unlock()
+			held[h.Through] = true
+			v.add(p.set, h)
+			v.readable.note(p.set, h)
+		})
+	})
+	p.save(kept, held)
+	return err
+}
+
+// save takes some of a lost run's windows, and the log indexes of the bundles that are held.
+func (p *lostPiece) save(kept []state.KeptWindow, held map[uint64]bool) {
+	for _, w := range kept {
+		after := w.After
+		for _, verdict := range w.Verdicts {
+			if len(verdict.GetName()) > 0 && !held[verdict.GetIndex()] {
+				verdict = proto.CloneOf(verdict)
+				verdict.Name = nil // the ranges that it ended are not lost
+			} else if n := len(p.saved) - 1; n >= 0 && p.saved[n].through == after {
+				p.saved[n].through = verdict.GetIndex()
+			} else {
+				p.saved = append(p.saved, period{after, verdict.GetIndex()})
+			}
+			p.Verdicts, after = append(p.Verdicts, verdict), verdict.GetIndex()
+		}
+	}
+}
+
+// unsaved returns the periods of which a piece may have had events that are lost, in order.
+func (p *lostPiece) unsaved() (periods []period) {
+	after := p.After
+	for _, saved := range append(slices.Clip(p.saved), period{p.Through, p.Through}) {
+		if after < saved.after {
+			periods = append(periods, period{after, saved.after})
+		}
+		after = saved.through
+	}
+	return periods
+}
