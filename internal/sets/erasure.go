@@ -53,7 +53,7 @@ func nodeWait(index uint64, views []View, id uint64, isServer bool, r Report) st
 	}
 	for _, v := range views {
 		if own := r.Of(v.ID); own.GetErased() != index && (own != nil || Find(Nodes(v), id) != nil) {
-			return cmp.Or(r.GetProblem(), fmt.Sprintf("it is erasing its files of set %d, unless a backup or a verification holds that up", v.ID))
+			return cmp.Or(r.GetProblem(), own.GetProblem(), fmt.Sprintf("it is erasing its files of set %d, unless a backup or a verification holds that up", v.ID))
 		}
 	}
 	if isServer && r.GetLogErased() != index {

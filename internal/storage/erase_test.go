@@ -5,6 +5,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -178,10 +179,12 @@ func TestANodeErasesASetThatItHasLeftOnlyOnAStateThatIsNewEnough(t *testing.T) {
 	n := newNode(t, h, newMem(1), small)
 	h.grow(400)
 	n.beginErasure()
+	heir := n.voter.add(newMem(2), small)
+	n.seal()
 	runs, e := len(n.catalog.Runs()), n.voter.erasure
 	leave := func(asOf uint64) (leaving bool) {
 		state := n.setState()
-		state.Members, state.AsOf = []*pb.SetMember{{Id: 99}}, asOf
+		state.Members, state.AsOf = []*pb.SetMember{heir.member}, asOf
 		n.node.UpdateLedger(&pb.LedgerUpdate{Set: uint32(n.voter.id), State: state, After: n.sealed, Through: n.sealed})
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -194,6 +197,43 @@ func TestANodeErasesASetThatItHasLeftOnlyOnAStateThatIsNewEnough(t *testing.T) {
 	if left := n.catalog.Runs(); len(left.Overlap(0, e.Index)) > 0 || n.report().GetComplete() != catalog.Origin {
 		t.Errorf("it has %v, and reports %v", left, n.report())
 	}
+}
+
+func TestANodeThatHasLeftASetKeepsItsRunsUntilMostMembersHaveThem(t *testing.T) {
+	t.Parallel()
+	h := newHistory(4, 40)
+	nodes := three(t, h, small)
+	left, v := nodes[0], nodes[0].voter
+	h.grow(400)
+	v.beginErasure()
+	runs, e := left.catalog.Runs(), v.erasure
+	tell := func() {
+		state := v.setState()
+		state.AsOf = v.applied.Load()
+		left.node.UpdateLedger(&pb.LedgerUpdate{State: state, After: v.sealed, Through: v.sealed})
+	}
+	v.members = nodes[1:]
+	for _, n := range v.members {
+		n.shut()
+	}
+	own := nodes[1].fs
+	for i, n := range v.members {
+		n.fs = newMem(uint64(7 + i))
+		n.open()
+	}
+	v.until("it waits or has ended", func() bool {
+		tell()
+		report, err := left.node.Report(t.Context())
+		must(t, err)
+		return strings.Contains(report.GetSets()[0].GetProblem(), "only copy") || left.report().GetErased() == e.Index
+	})
+	if !slices.Equal(left.catalog.Runs(), runs) {
+		t.Fatalf("of the only copies, it has kept %v", left.catalog.Runs())
+	}
+	nodes[1].shut()
+	nodes[1].fs = own
+	nodes[1].open()
+	v.until("it has ended", func() bool { tell(); return left.report().GetErased() == e.Index })
 }
 
 func TestALateBundleFromBeforeAnErasureIsNotStored(t *testing.T) {

@@ -83,6 +83,12 @@ func (p *problems) first() string {
 	return cmp.Or(p.texts[:]...)
 }
 
+func (p *problems) of(a activity) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.texts[a]
+}
+
 func (p *problems) any(of ...activity) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
