@@ -42,8 +42,10 @@ func TestStatusAndBackupsReportEventsThatALostTrimFreed(t *testing.T) {
 	file, repository := filepath.Join(saved, "backup"), filepath.Join(saved, "backups")
 	v.pipe("", "backup", file).exits(1, "kept/0", "accept-loss")
 	v.pipe("", "backup", "--to", repository).exits(1, "kept/0", "accept-loss")
+	v.pipe("", "backup", "-").exits(1, "kept/0", "accept-loss")
 	v.pipe("", "set", "accept-loss", "--accept-risk").exits(0, "kept/0", "lost events: 1.")
 	v.healthy()
 	v.ok("backup", file)
+	v.ok("backup", "-")
 	v.ok("backup", "--to", repository)
 }

@@ -36,8 +36,13 @@ func load(ctx context.Context, src io.ReaderAt) (*Backup, error) {
 	if err := s.scan(c.add); err != nil {
 		return nil, err
 	}
-	b := &Backup{Manifest: s.Manifest, runs: c.runs}
-	if err := b.loadState(io.MultiReader(c.state...)); err != nil {
+	return assemble(s, io.MultiReader(c.state...), c.runs)
+}
+
+// assemble makes a backup of what a scan has found.
+func assemble(s *scanner, snapshot io.Reader, runs []storedRun) (*Backup, error) {
+	b := &Backup{Manifest: s.Manifest, runs: runs}
+	if err := b.loadState(snapshot); err != nil {
 		return nil, err
 	}
 	for i := 1; i < len(b.runs) && s.version < 3; i++ {

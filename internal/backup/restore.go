@@ -71,6 +71,17 @@ func each[T any](items []T, atOnce int, do func(int, T) error) error {
 
 // check reads all of every run, and looks for holes.
 func (b *Backup) check(ctx context.Context) error {
+	if err := b.checkReach(); err != nil {
+		return err
+	}
+	if err := each(b.runs, runsAtOnce, func(_ int, r storedRun) error { return r.verify(ctx) }); err != nil {
+		return fmt.Errorf("reading the backup's history: %w", err)
+	}
+	return b.checkEvents()
+}
+
+// checkReach requires that each set's runs cover the log.
+func (b *Backup) checkReach() error {
 	set, reach := wire.SetID(0), uint64(state.Origin)
 	for i := range b.runs {
 		if reach == b.Index && int(set)+1 < b.State.SetCount() {
@@ -84,10 +95,7 @@ func (b *Backup) check(ctx context.Context) error {
 	if reach != b.Index || int(set)+1 < b.State.SetCount() {
 		return damaged("the history of set %d ends at log index %d, and its state is at %d", set, reach, b.Index)
 	}
-	if err := each(b.runs, runsAtOnce, func(_ int, r storedRun) error { return r.verify(ctx) }); err != nil {
-		return fmt.Errorf("reading the backup's history: %w", err)
-	}
-	return b.checkEvents()
+	return nil
 }
 
 // checkEvents reads only the runs' indexes.

@@ -119,10 +119,10 @@ func (c backupCmd) toFile(a *app, doors []string) (err error) {
 	var manifest backup.Manifest
 	var from string
 	var began bool
-	take := func(dst io.Writer) error {
+	take := func(relay func(io.Reader) (backup.Manifest, error)) error {
 		err := a.download(from, nil, func(stream io.Reader) (err error) {
 			began = true
-			manifest, err = backup.Check(io.TeeReader(stream, dst))
+			manifest, err = relay(stream)
 			return err
 		})
 		if err != nil && a.ctx.Err() != nil {
@@ -136,13 +136,15 @@ func (c backupCmd) toFile(a *app, doors []string) (err error) {
 		// A file can be begun again from the next server. What went to standard output cannot be taken back.
 		if c.File != "-" {
 			err = writeWhole(c.File, func(f *os.File) error {
-				if err := take(f); err != nil {
+				if err := take(func(stream io.Reader) (backup.Manifest, error) { return backup.Check(io.TeeReader(stream, f)) }); err != nil {
 					return err
 				}
 				return a.checkRestorable(f, from)
 			})
 		} else if err = privateStdout(); err == nil {
-			err = take(os.Stdout)
+			err = take(func(stream io.Reader) (backup.Manifest, error) {
+				return backup.Relay(os.Stdout, stream, scratchIn(""), a.checkNoneLost)
+			})
 		}
 		if err == nil || began && c.File == "-" || a.ctx.Err() != nil {
 			break
@@ -159,9 +161,16 @@ func (a *app) checkRestorable(file io.ReaderAt, from string) error {
 	b, err := backup.Open(a.ctx, file)
 	if err != nil {
 		return fmt.Errorf("the backup from %s would not restore: %w", from, err)
+	} else if err := a.checkNoneLost(b); err != nil {
+		return fmt.Errorf("no backup was taken from %s: %w", from, err)
 	}
+	return nil
+}
+
+// checkNoneLost fails if a new backup lacks events that the cluster has not trimmed.
+func (a *app) checkNoneLost(b *backup.Backup) error {
 	if err := b.Whole(); err != nil {
-		return fmt.Errorf("no backup was taken from %s: %w. See `driftproof set accept-loss`", from, err)
+		return fmt.Errorf("%w. See `driftproof set accept-loss`", err)
 	} else if len(b.Freed) == 0 {
 		return nil
 	}
@@ -170,7 +179,7 @@ func (a *app) checkRestorable(file io.ReaderAt, from string) error {
 			if err != nil {
 				return fmt.Errorf("asking whether the events that the backup lacks have been trimmed: %w", err)
 			} else if end := driftproof.Seq(b.Freed[info.Shard]); end > info.First {
-				return fmt.Errorf("no backup was taken from %s: events of %q below %d are on no disk. See `driftproof set accept-loss`", from, info.Shard, end)
+				return fmt.Errorf("events of %q below %d are on no disk. See `driftproof set accept-loss`", info.Shard, end)
 			}
 		}
 		return nil

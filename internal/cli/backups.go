@@ -44,13 +44,18 @@ func (a *app) repository(location string) (backup.Repository, error) {
 		scratchDir = location
 	}
 	bucket, err := archive.OpenBucket(location, "")
-	return backup.Repository{Objects: archive.New(bucket, a.clock), Scratch: func() (backup.Scratch, error) {
-		f, err := os.CreateTemp(scratchDir, "driftproof-scratch-")
+	return backup.Repository{Objects: archive.New(bucket, a.clock), Scratch: scratchIn(scratchDir)}, err
+}
+
+// scratchIn makes files with no name in a folder, or by default in $TMPDIR.
+func scratchIn(dir string) func() (backup.Scratch, error) {
+	return func() (backup.Scratch, error) {
+		f, err := os.CreateTemp(dir, "driftproof-scratch-")
 		if err != nil {
 			return nil, err
 		}
 		return f, os.Remove(f.Name()) // so that no end of the process leaves events behind
-	}}, err
+	}
 }
 
 type backupsListCmd struct {

@@ -16,7 +16,7 @@ A run that is trimmed further than the state was always taken for a trim that ha
 
 A backup to a repository fails, and points to `set accept-loss`. A backup to a file asks the cluster afterward whether it has trimmed what the runs lack. Each node compares its runs' trimmed spans with the state once in each incarnation, and reports what stays unexplained for 5 s.
 
-A backup to standard output is not read back, and so is not checked. A backup that was taken before this fix cannot be told from a sound one.
+A backup to standard output [was fixed later](backup-to-a-pipe-hides-lost-events.md). A backup that was taken before this fix cannot be told from a sound one.
 
 ## Cost
 
