@@ -100,6 +100,8 @@ type Door struct {
 	keyless   list.List // those of the others that speak HTTP and have shown no key, oldest first
 	welcome   *pb.Welcome
 	slowDoors []string
+	slowFor   time.Duration // how long this door has been among them
+	untold    []*conn       // those that have yet to be sent the latest welcome
 	// toldSpreadMs is the least spread that a client may have been told last.
 	toldSpreadMs uint32
 	leaveMs      atomic.Uint32 // see LeaveWithin
@@ -184,6 +186,10 @@ func (d *Door) onBeat() {
 	d.upstream.OnBeat(now)
 	d.bundler.OnBeat()
 	d.unread.recount()
+	d.tellMore()
+	if d.handshakes != nil {
+		d.handshakes.onBeat()
+	}
 	if now%beatsPerSecond == 0 {
 		d.onSecond(now)
 	}

@@ -217,6 +217,10 @@ func TestTheFirstClientLearnsThatItIsInACrowd(t *testing.T) {
 	first := r.greet()
 	for range 2 * wire.MinSpread / leaveEvery {
 		r.greet()
+		r.door.tellMore()
+	}
+	for range 2 * wire.MinSpread / leaveEvery / toldInABeat {
+		r.door.tellMore()
 	}
 	for welcome := new(pb.Welcome); wire.FlightSpread(welcome) == 0; {
 		must(t, wire.ParseMessage(first.expect(wire.TypeWelcome), welcome))

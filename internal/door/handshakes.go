@@ -2,6 +2,7 @@ package door
 
 import (
 	"crypto/tls"
+	"math/bits"
 	"net"
 	"runtime"
 	"sync/atomic"
@@ -17,14 +18,34 @@ type handshakes struct {
 	turns chan struct{}
 	voter Voter
 	clock clock.Clock // a steady one
+
+	// These are onBeat's.
+	beatAt  clock.Instant
+	late    uint16 // a bit for each of the latest beats
+	starved atomic.Bool
 }
 
 // While the door's server is overloaded, a turn rests for this many times as long as it was used. Handshakes then get a
 // sixteenth of the cores, and cannot starve the apply of the renewals whose lateness brings them.
 const restPerTurn, longestRest = 7, 50 * time.Millisecond
 
+// While the process is short of CPU, they get one part in starvedShare of the cores that it has by then.
+const starvedShare = 4
+
+// The process is short of CPU if lateBeats of its last 16 beats came lateBy too late. One pause is not enough.
+const lateBeats, lateBy = 2, 10 * time.Millisecond
+
 func newHandshakes(cfg Config) *handshakes {
 	return &handshakes{turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), voter: cfg.Voter, clock: clock.Steady(cfg.Clock)}
+}
+
+func (h *handshakes) onBeat() {
+	now := h.clock.Now()
+	if h.late <<= 1; h.beatAt != 0 && now.Sub(h.beatAt) >= beat+lateBy {
+		h.late |= 1
+	}
+	h.beatAt = now
+	h.starved.Store(bits.OnesCount16(h.late) >= lateBeats)
 }
 
 func (h *handshakes) begin() clock.Instant {
@@ -33,11 +54,18 @@ func (h *handshakes) begin() clock.Instant {
 }
 
 func (h *handshakes) end(began clock.Instant) {
-	if h.voter == nil || !h.voter.Overloaded() {
+	rest := 0
+	if h.starved.Load() {
+		rest = starvedShare*cap(h.turns)/runtime.GOMAXPROCS(0) - 1
+	}
+	if h.voter != nil && h.voter.Overloaded() {
+		rest = max(rest, restPerTurn)
+	}
+	if rest <= 0 {
 		<-h.turns
 		return
 	}
-	h.clock.AfterFunc(min(restPerTurn*h.clock.Now().Sub(began), longestRest), func() { <-h.turns })
+	h.clock.AfterFunc(min(time.Duration(rest)*h.clock.Now().Sub(began), longestRest), func() { <-h.turns })
 }
 
 // pacedConn lies beneath a door's TLS. It holds a turn from when the client's hello is whole until the

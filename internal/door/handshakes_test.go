@@ -47,3 +47,45 @@ func TestHandshakesLeaveAnOverloadedVoterMostOfItsCores(t *testing.T) {
 }
 
 func (fakeVoter) Whole() error { return nil }
+
+// heldClock moves only when the test says so, and notes the timers that are set.
+type heldClock struct {
+	clock.System
+	now    clock.Instant
+	timers []time.Duration
+}
+
+func (c *heldClock) Now() clock.Instant { return c.now }
+
+func (c *heldClock) AfterFunc(d time.Duration, f func()) clock.Timer {
+	c.timers = append(c.timers, d)
+	f()
+	return nil
+}
+
+func TestHandshakesRestWhileTheProcessIsShortOfCPU(t *testing.T) {
+	held := &heldClock{now: 1}
+	h := &handshakes{clock: held, turns: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	restAfter := func(beats int, lateness time.Duration) (rest time.Duration) {
+		for range beats {
+			held.now = held.now.Add(beat + lateness)
+			h.onBeat()
+		}
+		began := h.begin()
+		held.now, held.timers = held.now.Add(time.Millisecond), nil
+		h.end(began)
+		for _, d := range held.timers {
+			rest += d
+		}
+		return rest
+	}
+	if rest := restAfter(20, 0) + restAfter(1, time.Minute); rest != 0 {
+		t.Errorf("a turn rests for %v in a calm process, or after one pause", rest)
+	}
+	if rest := restAfter(3, 2*lateBy); rest != (starvedShare-1)*time.Millisecond {
+		t.Errorf("a turn of 1 ms rests for %v while beats come late", rest)
+	}
+	if rest := restAfter(20, 0); rest != 0 {
+		t.Errorf("a turn still rests for %v", rest)
+	}
+}

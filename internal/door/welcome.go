@@ -1,6 +1,7 @@
 package door
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -13,6 +14,10 @@ import (
 // Clients that leave a door by choice spread their moves so that it sheds one in each leaveEvery at most. Only
 // the door knows how many they are.
 const leaveEvery = 2 * time.Millisecond
+
+// A door tells so many clients of a change in each beat. Thousands of packets at once would hold up its answers to
+// probes, just when another door has failed, and its own clients would take it for silent.
+const toldInABeat = 256
 
 // announce tells clients which doors there are and how the sets share the slots, if that has changed.
 func (d *Door) announce(t *pb.Topology) {
@@ -29,35 +34,79 @@ func (d *Door) announce(t *pb.Topology) {
 	for _, set := range d.bundler.Owners() {
 		w.SlotSets = append(w.SlotSets, byte(set))
 	}
-	slow := slices.Contains(t.GetSlowDoors(), w.Self)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	same := proto.Equal(w, d.welcome) && slow == (d.leaveMs.Load() > 0)
-	if d.welcome, d.slowDoors = w, t.GetSlowDoors(); same {
-		return
+	same, sameSets := proto.Equal(w, d.welcome), bytes.Equal(w.GetSlotSets(), d.welcome.GetSlotSets())
+	d.welcome, d.slowDoors = w, t.GetSlowDoors()
+	if changed := d.followSlowness(0); changed || !same {
+		d.tellAll()
 	}
-	w = d.currentWelcome()
-	if d.leaveMs.Store(0); slow {
-		d.leaveMs.Store(w.GetSpreadMs())
+	if !sameSets {
+		d.tellSome(len(d.untold))
 	}
-	d.tellAll(w)
 }
 
-// tellAll needs d.mu.
-func (d *Door) tellAll(w *pb.Welcome) {
-	d.toldSpreadMs = w.GetSpreadMs()
-	coded := wire.AppendMessage(nil, w)
+// followSlowness takes how long the leader's word has stood since the last call, and reports whether clients must be told. d.mu is held.
+//
+// Telling a crowd is work that makes a door slow, or keeps it so. So the word must first stand for a quarter of the time that they take to leave.
+func (d *Door) followSlowness(passed time.Duration) (changed bool) {
+	was := d.leaveMs.Load() > 0
+	if !slices.Contains(d.slowDoors, d.welcome.GetSelf()) {
+		d.slowFor = 0
+		d.leaveMs.Store(0)
+		return was
+	}
+	if d.slowFor += passed; was || d.slowFor < (d.spread()-wire.MinSpread)/4 {
+		return false
+	}
+	d.leaveMs.Store(uint32(d.spread().Milliseconds()))
+	return true
+}
+
+func (d *Door) spread() time.Duration {
+	return max(time.Duration(len(d.conns))*leaveEvery, wire.MinSpread)
+}
+
+// tellAll has every client sent the latest Welcome, beginning at once. d.mu is held.
+func (d *Door) tellAll() {
+	d.toldSpreadMs, d.untold = uint32(d.spread().Milliseconds()), nil
 	for c := range d.conns {
 		if c.welcomed {
-			c.out.Send(wire.TypeWelcome, func(b []byte) []byte { return append(b, coded...) })
+			d.untold = append(d.untold, c)
 		}
+	}
+	d.tellSome(toldInABeat)
+}
+
+func (d *Door) tellSome(n int) {
+	if n = min(n, len(d.untold)); n == 0 {
+		return
+	}
+	coded := wire.AppendMessage(nil, d.currentWelcome())
+	for _, c := range d.untold[:n] {
+		c.out.Send(wire.TypeWelcome, func(b []byte) []byte { return append(b, coded...) })
+	}
+	clear(d.untold[:n])
+	d.untold = d.untold[n:]
+}
+
+// tellMore runs at each beat.
+func (d *Door) tellMore() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.followSlowness(beat) {
+		d.tellAll()
+	} else {
+		d.tellSome(toldInABeat)
 	}
 }
 
 // currentWelcome adds what changes too often to be worth a packet to every client. d.mu is held.
 func (d *Door) currentWelcome() *pb.Welcome {
 	w := proto.CloneOf(d.welcome)
-	w.Slow, w.SpreadMs = d.slowDoors, uint32(max(time.Duration(len(d.conns))*leaveEvery, wire.MinSpread).Milliseconds())
+	if w.Slow, w.SpreadMs = d.slowDoors, uint32(d.spread().Milliseconds()); d.leaveMs.Load() == 0 {
+		w.Slow = slices.DeleteFunc(slices.Clone(w.Slow), func(addr string) bool { return addr == w.GetSelf() })
+	}
 	return w
 }
 
@@ -68,7 +117,7 @@ func (d *Door) greet(c *conn) {
 	w := d.currentWelcome()
 	// Those who came first would otherwise never learn that they are in a crowd.
 	if d.toldSpreadMs = min(d.toldSpreadMs, w.GetSpreadMs()); w.GetSpreadMs() >= 2*d.toldSpreadMs {
-		d.tellAll(w)
+		d.tellAll()
 	}
 	c.welcomed = true
 	w.Spared = spared

@@ -12,25 +12,44 @@ Three servers and four gateways shared one core, which 9,000 workers with TLS ke
 
 However slow the answers, each session sent a datagram at least every fifth of its lease. That made 5,100 a second beside 3,100 renewals, nearly all from clients whose door still answered. [Service time slowed too](load-slows-service-time-and-takeovers.md).
 
+With 12,000 workers, the doors themselves fed the overload:
+
+- A door told all its clients at once of each change, which took up to 40% of a gateway's CPU. The loss of a gateway is such a change. The others' answers to probes then waited behind thousands of packets, and their clients took them for silent.
+- The leader called a door slow for some tenths of a second at a time. The door told all its clients of that, and again when it ended, which made it slow again.
+- Handshakes could take half of the cores that the process had at its start, however little CPU it got.
+
 ## Fix
 
 A copy helps only if some door is quick. After two copies that bring no prompt confirmation, a client whose own door still answers sends only one in each lease time. A client with no connection, or a silent door, or its own backlog, sends as many as before.
 
 In three runs the rate then never fell under half after the first 10 s, and the shard moved after 13 to 18 s.
 
-**This raises the load at which the collapse begins, and does not remove it.** With 11,500 to 12,000 workers the calm load nearly fills the core, and most runs still collapsed. Answers then take over 8 s, clients take every door for failed, and they begin 3,000 handshakes a second, of which almost none ends in a move. Those took about 40% of the doors' CPU. Four more changes were tried there, with one or two runs each. None cured it, and none was kept:
+That alone only raised the load at which the collapse began. With 11,500 to 12,000 workers the calm load nearly fills the core, and most runs still collapsed. Answers then take over 8 s, clients take every door for failed, and they begin 3,000 handshakes a second, of which almost none ends in a move. Those took about 40% of the doors' CPU. Four more changes were tried there, with one or two runs each. None cured it, and none was kept:
 
 - No probes while late answers keep coming, and copies up to a third of a lease apart.
 - No haste after two verdicts that the door outlived. Starved doors then said that they had no leader, and their clients searched for that reason.
 - With that, a door that drops abandoned connections as it accepts them, and accepts more slowly while its goroutines wait. Handshakes fell to 500 a second, but 3,000 probes a second kept the overload going.
 - Neither probes nor haste after two late renewals in a row. The delay outran what clients could learn.
 
-The next thing to try is the third together with the first. Slower accepts need a test at full size, since they could delay a fleet's failover.
+Three changes in the doors did more, and they also help released clients:
+
+- A door tells 256 clients of a change in each beat, and a later change replaces what is still untold. Only a move of slots goes to all at once.
+- A door with over 500 clients tells them that it is slow only once that has lasted for a quarter of the time over which they would leave, less 250 ms.
+- While its beats come late, handshakes get a quarter of the cores that the process has by then.
+
+With 12,000 and 14,000 workers the rate then never fell under half after the first 10 s, and calm returned within 30 s. Before, it fell to nothing with 14,000.
+Giving handshakes only a sixteenth was worse: the lost gateway's clients needed 15 s to find a door, and kept dialling meanwhile. Clients that remembered
+a delay for longer, and copied fewer renewals, also held 16,000 workers. That was not kept, since they would leave a failed door later.
+
+**A deeper overload can still feed itself.** If other programs take much of the CPU of both nodes and workers just as the gateway dies, the workers' own handshakes keep their timers seconds late, and almost none is completed.
 
 ## Cost
 
 If the first two copies are lost, and the client's door is slow but answers, the next copy waits until that door counts as silent or stuck, or for a lease time.
 
+The last of 10,000 clients hears of a change of doors after 4 s, and they begin to leave a slow door 5 s later than before. A door that is short of CPU admits clients half as fast.
+
 ## Test
 
-`TestCopiesThatDoNotHelpAnOverloadedServiceAlmostStop` in `internal/client/holder`.
+`TestCopiesThatDoNotHelpAnOverloadedServiceAlmostStop` in `internal/client/holder`. `TestACrowdIsToldOfAChangeLittleByLittle`,
+`TestACrowdIsNotToldOfABriefSlowness` and `TestHandshakesRestWhileTheProcessIsShortOfCPU` in `internal/door`.
