@@ -53,6 +53,7 @@ type conn struct {
 
 	welcomed    bool                     // guarded by Door.mu
 	keyless     *list.Element            // its place in Door.keyless; likewise
+	givesWayAt  int64                    // the beat from which it may lose that place; likewise
 	askedToMove bool                     // likewise
 	writes      uint64                   // the outbox's count; guarded by Door.mu
 	wroteAt     int64                    // the last beat in which it had risen or nothing was to write; likewise
@@ -64,8 +65,12 @@ type conn struct {
 	tellAt  int64  // the beat from which the client is told that the frame being read is still arriving
 	next    *frame // one that was too slow to handle in a round
 	inRound bool
-	// releaseRoom is set while a large frame has room.
+	// releaseRoom is set while a large frame, of at most roomSize, has room.
 	releaseRoom func()
+	roomSize    int
+	// readFrom is the beat in which the frame being read began, or got its room. sendsSlowly is about the last large one.
+	readFrom    int64
+	sendsSlowly bool
 }
 
 func newConn(d *Door, raw net.Conn) *conn {
@@ -84,7 +89,7 @@ func newConn(d *Door, raw net.Conn) *conn {
 func (c *conn) Read(p []byte) (int, error) {
 	if c.frames.Buffered() > 0 {
 		if now := c.door.beats.Load(); c.dropAt.CompareAndSwap(0, now+frameBeats) {
-			c.tellAt = now + 2 // the present beat may be nearly over
+			c.readFrom, c.tellAt = now, now+2 // the present beat may be nearly over
 		}
 	}
 	n, err := c.stream.Read(p)
@@ -155,7 +160,7 @@ func (c *conn) handshake() error {
 	if c.key, err = d.Authenticate(ctx, hello.GetKey()); err != nil {
 		return err
 	}
-	c.frames.Limit, c.frames.Admit = maxClientFrame, c.awaitRoom
+	c.frames.Limit, c.frames.Admit, c.frames.Unasked = maxClientFrame, c.awaitRoom, sampleBytes
 	d.greet(c)
 	return nil
 }

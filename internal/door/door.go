@@ -97,7 +97,7 @@ type Door struct {
 	mu        sync.Mutex
 	conns     map[*conn]struct{}
 	overflow  []*conn   // those of conns that came while the door was full, oldest first
-	keyless   list.List // those of the others that speak HTTP and have shown no key, oldest first
+	keyless   list.List // those of the others that have shown no key, oldest first
 	welcome   *pb.Welcome
 	slowDoors []string
 	slowFor   time.Duration // how long this door has been among them

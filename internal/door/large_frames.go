@@ -19,36 +19,62 @@ const maxArriving, maxArrivingPerKey = 256 << 20, 192 << 20
 // A frame that fits in modestFrame never waits. That is any that a client has joined from small appends.
 const modestFrame = 512 << 10
 
+// A sender that needs over a second for sampleBytes would keep its room for long, so the slow senders of a key share only
+// a part of its room. So much of a large frame is read before it waits, to find out.
+const sampleBytes, maxSlowPerKey = 256 << 10, 128 << 20
+
 // While others wait, a connection that has room is dropped after a silence of roomBeats. Its network may be gone.
 const roomBeats = 5 * beatsPerSecond
 
 // frameRoom bounds the buffers of the large frames that are arriving.
 type frameRoom struct {
 	all     *semaphore.Weighted
-	byKey   sync.Map // of *semaphore.Weighted, by the key's id
+	byKey   sync.Map // of *keyRoom, by the key's id
 	waiting atomic.Int32
+}
+
+type keyRoom struct{ slow, all *semaphore.Weighted }
+
+func (r *frameRoom) of(key uint64) *keyRoom {
+	found, ok := r.byKey.Load(key)
+	if !ok {
+		found, _ = r.byKey.LoadOrStore(key, &keyRoom{semaphore.NewWeighted(maxSlowPerKey), semaphore.NewWeighted(maxArrivingPerKey)})
+	}
+	return found.(*keyRoom)
 }
 
 // take waits for room, and returns what gives it back.
 func (r *frameRoom) take(ctx context.Context, key uint64, size int64) (release func(), _ error) {
-	found, ok := r.byKey.Load(key)
-	if !ok {
-		found, _ = r.byKey.LoadOrStore(key, semaphore.NewWeighted(maxArrivingPerKey))
-	}
-	own := found.(*semaphore.Weighted)
+	return r.takeEach(ctx, size, r.of(key).all, r.all)
+}
+
+// takeSlowly is take for a slow sender.
+func (r *frameRoom) takeSlowly(ctx context.Context, key uint64, size int64) (release func(), _ error) {
+	own := r.of(key)
+	return r.takeEach(ctx, size, own.slow, own.all, r.all)
+}
+
+func (r *frameRoom) takeEach(ctx context.Context, size int64, rooms ...*semaphore.Weighted) (release func(), _ error) {
 	r.waiting.Add(1)
 	defer r.waiting.Add(-1)
-	if err := own.Acquire(ctx, size); err != nil {
-		return nil, err
+	taken := 0
+	release = func() {
+		for _, room := range rooms[:taken] {
+			room.Release(size)
+		}
 	}
-	if err := r.all.Acquire(ctx, size); err != nil {
-		own.Release(size)
-		return nil, err
+	for ; taken < len(rooms); taken++ {
+		if err := rooms[taken].Acquire(ctx, size); err != nil {
+			release()
+			return nil, err
+		}
 	}
-	return func() {
-		r.all.Release(size)
-		own.Release(size)
-	}, nil
+	return release, nil
+}
+
+// wasSlow judges the bytes that have come since c.readFrom.
+func (c *conn) wasSlow(bytes int) bool {
+	return c.door.beats.Load()-c.readFrom > int64(bytes)*beatsPerSecond/sampleBytes
 }
 
 // errMustLeave says that a connection may have to wait, which it cannot do in a round.
@@ -67,7 +93,12 @@ func (c *conn) awaitRoom(size int) (err error) {
 	defer stop()
 	telling := d.cfg.Clock.AfterFunc(beat, func() { clock.Every(waiting, d.cfg.Clock, beat, c.sayReceiving) })
 	defer telling.Stop()
-	c.releaseRoom, err = d.frameRoom.take(waiting, c.key.GetId(), int64(size))
+	take := d.frameRoom.take
+	if c.sendsSlowly || c.wasSlow(sampleBytes) { // the sample alone may have gathered in the kernel, behind the last frame
+		take = d.frameRoom.takeSlowly
+	}
+	c.releaseRoom, err = take(waiting, c.key.GetId(), int64(size))
+	c.roomSize = size
 	c.hasRoom.Store(err == nil)
 	return err
 }
@@ -84,6 +115,7 @@ func (c *conn) dropEarlierBy() int64 {
 func (c *conn) leaveRoom() {
 	if c.releaseRoom != nil {
 		c.hasRoom.Store(false)
+		c.sendsSlowly = c.wasSlow(c.roomSize / 2)
 		c.frames.Rest()
 		c.releaseRoom()
 		c.releaseRoom = nil

@@ -2,6 +2,7 @@ package door
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,8 +61,8 @@ func TestASilentSenderGivesUpItsRoomToOneThatWaits(t *testing.T) {
 	silent := r.greet()
 	conn := r.conns()[0]
 	defer must(r.door.frameRoom.take(t.Context(), conn.key.GetId(), maxArrivingPerKey-1<<20))()
-	must(silent.Write(wire.AppendFrame(nil, wire.TypeAppends, make([]byte, 600_000))[:100]))
-	r.until("the door waits for the rest", func() bool { return conn.dropAt.Load() > helloBeats })
+	must(silent.Write(wire.AppendFrame(nil, wire.TypeAppends, make([]byte, 600_000))[:sampleBytes+100]))
+	r.until("the door waits for the rest", func() bool { return conn.hasRoom.Load() && conn.dropAt.Load() > helloBeats })
 	if r.pass(frameBeats / 4); conn.dropEarlierBy() != 0 {
 		t.Fatal("it is to be dropped though nobody waits")
 	}
@@ -70,4 +71,29 @@ func TestASilentSenderGivesUpItsRoomToOneThatWaits(t *testing.T) {
 		r.door.onSecond(r.door.beats.Load())
 		return len(r.servers[0].Bundles) > 0
 	})
+}
+
+func TestSlowSendersLeaveRoomForAQuickOneOfTheirKey(t *testing.T) {
+	r := newRig(t)
+	const size = 8 << 20 // the room that each takes
+	frame := wire.AppendFrame(nil, wire.TypeAppends, make([]byte, 5<<20))
+	var slow []*client
+	for range maxArrivingPerKey / size {
+		c := r.greet()
+		must(c.Write(frame[:100]))
+		slow = append(slow, c)
+	}
+	conns := r.conns()
+	r.until("the door waits for the rest of each", func() bool {
+		return !slices.ContainsFunc(conns, func(c *conn) bool { return c.dropAt.Load() <= helloBeats })
+	})
+	r.pass(2 * beatsPerSecond)
+	for _, c := range slow {
+		must(c.Write(frame[100 : sampleBytes+100]))
+	}
+	r.until("each has room or waits for it", func() bool {
+		return len(slices.DeleteFunc(slices.Clone(conns), func(c *conn) bool { return c.hasRoom.Load() })) == int(r.door.frameRoom.waiting.Load())
+	})
+	go r.greet().append(1, 600_000)
+	r.until("the quick one's append is read", func() bool { return len(r.servers[0].Bundles) > 0 })
 }

@@ -22,24 +22,35 @@ func connectionLimit() int {
 	return max(files-spareFiles, files/4)
 }
 
-// admit counts a new connection, with d.mu held. Past the door's limit it takes the place of the oldest that speaks HTTP and
-// has shown no key, since those can stay for ever. If there is none it joins the overflow, where it
+// admit counts a new connection, with d.mu held. Past the door's limit it takes the place of the oldest that has
+// shown no key, since anyone can keep such connections open, or keep opening them. If there is none it joins the overflow, where it
 // is told that the door is full, or has a health probe answered. Either is quick, so when the overflow
 // is full too the oldest there gives way, and idle connections cannot keep a probe out.
 func (d *Door) admit(c *conn) {
 	d.conns[c] = struct{}{}
 	d.bundler.SetConnections(len(d.conns))
-	if len(d.conns)-len(d.overflow) <= d.maxConns {
-		return
-	}
-	if oldest := d.keyless.Front(); oldest != nil {
-		d.evict(oldest.Value.(*conn))
+	if len(d.conns)-len(d.overflow) <= d.maxConns || d.evictKeyless() {
+		c.keyless, c.givesWayAt = d.keyless.PushBack(c), d.beats.Load()+newBeats
 		return
 	}
 	c.full = pb.DoorFull(d.cfg.Addr, d.maxConns)
 	if d.overflow = append(d.overflow, c); len(d.overflow) > min(spareFiles/4, d.maxConns) {
 		d.evict(d.overflow[0])
 	}
+}
+
+// While at most fewKeyless connections have shown no key, each has newBeats for that. Newcomers would otherwise push each
+// other out of a door's last few places, and probes too.
+const fewKeyless, newBeats = 32, beatsPerSecond
+
+func (d *Door) evictKeyless() bool {
+	for e := d.keyless.Front(); e != nil; e = e.Next() {
+		if c := e.Value.(*conn); d.keyless.Len() > fewKeyless || d.beats.Load() >= c.givesWayAt {
+			d.evict(c)
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Door) evict(c *conn) {
@@ -68,9 +79,7 @@ func (d *Door) unlistKeyless(c *conn) {
 func (c *conn) asHTTP(read []byte) *httpConn {
 	c.door.mu.Lock()
 	defer c.door.mu.Unlock()
-	if c.full == nil {
-		c.keyless = c.door.keyless.PushBack(c)
-	}
+	c.givesWayAt = 0 // a key comes with its first request, or never
 	return &httpConn{Conn: c.stream, read: read, of: c}
 }
 

@@ -114,3 +114,24 @@ func TestConnectionsThatShowNoKeyGiveWayAtAFullDoor(t *testing.T) {
 	late.send(wire.TypeHello, nil)
 	late.expect(wire.TypeError)
 }
+
+func TestSilentConnectionsCannotFillADoor(t *testing.T) {
+	for name, places := range map[string]int{"many give way at once": 2 * fewKeyless, "a few give way after a moment": 4} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.door.mu.Lock()
+			r.door.maxConns = places
+			r.door.mu.Unlock()
+			staying := r.greet()
+			for range places - 1 {
+				r.connect()
+			}
+			r.until("the door is full", func() bool { return len(r.conns()) == places })
+			if places <= fewKeyless {
+				r.pass(newBeats)
+			}
+			r.greet().sync()
+			staying.sync()
+		})
+	}
+}

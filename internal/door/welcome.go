@@ -120,6 +120,7 @@ func (d *Door) greet(c *conn) {
 		d.tellAll()
 	}
 	c.welcomed = true
+	d.unlistKeyless(c)
 	w.Spared = spared
 	c.out.SendMessage(wire.TypeWelcome, w)
 }

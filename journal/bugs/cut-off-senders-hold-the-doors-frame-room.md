@@ -21,8 +21,8 @@ silent for 5 s is dropped.
 
 ## Cost
 
-Each connection can hold 512 KiB in the middle of a frame. Larger appends still wait behind many slow senders of the
-same key, and without UDP the renewals behind them do too.
+Each connection can hold 512 KiB in the middle of a frame. Larger appends waited behind many slow senders of the
+same key, until [those got a smaller share](slow-senders-delay-quick-ones-of-their-key.md).
 
 ## Test
 

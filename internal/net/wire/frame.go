@@ -144,6 +144,8 @@ type Reader struct {
 	// Admit, if set, makes the reader borrow its buffers. It is asked, with the size of the buffer, before the rest of a
 	// frame of over LargeFrame bytes is read. Next returns its error, and asks again if it is called again.
 	Admit func(size int) error
+	// Unasked is how much of such a frame is read before Admit is asked.
+	Unasked int
 
 	src        io.Reader
 	buf        []byte
@@ -155,7 +157,7 @@ type Reader struct {
 const (
 	firstReadBuffer = 1 << 10
 	busyReadBuffer  = 256 << 10
-	// LargeFrame is the most that a Reader with Admit holds unasked.
+	// LargeFrame is the most that a Reader with Admit holds unasked, unless Unasked is more.
 	LargeFrame = 64 << 10
 )
 
@@ -179,6 +181,9 @@ func (r *Reader) Next() (Type, []byte, error) {
 		return 0, nil, garbled("a frame is at most %d bytes, and this one claims %d", r.Limit, size)
 	}
 	if r.Admit != nil && FrameHeader+size > LargeFrame {
+		if err := r.fill(min(r.Unasked, FrameHeader+size)); err != nil {
+			return 0, nil, err
+		}
 		if err := r.Admit(1 << classOf(FrameHeader+size)); err != nil {
 			return 0, nil, err
 		}
