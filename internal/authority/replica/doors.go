@@ -30,9 +30,10 @@ type doors struct {
 	last  uint32
 	links map[uint32]*doorLink
 	// renewals are the doors' connections for renewals, which get only results. They are numbered with the links.
-	renewals map[uint32]*doorLink
-	slow     []string    // see judgeDoors
-	carrying atomic.Bool // see tellOfCarrying
+	renewals  map[uint32]*doorLink
+	slow      []string    // see judgeDoors
+	carrying  atomic.Bool // see tellOfCarrying
+	diskHangs atomic.Bool // see tellOfHang
 }
 
 type doorLink struct {
@@ -137,7 +138,7 @@ func (r *Replica) announce() {
 	r.doors.mu.Lock()
 	defer r.doors.mu.Unlock()
 	s := r.raft.Load()
-	t := &pb.Topology{Term: s.Term, Leading: s.Leading, Serving: s.Serving(), Lagging: s.Lagging || r.storage.Hung(), DiskFull: r.diskFull(),
+	t := &pb.Topology{Term: s.Term, Leading: s.Leading, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.diskFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(),
 		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all(), Version: r.clusterVersion()}
 	if s.Leading {

@@ -169,7 +169,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() { r.passes.keepSaving(r.ctx, cfg.Clock) })
 	r.watchSpace()
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, beat, r.wayGiver()) })
-	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, hangTellEvery, r.hangTeller()) })
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, hangTellEvery, r.tellOfHang) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, checkFolderEvery, r.stopWithoutFolder) })
 	r.tasks.Go(func() {
 		<-r.node.Done()
