@@ -479,7 +479,9 @@ type LedgerUpdate struct {
 	// From version 4: the sum of the lineage of the leader's log at `through`.
 	Lineage uint32 `protobuf:"fixed32,9,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// From version 4: the sender does not lead, and answers this request of the node's.
-	Loan          *LedgerLoan `protobuf:"bytes,10,opt,name=loan,proto3" json:"loan,omitempty"`
+	Loan *LedgerLoan `protobuf:"bytes,10,opt,name=loan,proto3" json:"loan,omitempty"`
+	// The latest sums that came before `lineage`. Left out if that is as before.
+	Earlier       []*EarlierLineage `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +586,66 @@ func (x *LedgerUpdate) GetLoan() *LedgerLoan {
 	return nil
 }
 
+func (x *LedgerUpdate) GetEarlier() []*EarlierLineage {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+// EarlierLineage is a sum that a log's lineage had until just before an index.
+type EarlierLineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        uint64                 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	Lineage       uint32                 `protobuf:"fixed32,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierLineage) Reset() {
+	*x = EarlierLineage{}
+	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierLineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierLineage) ProtoMessage() {}
+
+func (x *EarlierLineage) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierLineage.ProtoReflect.Descriptor instead.
+func (*EarlierLineage) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EarlierLineage) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *EarlierLineage) GetLineage() uint32 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
 // LedgerLoan says that a node has had no ledger from a leader since it started, and would take one from any server.
 type LedgerLoan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -591,14 +653,16 @@ type LedgerLoan struct {
 	Index   uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Lineage uint32 `protobuf:"fixed32,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// How far the ledger goes that the node has borrowed already.
-	Known         uint64 `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
+	Known uint64 `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
+	// A server whose log ends where it had one of these will do too.
+	Earlier       []*EarlierLineage `protobuf:"bytes,4,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerLoan) Reset() {
 	*x = LedgerLoan{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +674,7 @@ func (x *LedgerLoan) String() string {
 func (*LedgerLoan) ProtoMessage() {}
 
 func (x *LedgerLoan) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +687,7 @@ func (x *LedgerLoan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerLoan.ProtoReflect.Descriptor instead.
 func (*LedgerLoan) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{5}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LedgerLoan) GetIndex() uint64 {
@@ -645,6 +709,13 @@ func (x *LedgerLoan) GetKnown() uint64 {
 		return x.Known
 	}
 	return 0
+}
+
+func (x *LedgerLoan) GetEarlier() []*EarlierLineage {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // NodeReport is a storage node's account of itself.
@@ -672,7 +743,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +755,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +768,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{6}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -805,7 +876,7 @@ type SetReport struct {
 
 func (x *SetReport) Reset() {
 	*x = SetReport{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +888,7 @@ func (x *SetReport) String() string {
 func (*SetReport) ProtoMessage() {}
 
 func (x *SetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +901,7 @@ func (x *SetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReport.ProtoReflect.Descriptor instead.
 func (*SetReport) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{7}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetReport) GetSet() uint32 {
@@ -976,7 +1047,7 @@ type FeedPlace struct {
 
 func (x *FeedPlace) Reset() {
 	*x = FeedPlace{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1059,7 @@ func (x *FeedPlace) String() string {
 func (*FeedPlace) ProtoMessage() {}
 
 func (x *FeedPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1072,7 @@ func (x *FeedPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPlace.ProtoReflect.Descriptor instead.
 func (*FeedPlace) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{8}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedPlace) GetAfter() uint64 {
@@ -1053,7 +1124,7 @@ type ListRuns struct {
 
 func (x *ListRuns) Reset() {
 	*x = ListRuns{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1136,7 @@ func (x *ListRuns) String() string {
 func (*ListRuns) ProtoMessage() {}
 
 func (x *ListRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1149,7 @@ func (x *ListRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRuns.ProtoReflect.Descriptor instead.
 func (*ListRuns) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{9}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListRuns) GetSet() uint32 {
@@ -1127,7 +1198,7 @@ type RunList struct {
 
 func (x *RunList) Reset() {
 	*x = RunList{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1210,7 @@ func (x *RunList) String() string {
 func (*RunList) ProtoMessage() {}
 
 func (x *RunList) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1223,7 @@ func (x *RunList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunList.ProtoReflect.Descriptor instead.
 func (*RunList) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunList) GetFiles() []string {
@@ -1239,7 +1310,7 @@ type HistoryCall struct {
 
 func (x *HistoryCall) Reset() {
 	*x = HistoryCall{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[11]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1322,7 @@ func (x *HistoryCall) String() string {
 func (*HistoryCall) ProtoMessage() {}
 
 func (x *HistoryCall) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[11]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1335,7 @@ func (x *HistoryCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
 func (*HistoryCall) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{11}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryCall) GetSet() uint32 {
@@ -1506,7 +1577,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x05disks\x18\x04 \x01(\x04R\x05disks\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\x04R\x04done\x12\x16\n" +
 	"\x06sealed\x18\x06 \x01(\x04R\x06sealed\x12\x16\n" +
-	"\x06queued\x18\a \x01(\x04R\x06queued\"\xd5\x02\n" +
+	"\x06queued\x18\a \x01(\x04R\x06queued\"\x94\x03\n" +
 	"\fLedgerUpdate\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x123\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x128\n" +
@@ -1519,12 +1590,17 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04slow\x18\b \x01(\bR\x04slow\x12\x18\n" +
 	"\alineage\x18\t \x01(\aR\alineage\x123\n" +
 	"\x04loan\x18\n" +
-	" \x01(\v2\x1f.driftproof.internal.LedgerLoanR\x04loan\"R\n" +
+	" \x01(\v2\x1f.driftproof.internal.LedgerLoanR\x04loan\x12=\n" +
+	"\aearlier\x18\v \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\"B\n" +
+	"\x0eEarlierLineage\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x18\n" +
+	"\alineage\x18\x02 \x01(\aR\alineage\"\x91\x01\n" +
 	"\n" +
 	"LedgerLoan\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\aR\alineage\x12\x14\n" +
-	"\x05known\x18\x03 \x01(\x04R\x05known\"\xe1\x02\n" +
+	"\x05known\x18\x03 \x01(\x04R\x05known\x12=\n" +
+	"\aearlier\x18\x04 \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\"\xe1\x02\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x122\n" +
@@ -1624,36 +1700,39 @@ func file_driftproof_internal_storage_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_storage_proto_rawDescData
 }
 
-var file_driftproof_internal_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_driftproof_internal_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_driftproof_internal_storage_proto_goTypes = []any{
-	(*Verdict)(nil),      // 0: driftproof.internal.Verdict
-	(*SetMember)(nil),    // 1: driftproof.internal.SetMember
-	(*SetState)(nil),     // 2: driftproof.internal.SetState
-	(*ErasureState)(nil), // 3: driftproof.internal.ErasureState
-	(*LedgerUpdate)(nil), // 4: driftproof.internal.LedgerUpdate
-	(*LedgerLoan)(nil),   // 5: driftproof.internal.LedgerLoan
-	(*NodeReport)(nil),   // 6: driftproof.internal.NodeReport
-	(*SetReport)(nil),    // 7: driftproof.internal.SetReport
-	(*FeedPlace)(nil),    // 8: driftproof.internal.FeedPlace
-	(*ListRuns)(nil),     // 9: driftproof.internal.ListRuns
-	(*RunList)(nil),      // 10: driftproof.internal.RunList
-	(*HistoryCall)(nil),  // 11: driftproof.internal.HistoryCall
+	(*Verdict)(nil),        // 0: driftproof.internal.Verdict
+	(*SetMember)(nil),      // 1: driftproof.internal.SetMember
+	(*SetState)(nil),       // 2: driftproof.internal.SetState
+	(*ErasureState)(nil),   // 3: driftproof.internal.ErasureState
+	(*LedgerUpdate)(nil),   // 4: driftproof.internal.LedgerUpdate
+	(*EarlierLineage)(nil), // 5: driftproof.internal.EarlierLineage
+	(*LedgerLoan)(nil),     // 6: driftproof.internal.LedgerLoan
+	(*NodeReport)(nil),     // 7: driftproof.internal.NodeReport
+	(*SetReport)(nil),      // 8: driftproof.internal.SetReport
+	(*FeedPlace)(nil),      // 9: driftproof.internal.FeedPlace
+	(*ListRuns)(nil),       // 10: driftproof.internal.ListRuns
+	(*RunList)(nil),        // 11: driftproof.internal.RunList
+	(*HistoryCall)(nil),    // 12: driftproof.internal.HistoryCall
 }
 var file_driftproof_internal_storage_proto_depIdxs = []int32{
-	1, // 0: driftproof.internal.SetState.members:type_name -> driftproof.internal.SetMember
-	1, // 1: driftproof.internal.SetState.next:type_name -> driftproof.internal.SetMember
-	3, // 2: driftproof.internal.SetState.erasure:type_name -> driftproof.internal.ErasureState
-	2, // 3: driftproof.internal.LedgerUpdate.state:type_name -> driftproof.internal.SetState
-	0, // 4: driftproof.internal.LedgerUpdate.verdicts:type_name -> driftproof.internal.Verdict
-	5, // 5: driftproof.internal.LedgerUpdate.loan:type_name -> driftproof.internal.LedgerLoan
-	7, // 6: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
-	5, // 7: driftproof.internal.SetReport.loan:type_name -> driftproof.internal.LedgerLoan
-	8, // 8: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: driftproof.internal.SetState.members:type_name -> driftproof.internal.SetMember
+	1,  // 1: driftproof.internal.SetState.next:type_name -> driftproof.internal.SetMember
+	3,  // 2: driftproof.internal.SetState.erasure:type_name -> driftproof.internal.ErasureState
+	2,  // 3: driftproof.internal.LedgerUpdate.state:type_name -> driftproof.internal.SetState
+	0,  // 4: driftproof.internal.LedgerUpdate.verdicts:type_name -> driftproof.internal.Verdict
+	6,  // 5: driftproof.internal.LedgerUpdate.loan:type_name -> driftproof.internal.LedgerLoan
+	5,  // 6: driftproof.internal.LedgerUpdate.earlier:type_name -> driftproof.internal.EarlierLineage
+	5,  // 7: driftproof.internal.LedgerLoan.earlier:type_name -> driftproof.internal.EarlierLineage
+	8,  // 8: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
+	6,  // 9: driftproof.internal.SetReport.loan:type_name -> driftproof.internal.LedgerLoan
+	9,  // 10: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_storage_proto_init() }
@@ -1667,7 +1746,7 @@ func file_driftproof_internal_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_storage_proto_rawDesc), len(file_driftproof_internal_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -76,6 +76,43 @@ func TestStaleReadsOutlastARestartOfTheStorageNodesWithNoLeader(t *testing.T) {
 	c.readBack()
 }
 
+func TestAServerThatMissedAnElectionLendsItsLedger(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.useStorageNodes()
+	c.check(c.write(110))
+	behind := c.layout.Servers[0]
+	for i := range historyStreams {
+		c.awaitStale(behind, streamName(i), 110)
+	}
+	time.Sleep(time.Second) // for it to save how far the log is committed
+	c.stop(behind)
+	noted := func(n *local.Node) string {
+		text, _ := os.ReadFile(filepath.Join(n.Dir, c.setDir, "followed")) // it is missing while it is replaced
+		return string(text)
+	}
+	before := map[*local.Node]string{}
+	for _, n := range c.layout.Storage {
+		c.until("the node has noted its log", func() bool { before[n] = noted(n); return before[n] != "" })
+	}
+	for _, n := range c.layout.Servers[1:] { // with one away, the others then elect a leader
+		c.stop(n)
+		c.start(n)
+	}
+	c.check(c.write(1))
+	for _, n := range c.layout.Storage {
+		c.until("the node has noted the election", func() bool { now := noted(n); return now != "" && now != before[n] })
+	}
+	c.stop(c.layout.Servers[1])
+	c.stop(c.layout.Servers[2])
+	c.restartStorage()
+	c.start(behind)
+	for i := range historyStreams {
+		if events, err := c.staleRead(behind, streamName(i), 30*time.Second); err != nil || events > 110 {
+			t.Fatalf("a stale read of %s gave %d events: %v", streamName(i), events, err)
+		}
+	}
+}
+
 func TestAServerThatIsFarBehindAnswersStaleReads(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	c.useStorageNodes()

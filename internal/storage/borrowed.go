@@ -1,12 +1,13 @@
 package storage
 
 import (
-	"bytes"
-	"fmt"
+	"encoding/binary"
+	"hash/crc32"
 	"io"
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -15,48 +16,36 @@ import (
 
 // A node keeps its ledger only in memory, and gets it from the leader. If it starts while nobody leads, it may borrow one
 // from any server, so that stale reads work. That server's history may have been given up by a vouch. So the node keeps on
-// its disk which log it last followed, and borrows only from a server that has that log.
+// its disk which log it last followed, and borrows only from a server that has that log, or a beginning of it.
 
-// followedFile has a followedLog. It is written from version 4 on.
+// followedFile has the loan that the node would ask for, and a CRC-32 of that. It is written from version 4 on.
 const followedFile = "followed"
-
-// followedLog is a log index, and the sum of the log's lineage there, which is never 0.
-type followedLog struct {
-	Index uint64
-	Sum   uint32
-}
 
 // follower remembers the log of a set's latest leader.
 type follower struct {
-	log     atomic.Pointer[followedLog] // nil if none is known
+	log     atomic.Pointer[pb.LedgerLoan] // nil if none is known. Its lineage is never 0
 	changed wake.Bell
-}
-
-const followedFormat = "%d %d %x\n"
-
-func (l followedLog) text() []byte {
-	return fmt.Appendf(nil, followedFormat, l.Index, l.Sum, ^l.Index+uint64(l.Sum))
 }
 
 // open takes a file that is missing or damaged for none.
 func (f *follower) open(fs disk.FS) {
 	f.changed = wake.NewBell()
-	text, _ := disk.ReadFile(fs, followedFile)
-	var l followedLog
-	if _, err := fmt.Sscanf(string(text), followedFormat, &l.Index, &l.Sum, new(uint64)); err == nil && bytes.Equal(text, l.text()) && l.Sum != 0 {
-		f.log.Store(&l)
+	coded, _ := disk.ReadFile(fs, followedFile)
+	l, size := new(pb.LedgerLoan), len(coded)-crc32.Size
+	if size > 0 && binary.LittleEndian.Uint32(coded[size:]) == crc32.ChecksumIEEE(coded[:size]) && wire.ParseMessage(coded[:size], l) == nil && l.GetLineage() != 0 {
+		f.log.Store(l)
 	}
 }
 
 // follow takes note of a leader's update. It needs the set's lock.
 func (f *follower) follow(u *pb.LedgerUpdate) {
 	switch last := f.log.Load(); {
-	case last == nil && u.GetLineage() == 0, last != nil && last.Sum == u.GetLineage():
+	case last.GetLineage() == u.GetLineage():
 		return
 	case u.GetLineage() == 0:
 		f.log.Store(nil)
 	default:
-		f.log.Store(&followedLog{u.GetThrough(), u.GetLineage()})
+		f.log.Store(&pb.LedgerLoan{Index: u.GetThrough(), Lineage: u.GetLineage(), Earlier: u.GetEarlier()})
 	}
 	f.changed.Ring()
 }
@@ -74,7 +63,8 @@ func (s *set) keepFollowed() {
 			return nil
 		}
 		return disk.Replace(s.fs, followedFile, func(w io.Writer) error {
-			_, err := w.Write(l.text())
+			coded := wire.AppendMessage(nil, l)
+			_, err := w.Write(binary.LittleEndian.AppendUint32(coded, crc32.ChecksumIEEE(coded)))
 			return err
 		})
 	}
@@ -91,7 +81,7 @@ func (s *set) loanWanted() *pb.LedgerLoan {
 	if l == nil || s.state != nil && !s.borrowed {
 		return nil
 	}
-	return &pb.LedgerLoan{Index: l.Index, Lineage: l.Sum, Known: s.chain.Known}
+	return &pb.LedgerLoan{Index: l.GetIndex(), Lineage: l.GetLineage(), Earlier: l.GetEarlier(), Known: s.chain.Known}
 }
 
 // mayBorrow reports whether a lent update is of the log that the node has followed, and only adds to what it has. It needs s.mu.

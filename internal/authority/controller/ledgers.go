@@ -32,6 +32,7 @@ type heldUpdates struct {
 type sentLedger struct {
 	state           *pb.SetState
 	spared, through uint64
+	lineage         uint32
 	listed          bool
 	refused         bool // the node took no update, and is tried again at the next beat
 }
@@ -122,13 +123,15 @@ func (c *Controller) nextUpdate(m *state.Machine, index, node uint64, set wire.S
 		}
 	}
 	if node != c.cfg.ID {
-		u.Term, u.Lineage = c.server.Raft().Term, m.Lineage().Sum(index)
+		if u.Term, u.Lineage = c.server.Raft().Term, m.Lineage().Sum(index); u.Lineage != sent.lineage {
+			u.Earlier = m.Lineage().Earlier()
+		}
 	}
 	if listed || sent.listed {
 		u.After, u.Through = max(sent.through, s.Sealed), max(index, s.Sealed)
 		u.Verdicts = m.Verdicts(set, u.After)
 	}
-	*sent = sentLedger{state: s, spared: spared, through: u.Through, listed: listed}
+	*sent = sentLedger{state: s, spared: spared, through: u.Through, lineage: u.Lineage, listed: listed}
 	return u
 }
 

@@ -58,5 +58,5 @@ func (c *Controller) lendTo(n *Node) {
 // mayLend reports whether a state is of the log that a node has followed, and has something new for it.
 func mayLend(m *state.Machine, index, node uint64, set wire.SetID, loan *pb.LedgerLoan) bool {
 	return m != nil && loan != nil && int(set) < m.SetCount() && sets.Lists(m.SetState(set), node) &&
-		index >= loan.GetIndex() && m.Lineage().Sum(loan.GetIndex()) == loan.GetLineage() && m.Latest(set).Index > loan.GetKnown()
+		m.Lineage().Agrees(index, loan) && m.Latest(set).Index > loan.GetKnown()
 }

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
@@ -33,6 +34,23 @@ func (l Lineage) Sum(index uint64) uint32 {
 		return l.marks[i-1].sum
 	}
 	return 0
+}
+
+// Earlier returns the latest few sums that the present one has replaced.
+func (l Lineage) Earlier() (sums []*pb.EarlierLineage) {
+	const few = 256
+	for i := max(len(l.marks)-few, 1); i < len(l.marks); i++ {
+		sums = append(sums, &pb.EarlierLineage{Before: l.marks[i].index, Lineage: l.marks[i-1].sum})
+	}
+	return sums
+}
+
+// Agrees reports whether this log, which ends at an index, continues the one that a node has followed or is a beginning of it.
+func (l Lineage) Agrees(end uint64, followed *pb.LedgerLoan) bool {
+	own := l.Sum(min(end, followed.GetIndex()))
+	return own == followed.GetLineage() || slices.ContainsFunc(followed.GetEarlier(), func(e *pb.EarlierLineage) bool {
+		return end < e.GetBefore() && own == e.GetLineage()
+	})
 }
 
 // Contradicts reports whether a result of Sum is known to be of another log. The log must have reached the index.
