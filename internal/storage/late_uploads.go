@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -61,11 +60,9 @@ func (g *guardedUpload) ReadAt(p []byte, offset int64) (int, error) {
 // checkBegunHere fails unless an upload that has yet to send any event has begun in the set's own bucket. No other takes its parts,
 // so none is left with events that an erasure cannot reach.
 func (ar *archiver) checkBegunHere(ctx context.Context, note string) error {
-	names, err := ar.set.node.archive.List(ctx)
+	names, err := ar.listWith(ctx, note)
 	if err != nil {
 		return err
-	} else if !slices.Contains(names, note) {
-		return errNotListed(note)
 	}
 	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
 	if len(archived) > 0 && !ar.listsMarker(names) && !ar.listsAny(names, signsAmong(archived)) {

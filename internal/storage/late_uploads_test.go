@@ -25,6 +25,9 @@ type fakeS3 struct {
 	mu      sync.Mutex
 	objects map[string][]byte
 	uploads map[string]*fakeUpload
+	// lag is how many listings leave a new object out, and missed how many have left each out.
+	lag    int
+	missed map[string]int
 }
 
 type fakeUpload struct {
@@ -33,7 +36,7 @@ type fakeUpload struct {
 }
 
 func newFakeS3() *fakeS3 {
-	return &fakeS3{objects: map[string][]byte{}, uploads: map[string]*fakeUpload{}}
+	return &fakeS3{objects: map[string][]byte{}, uploads: map[string]*fakeUpload{}, missed: map[string]int{}}
 }
 
 func (s *fakeS3) serve(w http.ResponseWriter, r *http.Request, body []byte) {
@@ -50,7 +53,9 @@ func (s *fakeS3) serve(w http.ResponseWriter, r *http.Request, body []byte) {
 	case query.Has("list-type"):
 		fmt.Fprint(w, "<ListBucketResult>")
 		for name := range s.objects {
-			fmt.Fprintf(w, "<Contents><Key>c/%s</Key></Contents>", name)
+			if s.missed[name]++; s.missed[name] > s.lag {
+				fmt.Fprintf(w, "<Contents><Key>c/%s</Key></Contents>", name)
+			}
 		}
 		fmt.Fprint(w, "</ListBucketResult>")
 	case query.Has("uploads") && r.Method == http.MethodGet:
@@ -208,4 +213,21 @@ func TestAWrongBucketTakesNoEventsWheneverItIsSwappedIn(t *testing.T) {
 			t.Fatalf("from request %d on, the wrong bucket took %v (%v)", at, wrong.withEvents(), err)
 		}
 	}
+}
+
+func TestABucketThatListsNewObjectsLateTakesRunsAndOneMarker(t *testing.T) {
+	store, r := newFakeS3(), new(record)
+	store.lag = 2
+	n := setWith(t, newHistory(1, 40), bucketBehind(t, func(*http.Request) *fakeS3 { return store }))[0]
+	var err error
+	for range (store.lag + 2) * n.countRuns(isDue) {
+		err = n.tryArchive(r, true) // it fails until a run is listed
+	}
+	store.mu.Lock()
+	others := len(store.objects) - len(r.runs)
+	store.mu.Unlock()
+	if err != nil || n.countRuns(isDue) > 0 || others != 2 {
+		t.Fatalf("%d runs are left, and the bucket has %d other objects (%v)", n.countRuns(isDue), others, err)
+	}
+	n.check()
 }

@@ -111,10 +111,7 @@ func (ar *archiver) checkMarkerIn(names []string) error {
 // checkMarker is checkMarkerIn for the archive as it is now. It spares the listing if it can read the known marker.
 func (ar *archiver) checkMarker(ctx context.Context) error {
 	store, known := ar.set.node.archive, ar.marker.number.Load()
-	unread := func(name string) bool {
-		_, err := store.Reader(ctx, name, 1, false).ReadAt(make([]byte, 1), 0)
-		return err != nil
-	}
+	unread := func(name string) bool { return ar.readFirstByte(ctx, name) != nil }
 	if store.IsFolder() || known > operatorsMarker && known == ar.marker.saved.Load() && !slices.ContainsFunc(ar.markerHalves(known), unread) {
 		return nil
 	}

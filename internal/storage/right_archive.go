@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // All nodes may share an archive that is not the set's own, such as an empty bucket or a mistyped prefix. Once a set has archived a run, it
@@ -22,14 +25,11 @@ import (
 // So one committed run does not prove a bucket with no marker. It must have all that this run does not replace.
 func (ar *archiver) checkListed(ctx context.Context, info run.Info, also ...string) error {
 	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
-	names, err := ar.set.node.archive.List(ctx)
+	names, err := ar.listWith(ctx, also...)
 	if err != nil {
 		return err
-	}
-	for _, name := range append(also, ar.objectName(info)) {
-		if !slices.Contains(names, name) {
-			return errNotListed(name)
-		}
+	} else if name := ar.objectName(info); !slices.Contains(names, name) {
+		return errNotListed(name)
 	}
 	if ar.set.node.archive.IsFolder() {
 		return nil // the listing was of the cluster's own folder
@@ -42,6 +42,31 @@ func (ar *archiver) checkListed(ctx context.Context, info run.Info, also ...stri
 		return ar.errNoMarker()
 	}
 	return nil
+}
+
+// A store may list a new object late. A node waits this long for that, with pauses that double.
+const longestListingLag, firstRelistPause, lastRelistPause = 2 * time.Minute, 20 * time.Millisecond, 2 * time.Second
+
+// listWith returns a listing that has some objects which were just written. It waits for them, unless one does not exist:
+// their names are random, so the next round could only begin again with others.
+func (ar *archiver) listWith(ctx context.Context, written ...string) ([]string, error) {
+	store, waited := ar.set.node.archive, time.Duration(0)
+	for pause := firstRelistPause; ; waited, pause = waited+pause, min(2*pause, lastRelistPause) {
+		names, err := store.List(ctx)
+		i := slices.IndexFunc(written, func(name string) bool { return !slices.Contains(names, name) })
+		if err != nil || i < 0 {
+			return names, err
+		} else if waited >= longestListingLag || errors.Is(ar.readFirstByte(ctx, written[i]), fs.ErrNotExist) {
+			return nil, errNotListed(written[i])
+		} else if err := clock.Sleep(ctx, ar.set.cfg.Clock, pause); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (ar *archiver) readFirstByte(ctx context.Context, name string) error {
+	_, err := ar.set.node.archive.Reader(ctx, name, 1, false).ReadAt(make([]byte, 1), 0)
+	return err
 }
 
 func errNotListed(name string) error {
