@@ -85,8 +85,8 @@ func (s *Session) awaitOpen(ctx context.Context) error {
 // Acquire queues for a shard, first come first served, and returns once it is granted. If this
 // session holds the shard already, that is after it is released. The context bounds only the wait.
 //
-// A session has one place in a shard's queue, so its second call for a shard joins the queue only once the first one's
-// lease has ended. Client.Acquire gives each call its own place.
+// Each call has its own place in the queue. In a cluster whose upgrade is not finished, a session's second call for a
+// shard joins the queue only once the first one's lease has ended, unless it is made through Client.Acquire.
 func (s *Session) Acquire(ctx context.Context, shard string) (*Lease, error) {
 	return only(s.AcquireAll(ctx, shard))
 }

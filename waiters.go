@@ -8,10 +8,10 @@ import (
 	"sync"
 )
 
-// The service gives a session one place in each shard's queue. So a call of Client.Acquire for a name that the default
+// Before version 4, the service gives a session one place in each shard's queue. So a call of Client.Acquire for a name that the default
 // session already holds or waits for takes its place in a spare session, which is closed once it has been idle for a while.
 
-// maxSpares bounds the spare sessions. Further waiters for one name join the service's queue as places become free.
+// maxSpares bounds the spare sessions. Further waiters for one name use the default session.
 const maxSpares = 63
 
 // A line has the calls for one name that have yet to get their places. They do so one at a time, and so in order.

@@ -843,7 +843,10 @@ type AcquireRequest struct {
 	// Each is granted, queued or refused by itself.
 	Shards []string `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Queue for a held shard, first come first served, instead of getting KIND_BUSY.
-	Wait          bool `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`
+	// With wait: take a further place in a queue in which the session already stands, instead of being refused.
+	// Set it only after a reply that had several_places.
+	Further       bool `protobuf:"varint,6,opt,name=further,proto3" json:"further,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +916,13 @@ func (x *AcquireRequest) GetWait() bool {
 	return false
 }
 
+func (x *AcquireRequest) GetFurther() bool {
+	if x != nil {
+		return x.Further
+	}
+	return false
+}
+
 type LeaseRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -971,8 +981,10 @@ type ReleaseRequest struct {
 	Counter uint64                 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
 	Have    uint64                 `protobuf:"varint,3,opt,name=have,proto3" json:"have,omitempty"`
 	Leases  []*LeaseRef            `protobuf:"bytes,4,rep,name=leases,proto3" json:"leases,omitempty"`
-	// Shards whose queue the session leaves.
-	Withdraw      []string `protobuf:"bytes,5,rep,name=withdraw,proto3" json:"withdraw,omitempty"`
+	// Shards whose queue the session leaves. If it has several places there, each mention gives up one.
+	Withdraw []string `protobuf:"bytes,5,rep,name=withdraw,proto3" json:"withdraw,omitempty"`
+	// For each of withdraw, how many of the session's places lie behind the one to give up. The default is 0.
+	PlacesBehind  []uint32 `protobuf:"varint,6,rep,packed,name=places_behind,json=placesBehind,proto3" json:"places_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,6 +1050,13 @@ func (x *ReleaseRequest) GetLeases() []*LeaseRef {
 func (x *ReleaseRequest) GetWithdraw() []string {
 	if x != nil {
 		return x.Withdraw
+	}
+	return nil
+}
+
+func (x *ReleaseRequest) GetPlacesBehind() []uint32 {
+	if x != nil {
+		return x.PlacesBehind
 	}
 	return nil
 }
@@ -1364,7 +1383,9 @@ type SessionUpdate struct {
 	// The changes after `have`, in order. Ask for more while the last one is below `version`.
 	Changes []*Change `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Open and renew: the leases are held for this long from when the request was sent.
-	HoldMs        uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	HoldMs uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// Acquire: the cluster knows further and places_behind.
+	SeveralPlaces bool `protobuf:"varint,5,opt,name=several_places,json=severalPlaces,proto3" json:"several_places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1425,6 +1446,13 @@ func (x *SessionUpdate) GetHoldMs() uint32 {
 		return x.HoldMs
 	}
 	return 0
+}
+
+func (x *SessionUpdate) GetSeveralPlaces() bool {
+	if x != nil {
+		return x.SeveralPlaces
+	}
+	return false
 }
 
 // AppendRequest is an atomic batch. Under one token a number is bound to its batch for good, so
@@ -5623,22 +5651,24 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12\x1a\n" +
 	"\bflushing\x18\x06 \x01(\bR\bflushing\"G\n" +
 	"\x13CloseSessionRequest\x120\n" +
-	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\"\x9c\x01\n" +
+	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\"\xb6\x01\n" +
 	"\x0eAcquireRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
 	"\x04have\x18\x03 \x01(\x04R\x04have\x12\x16\n" +
 	"\x06shards\x18\x04 \x03(\tR\x06shards\x12\x12\n" +
-	"\x04wait\x18\x05 \x01(\bR\x04wait\";\n" +
+	"\x04wait\x18\x05 \x01(\bR\x04wait\x12\x18\n" +
+	"\afurther\x18\x06 \x01(\bR\afurther\";\n" +
 	"\bLeaseRef\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"\xbd\x01\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"\xe2\x01\n" +
 	"\x0eReleaseRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
 	"\x04have\x18\x03 \x01(\x04R\x04have\x12/\n" +
 	"\x06leases\x18\x04 \x03(\v2\x17.driftproof.v1.LeaseRefR\x06leases\x12\x1a\n" +
-	"\bwithdraw\x18\x05 \x03(\tR\bwithdraw\"\xcf\x01\n" +
+	"\bwithdraw\x18\x05 \x03(\tR\bwithdraw\x12#\n" +
+	"\rplaces_behind\x18\x06 \x03(\rR\fplacesBehind\"\xcf\x01\n" +
 	"\x0fJoinPoolRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
@@ -5677,12 +5707,13 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fKIND_REVOKED\x10\x03\x12\r\n" +
 	"\tKIND_BUSY\x10\x04\x12\x10\n" +
 	"\fKIND_REFUSED\x10\x05\x12\x12\n" +
-	"\x0eKIND_WITHDRAWN\x10\x06\"\xa5\x01\n" +
+	"\x0eKIND_WITHDRAWN\x10\x06\"\xcc\x01\n" +
 	"\rSessionUpdate\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\achanges\x18\x03 \x03(\v2\x15.driftproof.v1.ChangeR\achanges\x12\x17\n" +
-	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\"\x85\x02\n" +
+	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x12%\n" +
+	"\x0eseveral_places\x18\x05 \x01(\bR\rseveralPlaces\"\x85\x02\n" +
 	"\rAppendRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x1e\n" +
 	"\bshard_id\x18\x02 \x01(\rH\x00R\ashardId\x88\x01\x01\x12\x14\n" +

@@ -18,7 +18,7 @@ Such a call now takes its place in a spare session. The calls for one name get t
 
 Several places for one session would need a new command, a new snapshot format and a way to withdraw one place of several, and would not help before an upgrade is finished.
 
-Two cases are left. A client has at most 64 places in one queue, and later calls join it as places become free. A Go program that calls `Session.Acquire` or `Session.Queue` twice for one name asks for both leases in that session, and so has one place.
+A client has at most 64 places in one queue, and later calls join it as places become free. A Go program that calls `Session.Acquire` or `Session.Queue` twice for one name asks for both leases in that session, which [needed several places after all](waiters-of-one-session-share-a-place.md).
 
 ## Cost
 

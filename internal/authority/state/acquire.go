@@ -42,7 +42,7 @@ func (m *Machine) acquire(s *session, r *pb.AcquireRequest) error {
 		return nil
 	}
 	for _, name := range r.GetShards() {
-		if err := m.acquireOne(s, name, r.GetWait()); err != nil {
+		if err := m.acquireOne(s, name, r); err != nil {
 			m.refuse(s, name, "", err)
 		}
 	}
@@ -52,11 +52,11 @@ func (m *Machine) acquire(s *session, r *pb.AcquireRequest) error {
 // refusesPart says whether acquire might refuse any of a request's names.
 func (m *Machine) refusesPart(s *session, r *pb.AcquireRequest) bool {
 	n, named := len(r.GetShards()), map[string]bool{}
-	noPlaces := len(s.waiting)+n > maxWaitsPerSession || m.waiters+n > maxWaiters
+	noPlaces := s.places+n > maxWaitsPerSession || m.waiters+n > maxWaiters
 	noShards := m.shardCount+n > maxShards || m.names.full()
 	return n > wire.MaxShardsPerCall || slices.ContainsFunc(r.GetShards(), func(name string) bool {
 		id, exists := m.Lookup(name)
-		cannotQueue := named[name] || exists && (noPlaces || s.waiting[id] != 0 || len(m.queues[id]) >= maxWaitersPerShard)
+		cannotQueue := named[name] || exists && (noPlaces || len(s.waiting[id]) > 0 || len(m.queues[id]) >= maxWaitersPerShard)
 		named[name] = true
 		return r.GetWait() && cannotQueue || !exists && noShards || m.checkAcquire(s, name) != nil
 	})
@@ -72,7 +72,7 @@ func (m *Machine) checkAcquire(s *session, name string) error {
 	return nil
 }
 
-func (m *Machine) acquireOne(s *session, name string, wait bool) error {
+func (m *Machine) acquireOne(s *session, name string, r *pb.AcquireRequest) error {
 	if err := m.checkAcquire(s, name); err != nil {
 		return err
 	}
@@ -92,24 +92,24 @@ func (m *Machine) acquireOne(s *session, name string, wait bool) error {
 	switch {
 	case m.shard(id).phase == vacant:
 		m.grant(s.holdings[0], id)
-	case wait:
-		return m.enqueue(s, id)
+	case r.GetWait():
+		return m.enqueue(s, id, r.GetFurther() && m.version >= 4)
 	default:
 		m.record(s, change{kind: pb.Change_KIND_BUSY, shard: id})
 	}
 	return nil
 }
 
-func (m *Machine) enqueue(s *session, id wire.ShardID) error {
+func (m *Machine) enqueue(s *session, id wire.ShardID, further bool) error {
 	full := func(what string, limit int) error {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s has its limit of %d queued acquires: try later, or use a pool", what, limit)
 	}
 	switch {
-	case s.waiting[id] != 0:
+	case len(s.waiting[id]) > 0 && !further:
 		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "the session is already in the queue for %q", m.name(id))
 	case len(m.queues[id]) >= maxWaitersPerShard:
 		return full("the shard", maxWaitersPerShard)
-	case len(s.waiting) >= maxWaitsPerSession:
+	case s.places >= maxWaitsPerSession:
 		return full("the session", maxWaitsPerSession)
 	case m.waiters >= maxWaiters:
 		return full("the cluster", maxWaiters)
@@ -121,17 +121,19 @@ func (m *Machine) enqueue(s *session, id wire.ShardID) error {
 
 func (wl *waitLists) addWaiter(s *session, id wire.ShardID, ticket uint64) {
 	if s.waiting == nil {
-		s.waiting = map[wire.ShardID]uint64{}
+		s.waiting = map[wire.ShardID][]uint64{}
 	}
-	s.waiting[id] = ticket
+	s.waiting[id] = append(s.waiting[id], ticket)
+	s.places++
 	wl.queues[id] = append(wl.queues[id], waiter{ticket, s.id})
 	wl.waiters++
 }
 
-func (m *Machine) dequeue(s *session, id wire.ShardID) {
+// dequeue gives up one of the session's places in a queue, which count from 0.
+func (m *Machine) dequeue(s *session, id wire.ShardID, place int) {
 	m.editSession(s)
 	queue := m.queues[id]
-	switch i, _ := slices.BinarySearchFunc(queue, waiter{ticket: s.waiting[id]}, byTicket); {
+	switch i, _ := slices.BinarySearchFunc(queue, waiter{ticket: s.waiting[id][place]}, byTicket); {
 	case len(queue) == 1:
 		delete(m.queues, id)
 	case i == 0:
@@ -139,14 +141,22 @@ func (m *Machine) dequeue(s *session, id wire.ShardID) {
 	default:
 		m.queues[id] = slices.Delete(queue, i, i+1)
 	}
-	delete(s.waiting, id)
+	switch tickets := s.waiting[id]; {
+	case len(tickets) == 1:
+		delete(s.waiting, id)
+	case place == 0:
+		s.waiting[id] = tickets[1:]
+	default:
+		s.waiting[id] = slices.Delete(tickets, place, place+1)
+	}
+	s.places--
 	m.waiters--
 }
 
 func (m *Machine) grantToWaiter(id wire.ShardID) {
 	for len(m.queues[id]) > 0 {
 		s := m.sessions[m.queues[id][0].slot]
-		m.dequeue(s, id)
+		m.dequeue(s, id, 0)
 		if m.mayWrite(s) {
 			m.grant(s.holdings[0], id)
 			return
@@ -162,9 +172,14 @@ func (m *Machine) release(s *session, r *pb.ReleaseRequest) error {
 		m.refuse(s, "", "", errTooManyShards(n))
 		return nil
 	}
-	for _, name := range r.GetWithdraw() {
-		if id, ok := m.Lookup(name); ok && s.waiting[id] != 0 {
-			m.dequeue(s, id)
+	for i, name := range r.GetWithdraw() {
+		// Places are counted from the back, since a grant may have taken the front ones while the request was on its way.
+		behind := 0
+		if i < len(r.GetPlacesBehind()) && m.version >= 4 {
+			behind = int(min(r.GetPlacesBehind()[i], maxWaitsPerSession))
+		}
+		if id, ok := m.Lookup(name); ok && behind < len(s.waiting[id]) {
+			m.dequeue(s, id, len(s.waiting[id])-1-behind)
 			m.record(s, change{kind: pb.Change_KIND_WITHDRAWN, shard: id})
 		}
 	}

@@ -235,7 +235,11 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 	case *pb.Request_CloseSession:
 		return nil, m.closeSession(key, b.CloseSession)
 	case *pb.Request_Acquire:
-		return m.counted(key, b.Acquire, func(s *session) error { return m.acquire(s, b.Acquire) })
+		resp, err := m.counted(key, b.Acquire, func(s *session) error { return m.acquire(s, b.Acquire) })
+		if u := resp.GetUpdate(); u != nil {
+			u.SeveralPlaces = m.version >= 4
+		}
+		return resp, err
 	case *pb.Request_Release:
 		return m.counted(key, b.Release, func(s *session) error { return m.release(s, b.Release) })
 	case *pb.Request_JoinPool:

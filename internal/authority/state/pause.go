@@ -65,7 +65,7 @@ func (m *Machine) dismissWaiters(p *pool) {
 		why := m.checkByName(p, m.name(id), 0)
 		for len(m.queues[id]) > 0 {
 			s := m.sessions[m.queues[id][0].slot]
-			if m.dequeue(s, id); m.mayWrite(s) {
+			if m.dequeue(s, id, 0); m.mayWrite(s) {
 				m.refuse(s, m.name(id), "", why)
 			}
 		}

@@ -186,10 +186,12 @@ func appendSession(b []byte, s *session, format uint8) []byte {
 	for _, h := range s.holdings[1:] {
 		b = varint.Append(b, uint64(h.pool.number), uint64(one(h.member)), uint64(h.since), uint64(one(h.onProbation)), uint64(h.penalty), uint64(h.failingUntil))
 	}
-	b = varint.Append(b, uint64(len(s.waiting)))
+	b = varint.Append(b, uint64(s.places))
 	if len(s.waiting) > 0 {
 		for _, id := range slices.Sorted(maps.Keys(s.waiting)) {
-			b = varint.Append(b, uint64(id), s.waiting[id])
+			for _, ticket := range s.waiting[id] {
+				b = varint.Append(b, uint64(id), ticket)
+			}
 		}
 	}
 	// Adding a heap's items in their order builds the same heap.
@@ -238,7 +240,9 @@ func (m *Machine) readSession(d *decoder, at sessionID) *session {
 	}
 	for range d.upTo(maxWaitsPerSession) {
 		id, ticket := wire.ShardID(d.below(m.shardCount)), d.upTo(m.tickets)
-		if !d.require(ticket != 0 && s.waiting[id] == 0 && m.shard(id).phase != vacant, "a queue is not valid") {
+		earlier := s.waiting[id]
+		inOrder := len(earlier) == 0 || d.version >= 4 && earlier[len(earlier)-1] < ticket
+		if !d.require(ticket != 0 && inOrder && m.shard(id).phase != vacant, "a queue is not valid") {
 			break
 		}
 		m.addWaiter(s, id, ticket)

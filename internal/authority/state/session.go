@@ -66,13 +66,14 @@ type session struct {
 
 	counter  uint64 // of the last acquire, release or join
 	log      changeLog
-	holdings []*holding              // the first is for named shards, then one for each pool ever joined
-	waiting  map[wire.ShardID]uint64 // its ticket in each queue
+	holdings []*holding                // the first is for named shards, then one for each pool ever joined
+	waiting  map[wire.ShardID][]uint64 // its tickets in each queue, in order
 	timers   heap[timer]
 
 	// The rest is not part of the record.
 	wake                time.Duration // the key in the schedule, or in the heap of ended sessions
 	scheduleAt, endedAt int
+	places              int  // the tickets in waiting
 	odd                 bool // counted in oddClocks
 	listed              bool // counted in byLease
 	edited, noticed     bool

@@ -74,9 +74,11 @@ func (m *Machine) runSchedule(budget int) int {
 // sweep takes an ended session out of its queues and its shards, and then gives up its id.
 func (m *Machine) sweep(s *session, budget int) int {
 	m.editSession(s)
-	budget -= len(s.waiting) * recallCost
-	for id := range s.waiting { // all of them, so the order cannot show
-		m.dequeue(s, id)
+	budget -= s.places * recallCost
+	for id, tickets := range s.waiting { // all of them, so the order cannot show
+		for range tickets {
+			m.dequeue(s, id, 0)
+		}
 	}
 	for _, h := range s.holdings {
 		cost := sweepCost

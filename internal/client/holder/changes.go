@@ -81,12 +81,14 @@ func (s *Session) apply(change *pb.Change) {
 			l.lose(errRevoked)
 		}
 	case pb.Change_KIND_BUSY:
-		s.deny(change.Shard, ErrBusy)
+		s.deny(change.Shard, ErrBusy, false)
+	case pb.Change_KIND_WITHDRAWN:
+		s.withdrawn(change.Shard)
 	case pb.Change_KIND_REFUSED:
 		if change.Shard == "" && len(s.commands) > 0 {
 			s.commands[0].refusal = change.Error
 		} else {
-			s.deny(change.Shard, change.Error)
+			s.deny(change.Shard, change.Error, change.Error.GetCode() == pb.Code_CODE_UNAVAILABLE)
 		}
 	}
 }
@@ -103,6 +105,7 @@ func (s *Session) grant(change *pb.Change) {
 		l.Index = int32(change.PoolIndex)
 	}
 	if change.Pool == "" {
+		s.finishRelease(l.Shard)
 		want = s.fulfil(l)
 	}
 	if s.phase != open || change.Pool == "" && want == nil {

@@ -13,12 +13,15 @@ import (
 type command struct {
 	kind commandKind
 
-	shards   []string // to acquire, or in a release, whose queues to leave
-	releases []*Lease
-	names    map[string]bool // of shards and releases, until it is sent
-	pool     string
-	joined   func(error)
-	refusal  *pb.Error
+	wants     []*Want // to ask for, or in a release, to withdraw
+	further   bool    // one of them is not the session's only one for its shard
+	withdrawn int     // how many of them the changes have passed
+	releases  []*Lease
+	byShard   map[string]*Lease // the releases, once a grant has needed them
+	names     map[string]bool   // of wants and releases, until it is sent
+	pool      string
+	joined    func(error)
+	refusal   *pb.Error
 
 	sent, answered bool
 	version        uint64 // of the reply
@@ -74,7 +77,7 @@ func (s *Session) commandFor(kind commandKind, shard string) *command {
 		if cmd.sent || cmd.kind >= join {
 			break
 		}
-		if cmd.kind == kind && len(cmd.shards)+len(cmd.releases) < wire.MaxShardsPerCall {
+		if cmd.kind == kind && len(cmd.wants)+len(cmd.releases) < wire.MaxShardsPerCall {
 			cmd.names[shard] = true
 			return cmd
 		}
@@ -107,6 +110,7 @@ func (s *Session) sendCommand() {
 	s.counter++
 	s.command = s.call(s.request(cmd), func(u *pb.SessionUpdate) bool {
 		cmd.answered, cmd.version = true, u.GetVersion()
+		s.severalPlaces = s.severalPlaces || u.GetSeveralPlaces()
 		s.update(u)
 		return false
 	})
@@ -115,11 +119,14 @@ func (s *Session) sendCommand() {
 func (s *Session) request(cmd *command) *pb.Request {
 	switch cmd.kind {
 	case acquireOrFail, acquireOrWait:
-		return &pb.Request{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{
-			Session: s.id, Counter: s.counter, Have: s.have, Shards: cmd.shards, Wait: cmd.kind == acquireOrWait,
-		}}}
+		r := &pb.AcquireRequest{Session: s.id, Counter: s.counter, Have: s.have, Wait: cmd.kind == acquireOrWait, Further: cmd.further}
+		for _, w := range cmd.wants {
+			w.sent, r.Shards = true, append(r.Shards, w.Shard)
+		}
+		return &pb.Request{Body: &pb.Request_Acquire{Acquire: r}}
 	case release:
-		r := &pb.ReleaseRequest{Session: s.id, Counter: s.counter, Have: s.have, Withdraw: cmd.shards}
+		r := &pb.ReleaseRequest{Session: s.id, Counter: s.counter, Have: s.have}
+		s.addWithdrawals(r, cmd.wants)
 		for _, l := range cmd.releases {
 			r.Leases = append(r.Leases, &pb.LeaseRef{ShardId: uint32(l.ID), Token: uint64(l.Token)})
 		}
@@ -131,6 +138,25 @@ func (s *Session) request(cmd *command) *pb.Request {
 	}
 }
 
+// finishRelease ends the release of a shard's earlier lease, if it is on its way. A grant to a place that the session
+// already had comes before that command is finished, and the host must hear of the two in their order.
+func (s *Session) finishRelease(shard string) {
+	if len(s.commands) == 0 || !s.commands[0].sent {
+		return
+	}
+	if cmd := s.commands[0]; len(cmd.releases) > 0 {
+		if cmd.byShard == nil {
+			cmd.byShard = make(map[string]*Lease, len(cmd.releases))
+			for _, l := range cmd.releases {
+				cmd.byShard[l.Shard] = l
+			}
+		}
+		if l := cmd.byShard[shard]; l != nil {
+			l.released()
+		}
+	}
+}
+
 func (s *Session) finishCommand() {
 	if len(s.commands) == 0 || !s.commands[0].answered || s.have < s.commands[0].version {
 		return
@@ -138,16 +164,16 @@ func (s *Session) finishCommand() {
 	cmd := s.commands[0]
 	s.commands = slices.Delete(s.commands, 0, 1)
 	switch {
-	case cmd.kind == acquireOrWait:
-		for _, shard := range cmd.shards {
-			s.placed(shard)
+	case cmd.kind == acquireOrWait || cmd.kind == acquireOrFail:
+		for _, w := range cmd.wants {
+			s.placed(w)
 		}
 	case cmd.kind == release:
 		for _, l := range cmd.releases {
 			l.released()
 		}
-		for _, shard := range cmd.shards {
-			s.vacate(shard)
+		for _, w := range cmd.wants {
+			s.finishWithdrawal(w)
 		}
 	case cmd.joined != nil && cmd.refusal != nil:
 		cmd.joined(cmd.refusal)

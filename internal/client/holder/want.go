@@ -3,6 +3,8 @@ package holder
 import (
 	"maps"
 	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // Want is a request for a shard by name. Unless it is cancelled, it ends in Granted or Refused.
@@ -15,15 +17,21 @@ type Want struct {
 
 	session *Session
 	wait    bool
+	// sent is set once its command is. A want that is cancelled keeps its place until the service has withdrawn it.
+	sent, cancelled bool
 }
 
-// A claim is a session's business with one name. The service sees at most one request or grant
-// for it at a time, so a change that names the shard is never ambiguous. Other wants of the same
-// session take turns here. A claim with neither want nor lease is being withdrawn.
+// maxPlaces bounds a session's places in one queue. Further wants join the queue as places become free.
+const maxPlaces = 64
+
+// A claim is a session's business with one name. The service grants a session's places in their order, so a change
+// that names the shard is not ambiguous. A cluster of an earlier version gives a session one place, and is then asked
+// only once the last request or lease is done with.
 type claim struct {
-	asked  *Want
-	lease  *Lease
-	behind []*Want
+	asked       []*Want
+	lease       *Lease
+	behind      []*Want // those that have yet to be asked for
+	withdrawals int     // those whose commands have not finished
 }
 
 // Acquire asks for a shard. With wait it queues, and without it is refused if the shard is held.
@@ -33,13 +41,14 @@ func (s *Session) Acquire(shard string, wait bool, owner any) *Want {
 	switch {
 	case s.Refusal() != nil:
 		s.refuse(w, s.Refusal())
-	case cl == nil:
-		s.claims[shard] = &claim{behind: []*Want{w}}
-		s.vacate(shard)
 	case !wait && s.Claims(shard):
 		s.refuse(w, ErrBusy)
+	case cl == nil:
+		s.claims[shard] = &claim{behind: []*Want{w}}
+		s.askNext(shard)
 	default:
 		cl.behind = append(cl.behind, w)
+		s.askNext(shard)
 	}
 	return w
 }
@@ -47,70 +56,145 @@ func (s *Session) Acquire(shard string, wait bool, owner any) *Want {
 // Claims reports whether the session holds the shard or has asked for it.
 func (s *Session) Claims(shard string) bool {
 	cl := s.claims[shard]
-	return cl != nil && (cl.asked != nil || cl.lease != nil)
+	return cl != nil && (cl.lease != nil || slices.ContainsFunc(cl.asked, func(w *Want) bool { return !w.cancelled }))
 }
 
-// placed follows the command that asked for the shard.
-func (s *Session) placed(shard string) {
-	if cl := s.claims[shard]; cl != nil && cl.asked != nil && cl.asked.Placed != nil {
-		cl.asked.Placed()
+// placed follows the command that asked for the want.
+func (s *Session) placed(w *Want) {
+	if w.Placed != nil && !w.cancelled && s.isAsked(w) {
+		w.Placed()
 	}
+	s.askNext(w.Shard) // the reply may be the first to offer several places
+}
+
+func (s *Session) isAsked(w *Want) bool {
+	cl := s.claims[w.Shard]
+	return cl != nil && slices.Contains(cl.asked, w)
 }
 
 // Cancel withdraws a want that has not ended. If the grant is already on its way, it is released.
 func (w *Want) Cancel() {
 	s := w.session
 	switch cl := s.claims[w.Shard]; {
-	case cl == nil:
-	case cl.asked == w:
-		cl.asked = nil
+	case cl == nil || w.cancelled:
+	case s.isAsked(w):
+		w.cancelled = true
+		cl.withdrawals++
 		cmd := s.commandFor(release, w.Shard)
-		cmd.shards = append(cmd.shards, w.Shard)
+		cmd.wants = append(cmd.wants, w)
 	default:
-		cl.behind = slices.DeleteFunc(cl.behind, func(other *Want) bool { return other == w })
+		cl.behind = without(cl.behind, w)
+		s.askNext(w.Shard)
 	}
 }
 
-// vacate gives the name to the next want, now that the last request or lease is done with.
-func (s *Session) vacate(shard string) {
+func without(wants []*Want, w *Want) []*Want {
+	return slices.DeleteFunc(wants, func(other *Want) bool { return other == w })
+}
+
+// askNext asks for the wants whose turn has come, and drops the claim if nothing is left of it.
+func (s *Session) askNext(shard string) {
 	cl := s.claims[shard]
-	if cl == nil || len(cl.behind) == 0 {
-		delete(s.claims, shard)
+	if cl == nil {
 		return
 	}
-	w, behind := cl.behind[0], cl.behind[1:]
-	*cl = claim{asked: w}
-	for _, other := range behind {
-		if other.wait {
-			cl.behind = append(cl.behind, other)
-		} else {
-			s.refuse(other, ErrBusy)
+	idle := func() bool { return len(cl.asked) == 0 && cl.lease == nil && cl.withdrawals == 0 }
+	for len(cl.behind) > 0 && (idle() || cl.behind[0].wait && s.severalPlaces && len(cl.asked) < maxPlaces) {
+		w := cl.behind[0]
+		cl.asked, cl.behind = append(cl.asked, w), slices.DeleteFunc(cl.behind[1:], func(other *Want) bool {
+			if !other.wait {
+				s.refuse(other, ErrBusy)
+			}
+			return !other.wait
+		})
+		kind := acquireOrFail
+		if w.wait {
+			kind = acquireOrWait
+		}
+		cmd := s.commandFor(kind, shard)
+		cmd.wants, cmd.further = append(cmd.wants, w), cmd.further || len(cl.asked) > 1
+	}
+	if idle() {
+		delete(s.claims, shard)
+	}
+}
+
+// addWithdrawals names those of the wants that still have their places.
+func (s *Session) addWithdrawals(r *pb.ReleaseRequest, wants []*Want) {
+	var places []uint32
+	for _, w := range wants {
+		if !s.isAsked(w) {
+			continue
+		}
+		asked, behind := s.claims[w.Shard].asked, uint32(0)
+		for _, other := range asked[slices.Index(asked, w)+1:] {
+			if other.sent {
+				behind++
+			}
+		}
+		w.sent = false // it no longer counts for the next of these
+		r.Withdraw, places = append(r.Withdraw, w.Shard), append(places, behind)
+	}
+	if slices.ContainsFunc(places, func(behind uint32) bool { return behind > 0 }) {
+		r.PlacesBehind = places
+	}
+}
+
+// withdrawn follows the change that tells of a withdrawal. Those of one command come in its order.
+func (s *Session) withdrawn(shard string) {
+	cl := s.claims[shard]
+	if cl == nil || len(s.commands) == 0 || s.commands[0].kind != release {
+		return
+	}
+	cmd := s.commands[0]
+	for i := cmd.withdrawn; i < len(cmd.wants); i++ {
+		if w := cmd.wants[i]; w.Shard == shard && s.isAsked(w) {
+			cl.asked, cmd.withdrawn = without(cl.asked, w), i+1
+			return
 		}
 	}
-	kind := acquireOrFail
-	if w.wait {
-		kind = acquireOrWait
+}
+
+// finishWithdrawal follows the command that withdrew the want.
+func (s *Session) finishWithdrawal(w *Want) {
+	if cl := s.claims[w.Shard]; cl != nil {
+		cl.asked = without(cl.asked, w)
+		cl.withdrawals--
+		s.askNext(w.Shard)
 	}
-	cmd := s.commandFor(kind, shard)
-	cmd.shards = append(cmd.shards, shard)
 }
 
 // fulfil returns the want that a grant answers, or nil if it was withdrawn.
 func (s *Session) fulfil(l *Lease) *Want {
 	cl := s.claims[l.Shard]
-	if cl == nil || cl.asked == nil {
+	if cl == nil || len(cl.asked) == 0 {
 		return nil
 	}
-	w := cl.asked
-	cl.asked, cl.lease = nil, l
+	w := cl.asked[0]
+	if cl.asked = without(cl.asked, w); w.cancelled {
+		return nil
+	}
+	cl.lease = l
+	s.askNext(l.Shard)
 	return w
 }
 
-func (s *Session) deny(shard string, err error) {
-	if cl := s.claims[shard]; cl != nil && cl.asked != nil {
-		s.refuse(cl.asked, err)
-		s.vacate(shard)
+// deny refuses the first want that was asked for, or the latest if the queue had no room for it.
+func (s *Session) deny(shard string, err error, noRoom bool) {
+	cl := s.claims[shard]
+	if cl == nil || len(cl.asked) == 0 {
+		return
 	}
+	w := cl.asked[0]
+	for _, other := range cl.asked {
+		if noRoom && other.sent {
+			w = other
+		}
+	}
+	if cl.asked = without(cl.asked, w); !w.cancelled {
+		s.refuse(w, err)
+	}
+	s.askNext(shard)
 }
 
 // forget takes a lease out of the holdings.
@@ -120,18 +204,18 @@ func (s *Session) forget(l *Lease) {
 	}
 	delete(s.leases, l.ID)
 	if cl := s.claims[l.Shard]; cl != nil && cl.lease == l {
-		s.vacate(l.Shard)
+		cl.lease = nil
+		s.askNext(l.Shard)
 	}
 }
 
 func (s *Session) refuseWants(err error) {
 	for _, shard := range slices.Sorted(maps.Keys(s.claims)) {
 		cl := s.claims[shard]
-		if cl.asked != nil {
-			s.refuse(cl.asked, err)
-		}
-		for _, w := range cl.behind {
-			s.refuse(w, err)
+		for _, w := range slices.Concat(cl.asked, cl.behind) {
+			if !w.cancelled {
+				s.refuse(w, err)
+			}
 		}
 	}
 	clear(s.claims)

@@ -23,6 +23,8 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.Request.screen":                 4,
 	"driftproof.internal.SetSteps.Reached.copied_by_all": 4,
 	"driftproof.internal.TrimMany.leaves_gaps":           4,
+	"driftproof.v1.AcquireRequest.further":               4,
+	"driftproof.v1.ReleaseRequest.places_behind":         4,
 	"driftproof.v1.RenewRequest.flushing":                4,
 }
 

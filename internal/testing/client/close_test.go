@@ -59,7 +59,7 @@ func TestMoreWaitersThanSpareSessionsAreAllServed(t *testing.T) {
 			done <- err
 		}()
 	}
-	eventually(t, "every spare has a place", func() bool { return must(client.Describe(ctx, "dock"))(t).Waiters == 63 })
+	eventually(t, "every call has a place", func() bool { return must(client.Describe(ctx, "dock"))(t).Waiters == waiters })
 	check(t, first.Release(ctx))
 	for range waiters {
 		check(t, receive(ctx, t, done))
