@@ -1,6 +1,9 @@
 package server_test
 
 import (
+	"crypto/rand"
+	"errors"
+	"os"
 	"testing"
 
 	"github.com/driftproof/driftproof"
@@ -8,9 +11,30 @@ import (
 )
 
 func TestALossIsNotAcceptedWhileACancelledRemovalHasLeftCopies(t *testing.T) {
+	t.Run("missing", func(t *testing.T) {
+		loseAfterACancelledRemoval(t, func(c *historyCluster) { c.loseFolders("runs", "bundles") })
+	})
+	t.Run("damaged", func(t *testing.T) {
+		loseAfterACancelledRemoval(t, func(c *historyCluster) {
+			c.whileStopped(func(n *local.Node) {
+				name := c.files(n, "*-81e-*.run")[0]
+				file, err := os.ReadFile(name)
+				c.check(err)
+				file[len(file)/2] ^= 1
+				c.check(os.WriteFile(name, file, 0o600))
+			})
+		})
+	})
+}
+
+func loseAfterACancelledRemoval(t *testing.T, lose func(*historyCluster)) {
 	c := unmergedSet(t)
-	admin := c.client.Admin()
-	c.check(c.write(10))
+	admin, noise := c.client.Admin(), make([]byte, 40<<10) // which makes up most of the run
+	_, _ = rand.Read(noise)
+	harmed, err := c.client.Acquire(c.ctx, "harmed")
+	c.check(err)
+	_, err = harmed.Append(nil, noise)
+	c.check(errors.Join(err, c.write(10)))
 	c.addBackup(newBucket(t, t.TempDir())) // which seals
 	var hosts []*local.Node
 	var members []driftproof.StorageNode
@@ -20,16 +44,16 @@ func TestALossIsNotAcceptedWhileACancelledRemovalHasLeftCopies(t *testing.T) {
 		c.start(n)
 		hosts, members = append(hosts, n), append(members, driftproof.StorageNode{ID: n.ID, PeerAddr: n.Peer})
 	}
-	_, err := admin.AddSet(c.ctx, members...)
+	_, err = admin.AddSet(c.ctx, members...)
 	c.check(err)
 	c.check(admin.DrainSet(c.ctx, 1))
 	c.stop(hosts[2]) // so the removal cannot end
 	c.check(admin.RemoveSetInto(c.ctx, 1, 2))
-	c.until("a host has the run", func() bool { return len(c.files(hosts[0], "*-80e-*.run")) > 0 })
+	c.until("a host has the run", func() bool { return len(c.files(hosts[0], "*-81e-*.run")) > 0 })
 	c.check(admin.CancelSetChange(c.ctx, 1))
 	c.start(hosts[2])
 
-	c.loseFolders("runs", "bundles")
+	lose(c)
 	c.wantLossRefused("set remove 1 --into 2")
 	c.check(admin.RemoveSetInto(c.ctx, 1, 2))
 	c.until("the copies are in use", func() bool {
@@ -40,5 +64,5 @@ func TestALossIsNotAcceptedWhileACancelledRemovalHasLeftCopies(t *testing.T) {
 		return err == nil
 	})
 	c.awaitHealth()
-	c.readBack()
+	c.wantOnly("harmed", noise)
 }

@@ -22,6 +22,9 @@ The message gives the `set remove` that makes those nodes part of the set again.
 The new node of a `set replace` that a vouch has lost is in no list, so the cluster cannot know of its copy. Only the
 operator can bring it back, by repeating the replacement.
 
+A first version looked only at sets with a missing run or bundle. An independent test of it got past that with a lost
+object, and with a run that was damaged on every member. The check now covers each set that has held a listed stream.
+
 ## Cost
 
 If the stray files are of no use, the operator must move them away first.

@@ -77,15 +77,14 @@ type survey struct {
 func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.StorageSet, error) {
 	ctx := s.Ctx // a survey reads all history, and may outlast its request
 	found, err := c.surveyTwice(ctx, s)
-	if err == nil {
-		err = c.checkStrayCopies(ctx, found.lost)
-	}
 	if err != nil {
 		return nil, err
 	}
 	plan := c.planLoss(ctx, found)
 	answer, trims := plan.describe(c.nameOf), new(pb.TrimMany)
-	if err := c.checkRewrites(found, plan); err != nil {
+	if err := c.checkStrayCopies(ctx, found.lost, plan); err != nil {
+		return nil, err
+	} else if err := c.checkRewrites(found, plan); err != nil {
 		return nil, err
 	} else if err := plan.checkSpares(c.nameOf, found.mayLeaveGaps); err != nil {
 		return nil, err

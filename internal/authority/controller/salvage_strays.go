@@ -5,14 +5,24 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 )
 
 // checkStrayCopies refuses to give up a set's history while a node that the set does not list has files of it. A removal that
 // was cancelled, or that the log has lost, leaves such copies, and a survey cannot read them.
-func (c *Controller) checkStrayCopies(ctx context.Context, lost []lostPiece) error {
-	if len(lost) == 0 {
+func (c *Controller) checkStrayCopies(ctx context.Context, lost []lostPiece, plan *lossPlan) error {
+	harmed := map[wire.SetID]bool{}
+	for _, p := range lost {
+		harmed[p.set] = true
+	}
+	for id := range plan.streams {
+		for _, set := range c.holders(id) {
+			harmed[set] = true
+		}
+	}
+	if len(harmed) == 0 {
 		return nil
 	}
 	found, err := c.pollAfresh(ctx)
@@ -20,7 +30,7 @@ func (c *Controller) checkStrayCopies(ctx context.Context, lost []lostPiece) err
 		return err
 	}
 	for _, v := range found.views {
-		if !slices.ContainsFunc(lost, func(p lostPiece) bool { return p.set == v.ID }) {
+		if !harmed[v.ID] {
 			continue
 		}
 		for _, node := range slices.Sorted(maps.Keys(found.reports)) {
