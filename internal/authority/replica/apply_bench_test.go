@@ -22,7 +22,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -116,7 +115,7 @@ func newBenchLeader(tb testing.TB, setCount, shards int) *benchLeader {
 	r := &Replica{cfg: Config{Net: network, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler)}, started: make(chan struct{}), machine: state.New(nil)}
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.readers = query.New(query.Config{}, readable{r}, nil)
-	r.passes, r.storage = new(passSecrets), new(storage.Node)
+	r.passes = new(passSecrets)
 	close(r.started)
 	r.raft.Store(r.newRaftView(consensus.View{}))
 	r.controller = controller.New(r.ctx, controller.Config{Own: new(listener)}, controlled{r})

@@ -12,7 +12,7 @@ import (
 
 func TestNoDoorIsSlowWhileTheLogIsTheBottleneck(t *testing.T) {
 	r := startAlone(t)
-	judge := &Replica{cfg: r.cfg, storage: r.storage} // one whose beats do not run
+	judge := &Replica{cfg: r.cfg} // one whose beats do not run
 	judge.raft.Store(r.raft.Load())
 	judge.controller, judge.passes = r.controller, r.passes
 	for gateway, trip := range map[string]time.Duration{"idle": time.Millisecond, "sending": time.Second} {
