@@ -32,6 +32,10 @@ const restPerTurn, longestRest = 7, 50 * time.Millisecond
 // While the process is short of CPU, they get one part in starvedShare of the cores that it has by then.
 const starvedShare = 4
 
+// A handshake that has waited for longer is dropped. In a long queue, each would otherwise have its turn just as its
+// time to say hello ran out, and none would end.
+const longestWait = 3 * time.Second
+
 // The process is short of CPU if lateBeats of its last 16 beats came lateBy too late. One pause is not enough.
 const lateBeats, lateBy = 2, 10 * time.Millisecond
 
@@ -90,11 +94,12 @@ func pacedTLS(config *tls.Config) *tls.Config {
 	return config
 }
 
-// awaitTurn fails if the client has given up meanwhile, so that a backlog costs little to clear.
+// awaitTurn fails if the client has given up meanwhile, or soon will, so that a backlog costs little to clear.
 func (c *pacedConn) awaitTurn() error {
+	came := c.handshakes.clock.Now()
 	c.began = c.handshakes.begin()
 	c.hasTurn.Store(true)
-	if socket.HungUp(c.Conn) {
+	if c.began.Sub(came) > longestWait || socket.HungUp(c.Conn) {
 		c.hasTurn.Store(false)
 		<-c.handshakes.turns
 		return net.ErrClosed

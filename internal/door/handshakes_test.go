@@ -89,3 +89,16 @@ func TestHandshakesRestWhileTheProcessIsShortOfCPU(t *testing.T) {
 		t.Errorf("a turn still rests for %v", rest)
 	}
 }
+
+func TestAHandshakeThatHasWaitedTooLongIsDropped(t *testing.T) {
+	for wait, dropped := range map[time.Duration]bool{longestWait / 2: false, 2 * longestWait: true} {
+		synctest.Test(t, func(t *testing.T) {
+			h := &handshakes{clock: clock.System{}, turns: make(chan struct{}, 1)}
+			began := h.begin()
+			time.AfterFunc(wait, func() { h.end(began) })
+			if err := (&pacedConn{handshakes: h}).awaitTurn(); (err != nil) != dropped || dropped && len(h.turns) > 0 {
+				t.Errorf("after %v it got %v, and %d turns are held", wait, err, len(h.turns))
+			}
+		})
+	}
+}

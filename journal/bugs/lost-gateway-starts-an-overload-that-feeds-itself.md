@@ -38,18 +38,27 @@ Three changes in the doors did more, and they also help released clients:
 - While its beats come late, handshakes get a quarter of the cores that the process has by then.
 
 With 12,000 and 14,000 workers the rate then never fell under half after the first 10 s, and calm returned within 30 s. Before, it fell to nothing with 14,000.
-Giving handshakes only a sixteenth was worse: the lost gateway's clients needed 15 s to find a door, and kept dialling meanwhile. Clients that remembered
-a delay for longer, and copied fewer renewals, also held 16,000 workers. That was not kept, since they would leave a failed door later.
+Giving handshakes only a sixteenth was worse: the lost gateway's clients needed 15 s to find a door, and kept dialling meanwhile. Having clients remember
+a delay for longer was not kept, since they would leave a failed door later.
 
-**A deeper overload can still feed itself.** If other programs take much of the CPU of both nodes and workers just as the gateway dies, the workers' own handshakes keep their timers seconds late, and almost none is completed.
+A deeper overload still fed itself, when other programs took much of the CPU of both nodes and workers as the gateway died. The workers' own handshakes kept their timers seconds late, and almost none was completed. Three more changes deal with that:
+
+- A door drops a handshake that has waited 3 s for its turn. In a longer queue each had its turn just as its 10 s ran out.
+- A Go client whose answers or timers are repeatedly over a second late looks for no other door, as long as it has heard from its own within 15 s, its datagrams pass, and none of them is answered quickly.
+- It copies no renewal that is only as late as usual, while the session has 40% of its time left.
+
+Stopping only the vigil did not help, since the searches alone kept the workers busy.
+
+**Recovery from the deeper overload is still slow.** With three busy programs on each core for 12 s, the handshakes now die down, but the rate was under half for another 20 s. With six, the changes were tried only without the first, and nothing recovered within 30 s. Clients without UDP, and released ones, search as before.
 
 ## Cost
 
 If the first two copies are lost, and the client's door is slow but answers, the next copy waits until that door counts as silent or stuck, or for a lease time.
 
-The last of 10,000 clients hears of a change of doors after 4 s, and they begin to leave a slow door 5 s later than before. A door that is short of CPU admits clients half as fast.
+The last of 10,000 clients hears of a change of doors after 4 s, and they begin to leave a slow door 5 s later than before. A door that is short of CPU admits clients half as fast. In an overload, a Go client with datagrams may stay at a door that has hung for 15 s.
 
 ## Test
 
 `TestCopiesThatDoNotHelpAnOverloadedServiceAlmostStop` in `internal/client/holder`. `TestACrowdIsToldOfAChangeLittleByLittle`,
-`TestACrowdIsNotToldOfABriefSlowness` and `TestHandshakesRestWhileTheProcessIsShortOfCPU` in `internal/door`.
+`TestACrowdIsNotToldOfABriefSlowness`, `TestHandshakesRestWhileTheProcessIsShortOfCPU` and `TestAHandshakeThatHasWaitedTooLongIsDropped` in `internal/door`, and the tests in
+`internal/client/holder/overload_test.go`. The expected failure `overload/lost-gateway-starts-an-overload-that-feeds-itself` shows the slow recovery.

@@ -200,6 +200,7 @@ func (d *Driver) reasonToMove() dial.Reason {
 		return ""
 	case d.connection.conn == nil:
 		return dial.Dead
+	case d.Core.Overloaded():
 	case d.Core.Door() == holder.DoorSilent:
 		return dial.Silent
 	case d.Core.Door() == holder.DoorCutOff:

@@ -23,6 +23,8 @@ const (
 	// Copies help only if some door is quick. If the client's own still answers, and so many in a row have brought no
 	// confirmation within a tenth of the lease, all doors are overloaded. Then only one copy goes in each lease time.
 	vainCopies, promptShare = 2, 10
+	// A copy costs the service as much as the renewal. So while answers are slow, none goes for so many times their delay.
+	usualDelays = 8
 	// longestBypass is how long datagrams alone keep a session, or three leases if that is more. A worker
 	// without a connection stores nothing, so in the end its shards must go to one that can.
 	longestBypass = 2 * time.Minute
@@ -50,7 +52,7 @@ func (c *Core) UseDatagrams(send func(r *pb.RenewRequest, try int)) { c.calls.se
 // Datagram takes an authenticated answer to a datagram.
 func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response) {
 	s := c.bySecret[secret]
-	if s == nil {
+	if c.delay.late.datagramsPass = true; s == nil {
 		return
 	}
 	copied := s.validity.bypass.copied
@@ -63,7 +65,9 @@ func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response
 		}
 		b := &s.validity.bypass
 		b.connectedAt, b.answeredAt = c.now.Add(-s.bypassedFor()), c.now
-		s.noteAnswerTo(b.copiedAt)
+		if s.noteAnswerTo(b.copiedAt); b.tries == 1 && c.now.Sub(b.copiedAt) < quickWithin {
+			c.delay.late.quickAt = c.now
+		}
 		s.confirm(copied[i], response.GetUpdate())
 	case err.GetCode() != pb.Code_CODE_UNAVAILABLE && isFinal(err):
 		s.end(err)
@@ -106,7 +110,7 @@ func (s *Session) sendCopy() {
 	if !s.mayBypass() {
 		return
 	}
-	if !s.copiesAreInVain() {
+	if !s.copiesAreInVain() && !s.mayAwaitAnswer() {
 		c.calls.sendDatagram(b.request, b.tries)
 		b.tries++
 		b.vain, b.copiedAt = b.vain+1, c.now
@@ -121,7 +125,19 @@ func (s *Session) sendCopy() {
 
 func (s *Session) copiesAreInVain() bool {
 	c, b := s.core, &s.validity.bypass
-	return b.vain >= vainCopies && c.now.Sub(b.copiedAt) < s.duration && c.connected && c.Door() == DoorWell && !s.isBehindOwnAppends()
+	return b.vain >= vainCopies && c.now.Sub(b.copiedAt) < s.duration && s.doorStillAnswers()
+}
+
+// mayAwaitAnswer reports whether the renewal is no later than a slow service makes likely, and the session has time for that.
+func (s *Session) mayAwaitAnswer() bool {
+	c, v := s.core, &s.validity
+	return c.now.Sub(v.bypass.copied[0].sentAt) < usualDelays*c.delay.is && s.Remaining() > v.hold*2/5 && s.doorStillAnswers()
+}
+
+// doorStillAnswers reports whether a renewal on the connection is likely to be only late.
+func (s *Session) doorStillAnswers() bool {
+	c := s.core
+	return c.connected && !s.isBehindOwnAppends() && (c.Door() == DoorWell || c.Overloaded() && c.now.Sub(c.watch.heardAt) < s.duration/3)
 }
 
 // noteAnswerTo takes the time at which a renewal or a copy was sent that has just been confirmed.
