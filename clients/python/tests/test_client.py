@@ -259,6 +259,17 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
                 await lease.append(b"late")
         await releasing
 
+    async def test_an_append_that_is_cancelled_before_its_task_has_run_is_stored(self) -> None:
+        lease = await self.client.acquire("never begun")
+        for room in True, False:
+            if not room:
+                await lease.send(*[bytes(1 << 20)] * 4)
+            with self.assertRaises(TimeoutError):
+                await asyncio.wait_for(lease.append(b"a"), 0)
+            self.assertEqual(await lease.flush(), 2 if room else 7)
+        from_a_thread = await asyncio.to_thread(lease.append, b"b")
+        self.assertEqual(await asyncio.create_task(from_a_thread), 7)
+
     async def test_another_thread_may_ask_whether_a_lease_is_held(self) -> None:
         asking, overtaken = threading.Event(), threading.Event()
 

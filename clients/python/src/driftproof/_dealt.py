@@ -1,8 +1,9 @@
 """What a pool with partitions and a consumer group deal: blocks and shares. Each has one lease under it."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Coroutine
 from contextlib import AbstractAsyncContextManager
 from types import EllipsisType
+from typing import Any
 
 from . import _reads
 from ._doors import Doors
@@ -84,9 +85,9 @@ class Block(_Dealt):
         events = tuple([item[1] for item in items])
         return events, [item[0] for item in items], cursor, lease._check(events, cursor)
 
-    async def append(self, *items: tuple[int, bytes], cursor: bytes) -> None:
+    def append(self, *items: tuple[int, bytes], cursor: bytes) -> Coroutine[Any, Any, None]:
         """Send a batch, and return once it is durable. Cancelling it does not withdraw the batch: `flush` tells."""
-        await self._lease._append(*self._batch(items, cursor))
+        return self._lease._append(lambda: self._batch(items, cursor), lambda _: None)
 
     async def flush(self) -> int:
         """Wait for every batch so far. Return how many there are, or raise AppendError unless all are stored."""

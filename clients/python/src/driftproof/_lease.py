@@ -5,12 +5,12 @@ import bisect
 import contextlib
 import itertools
 from collections import deque
-from collections.abc import AsyncIterator, Callable
-from typing import TYPE_CHECKING, NamedTuple, Self
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
 
 from ._errors import AppendError, DriftproofError, InvalidError, NotStoredError, OutcomeUnknownError, ReleasedError
 from ._outbox import EVENT_COST, Outbox
-from ._tasks import Signal
+from ._tasks import Signal, Unwithdrawn
 from .v1 import driftproof_pb2 as pb
 
 if TYPE_CHECKING:
@@ -18,6 +18,9 @@ if TYPE_CHECKING:
     from ._session import Session
 
 MAX_EVENT_BYTES, MAX_APPEND_BYTES, MAX_APPEND_EVENTS, MAX_CURSOR_BYTES = 1 << 20, 4 << 20, 65536, 128
+
+T = TypeVar("T")
+Checked = tuple[tuple[bytes, ...], list[int] | None, bytes, int]  # the events, their shards, the cursor and the size
 
 
 class _Mark(NamedTuple):
@@ -157,8 +160,23 @@ class Lease:
         finally:
             self._leave_line(turn)
 
-    async def _append(self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
-        """Add a batch and flush. Once called, the batch is sent even if the caller is cancelled, or `flush` raises."""
+    def _append(self, batch: Callable[[], Checked], result: Callable[[int], T]) -> Coroutine[Any, Any, T]:
+        """Add a batch and flush. The batch is sent even if the caller is cancelled, or else `flush` raises."""
+
+        async def append() -> T:
+            return result(await self._begin_append(*batch())())
+
+        def begin_unheard() -> None:
+            self._append_refused |= self._let_go
+            with contextlib.suppress(AppendError):
+                self._begin_append(*batch())
+
+        return Unwithdrawn(append(), begin_unheard)
+
+    def _begin_append(
+        self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int
+    ) -> Callable[[], Awaitable[int]]:
+        """Add a batch, or put it in line. Return a function that waits for its outcome."""
         if self._let_go:  # before any wait, since no flush will report it
             raise self._not_taken(0)
         mark: _Mark | None = None
@@ -175,18 +193,24 @@ class Lease:
             with contextlib.suppress(AppendError):  # the caller may have left, and `flush` reports it
                 add()
 
-        if not self._may_add():
+        async def outcome() -> int:
+            if adding:
+                await asyncio.shield(adding)
+            if mark is None:
+                raise self._not_taken(0)
+            await self._await_outcome(mark.made, mark.made)
+            return mark.seq
+
+        adding = None
+        if self._may_add():
+            add()
+        else:
             turn = self._line_up()
             self._adds[turn] = add
             adding = asyncio.create_task(add_in_turn(turn))
             self._appending.add(adding)
             adding.add_done_callback(self._appending.discard)
-            await asyncio.shield(adding)
-            if mark is None:
-                raise self._not_taken(0)
-        seq, made = add()
-        await self._await_outcome(made, made)
-        return seq
+        return outcome
 
     def _add(self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
         if self._refusal:
@@ -226,12 +250,12 @@ class Lease:
     def _invalid(self, message: str) -> AppendError:
         return NotStoredError(self.shard, self.token, 0, InvalidError(message))
 
-    async def append(self, *events: bytes, cursor: bytes = b"") -> int:
+    def append(self, *events: bytes, cursor: bytes = b"") -> Coroutine[Any, Any, int]:
         """Send the events, and return the first one's number once they are durable.
 
         It waits out failovers and suspensions. Cancelling it does not withdraw the append: `flush` tells its outcome.
         """
-        return await self._append(events, None, cursor, self._check(events, cursor))
+        return self._append(lambda: (events, None, cursor, self._check(events, cursor)), int)
 
     async def flush(self) -> int:
         """Wait for every append made so far. Return the next number, or raise AppendError unless all are stored.

@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Coroutine
-from typing import Any
+from collections.abc import Callable, Coroutine, Generator
+from typing import Any, TypeVar
 
 log = logging.getLogger("driftproof")
 _SLICE = 0.002
+
+T = TypeVar("T")
 
 
 def now() -> float:
@@ -34,6 +36,31 @@ class Tasks:
     async def wait(self) -> None:
         while self._running:
             await asyncio.wait(self._running)
+
+
+class Unwithdrawn(Coroutine[Any, Any, T]):
+    """A coroutine that calls `instead` if its task is cancelled before its first step, as by `wait_for(..., 0)`."""
+
+    def __init__(self, work: Coroutine[Any, Any, T], instead: Callable[[], None]) -> None:
+        self._work = work
+        self._instead: Callable[[], None] | None = instead
+
+    def __await__(self) -> Generator[Any, None, T]:
+        self._instead = None
+        return self._work.__await__()
+
+    def send(self, value: Any, /) -> Any:
+        self._instead = None
+        return self._work.send(value)
+
+    def throw(self, error: Any, /, *details: Any) -> Any:  # type: ignore[override,unused-ignore]
+        instead, self._instead = self._instead, None
+        if instead and (error is asyncio.CancelledError or isinstance(error, asyncio.CancelledError)):
+            instead()
+        return self._work.throw(error, *details)
+
+    def close(self) -> None:
+        self._work.close()
 
 
 class Signal:
