@@ -9,7 +9,7 @@ A gateway that was alive but 25 ms away kept its clients, and so set the fleet's
 | Who decides | For | Against | |
 | --- | --- | --- | --- |
 | Each client, by trying another door when its own is slower than usual | Sees the whole path | When everything is slow, every client makes a handshake. That is how [the collapse](delay-creates-no-work.md) begins | No |
-| Each client, by racing a datagram through another door | No handshake | Only Go has datagrams, and renewals linger for 20 ms | No |
+| Each client, by racing a datagram through another door | No handshake | Only Go has datagrams, and renewals linger for 20 ms | [Later, for long delays](bugs/client-stays-at-a-door-that-is-slow-only-towards-it.md) |
 | **The leader, by comparing the doors' round trips** | Doors probe it ten times a second anyway. When all are slow none stands out. One rule serves three clients | Blind to a delay between only the clients and a door | **Built** |
 
 A slow door stays listed, and only tells its own clients to leave. Dropping it from the list would move released clients too, but all within 3 s. It would also count as new when it recovered,

@@ -39,6 +39,7 @@ const (
 	CutOff   Reason = "the door is cut off from the leader"
 	Unlisted Reason = "the door is not one that clients should use"
 	Slow     Reason = "the door is much slower than the others"
+	Late     Reason = "the door answers this client much later than another"
 	Uneven   Reason = "another door needs its share of the clients"
 )
 
@@ -200,7 +201,7 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 	case CutOff:
 		// Most often the whole service is down. A fleet must not then keep it busy with handshakes.
 		s.needLeader, s.slow, s.longestGap, jitter = true, true, outageGap, 100*time.Millisecond
-	case Unlisted, Slow, Uneven:
+	case Unlisted, Slow, Late, Uneven:
 		// The client's door works, so each other gets time to answer, and the gate stays open in case the client has to
 		// leave in a hurry.
 		s.needLeader, s.needListed, s.slow, s.gap, s.longestGap = true, true, true, 2*outageGap, time.Minute
@@ -255,6 +256,8 @@ func (f *Finder) alternatives(from string, why Reason) []string {
 	switch {
 	case why == Uneven:
 		return []string{f.drawn}
+	case why == Late:
+		return slices.DeleteFunc(addrs, func(addr string) bool { return addr == from || len(f.doors) > 0 && !slices.Contains(f.doors, addr) })
 	case (why == Unlisted || why == Slow) && len(f.doors) > 0:
 		return slices.DeleteFunc(addrs, func(addr string) bool { return !slices.Contains(f.doors, addr) })
 	}

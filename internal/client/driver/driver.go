@@ -5,6 +5,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -205,6 +206,8 @@ func (d *Driver) reasonToMove() dial.Reason {
 		return dial.Silent
 	case d.Core.Door() == holder.DoorCutOff:
 		return dial.CutOff
+	case d.Core.DoorIsLate():
+		return cmp.Or(d.connection.leave, dial.Late)
 	}
 	return d.connection.leave
 }

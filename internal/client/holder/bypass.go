@@ -68,6 +68,9 @@ func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response
 		if s.noteAnswerTo(b.copiedAt); b.tries == 1 && c.now.Sub(b.copiedAt) < quickWithin {
 			c.delay.late.quickAt = c.now
 		}
+		if c.now.Sub(copied[i].sentAt) < quickWithin {
+			c.scout.quickFor = copied[i].sentAt
+		}
 		s.confirm(copied[i], response.GetUpdate())
 	case err.GetCode() != pb.Code_CODE_UNAVAILABLE && isFinal(err):
 		s.end(err)

@@ -99,6 +99,7 @@ type Core struct {
 	watch    watch
 	delay    delay
 	haste    haste
+	scout    scout
 	// sendDetour is nil until the host gives one.
 	sendDetour func(*pb.RenewRequest)
 }
@@ -178,7 +179,7 @@ func (c *Core) Connected() {
 	}
 	c.connected, c.haste.moved = true, c.haste.sessions > 0
 	c.watch.progressAt = c.now
-	c.window.pacing = pacing{}
+	c.window.pacing, c.scout = pacing{}, scout{dueAt: c.scout.dueAt}
 	c.stop(&c.window.nextPacket)
 	for _, f := range c.window.flows {
 		f.newDoor()

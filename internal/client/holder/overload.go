@@ -39,6 +39,6 @@ func (l *lateness) note(took time.Duration, now clock.Instant) {
 // would then only add handshakes to the load, and if the door does fail, datagrams keep the sessions until this ends.
 func (c *Core) Overloaded() bool {
 	l := &c.delay.late
-	return c.connected && c.now < l.lastingUntil && l.datagramsPass && c.now.Sub(c.watch.heardAt) < lateFor &&
+	return c.connected && c.now < l.lastingUntil && l.datagramsPass && c.now.Sub(c.watch.heardAt) < lateFor && !c.DoorIsLate() &&
 		(l.quickAt == 0 || c.now.Sub(l.quickAt) >= lateFor/3)
 }

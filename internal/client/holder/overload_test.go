@@ -58,5 +58,5 @@ func TestARenewalThatIsAsLateAsUsualIsNotCopied(t *testing.T) {
 	h := newBypassHarness(t)
 	h.serveLate(testLease, late, late/4)
 	copies := h.serveLate(6*testLease, late, late/4)
-	h.want("hardly a copy, and no suspension", copies <= 2 && h.count(Suspended) == 0, copies)
+	h.want("only the scouts are sent, and there is no suspension", copies <= 3 && h.count(Suspended) == 0, copies)
 }

@@ -91,6 +91,7 @@ func (s *Session) renew() {
 		ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
 	if s.mayBypass() {
 		s.copyIfLate(r, request, late)
+		s.scoutWith(request)
 	}
 	if blocked {
 		return
@@ -120,6 +121,7 @@ func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
 	v.bypass.connectedAt, c.watch.leaderless = c.now, false
 	c.delay.answered(r.sentAt, c.now)
 	s.noteAnswerTo(r.sentAt)
+	s.endRace(r)
 	c.window.pacing.noteTrip(c.now.Sub(r.sentAt))
 	for len(v.unanswered) > 0 && v.unanswered[0].number <= r.number {
 		c.Cancel(v.unanswered[0].call)
