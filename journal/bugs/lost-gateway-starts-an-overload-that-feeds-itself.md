@@ -37,7 +37,7 @@ Three changes in the doors did more, and they also help released clients:
 - A door with over 500 clients tells them that it is slow only once that has lasted for a quarter of the time over which they would leave, less 250 ms.
 - While its beats come late, handshakes get a quarter of the cores that the process has by then.
 
-With 12,000 and 14,000 workers the rate then never fell under half after the first 10 s, and calm returned within 30 s. Before, it fell to nothing with 14,000.
+With 14,000 workers the rate then never fell under half after the first 10 s, and calm returned within 30 s, in one run. Before, it fell to nothing.
 Giving handshakes only a sixteenth was worse: the lost gateway's clients needed 15 s to find a door, and kept dialling meanwhile. Having clients remember
 a delay for longer was not kept, since they would leave a failed door later.
 
@@ -49,7 +49,7 @@ A deeper overload still fed itself, when other programs took much of the CPU of 
 
 Stopping only the vigil did not help, since the searches alone kept the workers busy.
 
-**Recovery from the deeper overload is still slow.** With three busy programs on each core for 12 s, the handshakes now die down, but the rate was under half for another 20 s. With six, the changes were tried only without the first, and nothing recovered within 30 s. Clients without UDP, and released ones, search as before.
+**Recovery can still be too slow.** With all changes and 12,000 workers, on a shared machine, the trial passed in two runs of four. In the others the full rate came back too, but a dead worker's shard took 22 and 29 s to move, and in one the rate was under half for 10 s. The lost gateway's clients get a door too slowly, and their datagrams load the nodes meanwhile. With three busy programs on each core for 12 s, the handshakes now die down, but the rate was under half for another 20 s. With six, the changes were tried only without the first, and nothing recovered within 30 s. Clients without UDP, and released ones, search as before.
 
 ## Cost
 

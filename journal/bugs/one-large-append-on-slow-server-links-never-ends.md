@@ -33,6 +33,9 @@ Three such appends now take about 40 s at 10 Mbit/s. One takes 43 s at 2 Mbit/s.
 
 A first attempt kept the limit of 3 s between pieces. At 2 Mbit/s TCP held single stripes back for longer, and leaders still stepped down.
 
+**At 1 Mbit/s it is still open.** The entry then crowds out the heartbeats themselves, and each election starts it again. Pacing the bulk
+connection by the heartbeats' delay has not been tried.
+
 ## Cost
 
 A leader whose link fails in the middle of a large entry steps down after 13 s, not 3 s. One whose link is only slow keeps the
@@ -43,4 +46,5 @@ probed with large entries needs one more round trip.
 
 `TestAnEntryThatIsStillArrivingIsNeitherGivenUpNorRepeated`, `TestALargeEntryIsNotSentWithEachProbe`,
 `TestALeaderGivesWayIfItsEntryAlwaysStartsAgain` and `TestASupplyThatIsArrivingIsNotAskedForAgain` in
-`internal/authority/consensus`, and `TestAClientIsToldOfAnEntryThatIsOnItsWay` in `internal/door`.
+`internal/authority/consensus`, and `TestAClientIsToldOfAnEntryThatIsOnItsWay` in `internal/door`. The expected failure
+`overload/one-large-append-on-slow-server-links-never-ends` shows what is left.
