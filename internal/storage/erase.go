@@ -45,6 +45,8 @@ type erasure struct {
 	leftAt        uint64
 	// disowned says that nothing can rely on the node's files any more, since it has taken no update in this incarnation. It needs that lock.
 	disowned bool
+	// readElsewhere has the members' runs that the node has found sound so far. Only removeLeft uses it.
+	readElsewhere catalog.Runs
 	// strays need s.archiver.working.
 	strays []run.Info
 

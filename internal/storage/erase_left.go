@@ -78,15 +78,65 @@ func (s *set) checkMembersHold(state *pb.SetState) error {
 		return nil
 	}
 	for _, members := range [][]*pb.SetMember{state.GetMembers(), state.GetNext()} {
-		whole := 0
+		var whole []heldBy
 		for _, m := range members {
 			theirs, _, err := s.ask(s.ctx, remote.Peer(m), &pb.ListRuns{After: catalog.Origin, Through: state.GetSealed()})
 			if err == nil && theirs.Runs.Reach(catalog.Origin) >= state.GetSealed() {
-				if whole++; 2*whole > len(members) {
-					return nil
+				if whole = append(whole, heldBy{remote.Peer(m), theirs.Runs}); 2*len(whole) > len(members) {
+					return s.checkOtherCopies(whole)
 				}
 			}
 		}
 	}
 	return fmt.Errorf("it has left set %d, and may have the only copy of events that most of the set's nodes do not show", s.id)
+}
+
+// heldBy is what a member has listed.
+type heldBy struct {
+	member *pb.Member
+	runs   catalog.Runs
+}
+
+// checkOtherCopies fails unless this node has read a sound copy of all that its own runs cover, at a member or in the archive.
+// A listed run may be damaged on every member, and an index may have lost its object.
+func (s *set) checkOtherCopies(members []heldBy) (err error) {
+	for _, own := range s.catalog.Runs() {
+		if own.Archived || own.Events == 0 {
+			continue
+		}
+		for _, m := range members {
+			if err = s.readCopies(m.member, m.runs.Overlap(own.After, own.Through)); err == nil {
+				break
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("it has left set %d, and may have the only copy of some events: %v", s.id, err) //nolint:errorlint // no run of its own is to blame
+		}
+	}
+	s.erasure.readElsewhere = nil
+	return nil
+}
+
+func (s *set) readCopies(member *pb.Member, runs catalog.Runs) (err error) {
+	j := job{set: s, ctx: s.ctx, from: member, progressed: func() {}}
+	for _, r := range runs {
+		var draft *catalog.Draft
+		switch {
+		case r.Events == 0 || slices.Contains(s.erasure.readElsewhere, r):
+			continue
+		case r.Archived && s.node.archive == nil:
+			err = errNoArchive
+		case r.Archived:
+			err = s.archiver.verifyObject(s.ctx, r.Info)
+		default:
+			if draft, err = j.download(r, func(d *catalog.Draft) error { return d.Verify(s.ctx) }); err == nil {
+				draft.Discard()
+			}
+		}
+		if err != nil {
+			return err
+		}
+		s.erasure.readElsewhere = append(s.erasure.readElsewhere, r)
+	}
+	return nil
 }

@@ -14,12 +14,12 @@ Such a node took it for granted that the members had all that was sealed. Empty 
 
 ## Fix
 
-It first asks the members for their runs. It deletes nothing until a majority of them, or of the next members, has every sealed run. An erasure waits meanwhile, and now gives that node's reason.
+It first asks the members for their runs. It deletes nothing until a majority of them, or of the next members, has every sealed run. A tester then showed that a listed run may be damaged on every member, or have lost its object. So the node also reads a sound copy of all that its own runs cover, from a member or from the archive. An erasure waits meanwhile, and now gives that node's reason.
 
 ## Cost
 
-One list of runs from each member, for each try.
+One list of runs from each member, for each try. Each node that has left reads the history that it holds once more over the network, and needs room for one run. It cannot join that set again until it is done.
 
 ## Test
 
-`TestANodeThatHasLeftASetKeepsItsRunsUntilMostMembersHaveThem` in `internal/storage`.
+`TestANodeThatHasLeftASetKeepsItsRunsUntilMostMembersHaveThem` and `TestANodeThatHasLeftASetKeepsItsRunsUntilItHasReadAnotherCopy` in `internal/storage`.
