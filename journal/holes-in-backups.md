@@ -47,28 +47,26 @@ The marks made the streams look whole to `accept-loss`, which an existing test c
 
 ## What is left
 
-- A stream whose slot moved, and which was appended to, between the shared cut and the node's question gets no mark, since another set may hold those numbers. `accept-loss` finds its hole.
-- A gap of one event in a rebuilt bundle is reported by reads and feeds, but `accept-loss` does not list it.
 - Nodes that had freed different amounts rebuild different bundles. One that mixes them may be unable to sort the window, and must copy it from the others.
+- A feed could pass a gap [in four more ways, which were fixed later](bugs/feed-passes-a-lost-trim.md). That page lists what is still open.
 - A span that is cut at a backup's index takes that index, so a restored group that had already read those events may be told that it missed them.
 
-A read of such a hole fails, and a restore counts each stream's events, so neither can pass one. A feed could in two of these cases.
+A read of such a hole fails, and a restore counts each stream's events, so neither can pass one.
 
 **A feed that changed nodes** took the gap's first bundles from a node that had freed the events, and the bundle with the mark from one that had freed nothing, and so has no mark.
 A test with pages of one bundle showed it every time. A mark in every bundle would need a number for each. Instead, a node now serves a window that has rebuilt bundles
 in the order of runs. A stream's events and its mark are then next to each other, and the position names the next number, so any node can go on from it.
-This does not cover a position whose stretch was fixed before the vouch and ends inside the gap, or a node that copied some rebuilt bundles from each of two such peers.
 
-**The stream that moved is not fixed.** Its slot must move after the shared cut, and it must be appended to in its new set before the old one has asked.
+**The stream that moved** got no mark at first. Its slot must move after the shared cut, and it must be appended to in its new set before the old one has asked.
 So the move is in the last window that the log kept, or in the second or two after the vouch, or the old set is down meanwhile.
 The server used to count every move of any slot against a stream that had ever moved, and now counts only its own. It also says when a stream's last append was in another set altogether.
 Otherwise, by our reading, a move that was itself lost could have had its old numbers marked here while another set held them. That has a test of the state's answer, but none on whole servers.
-These ways to close the case were reasoned, and none was built.
+These ways to close the case were reasoned, and the second was built.
 
 | Option | Why not |
 | --- | --- |
 | Mark the moved stream's gap anyway | The mark may cover events that another set holds. Reads, `accept-loss`, backups and retention all believe a mark, and two of them delete |
-| Have the server ask the other sets which numbers they hold | It is exact. But a set can say "not here" only once it has set its own lost run aside, so two sets would wait for each other |
+| **Have the server ask the other sets which numbers they hold** | Chosen later. We had feared that two sets would wait for each other, but only the numbers taken since the loss matter, and no lost run has those |
 | Refuse to move slots until every set has dealt with its lost runs | It forbids draining a dead set after a disaster, and misses a move that came before the vouch |
 | Stop the feed, by keeping back a bundle or a run until the loss is accepted | The node cannot tell whether there is a gap at all. Accepting would then delete live events of other streams, to report ones that had been trimmed on purpose |
-| Commit each gap to the state, and report it from the server | It would close every case, and replace the stand-ins. But the state could gain an entry for each stream, and a position cannot point into such a list. This is the one to build |
+| Commit each gap to the state, and report it from the server | It would close every case, and replace the stand-ins. But the state could gain an entry for each stream, and a position cannot point into such a list |

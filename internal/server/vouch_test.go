@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -60,6 +61,17 @@ func (c *historyCluster) saveLogs(dir string) {
 
 // loseTrims takes every log back to before two streams were written to again, trimmed, and had their space freed.
 func (c *historyCluster) loseTrims(sealed bool) (position []byte, ends map[string]driftproof.Seq) {
+	return c.loseTrimsOf(lostTrims{events: 100, sealed: sealed})
+}
+
+type lostTrims struct {
+	events driftproof.Seq // of each stream, in the log that is kept
+	sealed bool
+	// leaveDown has the storage nodes stay stopped.
+	leaveDown bool
+}
+
+func (c *historyCluster) loseTrimsOf(o lostTrims) (position []byte, ends map[string]driftproof.Seq) {
 	for page, err := range c.client.Feed(c.ctx, driftproof.FeedOptions{}) {
 		c.check(err)
 		position = page.Position
@@ -68,7 +80,7 @@ func (c *historyCluster) loseTrims(sealed bool) (position []byte, ends map[strin
 	ends, saved := map[string]driftproof.Seq{}, c.t.TempDir()
 	for _, l := range c.leases[:2] {
 		var batch [][]byte
-		for k := range driftproof.Seq(100) {
+		for k := range o.events {
 			batch = append(batch, scan(l.Shard(), l.Next()+k))
 		}
 		_, err := l.Append(nil, batch...)
@@ -78,7 +90,7 @@ func (c *historyCluster) loseTrims(sealed bool) (position []byte, ends map[strin
 	for _, l := range c.leases {
 		c.check(l.Release(c.ctx))
 	}
-	if sealed {
+	if o.sealed {
 		c.check(c.client.Admin().Erase(c.ctx))
 	}
 	c.saveLogs(saved)
@@ -110,7 +122,9 @@ func (c *historyCluster) loseTrims(sealed bool) (position []byte, ends map[strin
 	}
 	for _, n := range c.layout.Storage {
 		c.check(os.RemoveAll(filepath.Join(n.Dir, c.setDir, "bundles")))
-		c.start(n)
+		if !o.leaveDown {
+			c.start(n)
+		}
 	}
 	for _, n := range c.layout.Servers {
 		for _, dir := range []string{n.WitnessDir, filepath.Join(n.Dir, "log"), filepath.Join(n.Dir, "bundles")} {
@@ -183,4 +197,24 @@ func (c *historyCluster) wantMissed(position []byte, ends map[string]driftproof.
 	if !maps.Equal(missed, ends) {
 		c.t.Errorf("the feed was told of %v, not of %v", missed, ends)
 	}
+}
+
+// The streams go on in another set, under the numbers of the lost entries' events, before their old set has heard of the loss.
+func TestAFeedReportsALostTrimOfAStreamThatMoved(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.useStorageNodes()
+	position, ends := c.loseTrimsOf(lostTrims{events: 100, sealed: true, leaveDown: true})
+	c.check(c.client.Admin().ResumeSet(c.ctx, 0))
+	c.check(c.client.Admin().DrainSet(c.ctx, 1))
+	for shard, end := range ends {
+		l, err := c.client.Acquire(c.ctx, shard)
+		c.check(err)
+		_, err = l.Append(nil, scan(shard, end))
+		c.check(errors.Join(err, l.Release(c.ctx)))
+	}
+	for _, n := range c.layout.Storage {
+		c.start(n)
+	}
+	c.wantMissed(position, ends)
+	c.acceptLoss(ends)
 }

@@ -286,7 +286,7 @@ func TestABundleThatAPeerSendsAfterAnErasureIsNotStored(t *testing.T) {
 		must(t, <-stored)
 	}
 	peer.mu.Unlock()
-	if _, err := n.fetchNamed(t.Context(), name, wire.BundleSum(body), func(err error) { stored <- err }); err != nil {
+	if _, err := n.fetchBundle(t.Context(), &pb.Verdict{Name: name.AppendTo(nil), Sum: wire.BundleSum(body)}, func(err error) { stored <- err }); err != nil {
 		t.Fatal(err)
 	}
 	if err := <-stored; !errors.Is(err, bundlelog.ErrErased) {

@@ -101,29 +101,24 @@ func (s *set) loader(ctx context.Context) window.Loader {
 
 // fetchBundle copies a bundle from a peer, and hands it to the log, which calls stored.
 func (s *set) fetchBundle(ctx context.Context, v *pb.Verdict, stored func(error)) ([]byte, error) {
-	body, err := s.fetchNamed(ctx, nameOf(v), v.GetSum(), stored)
-	if err != nil {
-		if body, failed := s.fetchNamed(ctx, rebuiltName(v), bundlelog.AnySum, stored); failed == nil {
-			s.noteRebuilt(v)
-			return body, nil
-		}
-	}
-	return body, err
-}
-
-func (s *set) fetchNamed(ctx context.Context, name wire.BundleName, sum uint64, stored func(error)) ([]byte, error) {
 	body, err := blob.FromAny(ctx, s.watcher.peersUpFirst(), func(peer *pb.Member) ([]byte, error) {
-		var body bytes.Buffer
-		err := s.node.blobs.Fetch(ctx, peer, bundleBlob(s.id, name, sum), wire.MaxFrame, &body)
-		if err == nil && sum != bundlelog.AnySum && wire.BundleSum(body.Bytes()) != sum {
-			err = fmt.Errorf("node %d sent other bytes", peer.GetId())
-		}
-		return body.Bytes(), err
+		return s.downloadBundle(ctx, peer, nameOf(v), v.GetSum())
 	})
 	if err == nil {
-		s.log.Append(name, wire.BundleSum(body), body, stored)
+		return s.keepOriginal(ctx, v, body, stored)
+	} else if body, failed := s.copyRebuilt(ctx, v, stored); failed == nil {
+		return body, nil
 	}
-	return body, err
+	return nil, err
+}
+
+func (s *set) downloadBundle(ctx context.Context, peer *pb.Member, name wire.BundleName, sum uint64) ([]byte, error) {
+	var body bytes.Buffer
+	err := s.node.blobs.Fetch(ctx, peer, bundleBlob(s.id, name, sum), wire.MaxFrame, &body)
+	if err == nil && sum != bundlelog.AnySum && wire.BundleSum(body.Bytes()) != sum {
+		err = fmt.Errorf("node %d sent other bytes", peer.GetId())
+	}
+	return body.Bytes(), err
 }
 
 func (s *set) bundlesWritten() {

@@ -2,13 +2,16 @@ package storage
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/net/rpc"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -20,6 +23,23 @@ import (
 // goneToken marks an event that stands for a gap in a rebuilt bundle, and so in the run of that window. No grant has it.
 const goneToken wire.Token = 0
 
+// lostTrimAfter reports whether an event stands for some that lost entries trimmed. Its payload is a log index before all of those.
+func lostTrimAfter(e Event) (index uint64, ok bool) {
+	if e.Token != goneToken {
+		return 0, false
+	}
+	index, n := binary.Uvarint(e.Data)
+	return index, n > 0
+}
+
+// Tails are a server's answers to a node that is setting aside a run.
+type Tails struct {
+	// Of must take ids that do not exist.
+	Of func(wire.ShardID) StreamTail
+	// CutAtOthers ends each claim at the first of its numbers that another set holds. It is nil before ElsewhereSince.
+	CutAtOthers func(Claims) error
+}
+
 // StreamTail is where a stream stands in a server's state.
 type StreamTail struct {
 	Next wire.Seq
@@ -30,8 +50,10 @@ type StreamTail struct {
 // gaps is what is known of one stream whose trimmed spans reach past the last cut that both histories share.
 type gaps struct {
 	StreamTail
-	// expected is the next number that is not accounted for, and end is where the trimmed spans end.
-	expected, end wire.Seq
+	// trimmed has those spans, without the numbers that another set may hold.
+	trimmed []run.Span
+	// expected is the next number that is not accounted for.
+	expected wire.Seq
 	// after is the index of the last verdict that held some of the stream, or zero.
 	after uint64
 	// cutAt is where the trimmed spans end in the part of the run that is kept.
@@ -40,13 +62,13 @@ type gaps struct {
 
 // tailsQuestion is answered by the next call of TellTails from a server that has applied the index.
 type tailsQuestion struct {
-	index    uint64
-	streams  map[wire.ShardID]*gaps
-	answered chan bool
+	index, shared uint64
+	streams       map[wire.ShardID]*gaps
+	answered      chan bool
 }
 
 // TellTails implements Salvager.
-func (n *Node) TellTails(ctx context.Context, id wire.SetID, applied uint64, tail func(wire.ShardID) StreamTail) error {
+func (n *Node) TellTails(ctx context.Context, id wire.SetID, applied uint64, tails Tails) error {
 	s, err := n.set(id)
 	if err != nil {
 		return err
@@ -54,21 +76,62 @@ func (n *Node) TellTails(ctx context.Context, id wire.SetID, applied uint64, tai
 	select {
 	case q := <-s.tails:
 		for id, g := range q.streams {
-			g.StreamTail = tail(id)
+			g.StreamTail = tails.Of(id)
 		}
-		q.answered <- applied >= q.index && ctx.Err() == nil
+		q.answered <- applied >= q.index && ctx.Err() == nil && q.cutMoved(tails) == nil
 	default:
 	}
 	return nil
 }
 
+// cutMoved takes the numbers that other sets may hold out of the trimmed spans. It changes nothing if it fails.
+func (q *tailsQuestion) cutMoved(tails Tails) error {
+	var claims []run.Span
+	for _, id := range slices.Sorted(maps.Keys(q.streams)) {
+		if g := q.streams[id]; g.Moved > q.shared {
+			claims = append(claims, g.trimmed...)
+		}
+	}
+	for some := range slices.Chunk(claims, claimsAtOnce) {
+		if tails.CutAtOthers == nil {
+			break
+		} else if err := tails.CutAtOthers(Claims{q.shared, some}); err != nil {
+			return err
+		}
+	}
+	for _, span := range claims {
+		q.streams[span.Shard].trimmed = nil
+	}
+	for _, span := range claims {
+		if g := q.streams[span.Shard]; tails.CutAtOthers != nil && span.First < span.End {
+			g.trimmed = append(g.trimmed, span)
+		}
+	}
+	return nil
+}
+
 // TellTails implements Salvager.
-func (r *Remote) TellTails(ctx context.Context, id wire.SetID, applied uint64, tail func(wire.ShardID) StreamTail) error {
-	_, err := remoteSet{r, id, false}.call(ctx, typeTails, At{}, &pb.HistoryCall{Index: applied}, func(id wire.ShardID) row {
-		t := tail(id)
-		return row{uint64(t.Next), t.LastAppend, t.Moved}
-	}, nil)
-	return err
+func (r *Remote) TellTails(ctx context.Context, id wire.SetID, applied uint64, tails Tails) error {
+	args := &pb.HistoryCall{Set: uint32(id), Index: applied, Lead: tails.CutAtOthers != nil}
+	return r.do(ctx, rpc.Call{Type: typeTails, Request: wire.AppendMessage(nil, args), Frame: func(c *rpc.Conn, t wire.Type, body []byte) error {
+		if t == typeClaims && tails.CutAtOthers != nil {
+			return answerNode(c, body, tails.CutAtOthers)
+		} else if t != typeRows {
+			return garbledUnless(false)
+		}
+		return sendRows(c, body, func(id wire.ShardID) row {
+			tail := tails.Of(id)
+			return row{uint64(tail.Next), tail.LastAppend, tail.Moved}
+		})
+	}})
+}
+
+func (c *historyCall) tails() Tails {
+	tails := Tails{Of: c.table.tail}
+	if c.args.GetLead() {
+		tails.CutAtOthers = func(claims Claims) error { return askCaller(c.conn, claims) }
+	}
+	return tails
 }
 
 func (t *table) tail(id wire.ShardID) StreamTail {
@@ -83,8 +146,8 @@ func (s *set) known() uint64 {
 }
 
 // askTails returns once each stream has its tail, and the ledger has reached its last append.
-func (j job) askTails(streams map[wire.ShardID]*gaps) error {
-	q := &tailsQuestion{j.known(), streams, make(chan bool)}
+func (j job) askTails(shared uint64, streams map[wire.ShardID]*gaps) error {
+	q := &tailsQuestion{j.known(), shared, streams, make(chan bool)}
 	for answered := false; !answered; {
 		select {
 		case j.tails <- q:
@@ -105,6 +168,7 @@ func (j job) askTails(streams map[wire.ShardID]*gaps) error {
 
 // markGaps finds the events that a run has trimmed and the log still counts, after the shared cut or before it. It adds
 // a stand-in for each gap to the rebuilt bundles, and returns where each stream's trimmed spans end in the run's kept part.
+// It returns nil if the set has sealed so far past the cut that this node cannot tell, and can copy a peer's part instead.
 func (j job) markGaps(h *catalog.Handle, shared uint64, bundles rebuiltBundles) (cutAt func(wire.ShardID) wire.Seq, _ error) {
 	streams := map[wire.ShardID]*gaps{}
 	cutAt = func(id wire.ShardID) wire.Seq {
@@ -120,26 +184,42 @@ func (j job) markGaps(h *catalog.Handle, shared uint64, bundles rebuiltBundles) 
 			if streams[span.Shard] == nil {
 				streams[span.Shard] = &gaps{expected: span.First}
 			}
-			streams[span.Shard].end = span.End
+			streams[span.Shard].trimmed = append(streams[span.Shard].trimmed, span)
 		}
 	}
 	if spans.Err() != nil || len(streams) == 0 {
 		return cutAt, spans.Err()
 	}
-	if err := j.askTails(streams); err != nil {
+	if err := j.askTails(shared, streams); err != nil {
 		return nil, err
 	}
-	// If the set has sealed past the cut, its other nodes have the runs that count.
-	if windows := j.layout.Load().windows; windows[0].After <= shared {
-		f := gapFinder{shared: shared, streams: streams}
-		missing := f.follow(windows, bundles, j.load())
-		for _, id := range slices.Sorted(maps.Keys(streams)) {
-			if g := streams[id]; g.LastAppend < missing {
-				f.found(id, g.Next, true)
-			}
+	windows := j.layout.Load().windows
+	if windows[0].After > shared {
+		if held, err := j.peerHolds(h.Header().After, shared); held || err != nil {
+			return nil, err
+		}
+		return cutAt, nil
+	}
+	f := gapFinder{shared: shared, streams: streams}
+	missing := f.follow(windows, bundles, j.load())
+	for _, id := range slices.Sorted(maps.Keys(streams)) {
+		if g := streams[id]; g.LastAppend < missing {
+			f.found(id, g.Next, true)
 		}
 	}
 	return cutAt, j.ctx.Err()
+}
+
+// peerHolds reports whether another node has sound runs for a stretch of the log. It fails if only one that does not answer may have them.
+func (j job) peerHolds(after, through uint64) (held bool, failure error) {
+	for _, peer := range j.watcher.peersUpFirst() {
+		if view, _, err := j.ask(j.ctx, peer, &pb.ListRuns{After: after, Through: through}); err != nil {
+			failure = err
+		} else if view.Runs.Reach(after) >= through {
+			return true, nil
+		}
+	}
+	return false, failure
 }
 
 // gapFinder follows some streams through the verdicts after the shared cut.
@@ -185,14 +265,46 @@ func (f *gapFinder) holds(v *pb.Verdict, a *wire.Append) {
 // every feed that has yet to pass some of the gap meets it.
 func (f *gapFinder) found(id wire.ShardID, next wire.Seq, needsStandIn bool) {
 	g := f.streams[id]
-	if next = min(next, g.end); next <= g.expected || g.Moved > f.shared { // another set may hold those numbers
+	end := wire.Seq(0)
+	for _, span := range g.trimmed {
+		if span.First < next {
+			end = min(next, span.End)
+		}
+	}
+	if next = end; next <= g.expected {
 		return
 	}
 	if needsStandIn && f.latest != nil && f.latest.GetIndex() > g.after {
 		next--
-		f.latest.standIns = append(f.latest.standIns, streamEvent{id, Event{Seq: next, Token: goneToken}})
+		after := binary.AppendUvarint(nil, max(g.after, f.shared))
+		f.latest.standIns = append(f.latest.standIns, streamEvent{id, Event{Seq: next, Token: goneToken, Data: after}})
 	}
 	if g.after == 0 {
 		g.cutAt = next
 	}
+}
+
+// standInFinder lets a survey list a stand-in as a trimmed span. In a run's index it looks like an event, and a gap of one leaves no other trace.
+type standInFinder struct {
+	// reads says that the run's blocks can be read.
+	reads bool
+	last  run.Span
+}
+
+// appendSpan appends the cursor's span. A stand-in that follows an event of the same run stays a gap: a trim would delete that event.
+func (f *standInFinder) appendSpan(spans []run.Span, c run.Cursor) []run.Span {
+	span, last := c.Span(), f.last
+	if f.last = span; !f.reads || span.Trimmed || !last.Trimmed && last.Shard == span.Shard && last.End == span.First {
+		return append(spans, span)
+	}
+	events, err := c.Events()
+	if f.reads = err == nil; f.reads {
+		if _, ok := lostTrimAfter(events[0]); ok {
+			spans = append(spans, run.Span{Shard: span.Shard, First: span.First, End: span.First + 1, Trimmed: true})
+			if span.First++; span.First == span.End {
+				return spans
+			}
+		}
+	}
+	return append(spans, span)
 }

@@ -213,6 +213,7 @@ func (p *pager) inRunOrder(l *layout) error {
 		return err
 	}
 	defer ss.release()
+	ss.toStandIns = true
 	// One bundle is quicker to sort than a whole run is to pass through.
 	if w, _ := l.window(p.at.After); w != nil && p.at.Through == p.at.After+1 && len(w.Unindexed()) == 0 {
 		ss.list[0] = source{window: w}
@@ -274,7 +275,12 @@ func (p *pager) takeSpan(spans run.Cursor) error {
 		} else {
 			p.work += len(events)
 			for _, e := range events {
-				if uint64(e.Seq) >= p.at.Seq && p.at.After < e.Index && e.Index <= p.at.Through {
+				// A stand-in counts in every stretch that may have some of its gap, since the next node may have the rest, and no stand-in.
+				since := e.Index
+				if after, ok := lostTrimAfter(e); ok {
+					since = after + 1
+				}
+				if uint64(e.Seq) >= p.at.Seq && p.at.After < e.Index && since <= p.at.Through {
 					p.deliver(span.Shard, e)
 				}
 			}

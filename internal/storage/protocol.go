@@ -28,12 +28,15 @@ const (
 	typeExport                           // sends typeBytes, and typeRunEnd after each run
 	typeTidy                             // gives nothing
 	typeArchive                          // gives a pb.ArchiveChange, or nothing
-	typeTails                            // gives nothing
+	typeTails                            // gives nothing. With lead set, the caller answers typeClaims
 
 	typeRows   // the node sends pairs of a first id and a count, tableRows in all at most, and the caller answers with those rows
 	typeTrims  // repeated: shard, first, end and bytes of a stretch; or with a first of 0, a trim below end
 	typeBytes  // of a run
 	typeRunEnd // its name
+
+	typeClaims    // the node sends Claims, and the caller answers with their ends
+	typeCutAtHeld // is a call, which takes a set, an index, a digest and Claims, and gives 1 if the answer is whole, and their ends
 
 	// These calls came with version 4.
 	typeSurveyBundles // takes a set and some verdicts, and sends what typeSurvey does

@@ -82,25 +82,20 @@ func (j job) rebuildBundles(r catalog.Run, h *catalog.Handle) (rebuiltBundles, e
 	return lacking, spans.Err()
 }
 
-func (s *set) storeAllRebuilt(bundles rebuiltBundles) error {
-	for _, index := range slices.Sorted(maps.Keys(bundles)) {
-		var builder wire.BundleBuilder
-		b := bundles[index]
-		for left := slices.Concat(b.standIns, b.events); len(left) > 0; {
-			e, n := left[0], 1
-			if e.Token != goneToken {
-				addRebuilt(&builder, b.Verdict, e.shard, e.Event)
-			} else {
-				for n < len(left) && left[n].Token == goneToken && left[n].shard == e.shard && left[n].Seq == e.Seq+wire.Seq(n) {
-					n++
-				}
-				addGap(&builder, b.Verdict, e.shard, e.Seq, e.Seq+wire.Seq(n))
+func (b *rebuiltBundle) build() *wire.BundleBuilder {
+	builder := new(wire.BundleBuilder)
+	for left := slices.Concat(b.standIns, b.events); len(left) > 0; {
+		isMark := func(e streamEvent) bool { return e.Token == goneToken && len(e.Data) == 0 }
+		e, n := left[0], 1
+		if !isMark(e) {
+			addRebuilt(builder, b.Verdict, e.shard, e.Event)
+		} else {
+			for n < len(left) && isMark(left[n]) && left[n].shard == e.shard && left[n].Seq == e.Seq+wire.Seq(n) {
+				n++
 			}
-			left = left[n:]
+			addGap(builder, b.Verdict, e.shard, e.Seq, e.Seq+wire.Seq(n))
 		}
-		if err := s.storeRebuilt(b.Verdict, &builder); err != nil {
-			return err
-		}
+		left = left[n:]
 	}
-	return nil
+	return builder
 }

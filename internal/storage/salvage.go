@@ -31,8 +31,11 @@ type Salvager interface {
 	// With an Object, it writes a run that is lost in part again: see giveUp.
 	StandIn(ctx context.Context, set wire.SetID, lost Holding) error
 	// TellTails answers a node that is setting aside a run of a lost history, if it asks. Call it over and over.
-	// tail must take ids that do not exist, and be of a state that has applied at least the given index.
-	TellTails(ctx context.Context, set wire.SetID, applied uint64, tail func(wire.ShardID) StreamTail) error
+	// The answers must be of a state that has applied at least the given index.
+	TellTails(ctx context.Context, set wire.SetID, applied uint64, tails Tails) error
+	// CutAtHeld ends each claim at the first of its numbers that the node's own disk holds, and reports whether that has all of the set's
+	// history since the claims' index. It reads no run's events.
+	CutAtHeld(ctx context.Context, set wire.SetID, through At, c Claims) (whole bool, _ error)
 }
 
 // Holding is a run, or a verdict's bundle, with some of its streams' stretches.
@@ -80,12 +83,8 @@ const (
 // Survey implements Salvager.
 func (n *Node) Survey(ctx context.Context, id wire.SetID, through At, yield func(Holding)) error {
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
-		// Under load the ledger is always a little behind the asker. If it stays so, surveyable says that.
-		// After a vouch it may be of the history that was given up, whose runs have other events under the same numbers.
-		shared := func() bool { return through.Digest == 0 || s.hasPassed(through) }
-		_ = s.await(ctx, copyTimeout, func() bool { return s.known() >= through.Index && shared() })
-		if !shared() {
-			return unavailable(errors.New("it has not been given this leader's ledger"))
+		if err := s.awaitLedger(ctx, through); err != nil {
+			return err
 		}
 		return s.attempt(ctx, func(l *layout) error {
 			runs, err := s.surveyable(ctx, through.Index, yield)
@@ -109,6 +108,17 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through At, yield func
 			return err
 		})
 	})
+}
+
+// awaitLedger gives the ledger time to reach the asker's, which under load is always a little ahead. It does not fail if that is still so.
+// After a vouch it may be of the history that was given up, whose runs have other events under the same numbers.
+func (s *set) awaitLedger(ctx context.Context, through At) error {
+	shared := func() bool { return through.Digest == 0 || s.hasPassed(through) }
+	_ = s.await(ctx, copyTimeout, func() bool { return s.known() >= through.Index && shared() })
+	if !shared() {
+		return unavailable(errors.New("it has not been given this leader's ledger"))
+	}
+	return nil
 }
 
 // SurveyRuns implements Salvager.
@@ -215,9 +225,10 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	}
 	defer spans.Close()
 	if unsealed {
-		bundles, err := job{set: s, ctx: ctx, progressed: func() {}}.rebuildBundles(r, spans.handle)
+		j := job{set: s, ctx: ctx, progressed: func() {}}
+		bundles, err := j.rebuildBundles(r, spans.handle)
 		if err == nil {
-			err = s.storeAllRebuilt(bundles)
+			err = j.storeAllRebuilt(bundles)
 		}
 		if err != nil {
 			return err
@@ -240,6 +251,7 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	if inPart {
 		h.Object = ObjectFound
 	}
+	freed := standInFinder{reads: !damaged && !inPart && (!r.Archived || h.Object == ObjectFound)}
 	for spans.Next() && ctx.Err() == nil {
 		if (damaged || inPart) && !spans.Span().Trimmed {
 			if _, err := spans.Events(); err != nil && inPart && !isObjectDamage(err) {
@@ -249,7 +261,7 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 				continue
 			}
 		}
-		if h.Spans = append(h.Spans, spans.Span()); len(h.Spans) == spansAtOnce {
+		if h.Spans = freed.appendSpan(h.Spans, spans); len(h.Spans) >= spansAtOnce {
 			yield(h)
 			h.Spans = nil
 		}
@@ -281,7 +293,8 @@ func (s *set) surveyBundles(ctx context.Context, verdicts []*pb.Verdict, yield f
 		}
 		h := Holding{Extent: run.Extent{After: v.GetIndex() - 1, Through: v.GetIndex()}, Bundle: true}
 		for a := range u.Appends {
-			h.Spans = append(h.Spans, run.Span{Shard: a.Shard, First: a.Seq, End: a.Seq + wire.Seq(a.Count)})
+			freed := a.Token == goneToken && a.Size > a.Count // the other marks have no payload
+			h.Spans = append(h.Spans, run.Span{Shard: a.Shard, First: a.Seq, End: a.Seq + wire.Seq(a.Count), Trimmed: freed})
 		}
 		yield(h)
 	}
@@ -430,7 +443,5 @@ func passSkipped(b *wire.BundleBuilder, v *pb.Verdict) {
 }
 
 func (s *set) storeRebuilt(v *pb.Verdict, b *wire.BundleBuilder) error {
-	body, stored := b.AppendStored(nil), make(chan error, 1)
-	s.log.Append(rebuiltName(v), wire.BundleSum(body), body, func(err error) { stored <- err })
-	return <-stored
+	return s.storeRebuiltBody(v, b.AppendStored(nil))
 }

@@ -58,6 +58,9 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 	if t == typeSurvey || t == typeSurveyRuns || t == typeStandIn || t == typeSurveyBundles || t == typeStandInPart {
 		return nil, n.serveSalvage(ctx, c, t, request)
 	}
+	if t == typeCutAtHeld {
+		return n.serveCutAtHeld(ctx, request)
+	}
 	args := new(pb.HistoryCall)
 	if err := wire.ParseMessage(request, args); err != nil {
 		return nil, err
@@ -68,7 +71,7 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 		defer cancel(nil)
 		call.table = table{conn: c, cancel: cancel, parts: map[wire.ShardID]*[tableRows]row{}}
 		if t == typeTails {
-			return nil, n.TellTails(ctx, wire.SetID(args.GetSet()), args.GetIndex(), call.table.tail)
+			return nil, n.TellTails(ctx, wire.SetID(args.GetSet()), args.GetIndex(), call.tails())
 		}
 		err := call.long(ctx, t)
 		return call.result, cmp.Or(context.Cause(ctx), err)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
@@ -52,6 +54,8 @@ type set struct {
 
 	// tails takes the question of a job that sets aside a run.
 	tails chan *tailsQuestion
+	// copies is held by whoever stores a bundle that no door has sent: 1 for an original, and all of it for rebuilt ones.
+	copies *semaphore.Weighted
 
 	// borrowed says that no leader has added to the ledger. It needs mu.
 	borrowed bool
@@ -79,7 +83,7 @@ type layout struct {
 func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	logger := n.cfg.Logger.With("set", id)
 	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(), tails: make(chan *tailsQuestion),
-		problems: problems{logger: logger}}
+		copies: semaphore.NewWeighted(wholeLog), problems: problems{logger: logger}}
 	s.archiver.init(s)
 	s.resent.init(s)
 	s.follower.open(s.fs)

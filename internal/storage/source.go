@@ -88,6 +88,8 @@ type source struct {
 type sources struct {
 	list           []source
 	after, through uint64
+	// toStandIns has a window with rebuilt bundles hold all the later ones too.
+	toStandIns bool
 }
 
 // sources finds history that is visible, in runs where it can. It fails at a hole. The caller releases the result.
@@ -144,7 +146,11 @@ func (s *set) open(ctx context.Context, ss *sources, i int, shard wire.ShardID, 
 	if src := &ss.list[i]; src.window != nil {
 		if src.sorted == nil {
 			s.node.idle.Reset(keepSortMemory)
-			if src.sorted, err = src.window.Sort(ctx, ss.after, ss.through, 0, s.loader(ctx)); err != nil {
+			through := ss.through
+			if ss.toStandIns && src.window.rebuilt.Load() {
+				through = math.MaxUint64
+			}
+			if src.sorted, err = src.window.Sort(ctx, ss.after, through, 0, s.loader(ctx)); err != nil {
 				return run.Contents{}, err
 			}
 		}

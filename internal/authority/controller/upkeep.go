@@ -119,27 +119,3 @@ func (c *Controller) archive(ctx context.Context, s *RaftView, n *Node, set wire
 	c.sendLedgersTo(n, false)
 	return err == nil
 }
-
-// tellTails lets a node learn which of the events that lost entries trimmed are ones that the log still counts.
-func (c *Controller) tellTails(ctx context.Context, n *Node) {
-	clock.Every(ctx, c.cfg.Clock, UpkeepPause, func() {
-		c.eachSet(n, func(s *RaftView, set wire.SetID, _ bool) {
-			if applied, err := c.server.ViewAs(s, func(*state.Machine) error { return nil }); err == nil {
-				tail := func(id wire.ShardID) storage.StreamTail { return c.streamTail(set, id) }
-				_ = n.TellTails(ctx, set, applied, tail) // or else the node asks again
-			}
-		})
-	})
-}
-
-func (c *Controller) streamTail(set wire.SetID, id wire.ShardID) (tail storage.StreamTail) {
-	m, _ := c.server.RLock()
-	defer c.server.RUnlock()
-	if int(id) >= m.Shards() {
-		return tail
-	}
-	_, tail.Next = m.Bounds(id)
-	tail.LastAppend = m.LastAppend(id)
-	tail.Moved = m.LastOutside(id, set, tail.LastAppend)
-	return tail
-}
