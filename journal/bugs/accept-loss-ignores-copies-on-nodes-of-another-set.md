@@ -27,7 +27,8 @@ object, and with a run that was damaged on every member. The check now covers ea
 
 ## Cost
 
-If the stray files are of no use, the operator must move them away first.
+If the stray files are of no use, the operator must move them away first. The simulation's operator does so now,
+since seed 44 otherwise waits at the refusal.
 
 ## Test
 

@@ -77,9 +77,10 @@ func (w *world) acceptUnconfirmed(d dice) {
 		}
 	}
 	var loss driftproof.Loss
-	operator{w: w, p: w.observer, c: c, dice: d}.insist("accept the loss", func(ctx context.Context) (err error) {
+	o := operator{w: w, p: w.observer, c: c, dice: d}
+	o.insist("accept the loss", func(ctx context.Context) (err error) {
 		loss, err = c.Admin().AcceptLoss(ctx)
-		return err
+		return o.moveStraysAway(err)
 	}, driftproof.ErrRefused)
 	w.notef("lost with the logs: %v", loss.Lost)
 	for _, m := range loss.Lost {
