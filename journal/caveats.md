@@ -19,11 +19,12 @@ named here are in [bugs](bugs).
 | W20 | A killed backup or prune leaves erased events with no mark | killed-backup-keeps-erased-events-unmarked |
 | W24 | A revoked key gets stale reads from a server that was cut off | stale-read-serves-trimmed-events-and-revoked-keys |
 | W31 | Without UDP, a renewal waits behind appends | renewals-wait-behind-own-appends-without-udp |
+| W54 | A TypeScript lease is released at 64 MiB of sends that were not awaited | The bound is now 1 GiB, as [the limits](../docs/limits.md) say |
 
 ## Caveats that are known issues
 
-[The README](../README.md#known-issues) says what is left of W1, W2, W4, W7, W11, W16, W27, W34, W42, W46, W47, W48, W51
-and W54, and marks those for which a bug's file shows that no fix is possible.
+[The README](../README.md#known-issues) says what is left of W1, W2, W4, W7, W11, W16, W27, W34, W42, W46, W47, W48
+and W51, and marks those for which a bug's file shows that no fix is possible.
 
 ## Limits that cannot be avoided
 
