@@ -73,6 +73,17 @@ func TestASilentSenderGivesUpItsRoomToOneThatWaits(t *testing.T) {
 	})
 }
 
+func TestASenderThatFallsSilentAtOnceKeepsNoRoom(t *testing.T) {
+	r := newRig(t)
+	silent := r.greet()
+	conn := r.conns()[0]
+	defer must(r.door.frameRoom.take(t.Context(), conn.key.GetId(), maxArrivingPerKey-1<<20))()
+	must(silent.Write(wire.AppendFrame(nil, wire.TypeAppends, make([]byte, 600_000))[:100]))
+	r.until("the door waits for the rest", func() bool { return conn.dropAt.Load() > helloBeats })
+	go r.greet().append(1, 600_000)
+	r.until("the other's append is read", func() bool { return len(r.servers[0].Bundles) > 0 })
+}
+
 func TestSlowSendersLeaveRoomForAQuickOneOfTheirKey(t *testing.T) {
 	r := newRig(t)
 	const size = 8 << 20 // the room that each takes

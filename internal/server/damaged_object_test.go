@@ -1,12 +1,14 @@
 package server_test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
@@ -25,8 +27,31 @@ func TestAnObjectThatIsCutShortCostsOnlyTheStreamsAtItsEnd(t *testing.T) {
 	loseOneStream(t, func(object []byte) []byte { return object[:len(object)-20<<10] })
 }
 
+// readOrNot runs a test twice, since a node treats damage that a reader has met apart from that which only a survey finds.
+func readOrNot(t *testing.T, test func(t *testing.T, read bool)) {
+	t.Parallel()
+	t.Run("read", func(t *testing.T) { test(t, true) })
+	t.Run("unread", func(t *testing.T) { test(t, false) })
+}
+
+// meetDamage reads the stream "harmed" until that fails.
+func (c *historyCluster) meetDamage(from driftproof.Seq) {
+	reading, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	for _, err := range c.client.Read(reading, "harmed", driftproof.ReadOptions{From: from}) {
+		if err != nil {
+			return
+		}
+	}
+	c.t.Fatal("a read passed the damage")
+}
+
 // loseOneStream requires that damage near the end of an object costs the last stream, and no other.
 func loseOneStream(t *testing.T, damage func(object []byte) []byte) {
+	readOrNot(t, func(t *testing.T, read bool) { loseLastStream(t, damage, read) })
+}
+
+func loseLastStream(t *testing.T, damage func(object []byte) []byte, read bool) {
 	dir := t.TempDir()
 	bucket, err := archive.OpenBucket(dir, "test")
 	if err != nil {
@@ -56,8 +81,11 @@ func loseOneStream(t *testing.T, damage func(object []byte) []byte) {
 		c.start(n)
 	}
 	c.until("the loss is accepted", func() bool {
+		if read {
+			c.meetDamage(1)
+		}
 		loss, err := c.client.Admin().AcceptLoss(c.ctx)
-		if err == nil && loss.Streams != 1 { // though no reader has met the damage
+		if err == nil && loss.Streams != 1 {
 			t.Fatalf("the loss is %+v", loss)
 		}
 		return err == nil

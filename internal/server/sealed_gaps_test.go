@@ -138,6 +138,10 @@ func TestALostRunCostsItsStreamsNoEarlierEvent(t *testing.T) {
 }
 
 func TestABlockThatIsDamagedEverywhereCostsItsStreamNoEarlierEvent(t *testing.T) {
+	readOrNot(t, loseOneBlock)
+}
+
+func loseOneBlock(t *testing.T, read bool) {
 	c := unmergedSet(t)
 	harmed, err := c.client.Acquire(c.ctx, "harmed") // whose id is the highest, so its events end the run's blocks
 	c.check(err)
@@ -155,8 +159,11 @@ func TestABlockThatIsDamagedEverywhereCostsItsStreamNoEarlierEvent(t *testing.T)
 		file[100] ^= 1
 		c.check(os.WriteFile(c.files(n, name)[0], file, 0o600))
 	})
+	if read {
+		c.meetDamage(2)
+	}
 	if loss := c.findLoss(); loss.Streams != 1 {
-		t.Fatalf("before a reader has met the damage, the loss is %+v", loss)
+		t.Fatalf("the loss is %+v", loss)
 	}
 	ends := c.acceptGaps()
 	if events, after := c.readUpToGap("harmed", driftproof.ReadOptions{}); events != 1 || after != 3 || ends["harmed"] != 3 || len(ends) != 1 {

@@ -73,7 +73,8 @@ func testArchiving(t *testing.T, bucket archive.Bucket) {
 		}
 		objects, err := bucket.List(t.Context())
 		must(t, err)
-		objects = slices.DeleteFunc(objects, func(name string) bool { return strings.HasPrefix(name, leader.archiver.markerName()) })
+		marker := leader.archiver.markerHalves(leader.archiver.marker.number.Load())
+		objects = slices.DeleteFunc(objects, func(name string) bool { return slices.Contains(marker, name) })
 		for _, n := range nodes {
 			if got := n.countRuns(isArchived); got == 0 || got != len(objects) || got != len(r.runs) || n.countRuns(isDue) > 0 {
 				t.Fatalf("a node has %v, the ledger %v and the bucket %v", n.catalog.Runs(), r.runs, objects)
@@ -265,7 +266,7 @@ func TestASupersededObjectOutlivesItsReaders(t *testing.T) {
 	h.grow(100)
 	leader.settle()
 	must(t, leader.tryArchive(r, true))
-	if len(objects.Files()) != len(r.runs) {
+	if _, superseded := splitArchived(r.runs); len(superseded) > 0 || len(objects.Files()) != len(r.runs) {
 		t.Errorf("the bucket has %v for the runs %v", objects.Files(), r.runs)
 	}
 }

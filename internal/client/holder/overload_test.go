@@ -59,4 +59,10 @@ func TestARenewalThatIsAsLateAsUsualIsNotCopied(t *testing.T) {
 	h.serveLate(testLease, late, late/4)
 	copies := h.serveLate(6*testLease, late, late/4)
 	h.want("only the scouts are sent, and there is no suspension", copies <= 3 && h.count(Suspended) == 0, copies)
+
+	h = newBypassHarness(t)
+	h.core.scout.dueAt = h.core.now.Add(time.Hour)
+	h.serveLate(testLease, late, late/4)
+	copies = h.serveLate(6*testLease, late, late/4)
+	h.want("without scouts there is hardly a copy, and no suspension", copies <= 2 && h.count(Suspended) == 0, copies)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // askStatus gives up after a while. A healthy answer must rest on what each node said after the question.
@@ -143,7 +144,8 @@ func (c *cluster) vouchIfAsked(ctx context.Context, client *driftproof.Client, s
 	}
 	var named []*node
 	c.w.locked(func() {
-		if servers := c.servers(); 2*len(slices.DeleteFunc(slices.Clone(c.harmed), (*node).isStorage)) < len(servers) && !slices.ContainsFunc(servers, isDown) {
+		servers, harmed := c.servers(), slices.DeleteFunc(slices.Clone(c.harmed), (*node).isStorage)
+		if 2*len(harmed) < len(servers) && !slices.ContainsFunc(servers, isDown) && slices.ContainsFunc(servers, (*node).lacksOnlyItsWitness) {
 			named = slices.DeleteFunc(servers, func(n *node) bool { return !n.isHarmed() || fmt.Sprint(n.id) != found[1] })
 		}
 	})
@@ -152,6 +154,12 @@ func (c *cluster) vouchIfAsked(ctx context.Context, client *driftproof.Client, s
 	for _, n := range named {
 		c.w.notef("as the status asks, vouch for %v: %v", n, client.Admin().Vouch(ctx, n.id))
 	}
+}
+
+// lacksOnlyItsWitness looks at the drives, so that a status which gives that reason falsely gets no vouch. It needs world.mu.
+func (n *node) lacksOnlyItsWitness() bool {
+	record, _ := disk.ReadFile(n.witness.Clone(), "witness") // one that cannot be read is gone
+	return !n.isHarmed() && (len(record) == 0 || record[0] == 0)
 }
 
 // verify returns nil if every server has been compared with the others, and they agree.
