@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/driftproof/driftproof"
@@ -65,4 +67,36 @@ func loseAfterACancelledRemoval(t *testing.T, lose func(*historyCluster)) {
 	})
 	c.awaitHealth()
 	c.wantOnly("harmed", noise)
+}
+
+// A server that replays its log opens the set again.
+func TestALossIsAcceptedOnceTheCopiesOfACancelledRemovalAreMovedAway(t *testing.T) {
+	c := unmergedSet(t)
+	admin, servers := c.client.Admin(), c.layout.Servers
+	c.check(c.write(10))
+	c.addBackup(newBucket(t, t.TempDir())) // which seals
+	c.check(errors.Join(admin.ResumeSet(c.ctx, 0), admin.DrainSet(c.ctx, 1)))
+	c.stop(servers[2]) // so the removal cannot end
+	c.until("the removal begins", func() bool { return admin.RemoveSet(c.ctx, 1) == nil })
+	c.until("a server has the run", func() bool { return len(c.files(servers[0], "*-80e-*.run")) > 0 })
+	c.check(admin.CancelSetChange(c.ctx, 1))
+	c.start(servers[2])
+	c.loseFolders("runs", "bundles")
+	c.wantLossRefused("set remove 1 --into 0")
+
+	for _, n := range servers {
+		c.stop(n)
+	}
+	for _, n := range slices.Concat(servers, c.holders) {
+		if !slices.Contains(servers, n) {
+			c.stop(n)
+		}
+		c.check(os.RemoveAll(filepath.Join(n.Dir, c.setDir)))
+	}
+	for _, n := range slices.Concat(servers, c.holders) {
+		c.start(n)
+	}
+	if loss := c.findLoss(); loss.Streams != len(c.leases) {
+		t.Errorf("the loss is %+v", loss)
+	}
 }

@@ -118,7 +118,9 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 		s.state, s.chain.Sealed, s.chain.Cuts[state.GetSealed()] = state, state.GetSealed(), state.GetSealedDigest()
 	}
 	if current := s.node.current(s.chain.Known); changed || current != s.chain.Current {
-		s.chain.Current = current
+		if s.chain.Current = current; current {
+			s.onlyReplayed.Store(false)
+		}
 		s.publish()
 	}
 	if len(u.GetVerdicts()) > 0 {

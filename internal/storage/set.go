@@ -178,7 +178,7 @@ func (s *set) report() *pb.SetReport {
 	s.mu.Unlock()
 	l := s.layout.Load()
 	r.Runs, r.LogBytes, r.Problem = uint64(len(l.runs)), uint64(s.log.Bytes()), cmp.Or(s.problems.first(), s.behind(l))
-	r.MergeBacklog = uint32(s.mergeBacklog())
+	r.MergeBacklog, r.NoOwnFiles = uint32(s.mergeBacklog()), s.onlyReplayed.Load() || r.GetLogBytes() == 0 && len(s.catalog.Runs()) == 0
 	for _, in := range l.runs {
 		r.RunBytes, r.RunEvents = r.RunBytes+uint64(in.Bytes), r.RunEvents+in.Events
 		if in.Archived {

@@ -46,6 +46,8 @@ type work struct {
 	awaitsBundle atomic.Bool
 	// unlisted says that the set has dropped this node, which then copies no more and has no problem with it.
 	unlisted atomic.Bool
+	// onlyReplayed says that this process began the set's folder, and has had no current ledger for it.
+	onlyReplayed atomic.Bool
 	// starved says that less than logRoom is free, and copyingBytes is the size of the copies under way.
 	starved      atomic.Bool
 	copyingBytes atomic.Int64

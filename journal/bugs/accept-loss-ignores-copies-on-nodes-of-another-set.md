@@ -23,7 +23,10 @@ The new node of a `set replace` that a vouch has lost is in no list, so the clus
 operator can bring it back, by repeating the replacement.
 
 A first version looked only at sets with a missing run or bundle. An independent test of it got past that with a lost
-object, and with a run that was damaged on every member. The check now covers each set that has held a listed stream.
+object, and with a run that was damaged on every member. A second version covered each set that had held a listed stream.
+The simulation (seeds 9901245 and 9901292) showed that this refused for good: a server that replays its log opens the set
+again, even after its folder was moved away. So the check now covers the sets that have a loss, and passes over a node that
+has only what it copied during such a replay. Passing over empty folders alone was not enough, since a replay copies runs too.
 
 ## Cost
 

@@ -82,7 +82,7 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	}
 	plan := c.planLoss(ctx, found)
 	answer, trims := plan.describe(c.nameOf), new(pb.TrimMany)
-	if err := c.checkStrayCopies(ctx, found.lost, plan); err != nil {
+	if err := c.checkStrayCopies(ctx, found, plan); err != nil {
 		return nil, err
 	} else if err := c.checkRewrites(found, plan); err != nil {
 		return nil, err

@@ -2,8 +2,10 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -12,16 +14,8 @@ import (
 
 // checkStrayCopies refuses to give up a set's history while a node that the set does not list has files of it. A removal that
 // was cancelled, or that the log has lost, leaves such copies, and a survey cannot read them.
-func (c *Controller) checkStrayCopies(ctx context.Context, lost []lostPiece, plan *lossPlan) error {
-	harmed := map[wire.SetID]bool{}
-	for _, p := range lost {
-		harmed[p.set] = true
-	}
-	for id := range plan.streams {
-		for _, set := range c.holders(id) {
-			harmed[set] = true
-		}
-	}
+func (c *Controller) checkStrayCopies(ctx context.Context, surveyed *survey, plan *lossPlan) error {
+	harmed := c.harmedSets(surveyed, plan)
 	if len(harmed) == 0 {
 		return nil
 	}
@@ -29,16 +23,46 @@ func (c *Controller) checkStrayCopies(ctx context.Context, lost []lostPiece, pla
 	if err != nil {
 		return err
 	}
-	for _, v := range found.views {
-		if !harmed[v.ID] {
-			continue
-		}
-		for _, node := range slices.Sorted(maps.Keys(found.reports)) {
-			if own := sets.Listing(found.views, node); own != nil && found.reports[node].Of(v.ID) != nil && sets.Find(sets.Nodes(v), node) == nil {
-				return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because node %[1]d has files of set %[2]d, which may hold the lost events: "+
-					"run `driftproof set remove %[2]d --into %[3]d` to use them, or else stop that node and move its folder sets/%[2]d away", node, v.ID, own.Holder)
+	for _, node := range slices.Sorted(maps.Keys(found.reports)) {
+		var folders []string // all at once, since what a replay has copied passes for the node's own after a restart
+		var stray *sets.View
+		for i, v := range found.views {
+			if held := found.reports[node].Of(v.ID); harmed[v.ID] && held != nil && sets.Find(sets.Nodes(v), node) == nil {
+				if folders = append(folders, fmt.Sprint("sets/", v.ID)); stray == nil && !held.GetNoOwnFiles() {
+					stray = &found.views[i]
+				}
 			}
+		}
+		if own := sets.Listing(found.views, node); own != nil && stray != nil {
+			return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because node %d has files of set %d, which may hold the lost events: "+
+				"run `driftproof set remove %d --into %d` to use them, or else stop that node and move %s out of its folder",
+				node, stray.ID, stray.Holder, own.Holder, strings.Join(folders, " and "))
 		}
 	}
 	return nil
+}
+
+// harmedSets returns the sets that have lost a piece or an object, or have a damaged run. If there is none, events were freed for
+// a lost trim, and it returns every set that has held their streams.
+func (c *Controller) harmedSets(found *survey, plan *lossPlan) map[wire.SetID]bool {
+	harmed := map[wire.SetID]bool{}
+	for _, p := range found.lost {
+		harmed[p.set] = true
+	}
+	for damaged := range found.damage.listed {
+		harmed[damaged.set] = true
+	}
+	for _, src := range found.sources {
+		if len(found.sets[src.Set].objects.lost().Spans) > 0 {
+			harmed[src.Set] = true
+		}
+	}
+	if len(harmed) == 0 {
+		for id := range plan.streams {
+			for _, set := range c.holders(id) {
+				harmed[set] = true
+			}
+		}
+	}
+	return harmed
 }

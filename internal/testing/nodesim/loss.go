@@ -107,7 +107,7 @@ func (w *world) chooseLoss(d dice, n *node, dir string) (lost func(name string) 
 	}
 }
 
-var strayFolder = regexp.MustCompile(`node ([0-9]+) has files of set .* move its folder (sets/[0-9]+) away`)
+var strayFolder = regexp.MustCompile(`node ([0-9]+) has files of set .* move (sets/.*) out of its folder`)
 
 // moveStraysAway does as a refusal says, if that names the copies that a cancelled removal has left. It returns its argument.
 func (o operator) moveStraysAway(refusal error) error {
@@ -119,7 +119,7 @@ func (o operator) moveStraysAway(refusal error) error {
 		o.w.keepDown(true, named...)
 		o.w.locked(func() {
 			for _, name := range named[0].data.Files() {
-				if strings.HasPrefix(name, found[2]+"/") {
+				if slices.ContainsFunc(strings.Split(found[2], " and "), func(folder string) bool { return strings.HasPrefix(name, folder+"/") }) {
 					o.w.notef("%v loses %s: %v", named[0], name, named[0].data.Remove(name))
 				}
 			}
