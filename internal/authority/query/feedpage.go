@@ -147,14 +147,7 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 	if err := f.locate(req); err != nil {
 		return err
 	}
-	if f.limit = int(req.GetLimit()); share.Lease > 0 {
-		suspect, caution := f.at.Pace.suspect(share), f.at.Caution
-		f.limit = f.at.plan(share, f.nowMs, f.limit)
-		f.careful = caution.Pages > 0 || f.at.Caution != caution
-		f.pin, f.from = f.limit == 1 && (f.pin || suspect || f.careful), f.at
-	} else {
-		f.at.Pace = pace{}
-	}
+	f.setLimit(share, int(req.GetLimit()))
 	switch highest := f.at.highest(); {
 	case highest > f.index || int(f.at.Set) >= len(f.sources):
 		return f.notReached()
@@ -165,6 +158,18 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 		f.nodes.AwaitOwn(f.ctx, src)
 	}
 	return nil
+}
+
+// setLimit decides how many events the page may have, and whether it is pinned. Only a page of one event can be.
+func (f *feedPage) setLimit(share state.Share, limit int) {
+	if f.limit = limit; share.Lease > 0 {
+		suspect, caution := f.at.Pace.suspect(share), f.at.Caution
+		f.limit = f.at.plan(share, f.nowMs, f.limit)
+		f.careful = caution.Pages > 0 || f.at.Caution != caution
+		f.pin, f.from = f.limit == 1 && (f.pin || suspect || f.careful), f.at
+	} else {
+		f.at.Pace, f.pin = pace{}, false // the share may have had a lease when the request began to wait
+	}
 }
 
 // notReached answers a position that lies past the state. A position is only ever given for what is committed, so if the state is
