@@ -28,4 +28,4 @@ None yet.
 
 ## Test
 
-None yet.
+The expected failure `record/outage-that-is-over-keeps-the-next-window-from-being-saved` shows the loss.
