@@ -1,11 +1,16 @@
 package main
 
 import (
+	"bytes"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/driftproof/driftproof/internal/backup"
 )
 
 func TestStatusAndBackupsReportEventsThatALostTrimFreed(t *testing.T) {
@@ -43,9 +48,30 @@ func TestStatusAndBackupsReportEventsThatALostTrimFreed(t *testing.T) {
 	v.pipe("", "backup", file).exits(1, "kept/0", "accept-loss")
 	v.pipe("", "backup", "--to", repository).exits(1, "kept/0", "accept-loss")
 	v.pipe("", "backup", "-").exits(1, "kept/0", "accept-loss")
+	for _, n := range v.Servers {
+		data, err := postBackup(t, n.Door)
+		if _, incomplete := backup.Check(bytes.NewReader(data)); err == nil || incomplete == nil {
+			t.Errorf("POST /backup to %s gave %v, and checking its %d bytes gave %v", n.Name, err, len(data), incomplete)
+		}
+	}
 	v.pipe("", "set", "accept-loss", "--accept-risk").exits(0, "kept/0", "lost events: 1.")
 	v.healthy()
 	v.ok("backup", file)
 	v.ok("backup", "-")
 	v.ok("backup", "--to", repository)
+	v.check(must(backup.Open(t.Context(), bytes.NewReader(must(postBackup(t, v.Servers[0].Door))))).Whole())
+}
+
+// postBackup takes a backup as curl would, with no look at the trailers.
+func postBackup(t *testing.T, door string) ([]byte, error) {
+	resp, err := http.Post("http://"+door+backup.Path, "", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	data, err := io.ReadAll(resp.Body)
+	if resp.StatusCode != http.StatusOK {
+		t.Fatalf("%s: %s", resp.Status, data)
+	}
+	return data, err
 }

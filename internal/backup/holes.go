@@ -33,6 +33,26 @@ func (b *Backup) Whole() error {
 	return fmt.Errorf("the backup lacks events %d to %d of %q (streams that lack events: %d)", h.First, h.End-1, b.State.AppendName(nil, h.Shard), len(b.Holes))
 }
 
+// NoneLost fails if a new backup lacks events that the cluster has not trimmed. It calls firstsKept only if the runs are trimmed
+// further than the backup's state. That must give the first kept number of each stream in Freed, as of some instant during the call.
+func (b *Backup) NoneLost(firstsKept func() (map[string]wire.Seq, error)) error {
+	if err := b.Whole(); err != nil {
+		return fmt.Errorf("%w. See `driftproof set accept-loss`", err)
+	} else if len(b.Freed) == 0 {
+		return nil
+	}
+	firsts, err := firstsKept()
+	if err != nil {
+		return fmt.Errorf("asking whether the events that the backup lacks have been trimmed: %w", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(b.Freed)) {
+		if end := b.Freed[name]; end > firsts[name] {
+			return fmt.Errorf("events of %q below %d are on no disk. See `driftproof set accept-loss`", name, end)
+		}
+	}
+	return nil
+}
+
 // AcceptLoss trims each stream through its last hole, since a stream has no gaps.
 func (b *Backup) AcceptLoss() {
 	for _, h := range b.Holes {

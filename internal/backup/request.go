@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -14,12 +15,27 @@ import (
 )
 
 // A server's door gives out a backup in answer to a POST to Path, whose ReachParameter may hold a Reach. If it fails
-// after the first byte, the stream has no end record, and the trailer ErrorTrailer says why.
+// after the first byte, the stream lacks its checksum. A caller that gives CheckedParameter then finds the reason in the
+// trailer ErrorTrailer. Any other may not look there, so its answer is broken off.
 const (
-	Path           = "/backup"
-	ReachParameter = "after"
-	ErrorTrailer   = "Driftproof-Error"
+	Path             = "/backup"
+	ReachParameter   = "after"
+	CheckedParameter = "checked"
+	ErrorTrailer     = "Driftproof-Error"
 )
+
+// Request says which backup a caller wants.
+type Request struct {
+	Has Reach
+	// Checked says that the caller makes sure by itself that no event is missing. Otherwise the server does.
+	Checked bool
+}
+
+// ParseRequest reads the query of a POST to Path. Only the caller can check a backup of which it has a part already.
+func ParseRequest(query url.Values) (Request, error) {
+	has, err := ParseReach(query.Get(ReachParameter))
+	return Request{Has: has, Checked: query.Has(CheckedParameter) || len(has) > 0}, err
+}
 
 // Reach has, for each set, the log index through which the caller has its runs already. A full backup's is empty.
 type Reach []uint64
@@ -32,9 +48,9 @@ func (r Reach) Of(set wire.SetID) uint64 {
 	return r[set]
 }
 
-// Target returns the path and query that ask for the rest.
+// Target returns the path and query that ask for the rest, for a caller that checks what it gets.
 func (r Reach) Target() string {
-	target, separator := Path, "?"+ReachParameter+"="
+	target, separator := Path+"?"+CheckedParameter, "&"+ReachParameter+"="
 	for _, index := range r {
 		target, separator = target+separator+strconv.FormatUint(index, 10), ","
 	}

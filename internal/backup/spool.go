@@ -29,7 +29,7 @@ func (s *spool) Write(b []byte) (int, error) {
 		return len(b), nil
 	}
 	if err := s.spill(slices.Concat(s.memory, b)); err != nil {
-		return 0, fmt.Errorf("writing a temporary file in $TMPDIR: %w", err)
+		return 0, fmt.Errorf("writing a temporary file: %w", err)
 	}
 	return len(b), nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/door/web"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -169,20 +170,18 @@ func (a *app) checkRestorable(file io.ReaderAt, from string) error {
 
 // checkNoneLost fails if a new backup lacks events that the cluster has not trimmed.
 func (a *app) checkNoneLost(b *backup.Backup) error {
-	if err := b.Whole(); err != nil {
-		return fmt.Errorf("%w. See `driftproof set accept-loss`", err)
-	} else if len(b.Freed) == 0 {
-		return nil
-	}
-	return a.withClient(func(c *driftproof.Client) error {
-		for info, err := range c.Shards(a.ctx, "") {
-			if err != nil {
-				return fmt.Errorf("asking whether the events that the backup lacks have been trimmed: %w", err)
-			} else if end := driftproof.Seq(b.Freed[info.Shard]); end > info.First {
-				return fmt.Errorf("events of %q below %d are on no disk. See `driftproof set accept-loss`", info.Shard, end)
+	return b.NoneLost(func() (map[string]wire.Seq, error) {
+		firsts := map[string]wire.Seq{}
+		return firsts, a.withClient(func(c *driftproof.Client) error {
+			for info, err := range c.Shards(a.ctx, "") {
+				if err != nil {
+					return err
+				} else if _, freed := b.Freed[info.Shard]; freed {
+					firsts[info.Shard] = wire.Seq(info.First)
+				}
 			}
-		}
-		return nil
+			return nil
+		})
 	})
 }
 

@@ -16,7 +16,7 @@ Only a backup that could be read back was held against its state. Of a stream, t
 
 The command keeps the state and each run's index as they pass, and makes the same check as for a file. It writes the backup's checksum only after that, so a refused backup does not restore.
 
-A check on the nodes would also cover `POST /backup`. But a node cannot tell a lost trim from one that came after the backup's cut, and a server sees the runs only as bytes. So the caller of `POST /backup` still gets no check, though the status reports the loss.
+`POST /backup` [was fixed later](post-backup-hides-lost-events.md).
 
 ## Cost
 

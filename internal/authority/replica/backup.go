@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -31,6 +32,9 @@ const exportPatience, exportRounds = 5 * time.Second, 8
 // turnTimeout bounds the wait for another backup to end. Its caller may have dropped it just now, to ask for a later cut.
 const turnTimeout = 3 * time.Second
 
+// namesPerView streams are looked up at a time, since no entry is applied meanwhile.
+const namesPerView = 4096
+
 // taking is the backup that this server is taking. It is guarded by Replica.mu.
 type taking struct {
 	// mark tells its cut from those that other servers asked for, which may be older.
@@ -49,22 +53,49 @@ type taking struct {
 // Backup writes a backup to w. It has commit put a cut in the log, which checks the caller's key.
 // That entry follows every append that was confirmed before, and the backup ends exactly there.
 // It leaves out the runs that the caller has, and gives CODE_CONFLICT if those cannot be of this history.
-func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.Request) error, has backup.Reach, w io.Writer) error {
+func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.Request) error, want backup.Request, w io.Writer) error {
 	// Nothing ends a write to a caller who has stalled. With a pipe in between, the server can stop all the same.
 	from, to := io.Pipe()
 	defer context.AfterFunc(r.ctx, func() { _ = from.CloseWithError(r.unavailable("is stopping")) })()
 	var sending errgroup.Group
-	sending.Go(func() error {
-		_, err := io.CopyBuffer(w, from, make([]byte, 256<<10))
+	sending.Go(func() (err error) {
+		if want.Checked {
+			_, err = io.CopyBuffer(w, from, make([]byte, 256<<10))
+		} else {
+			_, err = backup.Relay(w, from, r.scratch, func(b *backup.Backup) error { return r.checkNoneLost(ctx, b) })
+		}
 		_ = from.CloseWithError(err)
 		return err
 	})
-	err := r.takeBackup(ctx, commit, has, to)
+	err := r.takeBackup(ctx, commit, want.Has, to)
 	_ = to.Close()
 	if err = cmp.Or(err, sending.Wait()); err == nil {
 		r.backups.Add(1)
 	}
 	return err
+}
+
+// checkNoneLost fails if a new backup lacks events that the cluster has not trimmed.
+func (r *Replica) checkNoneLost(ctx context.Context, b *backup.Backup) error {
+	return b.NoneLost(func() (map[string]wire.Seq, error) {
+		if err := r.barrier(ctx); err != nil {
+			return nil, err
+		}
+		firsts := map[string]wire.Seq{}
+		for names := range slices.Chunk(slices.Collect(maps.Keys(b.Freed)), namesPerView) {
+			if _, err := r.viewReplayed(func(m *state.Machine) error {
+				for _, name := range names {
+					if id, ok := m.Lookup(name); ok {
+						firsts[name], _ = m.Bounds(id)
+					}
+				}
+				return nil
+			}); err != nil {
+				return nil, err
+			}
+		}
+		return firsts, nil
+	})
 }
 
 func (r *Replica) takeBackup(ctx context.Context, commit func(context.Context, *pb.Request) error, has backup.Reach, w io.Writer) error {

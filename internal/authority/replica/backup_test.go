@@ -19,7 +19,7 @@ func (r *rig) backUp(w io.Writer) error {
 	return r.Backup(r.ctx, func(ctx context.Context, req *pb.Request) error {
 		_, err := r.door.Call(ctx, r.root, req)
 		return err
-	}, nil, w)
+	}, backup.Request{}, w)
 }
 
 func (h bentHistory) Export(ctx context.Context, after uint64, at storage.At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {

@@ -10,14 +10,14 @@ import (
 )
 
 // BackupFunc writes a backup of the cluster. It commits its commands through commit.
-type BackupFunc func(ctx context.Context, commit func(context.Context, *pb.Request) error, has backup.Reach, w io.Writer) error
+type BackupFunc func(ctx context.Context, commit func(context.Context, *pb.Request) error, want backup.Request, w io.Writer) error
 
 func (c Config) serveBackup(w http.ResponseWriter, r *http.Request) {
 	if c.Backup == nil {
 		http.Error(w, "a gateway holds no data: ask a server for the backup", http.StatusNotFound)
 		return
 	}
-	has, err := backup.ParseReach(r.URL.Query().Get(backup.ReachParameter))
+	want, err := backup.ParseRequest(r.URL.Query())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
@@ -28,14 +28,17 @@ func (c Config) serveBackup(w http.ResponseWriter, r *http.Request) {
 	err = c.Backup(r.Context(), func(ctx context.Context, req *pb.Request) error {
 		_, err := c.Door.Call(ctx, keyOf(ctx), req)
 		return err
-	}, has, out)
+	}, want, out)
 	logger := c.Logger.With("key", keyOf(r.Context()).GetName(), "to", r.RemoteAddr, "bytes", out.written)
 	switch code := pb.CodeOf(err); {
 	case err == nil:
 		logger.Info("sent a backup")
 		return
-	case out.written > 0:
+	case out.written > 0 && want.Checked:
 		w.Header().Set(backup.ErrorTrailer, err.Error())
+	case out.written > 0:
+		out.Flush()
+		out.breakOff()
 	case code == pb.Code_CODE_UNAUTHENTICATED || code == pb.Code_CODE_DENIED:
 		http.Error(w, err.Error(), http.StatusForbidden)
 	case code == pb.Code_CODE_CONFLICT:

@@ -40,11 +40,16 @@ func (w *timedWriter) limit(write func()) {
 	expired := make(chan struct{})
 	timer := w.clock.AfterFunc(stallLimit, func() {
 		defer close(expired)
-		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Unix(1, 0))
+		w.breakOff()
 	})
 	if write(); !timer.Stop() {
 		<-expired // the response must not be touched once its handler has returned
 	}
+}
+
+// breakOff fails every write from now on, so the client sees that the reply has no proper end.
+func (w *timedWriter) breakOff() {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Unix(1, 0))
 }
 
 // Unwrap is for http.ResponseController.

@@ -1,0 +1,17 @@
+package replica
+
+import "testing"
+
+func TestATemporaryFileLeavesTheDiskItsReserve(t *testing.T) {
+	r := startAlone(t)
+	f, got := must(r.scratch()), make([]byte, 5)
+	defer f.Close()
+	must(f.WriteAt([]byte("bytes"), 0))
+	if must(f.ReadAt(got, 0)); string(got) != "bytes" {
+		t.Errorf("it gave back %q", got)
+	}
+	r.low.Store(true)
+	if _, err := f.WriteAt([]byte("more"), 5); err == nil {
+		t.Error("it grew on a disk that is nearly full")
+	}
+}
