@@ -276,6 +276,8 @@ type Loss struct {
 	Trimmed        []Missed
 	// Absent has the storage nodes that were not asked, since they do not answer and are being replaced. Their disks may have the events.
 	Absent []uint64
+	// Missing counts the runs and bundles that stay missing or damaged until AcceptLoss. Reads may wait for them even if Streams is 0.
+	Missing int
 }
 
 // FindLoss says what AcceptLoss would give up, and gives nothing up. It fails with ErrRefused unless every node of every set answers,
@@ -295,7 +297,8 @@ func (a Admin) AcceptLoss(ctx context.Context) (Loss, error) {
 func (a Admin) loss(ctx context.Context, action pb.ChangeSetsRequest_Action) (Loss, error) {
 	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_ChangeSets{ChangeSets: &pb.ChangeSetsRequest{Action: action}}})
 	set := reply.GetSet()
-	loss := Loss{Streams: int(set.GetLostStreams()), TrimmedStreams: int(set.GetLostStreams() - set.GetUntrimmedStreams()), Absent: set.GetAbsentNodes()}
+	loss := Loss{Streams: int(set.GetLostStreams()), TrimmedStreams: int(set.GetLostStreams() - set.GetUntrimmedStreams()), Absent: set.GetAbsentNodes(),
+		Missing: int(set.GetMissing())}
 	for i, m := range set.GetLost() {
 		missed := Missed{Shard: m.GetShard(), Before: Seq(m.GetBefore())}
 		if loss.Lost = append(loss.Lost, missed); i < len(set.GetTrimmedBefore()) {

@@ -32,6 +32,9 @@ func (c acceptLossCmd) Run(a *app) error {
 			return err
 		} else if loss.Streams == 0 {
 			a.out.printf("No stream lacks an event that it should hold.\n")
+			if loss.Missing > 0 && !c.AcceptRisk {
+				a.out.printf("Runs and bundles that are missing or damaged: %d. Reads may wait until you give them up with --accept-risk.\n", loss.Missing)
+			}
 			return nil
 		}
 		rows := [][]any{{"SHARD", "WHOLE_FROM", "DELETES"}}

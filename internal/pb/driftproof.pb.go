@@ -4372,7 +4372,9 @@ type StorageSet struct {
 	// For each of `lost`, the number before which the stream is trimmed, or 0. An earlier release gives none, and trims each before its `before`.
 	TrimmedBefore []uint64 `protobuf:"varint,23,rep,packed,name=trimmed_before,json=trimmedBefore,proto3" json:"trimmed_before,omitempty"`
 	// The nodes that were not asked, since they do not answer and are being replaced.
-	AbsentNodes   []uint64 `protobuf:"varint,24,rep,packed,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
+	AbsentNodes []uint64 `protobuf:"varint,24,rep,packed,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
+	// How many runs and bundles stay missing or damaged until the loss is accepted, even if no stream has lost an event.
+	Missing       uint64 `protobuf:"varint,25,opt,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4482,6 +4484,13 @@ func (x *StorageSet) GetAbsentNodes() []uint64 {
 		return x.AbsentNodes
 	}
 	return nil
+}
+
+func (x *StorageSet) GetMissing() uint64 {
+	if x != nil {
+		return x.Missing
+	}
+	return 0
 }
 
 type ListSetsRequest struct {
@@ -5933,7 +5942,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x04 \x01(\x04R\rdiskFreeBytes\x12!\n" +
 	"\fsealed_bytes\x18\x05 \x01(\x04R\vsealedBytes\x12#\n" +
-	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\"\xfe\x02\n" +
+	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\"\x98\x03\n" +
 	"\n" +
 	"StorageSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -5946,7 +5955,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x04lost\x18\x15 \x03(\v2\x1b.driftproof.v1.MissedEventsR\x04lost\x12+\n" +
 	"\x11untrimmed_streams\x18\x16 \x01(\x04R\x10untrimmedStreams\x12%\n" +
 	"\x0etrimmed_before\x18\x17 \x03(\x04R\rtrimmedBefore\x12!\n" +
-	"\fabsent_nodes\x18\x18 \x03(\x04R\vabsentNodes\"\x11\n" +
+	"\fabsent_nodes\x18\x18 \x03(\x04R\vabsentNodes\x12\x18\n" +
+	"\amissing\x18\x19 \x01(\x04R\amissing\"\x11\n" +
 	"\x0fListSetsRequest\"A\n" +
 	"\x10ListSetsResponse\x12-\n" +
 	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\x99\x03\n" +

@@ -172,6 +172,8 @@ type SetSteps struct {
 	Copied []*SetSteps_Reached `protobuf:"bytes,4,rep,name=copied,proto3" json:"copied,omitempty"`
 	// Unless it is 0, the weight at which windows are cut from now on. Only tests set it.
 	WindowBytes uint64 `protobuf:"varint,5,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	// From version 4.
+	Released []*SetSteps_Released `protobuf:"bytes,6,rep,name=released,proto3" json:"released,omitempty"`
 	// The erasure of this index has ended on every node's disk, and in the archive.
 	ErasedDisks   uint64 `protobuf:"varint,20,opt,name=erased_disks,json=erasedDisks,proto3" json:"erased_disks,omitempty"`
 	ErasedArchive uint64 `protobuf:"varint,21,opt,name=erased_archive,json=erasedArchive,proto3" json:"erased_archive,omitempty"`
@@ -242,6 +244,13 @@ func (x *SetSteps) GetWindowBytes() uint64 {
 		return x.WindowBytes
 	}
 	return 0
+}
+
+func (x *SetSteps) GetReleased() []*SetSteps_Released {
+	if x != nil {
+		return x.Released
+	}
+	return nil
 }
 
 func (x *SetSteps) GetErasedDisks() uint64 {
@@ -893,12 +902,10 @@ func (x *SetSteps_Restart) GetAskedAt() uint64 {
 
 // The nodes have reached an index of a set.
 type SetSteps_Reached struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Set   uint32                 `protobuf:"varint,1,opt,name=set,proto3" json:"set,omitempty"`
-	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Nodes []*SetMember           `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// In a step that seals: every node has the runs through this index. It is 0 unless the state keeps sealed verdicts.
-	CopiedByAll   uint64 `protobuf:"varint,4,opt,name=copied_by_all,json=copiedByAll,proto3" json:"copied_by_all,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Set           uint32                 `protobuf:"varint,1,opt,name=set,proto3" json:"set,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Nodes         []*SetMember           `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -954,11 +961,57 @@ func (x *SetSteps_Reached) GetNodes() []*SetMember {
 	return nil
 }
 
-func (x *SetSteps_Reached) GetCopiedByAll() uint64 {
+// No node needs the verdicts of the set's kept windows that end at these cuts.
+type SetSteps_Released struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Set           uint32                 `protobuf:"varint,1,opt,name=set,proto3" json:"set,omitempty"`
+	Cuts          []uint64               `protobuf:"varint,2,rep,packed,name=cuts,proto3" json:"cuts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSteps_Released) Reset() {
+	*x = SetSteps_Released{}
+	mi := &file_driftproof_internal_sets_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSteps_Released) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSteps_Released) ProtoMessage() {}
+
+func (x *SetSteps_Released) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_sets_proto_msgTypes[10]
 	if x != nil {
-		return x.CopiedByAll
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSteps_Released.ProtoReflect.Descriptor instead.
+func (*SetSteps_Released) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_sets_proto_rawDescGZIP(), []int{1, 2}
+}
+
+func (x *SetSteps_Released) GetSet() uint32 {
+	if x != nil {
+		return x.Set
 	}
 	return 0
+}
+
+func (x *SetSteps_Released) GetCuts() []uint64 {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
 }
 
 // Window adds up a stretch of verdicts.
@@ -973,15 +1026,18 @@ type SetRecord_Window struct {
 	Stored bool `protobuf:"varint,4,opt,name=stored,proto3" json:"stored,omitempty"`
 	// A bundle counts in this window if it is named for it, for the one before, or for one of so many more before that.
 	Slack uint64 `protobuf:"varint,5,opt,name=slack,proto3" json:"slack,omitempty"`
-	// The cut before it. Only a kept window has this.
-	After         uint64 `protobuf:"varint,6,opt,name=after,proto3" json:"after,omitempty"`
+	// The cut before it, and its number. Only a kept window has these.
+	After  uint64 `protobuf:"varint,6,opt,name=after,proto3" json:"after,omitempty"`
+	Number uint64 `protobuf:"varint,7,opt,name=number,proto3" json:"number,omitempty"`
+	// From version 4: the nodes that have given a receipt for one of its bundles.
+	ConfirmedBy   []uint64 `protobuf:"varint,8,rep,packed,name=confirmed_by,json=confirmedBy,proto3" json:"confirmed_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetRecord_Window) Reset() {
 	*x = SetRecord_Window{}
-	mi := &file_driftproof_internal_sets_proto_msgTypes[10]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1049,7 @@ func (x *SetRecord_Window) String() string {
 func (*SetRecord_Window) ProtoMessage() {}
 
 func (x *SetRecord_Window) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_sets_proto_msgTypes[10]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,6 +1107,20 @@ func (x *SetRecord_Window) GetAfter() uint64 {
 	return 0
 }
 
+func (x *SetRecord_Window) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SetRecord_Window) GetConfirmedBy() []uint64 {
+	if x != nil {
+		return x.ConfirmedBy
+	}
+	return nil
+}
+
 // ReleasedWindow adds up the open window of a log of format version 1.
 type SetsRecord_ReleasedWindow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1063,7 +1133,7 @@ type SetsRecord_ReleasedWindow struct {
 
 func (x *SetsRecord_ReleasedWindow) Reset() {
 	*x = SetsRecord_ReleasedWindow{}
-	mi := &file_driftproof_internal_sets_proto_msgTypes[11]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1145,7 @@ func (x *SetsRecord_ReleasedWindow) String() string {
 func (*SetsRecord_ReleasedWindow) ProtoMessage() {}
 
 func (x *SetsRecord_ReleasedWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_sets_proto_msgTypes[11]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1198,7 @@ type Layout_Set struct {
 
 func (x *Layout_Set) Reset() {
 	*x = Layout_Set{}
-	mi := &file_driftproof_internal_sets_proto_msgTypes[12]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1210,7 @@ func (x *Layout_Set) String() string {
 func (*Layout_Set) ProtoMessage() {}
 
 func (x *Layout_Set) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_sets_proto_msgTypes[12]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1277,7 @@ type Layout_Extent struct {
 
 func (x *Layout_Extent) Reset() {
 	*x = Layout_Extent{}
-	mi := &file_driftproof_internal_sets_proto_msgTypes[13]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1289,7 @@ func (x *Layout_Extent) String() string {
 func (*Layout_Extent) ProtoMessage() {}
 
 func (x *Layout_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_sets_proto_msgTypes[13]
+	mi := &file_driftproof_internal_sets_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,25 +1366,28 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\fACTION_DRAIN\x10\x03\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x04\x12\x11\n" +
 	"\rACTION_RESUME\x10\x05\x12\x11\n" +
-	"\rACTION_CANCEL\x10\x06\"\xdc\x04\n" +
+	"\rACTION_CANCEL\x10\x06\"\xb3\x05\n" +
 	"\bSetSteps\x12A\n" +
 	"\brestarts\x18\x01 \x03(\v2%.driftproof.internal.SetSteps.RestartR\brestarts\x126\n" +
 	"\x06voters\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x06voters\x12=\n" +
 	"\x06sealed\x18\x03 \x03(\v2%.driftproof.internal.SetSteps.ReachedR\x06sealed\x12=\n" +
 	"\x06copied\x18\x04 \x03(\v2%.driftproof.internal.SetSteps.ReachedR\x06copied\x12!\n" +
-	"\fwindow_bytes\x18\x05 \x01(\x04R\vwindowBytes\x12!\n" +
+	"\fwindow_bytes\x18\x05 \x01(\x04R\vwindowBytes\x12B\n" +
+	"\breleased\x18\x06 \x03(\v2&.driftproof.internal.SetSteps.ReleasedR\breleased\x12!\n" +
 	"\ferased_disks\x18\x14 \x01(\x04R\verasedDisks\x12%\n" +
 	"\x0eerased_archive\x18\x15 \x01(\x04R\rerasedArchive\x1a\\\n" +
 	"\aRestart\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\x06R\x03old\x12\x10\n" +
 	"\x03new\x18\x03 \x01(\x06R\x03new\x12\x19\n" +
-	"\basked_at\x18\x04 \x01(\x04R\aaskedAt\x1a\x8b\x01\n" +
+	"\basked_at\x18\x04 \x01(\x04R\aaskedAt\x1am\n" +
 	"\aReached\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x124\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodes\x12\"\n" +
-	"\rcopied_by_all\x18\x04 \x01(\x04R\vcopiedByAll\"\xf6\x05\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodesJ\x04\b\x04\x10\x05\x1a0\n" +
+	"\bReleased\x12\x10\n" +
+	"\x03set\x18\x01 \x01(\rR\x03set\x12\x12\n" +
+	"\x04cuts\x18\x02 \x03(\x04R\x04cuts\"\xb1\x06\n" +
 	"\tSetRecord\x123\n" +
 	"\x05state\x18\x01 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x12?\n" +
 	"\awindows\x18\x02 \x03(\v2%.driftproof.internal.SetRecord.WindowR\awindows\x12#\n" +
@@ -1333,14 +1406,16 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	" \x01(\x04R\bverdicts\x12\x1c\n" +
 	"\trestarted\x18\v \x01(\x04R\trestarted\x12H\n" +
 	"\fkept_windows\x18( \x03(\v2%.driftproof.internal.SetRecord.WindowR\vkeptWindows\x12#\n" +
-	"\rkept_verdicts\x18) \x01(\x04R\fkeptVerdicts\x1a\x99\x01\n" +
+	"\rkept_verdicts\x18) \x01(\x04R\fkeptVerdicts\x1a\xd4\x01\n" +
 	"\x06Window\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12!\n" +
 	"\fmemory_bytes\x18\x03 \x01(\x04R\vmemoryBytes\x12\x16\n" +
 	"\x06stored\x18\x04 \x01(\bR\x06stored\x12\x14\n" +
 	"\x05slack\x18\x05 \x01(\x04R\x05slack\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\x04R\x05after\"N\n" +
+	"\x05after\x18\x06 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06number\x18\a \x01(\x04R\x06number\x12!\n" +
+	"\fconfirmed_by\x18\b \x03(\x04R\vconfirmedBy\"N\n" +
 	"\n" +
 	"SlotOwners\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -1405,7 +1480,7 @@ func file_driftproof_internal_sets_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_internal_sets_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_driftproof_internal_sets_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_driftproof_internal_sets_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_driftproof_internal_sets_proto_goTypes = []any{
 	(SetRequest_Action)(0),            // 0: driftproof.internal.SetRequest.Action
 	(*SetRequest)(nil),                // 1: driftproof.internal.SetRequest
@@ -1418,39 +1493,41 @@ var file_driftproof_internal_sets_proto_goTypes = []any{
 	(*ComparedSave)(nil),              // 8: driftproof.internal.ComparedSave
 	(*SetSteps_Restart)(nil),          // 9: driftproof.internal.SetSteps.Restart
 	(*SetSteps_Reached)(nil),          // 10: driftproof.internal.SetSteps.Reached
-	(*SetRecord_Window)(nil),          // 11: driftproof.internal.SetRecord.Window
-	(*SetsRecord_ReleasedWindow)(nil), // 12: driftproof.internal.SetsRecord.ReleasedWindow
-	(*Layout_Set)(nil),                // 13: driftproof.internal.Layout.Set
-	(*Layout_Extent)(nil),             // 14: driftproof.internal.Layout.Extent
-	(*SetMember)(nil),                 // 15: driftproof.internal.SetMember
-	(*SetState)(nil),                  // 16: driftproof.internal.SetState
-	(*ErasureState)(nil),              // 17: driftproof.internal.ErasureState
+	(*SetSteps_Released)(nil),         // 11: driftproof.internal.SetSteps.Released
+	(*SetRecord_Window)(nil),          // 12: driftproof.internal.SetRecord.Window
+	(*SetsRecord_ReleasedWindow)(nil), // 13: driftproof.internal.SetsRecord.ReleasedWindow
+	(*Layout_Set)(nil),                // 14: driftproof.internal.Layout.Set
+	(*Layout_Extent)(nil),             // 15: driftproof.internal.Layout.Extent
+	(*SetMember)(nil),                 // 16: driftproof.internal.SetMember
+	(*SetState)(nil),                  // 17: driftproof.internal.SetState
+	(*ErasureState)(nil),              // 18: driftproof.internal.ErasureState
 }
 var file_driftproof_internal_sets_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.SetRequest.action:type_name -> driftproof.internal.SetRequest.Action
-	15, // 1: driftproof.internal.SetRequest.members:type_name -> driftproof.internal.SetMember
+	16, // 1: driftproof.internal.SetRequest.members:type_name -> driftproof.internal.SetMember
 	9,  // 2: driftproof.internal.SetSteps.restarts:type_name -> driftproof.internal.SetSteps.Restart
-	15, // 3: driftproof.internal.SetSteps.voters:type_name -> driftproof.internal.SetMember
+	16, // 3: driftproof.internal.SetSteps.voters:type_name -> driftproof.internal.SetMember
 	10, // 4: driftproof.internal.SetSteps.sealed:type_name -> driftproof.internal.SetSteps.Reached
 	10, // 5: driftproof.internal.SetSteps.copied:type_name -> driftproof.internal.SetSteps.Reached
-	16, // 6: driftproof.internal.SetRecord.state:type_name -> driftproof.internal.SetState
-	11, // 7: driftproof.internal.SetRecord.windows:type_name -> driftproof.internal.SetRecord.Window
-	11, // 8: driftproof.internal.SetRecord.kept_windows:type_name -> driftproof.internal.SetRecord.Window
-	3,  // 9: driftproof.internal.SetsRecord.sets:type_name -> driftproof.internal.SetRecord
-	4,  // 10: driftproof.internal.SetsRecord.owners:type_name -> driftproof.internal.SlotOwners
-	12, // 11: driftproof.internal.SetsRecord.released:type_name -> driftproof.internal.SetsRecord.ReleasedWindow
-	17, // 12: driftproof.internal.SetsRecord.erasure:type_name -> driftproof.internal.ErasureState
-	13, // 13: driftproof.internal.Layout.sets:type_name -> driftproof.internal.Layout.Set
-	14, // 14: driftproof.internal.Layout.extents:type_name -> driftproof.internal.Layout.Extent
-	8,  // 15: driftproof.internal.CompareRequest.save:type_name -> driftproof.internal.ComparedSave
-	15, // 16: driftproof.internal.SetSteps.Reached.nodes:type_name -> driftproof.internal.SetMember
-	15, // 17: driftproof.internal.Layout.Set.members:type_name -> driftproof.internal.SetMember
-	15, // 18: driftproof.internal.Layout.Set.next:type_name -> driftproof.internal.SetMember
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 6: driftproof.internal.SetSteps.released:type_name -> driftproof.internal.SetSteps.Released
+	17, // 7: driftproof.internal.SetRecord.state:type_name -> driftproof.internal.SetState
+	12, // 8: driftproof.internal.SetRecord.windows:type_name -> driftproof.internal.SetRecord.Window
+	12, // 9: driftproof.internal.SetRecord.kept_windows:type_name -> driftproof.internal.SetRecord.Window
+	3,  // 10: driftproof.internal.SetsRecord.sets:type_name -> driftproof.internal.SetRecord
+	4,  // 11: driftproof.internal.SetsRecord.owners:type_name -> driftproof.internal.SlotOwners
+	13, // 12: driftproof.internal.SetsRecord.released:type_name -> driftproof.internal.SetsRecord.ReleasedWindow
+	18, // 13: driftproof.internal.SetsRecord.erasure:type_name -> driftproof.internal.ErasureState
+	14, // 14: driftproof.internal.Layout.sets:type_name -> driftproof.internal.Layout.Set
+	15, // 15: driftproof.internal.Layout.extents:type_name -> driftproof.internal.Layout.Extent
+	8,  // 16: driftproof.internal.CompareRequest.save:type_name -> driftproof.internal.ComparedSave
+	16, // 17: driftproof.internal.SetSteps.Reached.nodes:type_name -> driftproof.internal.SetMember
+	16, // 18: driftproof.internal.Layout.Set.members:type_name -> driftproof.internal.SetMember
+	16, // 19: driftproof.internal.Layout.Set.next:type_name -> driftproof.internal.SetMember
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_sets_proto_init() }
@@ -1465,7 +1542,7 @@ func file_driftproof_internal_sets_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_sets_proto_rawDesc), len(file_driftproof_internal_sets_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

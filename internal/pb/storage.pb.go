@@ -869,6 +869,9 @@ type SetReport struct {
 	// It has no run or bundle of the set, or only what it has copied while it replayed an old part of the log.
 	// Earlier releases never say so.
 	NoOwnFiles bool `protobuf:"varint,40,opt,name=no_own_files,json=noOwnFiles,proto3" json:"no_own_files,omitempty"`
+	// Stretches of the log, as two numbers each (after, through), of which it may have bundles and no run. The last has no end.
+	// It is empty until the node has a ledger.
+	OnlyInBundles []uint64 `protobuf:"varint,41,rep,packed,name=only_in_bundles,json=onlyInBundles,proto3" json:"only_in_bundles,omitempty"`
 	// The indexes of the latest erasures that have ended in the node's files of the set, and that it has seen end in the archive.
 	Erased        uint64      `protobuf:"varint,30,opt,name=erased,proto3" json:"erased,omitempty"`
 	ArchiveErased uint64      `protobuf:"varint,31,opt,name=archive_erased,json=archiveErased,proto3" json:"archive_erased,omitempty"`
@@ -1017,6 +1020,13 @@ func (x *SetReport) GetNoOwnFiles() bool {
 		return x.NoOwnFiles
 	}
 	return false
+}
+
+func (x *SetReport) GetOnlyInBundles() []uint64 {
+	if x != nil {
+		return x.OnlyInBundles
+	}
+	return nil
 }
 
 func (x *SetReport) GetErased() uint64 {
@@ -1624,7 +1634,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04slow\x18\x1f \x01(\bR\x04slow\x12\x18\n" +
 	"\arelease\x18( \x01(\tR\arelease\x12%\n" +
 	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12'\n" +
-	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersionJ\x04\b\x01\x10\x02\"\xec\x04\n" +
+	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersionJ\x04\b\x01\x10\x02\"\x94\x05\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +
@@ -1644,7 +1654,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\aproblem\x18\r \x01(\tR\aproblem\x12#\n" +
 	"\rmerge_backlog\x18\x0f \x01(\rR\fmergeBacklog\x12 \n" +
 	"\fno_own_files\x18( \x01(\bR\n" +
-	"noOwnFiles\x12\x16\n" +
+	"noOwnFiles\x12&\n" +
+	"\x0fonly_in_bundles\x18) \x03(\x04R\ronlyInBundles\x12\x16\n" +
 	"\x06erased\x18\x1e \x01(\x04R\x06erased\x12%\n" +
 	"\x0earchive_erased\x18\x1f \x01(\x04R\rarchiveErased\x124\n" +
 	"\x04loan\x18\xe6\x01 \x01(\v2\x1f.driftproof.internal.LedgerLoanR\x04loanJ\x04\b\x02\x10\x03\"y\n" +

@@ -32,7 +32,7 @@ type historyCluster struct {
 	limits  replica.Limits
 	clock   *steppedClock
 	running map[*local.Node]interface{ Stop() error }
-	// diskOf, if set, gives a server its files.
+	// diskOf, if set, gives a node its files.
 	diskOf func(*local.Node) disk.FS
 	// holders are the nodes that take the events, and setDir is where in their folders they keep them.
 	holders []*local.Node
@@ -114,17 +114,17 @@ func (c *historyCluster) start(n *local.Node) {
 	for _, s := range c.layout.Servers {
 		node.Members = append(node.Members, s.Member())
 	}
+	var files disk.FS
+	if c.diskOf != nil {
+		files = c.diskOf(n)
+	}
 	if n.ID >= local.FirstStorageID {
-		s, err := server.StartStorage(server.StorageConfig{Node: node, ID: n.ID, PeerAddr: n.Peer, Dir: n.Dir, Storage: c.options})
+		s, err := server.StartStorage(server.StorageConfig{Node: node, ID: n.ID, PeerAddr: n.Peer, Dir: n.Dir, Storage: c.options, FS: files})
 		c.check(err)
 		c.running[n] = s
 		return
 	}
-	config := server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Storage: c.options, Limits: c.limits}
-	if c.diskOf != nil {
-		config.FS = c.diskOf(n)
-	}
-	s, err := server.Start(config)
+	s, err := server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir, Storage: c.options, Limits: c.limits, FS: files})
 	c.check(err)
 	c.running[n] = s
 }

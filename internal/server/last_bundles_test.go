@@ -2,28 +2,39 @@ package server_test
 
 import (
 	"os"
+	"path"
+	"syscall"
 	"testing"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
-// leaveAWindowOnOneNode has a node store 20 events of each stream, after 10 sealed ones. It is away while the others take so many
-// more, seal them and go on. Then their disks are lost.
-func leaveAWindowOnOneNode(t *testing.T, missed int) *historyCluster {
-	c := unmergedSet(t)
+func (c *historyCluster) seal(windows int) {
+	for range windows {
+		c.addBackup(newBucket(c.t, c.t.TempDir()))
+	}
+}
+
+// leaveAWindowOnOneNode has a node store 20 events of each stream. It is away while the others take so many more, seal them and go on.
+// Then their disks are lost.
+func (c *historyCluster) leaveAWindowOnOneNode(missed int) {
 	away, others := c.holders[0], c.holders[1:]
-	c.writeRun(10, "*-80e-*")
 	c.stop(others[0]) // so that an append needs the first node
 	c.check(c.write(20))
 	c.start(others[0])
 	c.awaitHealth()
 	c.stop(away)
 	c.check(c.write(missed))
-	for range 4 {
-		c.addBackup(newBucket(t, t.TempDir())) // which seals
-	}
-	for _, n := range others {
+	c.seal(4)
+	c.loseTheOtherDisks()
+}
+
+// loseTheOtherDisks starts the first node, which is stopped, beside two empty ones.
+func (c *historyCluster) loseTheOtherDisks() {
+	for _, n := range c.holders[1:] {
 		c.stop(n)
 		c.check(os.RemoveAll(n.Dir))
 	}
@@ -34,24 +45,91 @@ func leaveAWindowOnOneNode(t *testing.T, missed int) *historyCluster {
 	for _, n := range c.holders {
 		c.start(n)
 	}
-	return c
 }
 
-func TestALostRunIsMadeAgainFromTheBundlesOfANodeThatWasAway(t *testing.T) {
-	c := leaveAWindowOnOneNode(t, 0)
-	if loss := c.findLoss(); loss.Streams > 0 {
-		t.Fatalf("the loss is %+v", loss)
+// wantAllSaved requires that a dry run leaves nothing to give up, and that the cluster goes on.
+func (c *historyCluster) wantAllSaved() {
+	c.t.Helper()
+	if loss := c.findLoss(); loss.Streams+loss.Missing > 0 {
+		c.t.Fatalf("the loss is %+v", loss)
 	}
 	c.awaitHealth()
 	c.check(c.write(10))
 	c.check(c.client.Admin().Erase(c.ctx))
 	c.readBack()
 	c.wantAgreement()
-	c.addBackup(newBucket(t, t.TempDir()))
+	c.seal(1)
+}
+
+func TestALostRunIsMadeAgainFromTheBundlesOfANodeThatWasAway(t *testing.T) {
+	c := unmergedSet(t)
+	c.writeRun(10, "*-80e-*")
+	c.leaveAWindowOnOneNode(0)
+	c.wantAllSaved()
+}
+
+func TestAnOutageThatIsOverCostsNoLaterWindow(t *testing.T) {
+	c := unmergedSet(t)
+	c.writeRun(10, "*-80e-*")
+	c.stop(c.holders[2])
+	c.seal(20)
+	c.start(c.holders[2])
+	c.awaitHealth()
+	c.leaveAWindowOnOneNode(0)
+	c.wantAllSaved()
+}
+
+// noNewRuns is a disk that takes bundles, and no run.
+type noNewRuns struct{ disk.FS }
+
+func (d noNewRuns) Create(name string) (disk.File, error) {
+	if path.Base(path.Dir(name)) == catalog.Dir {
+		return nil, syscall.EIO
+	}
+	return d.FS.Create(name)
+}
+
+// The windows are also too heavy for one stand-in.
+func TestManyLostRunsAreMadeAgainFromTheBundlesOfANodeThatHadFallenBehind(t *testing.T) {
+	c := unmergedSet(t)
+	c.writeRun(10, "*-80e-*")
+	behind := c.holders[0]
+	c.stop(behind)
+	c.diskOf = func(n *local.Node) disk.FS { return noNewRuns{disk.Dir(n.Dir)} }
+	c.start(behind)
+	c.diskOf = nil
+	for range 24 {
+		c.stop(c.holders[1]) // so that an append needs the first node
+		c.check(c.write(10))
+		c.start(c.holders[1])
+		c.seal(1)
+	}
+	c.stop(behind)
+	c.loseTheOtherDisks()
+	c.wantAllSaved()
+	if standIns := c.files(behind, "*-L[1-9]*"); len(standIns) < 2 {
+		t.Errorf("the stand-ins are %v", standIns)
+	}
+}
+
+func TestADryRunSaysThatARunIsMissingThoughItHeldNoEvent(t *testing.T) {
+	c := unmergedSet(t)
+	c.writeRun(10, "*-80e-*")
+	c.stop(c.holders[0])
+	c.seal(24)
+	c.loseTheOtherDisks()
+	if loss := c.findLoss(); loss.Streams > 0 || loss.Missing == 0 {
+		t.Fatalf("the loss is %+v", loss)
+	}
+	_, err := c.client.Admin().AcceptLoss(c.ctx)
+	c.check(err)
+	c.wantAllSaved()
 }
 
 func TestALostRunCostsOnlyTheEventsThatANodeThatWasAwayHasMissed(t *testing.T) {
-	c := leaveAWindowOnOneNode(t, 10)
+	c := unmergedSet(t)
+	c.writeRun(10, "*-80e-*")
+	c.leaveAWindowOnOneNode(10)
 	ends := c.acceptGaps()
 	c.wantFeedInOrder()
 	c.wantGaps(30, ends)

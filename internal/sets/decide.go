@@ -30,8 +30,8 @@ type View struct {
 	Removing bool
 	// Slots counts those whose appends the set takes.
 	Slots int
-	// KeepsSealed says that the state has verdicts of sealed windows, until it is told that every node has their runs.
-	KeepsSealed bool
+	// Kept are the sealed windows whose verdicts the state still has, oldest first.
+	Kept []*pb.SetRecord_Window
 }
 
 // ReportTimeout is how long the leader waits for a node's report.
@@ -47,6 +47,8 @@ type Report struct {
 	AskedAt uint64
 	// Due has each set's View.Due in that state.
 	Due []uint64
+	// Silences has an element for each set: see Follow.
+	Silences []Silence
 }
 
 // Of returns what the report says of a set, or nil.
@@ -73,32 +75,25 @@ func Decide(views []View, voters []*pb.SetMember, reports map[uint64]Report) *pb
 				steps.Restarts, seen = append(steps.Restarts, &pb.SetSteps_Restart{Node: m.GetId(), Old: r.Asked, New: now, AskedAt: r.AskedAt}), append(seen, m.GetId())
 			}
 		}
+		sealed := v.GetSealed()
 		for _, cut := range slices.Backward(v.Cuts) {
 			step := v.reached(cut.Index, reports, func(s *pb.SetReport) bool {
 				return s.GetSealable() >= cut.Index && slices.Contains(v.Cuts, Mark{s.GetSealable(), s.GetSealableDigest()})
 			})
 			if QuorumOf(v).Met(Receipts(step.GetNodes())) {
-				step.CopiedByAll, steps.Sealed = v.copiedByAll(reports), append(steps.Sealed, step)
+				sealed, steps.Sealed = cut.Index, append(steps.Sealed, step)
 				break
 			}
 		}
+		if cuts := v.needless(sealed, reports); len(cuts) > 0 {
+			steps.Released = append(steps.Released, &pb.SetSteps_Released{Set: uint32(v.ID), Cuts: cuts})
+		}
 	}
 	steps.Copied = endingChanges(views, reports)
-	if len(steps.Voters)+len(steps.Restarts)+len(steps.Sealed)+len(steps.Copied) == 0 {
+	if len(steps.Voters)+len(steps.Restarts)+len(steps.Sealed)+len(steps.Copied)+len(steps.Released) == 0 {
 		return nil
 	}
 	return steps
-}
-
-func (v View) copiedByAll(reports map[uint64]Report) uint64 {
-	if !v.KeepsSealed {
-		return 0
-	}
-	through := v.GetSealed()
-	for _, m := range Nodes(v) {
-		through = min(through, reports[m.GetId()].Of(v.ID).GetCopied())
-	}
-	return through
 }
 
 // reached lists the set's nodes whose reports pass a test, each with the incarnation that reported.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
@@ -36,13 +38,15 @@ type ledger struct {
 	sealable run.Cut
 	// passed has the latest verdicts' marks, and outlasts their windows.
 	passed []At
+	// lastCopies are in order, and lie before the windows.
+	lastCopies []lastCopies
 }
 
 // heldWindow is a window that the node holds.
 type heldWindow struct {
 	window.Window
-	slack uint64        // see sets.Window
-	cutAt clock.Instant // needs the set's lock
+	number, slack uint64        // see sets.Window
+	cutAt         clock.Instant // needs the set's lock
 	// firstLogged is the first verdict whose bundle came in the Raft log, or 0. It needs the set's lock.
 	firstLogged uint64
 	// passed says that the indexer has left the window to a run.
@@ -148,7 +152,8 @@ func (s *set) contradicts(u *pb.LedgerUpdate) bool {
 func (s *set) restart(state *pb.SetState) {
 	sealed, digest := state.GetSealed(), state.GetSealedDigest()
 	s.ledger = ledger{digest: digest, logged: sealed, passed: []At{{sealed, digest}}, chain: plan.Chain{Cuts: map[uint64]uint64{}, Known: sealed, Lost: s.chain.Lost},
-		windows: []*heldWindow{{Window: window.Window{After: sealed, AfterDigest: digest}, slack: state.GetSealedSlack()}}}
+		windows: []*heldWindow{{Window: window.Window{After: sealed, AfterDigest: digest}, number: state.GetSealedWindows(), slack: state.GetSealedSlack()}}}
+	s.lastCopies = []lastCopies{{catalog.Origin, sealed, bundlelog.Windows{End: state.GetSealedWindows()}}}
 	if digest == 0 {
 		s.chain.Undigested = sealed
 	}
@@ -168,7 +173,7 @@ func (s *set) add(v *pb.Verdict, now clock.Instant) {
 	}
 	if s.digest = v.GetDigest(); v.GetCut() {
 		open.cutAt, s.chain.Cuts[v.GetIndex()] = now, s.digest
-		next := &heldWindow{Window: window.Window{After: v.GetIndex(), AfterDigest: s.digest}, slack: v.GetSlack()}
+		next := &heldWindow{Window: window.Window{After: v.GetIndex(), AfterDigest: s.digest}, number: open.number + 1, slack: v.GetSlack()}
 		next.SizeLike(&open.Window)
 		s.windows = append(s.windows, next)
 	}

@@ -7,26 +7,14 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
 )
 
-// A node that was away while a window was sealed may have the last copy of its events, in bundles. It keeps those for as long as
-// it lacks a run, and a lost run's stand-in is made from them. See journal/bugs/accept-loss-gives-up-a-window-that-a-node-holds.md.
+// A lost run's stand-in is made from the bundles that some node has kept: see lastCopies.
 
-// lastCopyBytes covers the sealed windows whose verdicts the state keeps, and the two before them that a node may still have.
+// lastCopyBytes is more than the bundles from which one stand-in is made.
 const lastCopyBytes = 6 * 256 << 20
-
-// keepLastCopies spares the oldest bundles while a sealed window that the node does not hold has no run, unless their room is
-// needed for a copy that is on offer. It needs s.mu.
-func (s *set) keepLastCopies(roomNeeded bool) {
-	var bytes int64
-	if s.id != 0 && !roomNeeded && s.runs().Reach(catalog.Origin) < s.windows[0].After {
-		bytes = lastCopyBytes
-	}
-	s.log.KeepOldest(bytes)
-}
 
 // SurveyBundles implements Salvager.
 func (n *Node) SurveyBundles(ctx context.Context, id wire.SetID, verdicts []*pb.Verdict, yield func(Holding)) error {
@@ -38,8 +26,10 @@ func (s *set) standInForRun(ctx context.Context, lost Holding) error {
 	lost.Level = topLevel
 	now := s.serviceTime()
 	header := run.Header{Extent: lost.Extent, StartMilli: now, EndMilli: now}
-	if len(lost.Verdicts) > 0 {
-		header.StartMilli = lost.Verdicts[0].GetServiceMs()
+	if n := len(lost.Verdicts); n > 0 {
+		if header.StartMilli = lost.Verdicts[0].GetServiceMs(); lost.Verdicts[n-1].GetIndex() == lost.Through {
+			header.EndMilli = lost.Verdicts[n-1].GetServiceMs()
+		}
 	}
 	sorted, err := s.sortVerdicts(ctx, lost)
 	if err != nil {

@@ -172,6 +172,7 @@ func (s *set) report() *pb.SetReport {
 	complete := s.archiver.openedThrough(copied)
 	s.mu.Lock()
 	r := &pb.SetReport{Set: uint32(s.id), Complete: complete, Copied: copied, Held: held, Erased: s.erasure.endedInLog(), ArchiveErased: s.erasure.archive.Load()}
+	r.OnlyInBundles = s.onlyInBundles()
 	if r.Loan = s.loanWanted(); s.sealable.Index > s.chain.Sealed {
 		r.Sealable, r.SealableDigest = s.sealable.Index, s.sealable.Digest
 	}

@@ -95,7 +95,7 @@ func (s *set) planOnce(short bool) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.state == nil || s.erasure.left || s.unlisted.Load() {
-		s.log.KeepOldest(0)
+		s.log.Spare(nil)
 		return 0
 	}
 	s.watcher.watchPeers()
@@ -120,7 +120,7 @@ func (s *set) planOnce(short bool) uint64 {
 			_ = s.problems.report(a, nil)
 		}
 	}
-	s.windows = slices.Clone(s.windows[p.Forget:])
+	s.forgetWindows(p.Forget)
 	p.DropBelow -= min(p.DropBelow, s.windows[0].slack)
 	// Once the runs join up, they say all that the earlier cuts did.
 	if s.runs().Reach(catalog.Origin) >= s.chain.Sealed {
@@ -129,7 +129,7 @@ func (s *set) planOnce(short bool) uint64 {
 	sealed := func(i run.Info) bool { return i.Through <= s.windows[0].After }
 	s.wrong, s.checked = slices.DeleteFunc(s.wrong, sealed), slices.DeleteFunc(s.checked, sealed)
 	s.noteLost(p.Lost, now)
-	s.keepLastCopies(short && p.Lost == 0)
+	s.keepLastCopies(short, view.Peers)
 	s.noteDropped(p.DropBelow, view.Current)
 	if changed {
 		s.publish()

@@ -27,9 +27,8 @@ nothing is missing, the dry run makes the run again.
 | Hand the sealed windows over with the ledger | The indexer and the planner would have to hold sealed windows that lack bundles, which is the usual case under load |
 | Take the seal back | Erasures, backups and the nodes' checks of history all rely on a seal being final |
 
-The bounds are 16 windows, or the weight of four full ones, and 1.5 GiB of bundles on the node. Bundles beyond them are
-still given up. So are those of a window that was sealed before `upgrade finish`, or while the bounds were taken up for
-another node that was away or copying.
+The bounds were 16 windows, or the weight of four full ones, and 1.5 GiB of bundles on the node.
+[A later fix](outage-that-is-over-keeps-the-next-window-from-being-saved.md) has replaced them, and the rule of release.
 
 ## Cost
 
@@ -39,4 +38,4 @@ node is away. A node that is copying runs keeps up to 1.5 GiB of bundles, unless
 ## Test
 
 `TestALostRunIsMadeAgainFromTheBundlesOfANodeThatWasAway` and `TestALostRunCostsOnlyTheEventsThatANodeThatWasAwayHasMissed`
-in `internal/server`, and `TestTheFirstSealedWindowsThatANodeLacksAreKept` in `internal/authority/state`.
+in `internal/server`, and `ledger_kept_test.go` in `internal/authority/state`.

@@ -110,11 +110,12 @@ func (c *Controller) watchNode(s *RaftView, n *Node, m *pb.SetMember, isServer b
 
 func (c *Controller) poll(leading context.Context, s *RaftView, n *Node) {
 	var report sets.Report
+	var open []uint64
 	var err error
 	if report.AskedAt, err = c.server.ViewAs(s, func(m *state.Machine) error {
 		report.Asked = m.Incarnation(n.id)
 		for set := range wire.SetID(m.SetCount()) {
-			report.Due = append(report.Due, m.Due(set))
+			report.Due, open = append(report.Due, m.Due(set)), append(open, m.OpenWindow(set))
 		}
 		return nil
 	}); err != nil {
@@ -127,6 +128,7 @@ func (c *Controller) poll(leading context.Context, s *RaftView, n *Node) {
 	if leading.Err() == nil {
 		n.speed.note(report.NodeReport, c.cfg.Clock.Now().Sub(asked))
 		n.timedOut.Store(report.NodeReport == nil && ctx.Err() != nil)
+		report.Follow(n.report.Load(), open)
 		n.report.Store(&report)
 		c.news.Ring()
 	}

@@ -82,6 +82,7 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	}
 	plan := c.planLoss(ctx, found)
 	answer, trims := plan.describe(c.nameOf), new(pb.TrimMany)
+	answer.Missing = found.missing()
 	if err := c.checkStrayCopies(ctx, found, plan); err != nil {
 		return nil, err
 	} else if err := c.checkRewrites(found, plan); err != nil {
@@ -93,7 +94,7 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	} else if dryRun {
 		c.listedLoss.Store(plan)
 		// A run that can be made again in full gives nothing up, and the operator would see no reason to go on.
-		return answer, c.storeStandIns(ctx, found, func(p *lostPiece) bool { return len(p.unsaved()) == 0 })
+		return answer, c.storeStandIns(ctx, found, (*lostPiece).allSaved)
 	} else if err := plan.checkListed(c.listedLoss.Load(), c.nameOf); err != nil {
 		return nil, err
 	}
@@ -139,6 +140,21 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	}
 	c.listedLoss.Store(nil)
 	return answer, nil
+}
+
+// missing counts the runs and bundles that a dry run leaves as they are.
+func (v *survey) missing() (count uint64) {
+	for _, p := range v.lost {
+		if !p.allSaved() {
+			count++
+		}
+	}
+	for _, rw := range v.rewrites {
+		if rw.needed {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *Controller) storeStandIns(ctx context.Context, v *survey, wanted func(*lostPiece) bool) error {
@@ -300,6 +316,7 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 			}
 		}
 	}
+	v.lost = splitLost(v.lost, &kept)
 	for i := range v.lost {
 		if err := c.findBundles(ctx, v, &v.lost[i], kept[v.lost[i].set]); err != nil {
 			return err

@@ -9,15 +9,42 @@ import (
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
 )
 
 // A node may still have bundles of a lost run's windows. If the state has kept their verdicts, the run's stand-in gets those events.
 // See journal/bugs/accept-loss-gives-up-a-window-that-a-node-holds.md.
 
+// maxFullness bounds the windows from which one stand-in is made, since a node sorts them in memory.
+const maxFullness = 4
+
+// splitLost divides each lost run that has more kept windows than that.
+func splitLost(lost []lostPiece, kept *[sets.Max][]state.KeptWindow) (pieces []lostPiece) {
+	for _, p := range lost {
+		var fullness float64
+		var last *pb.Verdict
+		for _, w := range p.within(kept[p.set]) {
+			if fullness >= maxFullness {
+				first := p
+				first.Through, first.Digest = last.GetIndex(), last.GetDigest()
+				pieces, p.After, p.AfterDigest, fullness = append(pieces, first), first.Through, first.Digest, 0
+			}
+			fullness, last = fullness+w.Fullness, w.Verdicts[len(w.Verdicts)-1]
+		}
+		pieces = append(pieces, p)
+	}
+	return pieces
+}
+
+// within returns those of some windows that lie in the piece.
+func (p *lostPiece) within(kept []state.KeptWindow) []state.KeptWindow {
+	return slices.DeleteFunc(slices.Clone(kept), func(w state.KeptWindow) bool { return w.After < p.After || w.Cut > p.Through })
+}
+
 // findBundles asks the nodes for a lost run's bundles, and adds what they have to the survey.
 func (c *Controller) findBundles(ctx context.Context, v *survey, p *lostPiece, kept []state.KeptWindow) error {
-	kept = slices.DeleteFunc(slices.Clone(kept), func(w state.KeptWindow) bool { return w.After < p.After || w.Cut > p.Through })
+	kept = p.within(kept)
 	var verdicts []*pb.Verdict
 	for _, w := range kept {
 		verdicts = append(verdicts, w.Verdicts...)
@@ -57,6 +84,8 @@ func (p *lostPiece) save(kept []state.KeptWindow, held map[uint64]bool) {
 		}
 	}
 }
+
+func (p *lostPiece) allSaved() bool { return len(p.unsaved()) == 0 }
 
 // unsaved returns the periods of which a piece may have had events that are lost, in order.
 func (p *lostPiece) unsaved() (periods []period) {

@@ -92,6 +92,7 @@ func (ap *appender) applyHeads(e wire.Entry) {
 		ap.applyBundle(e.Version, h.Set)
 		if v := ap.recordAppends(l, h.EventBytes); v != nil {
 			v.Name, v.Sum = h.Name.AppendTo(v.Name), h.Sum
+			m.noteReceipts(l, h.Receipts)
 			return
 		}
 	}

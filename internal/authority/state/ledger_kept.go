@@ -5,47 +5,63 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 )
 
 // A node that is away while a window is sealed has that window's bundles, and no run. They are the last copy if the others' disks are
-// then lost, but only the verdicts say which of their bytes are events. So the state keeps those of the first windows whose runs
-// some node lacks. See journal/bugs/accept-loss-gives-up-a-window-that-a-node-holds.md.
+// then lost, but only the verdicts say which of their bytes are events. So the state keeps those of each sealed window until the
+// leader releases them: see sets.View.Kept, and journal/bugs/accept-loss-gives-up-a-window-that-a-node-holds.md.
 
 // These are part of the log's format.
 const (
 	keptSince = 4
-	// A set keeps at most so many windows, which together have no more weight and memory than so many full ones.
-	maxKeptWindows, maxKeptFull = 16, 4
+	// A set keeps no further window once it has so many windows, verdicts or bytes of memory beside those.
+	maxKeptWindows, maxKeptVerdicts, maxKeptMemory = 1024, 4 * defaultWindowWeight / verdictWeight, 4 * windowMemory
 )
+
+func (m *Machine) keeps(l *ledger) bool {
+	return m.version >= keptSince && !l.OnServers // a majority of the servers' disks takes the log with it
+}
+
+// noteReceipts takes those of a bundle that has counted.
+func (m *Machine) noteReceipts(l *ledger, receipts []wire.Receipt) {
+	w := l.open()
+	for _, r := range receipts {
+		if m.keeps(l) && !slices.Contains(w.ConfirmedBy, r.Node) && sets.Lists(l.State, r.Node) {
+			w.ConfirmedBy = append(w.ConfirmedBy, r.Node)
+		}
+	}
+}
 
 // keepSealed takes the first windows of a ledger, which are about to be sealed.
 func (m *Machine) keepSealed(l *ledger, windows []*pb.SetRecord_Window) {
-	if m.version < keptSince || l.OnServers { // a majority of the servers' disks takes the log with it
-		return
-	}
-	var weight, memory uint64
+	var memory uint64
 	for _, w := range l.KeptWindows {
-		weight, memory = weight+w.Weight, memory+w.MemoryBytes
+		memory += w.MemoryBytes
 	}
 	after := l.State.Sealed
-	for _, w := range windows {
-		if len(l.KeptWindows) == maxKeptWindows || weight >= maxKeptFull*defaultWindowWeight || memory >= maxKeptFull*windowMemory {
+	for i, w := range windows {
+		if !m.keeps(l) || len(l.KeptWindows) >= maxKeptWindows || len(l.kept) >= maxKeptVerdicts || memory >= maxKeptMemory {
 			return
 		}
 		verdicts := verdictsIn(l.verdicts, after, w.Cut)
 		// Verdicts of earlier versions may have the events themselves, which must not outlast an erasure.
 		if !slices.ContainsFunc(verdicts, func(v *pb.Verdict) bool { return len(v.Body) > 0 || v.Digest == 0 }) {
-			l.KeptWindows = append(l.KeptWindows, &pb.SetRecord_Window{After: after, Cut: w.Cut, Weight: w.Weight, MemoryBytes: w.MemoryBytes})
-			l.kept, weight, memory = append(l.kept, verdicts...), weight+w.Weight, memory+w.MemoryBytes
+			w.After, w.Number = after, l.State.SealedWindows+uint64(i)
+			l.KeptWindows, l.kept, memory = append(l.KeptWindows, w), append(l.kept, verdicts...), memory+w.MemoryBytes
 		}
 		after = w.Cut
 	}
 }
 
-// releaseKept forgets the windows through an index.
-func (l *ledger) releaseKept(through uint64) {
-	for len(l.KeptWindows) > 0 && l.KeptWindows[0].Cut <= through {
-		l.kept, l.KeptWindows = slices.Clone(verdictsAfter(l.kept, l.KeptWindows[0].Cut)), l.KeptWindows[1:]
+// releaseKept forgets the windows that end at some cuts.
+func (l *ledger) releaseKept(cuts []uint64) {
+	windows, verdicts := l.KeptWindows, l.kept
+	l.KeptWindows, l.kept = nil, nil
+	for _, w := range windows {
+		if !slices.Contains(cuts, w.Cut) {
+			l.KeptWindows, l.kept = append(l.KeptWindows, w), append(l.kept, verdictsIn(verdicts, w.After, w.Cut)...)
+		}
 	}
 }
 
@@ -58,13 +74,15 @@ func verdictsIn(verdicts []*pb.Verdict, after, through uint64) []*pb.Verdict {
 type KeptWindow struct {
 	After, Cut uint64
 	Verdicts   []*pb.Verdict
+	// Fullness is about 1 for a window that was cut because of its weight.
+	Fullness float64
 }
 
 // KeptWindows returns a set's, oldest first.
 func (ts *setTable) KeptWindows(set wire.SetID) (windows []KeptWindow) {
 	l := ts.ledgers[set]
 	for _, w := range l.KeptWindows {
-		windows = append(windows, KeptWindow{w.After, w.Cut, verdictsIn(l.kept, w.After, w.Cut)})
+		windows = append(windows, KeptWindow{w.After, w.Cut, verdictsIn(l.kept, w.After, w.Cut), float64(w.Weight) / float64(ts.windowWeight)})
 	}
 	return windows
 }

@@ -37,9 +37,13 @@ func (m *Machine) takeSteps(steps *pb.SetSteps) {
 			m.restart(r.GetNode(), r.GetNew())
 		}
 	}
+	for _, r := range steps.GetReleased() {
+		if l := m.ledger(r.GetSet()); l != nil {
+			l.releaseKept(r.GetCuts())
+		}
+	}
 	for _, r := range steps.GetSealed() {
 		if l := m.ledger(r.GetSet()); l != nil {
-			l.releaseKept(r.GetCopiedByAll())
 			m.seal(l, r.GetIndex(), sets.Receipts(r.GetNodes()))
 		}
 	}
@@ -243,7 +247,7 @@ func (m *Machine) Sets() []sets.View {
 	for set, l := range m.ledgers {
 		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: m.Due(wire.SetID(set)), Drained: l.Drained, Removing: m.removing(l), Latest: l.latest().Index}
 		v.Host, v.Holder = wire.SetID(l.Host), wire.SetID(slices.Index(m.ledgers, m.holder(l)))
-		v.OnServers, v.KeepsSealed = v.Holder == 0, len(l.KeptWindows) > 0
+		v.OnServers, v.Kept = v.Holder == 0, slices.Clip(l.KeptWindows)
 		if v.Slots = bytes.Count(m.slotOwners(), []byte{byte(set)}); len(m.owners) == 0 {
 			v.Slots = sets.Slots
 		}
@@ -283,6 +287,9 @@ func (m *Machine) Layout() *pb.Layout {
 
 // Incarnation returns a storage node's, or 0.
 func (ts *setTable) Incarnation(node uint64) uint64 { return ts.node(node).GetIncarnation() }
+
+// OpenWindow returns the number of a set's open window.
+func (ts *setTable) OpenWindow(set wire.SetID) uint64 { return ts.ledgers[set].window().Number }
 
 // Added returns the index at which a set was added. It has no verdict through there.
 func (ts *setTable) Added(set wire.SetID) uint64 { return ts.ledgers[set].Added }

@@ -15,17 +15,17 @@ import (
 // addedIn gives the version of each field and enum value of a command that came after version.First.
 // Until the cluster has that version, they count as unknown.
 var addedIn = map[protoreflect.FullName]uint8{
-	"driftproof.internal.CompareRequest.save":            4,
-	"driftproof.internal.CompareRequest.token":           4,
-	"driftproof.internal.Request.key_binding":            4,
-	"driftproof.internal.Request.label_survey":           4,
-	"driftproof.internal.Request.refuse_durably":         4,
-	"driftproof.internal.Request.screen":                 4,
-	"driftproof.internal.SetSteps.Reached.copied_by_all": 4,
-	"driftproof.internal.TrimMany.leaves_gaps":           4,
-	"driftproof.v1.AcquireRequest.further":               4,
-	"driftproof.v1.ReleaseRequest.places_behind":         4,
-	"driftproof.v1.RenewRequest.flushing":                4,
+	"driftproof.internal.CompareRequest.save":    4,
+	"driftproof.internal.CompareRequest.token":   4,
+	"driftproof.internal.Request.key_binding":    4,
+	"driftproof.internal.Request.label_survey":   4,
+	"driftproof.internal.Request.refuse_durably": 4,
+	"driftproof.internal.Request.screen":         4,
+	"driftproof.internal.SetSteps.released":      4,
+	"driftproof.internal.TrimMany.leaves_gaps":   4,
+	"driftproof.v1.AcquireRequest.further":       4,
+	"driftproof.v1.ReleaseRequest.places_behind": 4,
+	"driftproof.v1.RenewRequest.flushing":        4,
 }
 
 // lastKind is the highest kind of entry that a version of the cluster has.

@@ -41,9 +41,9 @@ type segment struct {
 	file disk.File
 	// size is that of the file, which may be more than has been written since its reuse.
 	size, written, synced int64
-	// lastWindow is the highest in the names of its bundles.
-	lastWindow uint64
-	names      []wire.BundleName
+	// These are the lowest and the highest in the names of its bundles.
+	firstWindow, lastWindow uint64
+	names                   []wire.BundleName
 }
 
 func segmentName(salt uint64) string { return path.Join(Dir, fmt.Sprintf(nameFormat, salt, version)) }

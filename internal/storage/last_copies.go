@@ -1,0 +1,81 @@
+package storage
+
+import (
+	"math"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/plan"
+)
+
+// A node that has let go of a sealed window, or never heard of its cut, may have the last copy of its events in bundles. It keeps
+// those until it has the run. See journal/bugs/accept-loss-gives-up-a-window-that-a-node-holds.md.
+
+// maxLastCopies bounds a node's list. Beyond it the latest stretch grows.
+const maxLastCopies = 64
+
+// lastCopies are the bundles of a stretch of the log that the node does not hold as windows, and lacks some run of.
+type lastCopies struct {
+	after, through uint64
+	named          bundlelog.Windows
+}
+
+// forgetWindows lets go of so many of the oldest windows. It needs s.mu.
+func (s *set) forgetWindows(count int) {
+	first, next := s.windows[0], s.windows[count]
+	s.windows = slices.Clone(s.windows[count:])
+	if s.runs().Reach(first.After) >= next.After {
+		return
+	}
+	if n := len(s.lastCopies); n == 0 || n < maxLastCopies && s.lastCopies[n-1].through < first.After {
+		oldest := sets.Window{Number: first.number, Slack: first.slack}.Oldest()
+		s.lastCopies = append(s.lastCopies, lastCopies{after: first.After, named: bundlelog.Windows{First: oldest}})
+	}
+	latest := &s.lastCopies[len(s.lastCopies)-1]
+	latest.through, latest.named.End = next.After, next.number
+}
+
+// keepLastCopies spares bundles until their runs are here, or until their room is needed for copies that are all on offer. It needs s.mu.
+func (s *set) keepLastCopies(short bool, peers []plan.Peer) {
+	sources := []catalog.Runs{s.runs()}
+	for i := 0; short && len(s.lastCopies) > 0 && i < len(peers); i++ {
+		offered, _ := s.chain.Judge(peers[i].Runs)
+		sources = append(sources, offered)
+	}
+	// Set 0 has its bundles in the Raft log.
+	s.lastCopies = slices.DeleteFunc(s.lastCopies, func(c lastCopies) bool { return s.id == 0 || reachOfAll(sources, c.after) >= c.through })
+	var named []bundlelog.Windows
+	for _, c := range s.lastCopies {
+		named = append(named, c.named)
+	}
+	s.log.Spare(named)
+}
+
+// reachOfAll returns how far several nodes' runs go on from an index with no hole, if they are taken together.
+func reachOfAll(sources []catalog.Runs, after uint64) uint64 {
+	for {
+		reach := after
+		for _, runs := range sources {
+			reach = runs.Reach(reach)
+		}
+		if reach == after {
+			return reach
+		}
+		after = reach
+	}
+}
+
+// onlyInBundles returns that field of the node's report. It needs s.mu.
+func (s *set) onlyInBundles() (stretches []uint64) {
+	if s.state == nil {
+		return nil
+	}
+	for _, c := range append(slices.Clip(s.lastCopies), lastCopies{after: s.windows[0].After, through: math.MaxUint64}) {
+		if reach := s.runs().Reach(c.after); reach < c.through {
+			stretches = append(stretches, reach, c.through)
+		}
+	}
+	return stretches
+}
