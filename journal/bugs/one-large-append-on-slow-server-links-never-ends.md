@@ -38,8 +38,8 @@ connection by the heartbeats' delay has not been tried.
 
 ## Cost
 
-A leader whose link fails in the middle of a large entry steps down after 13 s, not 3 s. One whose link is only slow keeps the
-lead until its entry has arrived. Other appends and renewals still wait behind that entry, since the log has one order. A follower that is
+A leader whose link alone was slow kept the lead until its entry had arrived, which [was put right later](leader-with-a-crawling-link-keeps-the-lead.md).
+Other appends and renewals still wait behind that entry, since the log has one order. A follower that is
 probed with large entries needs one more round trip.
 
 ## Test

@@ -96,6 +96,7 @@ func TestALargeEntryIsNotSentWithEachProbe(t *testing.T) {
 func TestALeaderGivesWayIfItsEntryAlwaysStartsAgain(t *testing.T) {
 	t.Parallel()
 	w := newLightWorld(t, 3)
+	w.carry(4<<20, func(*server) uint64 { return 50_000 }) // so the leader knows that the others' links are no better
 	leader := w.leader()
 	w.loseEntries(func(s *server) bool { return s == leader })
 	arrive := func(seconds uint64) {

@@ -33,8 +33,8 @@ func (m *Message) numbers() [12]*uint64 {
 	return [...]*uint64{&m.To, &m.Nonce, &m.Term, &m.Index, &m.LogTerm, &m.Commit, &m.Hint, &m.Echo, &m.Round, &m.Beat, &m.Matched, &m.Snapshot}
 }
 
-func (m *Message) flags() [7]*bool {
-	return [...]*bool{&m.Unfit, &m.Lost, &m.Reject, &m.Frozen, &m.Rating.Late, &m.Rating.Slow, &m.Busy}
+func (m *Message) flags() [8]*bool {
+	return [...]*bool{&m.Unfit, &m.Lost, &m.Reject, &m.Frozen, &m.Rating.Late, &m.Rating.Slow, &m.Busy, &m.Crawled}
 }
 
 // A roster is its Self, and unless that is zero the count of incarnations and each one's four fields.

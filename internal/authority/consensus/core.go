@@ -202,7 +202,7 @@ func (c *Core) send(m Message) {
 		m.Snapshot = c.snapshot.index
 	}
 	if m.Kind == KindHeartbeatReply {
-		m.Hint, m.Beat = c.repair.stranded, c.peer(m.To).arriving
+		m.Hint, m.Beat, m.Crawled = c.repair.stranded, c.peer(m.To).arriving, c.handover.progress.crawl.lately(c)
 	}
 	if !c.sure() {
 		m.Nonce = c.nonce

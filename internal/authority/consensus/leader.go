@@ -34,6 +34,7 @@ type follower struct {
 	snapshot uint64 // the index of its snapshot
 	// restarts counts the large appends that have begun to arrive afresh since it last took entries.
 	restarts int
+	crawled  bool // as in its replies to heartbeats
 }
 
 func (c *Core) beginLeading() {

@@ -21,7 +21,7 @@ const (
 	// nonce, and is committed.
 	KindHeartbeat
 	// KindHeartbeatReply has in Hint a damaged entry that the sender cannot repair or drop, or zero.
-	// Beat is how many bytes of the latest large append had come when that was last seen unfinished.
+	// Beat is how many bytes of the latest large append had come when that was last seen unfinished. It has Crawled.
 	KindHeartbeatReply
 	KindPreVote
 	KindPreVoteReply
@@ -94,6 +94,8 @@ type Message struct {
 	Rating Rating
 	// Busy says that the sender has no room for a leader's work.
 	Busy bool
+	// Crawled says that the sender has lately given up the lead because its entries arrived too slowly.
+	Crawled bool
 
 	Term, Index, LogTerm, Commit, Hint uint64
 	// Reject refuses an append or a vote. In a KindVote it marks a handover, which no voter may ignore.

@@ -26,6 +26,7 @@ type progress struct {
 	commit  uint64 // at the last tick, under any leader
 	// committedAt is when there was last nothing to commit, or a commit. pieceAt is when a follower last got a piece of what is next.
 	committedAt, pieceAt time.Duration
+	crawl                crawl
 
 	gaveUp   bool // until a successor has shown that it does better
 	gaveUpAt time.Duration
@@ -35,6 +36,7 @@ type progress struct {
 func (p *progress) tick(c *Core) {
 	if c.state.Commit != p.commit {
 		before := p.commit
+		p.crawl.committed(c, before, c.time.since(p.committedAt))
 		p.commit, p.committedAt = c.state.Commit, c.time.age
 		if p.gaveUp && c.time.since(p.gaveUpAt) >= discreditFor && c.log.holds(position{before, c.state.Term}) { // more than a term's first entry, which is small
 			p.gaveUp, p.rest = false, 0
@@ -42,37 +44,51 @@ func (p *progress) tick(c *Core) {
 	}
 	if !c.leading() || c.writer.synced <= c.state.Commit {
 		p.movedAt, p.committedAt = c.time.age, c.time.age
+		p.crawl.restart(c)
 		return
 	}
 	// A follower that is catching up brings the next commit nearer too.
-	reached, able := c.state.Commit, 0
-	others := c.otherVoters()
-	for _, id := range others {
-		if reached += min(c.match(id), c.state.Commit+1); c.eligible(id) {
-			able++
-		}
+	reached := c.state.Commit
+	for _, id := range c.otherVoters() {
+		reached += min(c.match(id), c.state.Commit+1)
 	}
-	if reached != p.reached || p.carrying(c) {
+	if reached != p.reached {
 		p.reached, p.movedAt = reached, c.time.age
+		p.crawl.restart(c)
+	} else if p.carrying(c) {
+		p.movedAt = c.time.age
 	}
-	// Followers whose own disks are the trouble say that they are unfit. The others must make a majority without this server.
-	if c.time.since(p.movedAt) < giveUpAfter || 2*able <= len(others)+1 || c.time.since(p.gaveUpAt) < p.rest {
-		return
+	switch {
+	case c.time.since(p.gaveUpAt) < p.rest:
+	case c.time.since(p.movedAt) >= giveUpAfter && c.othersAreMajority(c.eligible): // those whose own disks are the trouble say that they are unfit
+		p.giveUp(c, "its entries do not reach the others, although they answer its heartbeats")
+	case p.carrying(c) && p.crawl.overdue(c) && p.crawl.othersMayDoBetter(c):
+		p.crawl.gaveUp, p.crawl.gaveUpAt = true, c.time.age
+		p.giveUp(c, "its entries reach the others very slowly: check its network")
 	}
+}
+
+func (p *progress) giveUp(c *Core, because string) {
 	p.gaveUp, p.gaveUpAt, p.rest = true, c.time.age, min(max(2*p.rest, discreditFor), longestRest)
-	c.stepDown("its entries do not reach the others, although they answer its heartbeats")
+	c.stepDown(because)
+}
+
+// othersAreMajority reports whether the voters that pass a test make a majority without this server.
+func (c *Core) othersAreMajority(pass func(id uint64) bool) bool {
+	return majority(c.members.GetMembers(), func(id uint64) bool { return id != c.id && pass(id) })
 }
 
 // takePieces takes a reply to a heartbeat. An entry that is arriving at a voter brings the next commit nearer, if that voter lacks it.
 func (p *progress) takePieces(c *Core, m *Message) {
 	from := c.peer(m.From)
+	from.crawled = m.Crawled || from.crawled && p.crawl.overdue(c) // a transfer that was allowed to go on may take any time
 	if from.taken == m.Beat {
 		return
 	} else if m.Beat < from.taken {
 		from.restarts++
 	}
 	if from.taken = m.Beat; c.leading() && from.restarts <= mostRestarts && slices.Contains(c.otherVoters(), m.From) && c.match(m.From) <= c.state.Commit {
-		p.pieceAt = c.time.age
+		p.pieceAt, p.crawl.arrived = c.time.age, max(p.crawl.arrived, m.Beat)
 	}
 }
 
