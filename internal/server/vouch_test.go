@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/driftproof/driftproof"
@@ -69,6 +70,8 @@ type lostTrims struct {
 	sealed bool
 	// leaveDown has the storage nodes stay stopped.
 	leaveDown bool
+	// onServers says that set 0 has earlier events, which stay.
+	onServers bool
 }
 
 func (c *historyCluster) loseTrimsOf(o lostTrims) (position []byte, ends map[string]driftproof.Seq) {
@@ -115,7 +118,14 @@ func (c *historyCluster) loseTrimsOf(o lostTrims) (position []byte, ends map[str
 	}
 	_, err = c.client.Admin().Trim(c.ctx, "lost", lost.Next())
 	c.check(err)
-	c.until("the space is freed", func() bool { return c.sealedEvents() == 0 })
+	c.until("the space is freed", func() bool {
+		if !o.onServers {
+			return c.sealedEvents() == 0
+		}
+		status, err := c.client.Admin().Status(c.ctx)
+		c.check(err)
+		return !slices.ContainsFunc(status.Sets[1].Nodes, func(n driftproof.StorageNodeStatus) bool { return n.SealedEvents > 0 })
+	})
 	c.check(c.client.Close())
 	for n := range c.running {
 		c.stop(n)

@@ -129,8 +129,8 @@ func (a Call) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) error
 			p.body, next = appendEvent(p.body, readEvents, e), e.Seq+1
 			return len(p.body) < a.pageBytes
 		})
-		if pb.CodeOf(err) == pb.Code_CODE_TRIMMED && next > from {
-			err = nil // the page ends at a gap, which the next read reports
+		if code := pb.CodeOf(err); next > from && (code == pb.Code_CODE_TRIMMED || code == pb.Code_CODE_UNAVAILABLE) {
+			err = nil // the page ends at a gap, or at events that no node can give, and the next read meets that again
 		}
 		p.body = wire.AppendMessage(p.body, &pb.ReadResponse{Next: uint64(next), End: uint64(s.end)})
 		return true, err
