@@ -322,7 +322,8 @@ type NodeProgram struct {
 
 // RaiseVersion ends an upgrade: the cluster begins to use the formats and features of the given version. No node
 // can then go back to a release that does not support it. It fails with ErrRefused unless every server and storage
-// node answers, and they and the gateways all support the version. Calling it twice changes nothing.
+// node answers, and they and the gateways all support the version. A node that is being replaced or removed need
+// not answer. Calling it twice changes nothing.
 func (a Admin) RaiseVersion(ctx context.Context, version int) error {
 	return a.do(ctx, &pb.Request{Body: &pb.Request_RaiseVersion{RaiseVersion: &pb.RaiseVersionRequest{Version: uint32(min(max(version, 0), math.MaxInt32))}}})
 }

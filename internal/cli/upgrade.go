@@ -17,7 +17,7 @@ type upgradeCmd struct {
 type upgradeFinishCmd struct{}
 
 func (upgradeCmd) Help() string {
-	return `Restart the nodes on the new release one at a time, and then run finish. Until then the nodes keep to the formats of the earlier release, and any of them can go back to it. Afterward none can. Finish raises the version to the highest that any node supports, and is refused unless every node answers and supports that. It can safely be run again.
+	return `Restart the nodes on the new release one at a time, and then run finish. Until then the nodes keep to the formats of the earlier release, and any of them can go back to it. Afterward none can. Finish raises the version to the highest that any node supports, and is refused unless every node answers and supports that. A node that is being replaced or removed need not answer. It can safely be run again.
 
 Example:
 

@@ -1,16 +1,20 @@
 package server_test
 
 import (
+	"fmt"
 	"path"
+	"strings"
 	"testing"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
-// Before version 4 no gap can be left, and a trim would delete the streams' sealed events too.
-func TestALossDuringAnUpgradeCostsNoEarlierEvent(t *testing.T) {
+// loseBundlesBeforeTheUpgradeEnds starts a cluster whose storage nodes have lost their unsealed events.
+func loseBundlesBeforeTheUpgradeEnds(t *testing.T) *oldCluster {
 	t.Parallel()
 	c := openKeptCluster(t, "testdata/v2/cluster.zip", 0)
 	for _, mem := range c.disks[len(c.Doors):] {
@@ -22,13 +26,45 @@ func TestALossDuringAnUpgradeCostsNoEarlierEvent(t *testing.T) {
 	}
 	c.check(c.startAll())
 	c.client = c.door(0, c.Admin)
+	return c
+}
+
+// Before version 4 no gap can be left, and a trim would delete the streams' sealed events too.
+func TestALossDuringAnUpgradeCostsNoEarlierEvent(t *testing.T) {
+	loseBundlesBeforeTheUpgradeEnds(t).upgradeAndAcceptGaps()
+}
+
+func TestALossDuringAnUpgradeCanBeAcceptedWhileAMachineIsGone(t *testing.T) {
+	c := loseBundlesBeforeTheUpgradeEnds(t)
+	admin, gone := c.client.Admin(), uint64(local.FirstStorageID+2)
+	c.wantLossRefused("upgrade finish")
+	c.check(c.servers[len(c.servers)-1].Stop())
+	c.until("the upgrade is refused for a node that stays", func() bool {
+		err := admin.RaiseVersion(c.ctx, version.Newest)
+		if err == nil {
+			t.Fatal("the version was raised without a node that stays")
+		}
+		return strings.Contains(err.Error(), fmt.Sprintf("storage node %d does not answer", gone))
+	})
+	// The new node has the address of the one that is gone, and another id.
+	node := server.Node{Cluster: c.Cluster, Members: c.members(), Sockets: c.sockets}
+	fresh, err := server.StartStorage(server.StorageConfig{Node: node, ID: gone + 1, PeerAddr: c.StoragePeers[2], FS: c.newDisk()})
+	c.check(err)
+	c.servers[len(c.servers)-1] = fresh
+	_, err = admin.ReplaceStorageNode(c.ctx, gone, driftproof.StorageNode{ID: gone + 1, PeerAddr: c.StoragePeers[2]})
+	c.check(err)
+	c.upgradeAndAcceptGaps()
+	c.awaitHealth()
+}
+
+func (c *oldCluster) upgradeAndAcceptGaps() {
 	c.wantLossRefused("upgrade finish")
 	c.until("the upgrade is finished", func() bool { return c.client.Admin().RaiseVersion(c.ctx, version.Newest) == nil })
 	for shard := range c.acceptGaps() {
 		first := c.Streams[shard].First
 		for e, err := range c.client.Read(c.ctx, shard, driftproof.ReadOptions{}) {
 			if c.check(err); e.Seq != first {
-				t.Errorf("%s begins at %d, not at %d", shard, e.Seq, first)
+				c.t.Errorf("%s begins at %d, not at %d", shard, e.Seq, first)
 			}
 			break
 		}

@@ -15,13 +15,14 @@ The command no longer trims readable events, and a gap needs version 4, which ev
 
 ## Fix
 
-**It is still open.** Starting an empty node with the old id at the old address gets past it. A change that lets the
-upgrade do without a silent node that is being replaced was written, but it has no test and has not been taken in.
+`upgrade finish` leaves out a node that does not answer, if it is no server and every set that lists it is dropping it. The
+survey of `set accept-loss` leaves out such nodes too. The leader also hangs up on the node. So one that was only paused, and
+runs too old a release, must shake hands before it gets a ledger of the new version, and is then refused.
 
 ## Cost
 
-None yet.
+If such a node comes back on the earlier release, it must be upgraded before its disk can be used.
 
 ## Test
 
-None yet.
+`TestALossDuringAnUpgradeCanBeAcceptedWhileAMachineIsGone` in `internal/server`.

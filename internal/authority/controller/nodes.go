@@ -95,6 +95,16 @@ func (ns *Nodes) keepOnly(views []sets.View) {
 	}
 }
 
+// hangUp closes the connections to a node. Its next use dials it again.
+func (ns *Nodes) hangUp(id uint64) {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	if n := ns.remote[id]; n != nil {
+		n.drop()
+		delete(ns.remote, id)
+	}
+}
+
 // avoid has readers ask a node last for some time.
 func (ns *Nodes) avoid(n *Node) { n.avoidedUntil.Store(ns.beats.Load() + AvoidBeats) }
 

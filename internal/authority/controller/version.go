@@ -32,6 +32,8 @@ func (c *Controller) tellVersion(ctx context.Context, node *pb.SetMember, report
 }
 
 // Identify asks every server and storage node anew what it runs. One that does not answer has the version 0.
+//
+// It leaves out a silent node that its sets are dropping. That change may be waiting for a loss to be accepted, which needs the upgrade.
 func (c *Controller) Identify(ctx context.Context, s *RaftView) ([]*pb.NodeProgram, error) {
 	views, err := c.viewSets(s)
 	if err != nil {
@@ -52,11 +54,16 @@ func (c *Controller) Identify(ctx context.Context, s *RaftView) ([]*pb.NodeProgr
 	for i, m := range nodes {
 		asking.Go(func() {
 			p, _ := c.cfg.Net.Identify(ctx, m) // one that does not answer supports no version
+			stays := func(v sets.View) bool { return sets.Find(sets.Target(v), m.GetId()) != nil }
+			if p.Newest == 0 && i >= len(s.Members) && !slices.ContainsFunc(views, stays) {
+				c.Nodes.hangUp(m.GetId()) // if it is only paused, it gets no ledger until it has shaken hands again
+				return
+			}
 			programs[i] = DescribeProgram(m.GetId(), sets.Lists(views[0], m.GetId()) || i < len(s.Members), p)
 		})
 	}
 	asking.Wait()
-	return programs, nil
+	return slices.DeleteFunc(programs, func(p *pb.NodeProgram) bool { return p == nil }), nil
 }
 
 func nodeName(id uint64, isServer bool) string {
