@@ -1,9 +1,13 @@
 package replica
 
-import "testing"
+import (
+	"io"
+	"testing"
+)
 
 func TestATemporaryFileLeavesTheDiskItsReserve(t *testing.T) {
 	r := startAlone(t)
+	must(0, r.backUp(io.Discard)) // so the node hosts its set
 	f, got := must(r.scratch()), make([]byte, 5)
 	defer f.Close()
 	must(f.WriteAt([]byte("bytes"), 0))
