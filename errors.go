@@ -13,7 +13,8 @@ var (
 	// ErrNotStored means that no event of the append is in the stream, and none ever will be.
 	ErrNotStored = errors.New("not stored")
 	// ErrOutcomeUnknown means that the caller stopped waiting, or the client stopped, before the
-	// service answered. The append may be stored: do not make it again. The next holder's cursor tells.
+	// service answered, or that the answer has gone with an accepted loss. The append may be stored: do not
+	// make it again. The next holder's cursor tells.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 )
 

@@ -2,6 +2,8 @@ package conformance
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -182,4 +184,56 @@ func aStoppedSetHoldsUpNoOtherShard(w *world) {
 		w.equal("the flush", flood.succeeds().Next, items+1)
 		w.equal("the stream's end", w.describe(names[i]).Next, items+1)
 	}
+}
+
+// The save is stored, and its answer is lost. So is the run in which its token ends, and with it the only record of the save.
+func aSaveWhoseRecordWasLostHasAnUnknownOutcome(w *world) {
+	cluster, admin := w.twoSets(), w.client.Admin()
+	w.must(admin.DrainSet(w.ctx, 0))
+	proxied := newNetwork(w.T, cluster.Addrs())
+	d := w.driver(shortLease, "DRIFTPROOF_ADDR="+strings.Join(proxied.addrs, ","))
+	token := d.acquire("dock").Token
+	d.append("dock", "c1", "a").succeeds()
+	w.must(admin.Erase(w.ctx)) // which seals
+	runs := func(n *local.Node, pattern string) []string {
+		names, err := filepath.Glob(filepath.Join(n.Dir, "sets", "1", "runs", pattern))
+		w.must(err)
+		return names
+	}
+	w.await("every node has the event in a run", func() bool {
+		return !slices.ContainsFunc(cluster.Storage, func(n *local.Node) bool { return len(runs(n, "*-1e-*")) == 0 })
+	})
+	sound := runs(cluster.Storage[0], "*")
+	proxied.hold(replies)
+	save := d.append("dock", "c2")
+	w.await("the save is stored", func() bool { return string(w.describe("dock").Cursor) == "c2" })
+	proxied.hold(everything)
+	w.must(admin.Revoke(w.ctx, "dock", token))
+	next, err := w.client.Acquire(w.ctx, "dock")
+	w.must(err)
+	w.must(admin.Erase(w.ctx))
+	for range 2 { // until the lost run's verdicts are gone too
+		_, err = next.Append([]byte("c3"), []byte("b"))
+		w.must(err)
+		w.must(admin.Erase(w.ctx))
+	}
+	for _, n := range cluster.Storage {
+		n.Kill()
+	}
+	for _, n := range cluster.Storage {
+		for _, name := range runs(n, "*-0e-*") {
+			if filepath.Base(name) > filepath.Base(slices.Max(sound)) {
+				w.must(os.Remove(name))
+			}
+		}
+		w.must(n.Start(w.ctx))
+	}
+	w.await("the loss is accepted", func() bool {
+		_, err := admin.AcceptLoss(w.ctx)
+		status, failed := admin.Status(w.ctx)
+		return err == nil && failed == nil && len(status.Reasons) == 0
+	})
+	proxied.reset()
+	save.fails("lost unknown")
+	w.equal("the stream", w.text("dock"), "[a b b]")
 }

@@ -60,6 +60,7 @@ var rules = []struct {
 	{"AStoppedSetHoldsUpNoOtherShard", single, aStoppedSetHoldsUpNoOtherShard},
 	{"ASlowSetHoldsUpNoOtherShard", single, aSlowSetHoldsUpNoOtherShard},
 	{"AStoppedSetHoldsUpNoOtherSettling", single, aStoppedSetHoldsUpNoOtherSettling},
+	{"ASaveWhoseRecordWasLostHasAnUnknownOutcome", single, aSaveWhoseRecordWasLostHasAnUnknownOutcome},
 	{"ASilentDoorIsLeft", driftprooftest.Options{}, aSilentDoorIsLeft},
 	{"SilentGatewaysCostNoLease", single, silentGatewaysCostNoLease},
 	{"AnOutageCostsNoLease", single, anOutageCostsNoLease},

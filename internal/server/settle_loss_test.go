@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
 )
 
@@ -36,16 +37,7 @@ func TestSettleDoesNotGuessWhereATokenEndedInAGap(t *testing.T) { settleAfterLos
 func settleAfterLoss(t *testing.T, harmed, ofNext int, wantEnd string) {
 	c := startHistoryCluster(t, nil)
 	c.options.FanIn = 1000
-	restart := func(meanwhile func()) {
-		for _, n := range c.holders {
-			c.stop(n)
-		}
-		meanwhile()
-		for _, n := range c.holders {
-			c.start(n)
-		}
-	}
-	restart(func() {})
+	c.restartHolders(func() {})
 	c.check(c.write(10))
 	c.check(c.client.Admin().Erase(c.ctx)) // which seals
 	c.until("every server has the events in a run", func() bool {
@@ -73,9 +65,68 @@ func settleAfterLoss(t *testing.T, harmed, ofNext int, wantEnd string) {
 		regrant()
 	}
 	c.check(c.client.Admin().Erase(c.ctx))
-	restart(func() {
+	c.loseRuns(fmt.Sprintf("*-%de-*", 1+ofNext))
+	answer := c.settle(token)
+	if wantEnd == "" && !strings.Contains(answer.Message, "a loss that was accepted") || wantEnd != "" && (len(answer.Settlements) != 1 || answer.Settlements[0].End != wantEnd) {
+		t.Errorf("the answer is %+v, and the token's end is %q", answer, wantEnd)
+	}
+}
+
+// Only a token's range tells of a save after its last event. Tokens that have no range and are far from the loss are still settled.
+func TestSettleDoesNotDenyASaveWhoseRecordWasLost(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.options.FanIn = 1000
+	c.restartHolders(func() {})
+	c.check(c.write(10))
+	// end gives stream 0 to its next token, after a save if one is wanted.
+	end := func(save bool) driftproof.Token {
+		l := c.leases[0]
+		if save {
+			_, err := l.Append(fmt.Append(nil, "saved by ", l.Token()))
+			c.check(err)
+		}
+		c.check(l.Release(c.ctx))
+		var err error
+		c.leases[0], err = c.client.Acquire(c.ctx, streamName(0))
+		c.check(err)
+		return l.Token()
+	}
+	c.check(c.client.Admin().Erase(c.ctx)) // which seals
+	withEvents, withNone := end(true), end(true)
+	_, err := c.leases[1].Append(nil, []byte("lost"))
+	c.check(err)
+	c.check(c.client.Admin().Erase(c.ctx))
+	kept, idle := end(true), end(false)
+	end(true)
+	c.check(c.client.Admin().Erase(c.ctx))
+	c.loseRuns("*-1e-*")
+	for token, want := range map[driftproof.Token]string{withEvents: "unknown", withNone: "unknown", kept: "[{11 1}]", idle: "[{0 0}]"} {
+		answer := c.settle(token)
+		got := fmt.Sprint(answer.Settlements)
+		if strings.Contains(answer.Message, "a loss that was accepted") {
+			got = "unknown"
+		}
+		if got != want {
+			t.Errorf("token %d: got %s, not %s", token, got, want)
+		}
+	}
+}
+
+func (c *historyCluster) restartHolders(meanwhile func()) {
+	for _, n := range c.holders {
+		c.stop(n)
+	}
+	meanwhile()
+	for _, n := range c.holders {
+		c.start(n)
+	}
+}
+
+// loseRuns deletes some runs on every node, and accepts that one stream has lost events.
+func (c *historyCluster) loseRuns(pattern string) {
+	c.restartHolders(func() {
 		for _, n := range c.holders {
-			for _, name := range c.files(n, fmt.Sprintf("*-%de-*", 1+ofNext)) {
+			for _, name := range c.files(n, pattern) {
 				c.check(os.Remove(name))
 			}
 		}
@@ -84,15 +135,19 @@ func settleAfterLoss(t *testing.T, harmed, ofNext int, wantEnd string) {
 		loss, err := c.client.Admin().AcceptLoss(c.ctx)
 		return err == nil && loss.Streams == 1
 	})
-	var answer struct {
-		Settlements []struct{ End string }
-		Message     string
-	}
+}
+
+type settleAnswer struct {
+	Settlements []struct{ End, Saves string }
+	Message     string
+}
+
+// settle asks about a token of stream 0.
+func (c *historyCluster) settle(token driftproof.Token) (answer settleAnswer) {
 	c.until("the token is settled", func() bool {
+		answer = settleAnswer{}
 		status := c.post("Settle", fmt.Sprintf(`{"leases": [{"shardId": 0, "token": %d}]}`, token), &answer)
 		return status == http.StatusOK || status == http.StatusBadRequest
 	})
-	if wantEnd == "" && !strings.Contains(answer.Message, "a loss that was accepted") || wantEnd != "" && (len(answer.Settlements) != 1 || answer.Settlements[0].End != wantEnd) {
-		t.Errorf("the answer is %+v, and the token's end is %q", answer, wantEnd)
-	}
+	return answer
 }

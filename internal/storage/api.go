@@ -43,7 +43,7 @@ type History interface {
 	// at or after the last of them. An event that is gone gives CODE_TRIMMED.
 	Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error
 	// Ended returns the stream's ended range with the highest token up to the given one, or the zero Range.
-	Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (wire.Range, error)
+	Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (Ended, error)
 	// Cursor returns the cursor of the append that has the numbers from `from` to just before end, at a log index. It serves events
 	// that have no fingerprint. Runs keep no cursors, so found is false once the bundle is gone. An append with other bounds gives
 	// CODE_CONFLICT. An earlier release asks with a from of 0, which is not checked.

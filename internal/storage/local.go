@@ -174,7 +174,7 @@ func (h local) Read(ctx context.Context, at At, id wire.ShardID, from, end wire.
 	return r.gone
 }
 
-func (h local) Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (last wire.Range, _ error) {
+func (h local) Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (last Ended, _ error) {
 	s, err := h.reach(ctx, at)
 	if err == nil {
 		err = s.serve(ctx, func(l *layout) (err error) {

@@ -215,31 +215,6 @@ func (r *streamRead) look(in catalog.Run) (side, error) {
 	return none, nil
 }
 
-// lastEnded looks back from a log index. It can say that there is no range only if it has every run.
-func (s *set) lastEnded(l *layout, through uint64, id wire.ShardID, token wire.Token) (wire.Range, error) {
-	for through > catalog.Origin {
-		var last wire.Range
-		if w, _ := l.window(through - 1); w != nil {
-			last, through = w.LastEnded(id, token), w.After
-		} else if r, ok := l.runs.Next(through - 1); !ok {
-			return last, errMissing(through)
-		} else if h, err := s.catalog.Hold(r); err != nil {
-			return last, err
-		} else {
-			last, err = h.LastEnded(id, token)
-			if h.Release(); err != nil {
-				return last, err
-			}
-			through = r.After
-		}
-		if last.Token != 0 {
-			last.Index = 0
-			return last, nil
-		}
-	}
-	return wire.Range{}, nil
-}
-
 // cursor returns the cursor of the append that ended before a number, if its bundle is still here.
 func (s *set) cursor(ctx context.Context, index uint64, id wire.ShardID, from, end wire.Seq) (cursor []byte, found bool, _ error) {
 	l := s.layout.Load()

@@ -210,12 +210,15 @@ func (h remoteSet) Read(ctx context.Context, at At, id wire.ShardID, from, end w
 	return nil
 }
 
-func (h remoteSet) Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (wire.Range, error) {
+func (h remoteSet) Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (last Ended, _ error) {
 	r, err := h.call(ctx, typeEnded, at, &pb.HistoryCall{Shard: uint32(id), Token: uint64(token)}, nil, nil)
 	if err != nil {
-		return wire.Range{}, err
+		return last, err
 	}
-	last := wire.Range{Shard: wire.ShardID(r.Next()), Token: wire.Token(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next()), Saves: r.Next()}
+	last.Range = wire.Range{Shard: wire.ShardID(r.Next()), Token: wire.Token(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next()), Saves: r.Next()}
+	if len(r.Rest) > 0 { // from lostRangesSince
+		last.Index, last.LostThrough = r.Next(), r.Next()
+	}
 	return last, garbledUnless(!r.Bad)
 }
 

@@ -19,7 +19,7 @@ The call fails with `TRIMMED` if numbers that cannot be read lie where the token
 released version too, then reports the outcome as unknown. Since a failure ends their asking about all the call's leases,
 it comes only once the others have been settled. A new field would have been ignored by released clients.
 
-A block's token that only saved its cursor leaves no number behind. If its range is lost, it still counts as having stored nothing.
+A block's token that only saved its cursor leaves no number behind. That [was fixed later](settle-denies-a-save-whose-record-was-lost.md).
 
 ## Cost
 

@@ -9,11 +9,21 @@ import (
 )
 
 // endOf returns what an ended token stored, or the zero Range if it stored nothing.
-func (a Call) endOf(ctx context.Context, s stream, token wire.Token) (wire.Range, error) {
-	before, err := a.lastEnded(ctx, s, token)
-	if err != nil || before.Token == token {
-		return before, err
+func (a Call) endOf(ctx context.Context, o olderToken) (wire.Range, error) {
+	before, err := a.lastEnded(ctx, o.stream, o.token)
+	if err != nil || before.Token == o.token {
+		return before.Range, err
 	}
+	stored, err := a.endWithNoRange(ctx, o.stream, o.token, before.Range)
+	// Only its range tells of a save that came after a token's last event.
+	if err == nil && before.NextMayBeLost() && o.savedAt >= max(before.End, stored.End, 1) {
+		return wire.Range{}, errEndUnknown
+	}
+	return stored, err
+}
+
+// endWithNoRange returns the end of the events of a token that has no range, given the last range before it.
+func (a Call) endWithNoRange(ctx context.Context, s stream, token wire.Token, before wire.Range) (wire.Range, error) {
 	// Ranges are in the runs' indexes, which nodes keep even of archived runs. So look for the next one before any event.
 	after := s.latest
 	for low := token; low+1 < after.Token && after.First > max(before.End, 1); {
@@ -21,7 +31,7 @@ func (a Call) endOf(ctx context.Context, s stream, token wire.Token) (wire.Range
 		if r, err := a.lastEnded(ctx, s, middle); err != nil {
 			return wire.Range{}, err
 		} else if r.Token > token {
-			after = r
+			after = r.Range
 		} else {
 			low = middle
 		}
@@ -44,14 +54,17 @@ func (a Call) endOf(ctx context.Context, s stream, token wire.Token) (wire.Range
 var errEndUnknown = pb.Errorf(pb.Code_CODE_TRIMMED, "nothing says any longer what a token stored, since its record has gone with a loss that was accepted")
 
 // lastEnded returns the range with the highest token up to a given one, or the zero Range.
-func (a Call) lastEnded(ctx context.Context, s stream, token wire.Token) (last wire.Range, failure error) {
+func (a Call) lastEnded(ctx context.Context, s stream, token wire.Token) (last storage.Ended, failure error) {
 	exact := false
 	failure = a.askEach(ctx, s.sources, func() bool { return exact }, func(src Source, h storage.History) error {
 		found, err := h.Ended(ctx, src.At, s.id, token)
-		if err == nil && found.Token >= last.Token {
-			last, exact = found, found.Token == token
+		if err != nil {
+			return err
+		} else if found.Token >= last.Token {
+			last.Range, exact = found.Range, found.Token == token
 		}
-		return err
+		last.LostThrough = max(last.LostThrough, found.LostThrough)
+		return nil
 	})
 	return last, failure
 }

@@ -19,6 +19,7 @@ const settlePatience = time.Second
 type olderToken struct {
 	stream     stream
 	token      wire.Token
+	savedAt    wire.Seq // the stream's next number at its last save
 	settlement *pb.Settlement
 }
 
@@ -43,7 +44,7 @@ func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 			id = m.GrantedAs(id, token)
 			if ended, end, older := m.Settle(id, token); older {
 				s := streamOf(m, id)
-				bySets[s.sets()] = append(bySets[s.sets()], olderToken{s, token, settlements[i]})
+				bySets[s.sets()] = append(bySets[s.sets()], olderToken{s, token, m.LastSavedAt(id), settlements[i]})
 			} else {
 				settlements[i], anyEnded = &pb.Settlement{Ended: ended, End: uint64(end), Saves: m.Saves(id, token)}, anyEnded || ended
 				anyKnown = true
@@ -124,7 +125,7 @@ func (a Call) settleOlder(groups map[string][]olderToken, anyEnded bool) (failur
 func (a Call) settleOne(o olderToken) error {
 	a.nodes.AwaitOwn(a.ctx, o.stream.sources[0])
 	return a.admittedTo(o.stream.sources).InTurn(0, func(ctx context.Context) error {
-		stored, err := a.endOf(ctx, o.stream, o.token)
+		stored, err := a.endOf(ctx, o)
 		if err == nil {
 			o.settlement.Ended, o.settlement.End, o.settlement.Saves = true, uint64(stored.End), stored.Saves
 		}

@@ -22,6 +22,9 @@ func (st *streams) Saves(id wire.ShardID, token wire.Token) uint64 {
 	return st.saves.peek(uint32(id)).number
 }
 
+// LastSavedAt returns what the stream's next number was at its last save, under any token, or 0 if it never had one.
+func (st *streams) LastSavedAt(id wire.ShardID) wire.Seq { return st.saves.peek(uint32(id)).next }
+
 // IsLive reports whether a token may append to a shard.
 func (m *Machine) IsLive(id wire.ShardID, token wire.Token) bool {
 	sh := m.shard(id)

@@ -48,6 +48,8 @@ func (c *Core) settle() {
 		reply: func(reply *pb.Response, err error) bool {
 			settlements := reply.GetSettle().GetSettlements()
 			switch {
+			case pb.CodeOf(err) == pb.Code_CODE_TRIMMED:
+				c.cannotSettle(len(r.Leases))
 			case err != nil && isFinal(err):
 				c.abandonSettling(err)
 			case len(settlements) != len(r.Leases):
@@ -67,6 +69,19 @@ func (c *Core) settleOthers(asked int) {
 		c.Cancel(st.call)
 		st.leases, st.call = slices.Concat(st.leases[asked:], st.leases[:asked]), nil
 		c.set(&st.timer, c.now.Add(c.jitter(longestRetry)))
+	}
+}
+
+// cannotSettle follows a call about leases whose records have gone with an accepted loss. Those that it left out come next.
+func (c *Core) cannotSettle(asked int) {
+	st := &c.settling
+	leases := st.leases[:asked]
+	st.leases, st.call = slices.Clone(st.leases[asked:]), nil
+	for _, l := range leases {
+		c.answerUnsettled(l, l.Err())
+	}
+	if len(st.leases) > 0 {
+		c.set(&st.timer, c.now)
 	}
 }
 

@@ -1,0 +1,34 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
+
+func TestAStandInIsFoundInARunThatItWasMergedInto(t *testing.T) {
+	for name, c := range map[string]struct {
+		levels []uint8 // of the cuts at the indexes 1, 2 and so on. The last is the run's own.
+		want   uint64
+	}{
+		"a window":              {[]uint8{0}, 0},
+		"a stand-in":            {[]uint8{topLevel}, 1},
+		"a merged run":          {[]uint8{0, 1, 0, topLevel}, 0},
+		"hollow runs":           {[]uint8{0, topLevel, 0, topLevel + 1}, 0},
+		"a stand-in at first":   {[]uint8{topLevel, 0, topLevel + 1}, 1},
+		"a stand-in in between": {[]uint8{0, topLevel, topLevel, 0, topLevel + 1}, 3},
+		"a stand-in at last":    {[]uint8{topLevel, 0, topLevel, topLevel + 1}, 4},
+	} {
+		var cuts []run.Cut
+		for i, level := range c.levels {
+			cuts = append(cuts, run.Cut{Index: uint64(i + 1), Digest: 1, Level: level})
+		}
+		end := cuts[len(cuts)-1]
+		if got := lastStandIn(run.Extent{Through: end.Index, Digest: 1, Level: end.Level}, cuts[:len(cuts)-1]); got != c.want {
+			t.Errorf("%s: got %d, not %d", name, got, c.want)
+		}
+	}
+	if got := lastStandIn(run.Extent{Through: 9, Level: topLevel}, nil); got != 0 {
+		t.Errorf("a merged run of format 1 gave %d", got)
+	}
+}
