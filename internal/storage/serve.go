@@ -156,6 +156,10 @@ func (c *historyCall) long(ctx context.Context, t wire.Type) error {
 		return err
 	case typeExport:
 		return c.Export(ctx, c.args.GetIndex(), c.at, c.table.first, func(write func(io.Writer) (run.Info, error)) error {
+			// The caller waits only briefly for a run to begin, and its first bytes may take long to read.
+			if err := c.conn.Send(typeBytes, nil); err != nil {
+				return err
+			}
 			info, err := write(c)
 			if err != nil {
 				return err
