@@ -68,6 +68,8 @@ type logNotes struct {
 	// labelDue says that the last mark was of an entry with no label.
 	labelDue bool
 	lastGap  uint64
+	// lastVouch is the index at which the first leader after the latest vouch began, or 0.
+	lastVouch uint64
 	// term is that of the last entry.
 	term uint64
 }
@@ -79,7 +81,7 @@ func (m *Machine) LastGap() uint64 { return cmp.Or(m.lastGap, m.index+1) }
 // NoteTerm takes the term of the entry that is about to be applied. leapt says whether a vouch may lie between two terms.
 func (m *Machine) NoteTerm(index, term uint64, leapt func(from, to uint64) bool) {
 	if m.notedFrom != 0 && leapt(m.term, term) {
-		m.lastGap = index
+		m.lastGap, m.lastVouch = index, index
 	}
 	m.term = term
 }
@@ -110,7 +112,7 @@ func (m *Machine) noteEntry(index uint64, e wire.Entry, out *Outcome) {
 }
 
 func (n *logNotes) appendNotes(b []byte) []byte {
-	b = varint.Append(b, n.notedFrom, n.lastGap, n.term, uint64(one(n.labelDue)), uint64(len(n.lineage.marks)))
+	b = varint.Append(b, n.notedFrom, n.lastGap, n.lastVouch, n.term, uint64(one(n.labelDue)), uint64(len(n.lineage.marks)))
 	for _, mark := range n.lineage.marks {
 		b = varint.Append(b, mark.index, uint64(mark.sum))
 	}
@@ -118,7 +120,8 @@ func (n *logNotes) appendNotes(b []byte) []byte {
 }
 
 func (m *Machine) readNotes(d *decoder) {
-	m.notedFrom, m.lastGap, m.term, m.labelDue = d.upTo(m.index), d.upTo(m.index), d.upTo(math.MaxUint64), d.bool()
+	m.notedFrom, m.lastGap, m.lastVouch = d.upTo(m.index), d.upTo(m.index), d.upTo(m.index)
+	m.term, m.labelDue = d.upTo(math.MaxUint64), d.bool()
 	for range d.upTo(maxMarks) {
 		m.lineage.marks = append(m.lineage.marks, logMark{d.upTo(m.index), uint32(d.upTo(math.MaxUint32))})
 	}

@@ -235,6 +235,9 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 	if r.GetNumber() == 0 {
 		return nil, invalid("a session's renewals are numbered from 1")
 	}
+	if err := m.endIfAhead(s, r.GetHave(), r.GetHeard()); err != nil {
+		return nil, err
+	}
 	m.editSession(s)
 	m.forget(s, r.GetHave())
 	if !byDatagram { // even if its copy came first
@@ -257,6 +260,17 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 		}
 	}
 	return m.update(s, r.GetHave(), m.holdMillis(s)), nil
+}
+
+// endIfAhead ends a session whose worker has had an answer from a part of the log that a vouch has lost. Such a worker
+// may hold leases that were never granted here, and its appends and requests would be out of order for ever.
+// The renewals of a worker that could not hear are answered and not counted, so they prove nothing.
+func (m *Machine) endIfAhead(s *session, have, heard uint64) error {
+	if ahead := have > s.log.version() || heard > s.number && s.unacknowledgedFor < s.lease; !ahead || s.opened > m.lastVouch {
+		return nil
+	}
+	m.endSession(s)
+	return pb.Errorf(pb.Code_CODE_SESSION_ENDED, "a vouch has lost the latest part of the session, so it has ended, and its leases with it: open a new one")
 }
 
 // hears says whether a new renewal should count. A worker that can send but not receive is suspended
@@ -312,6 +326,9 @@ type countedRequest interface {
 // counter is not used up. What is wrong with a request's content is told in a change instead.
 func (m *Machine) counted(key uint64, r countedRequest, do func(*session) error) (*pb.Response, error) {
 	s, err := m.findSession(key, r.GetSession())
+	if err == nil {
+		err = m.endIfAhead(s, r.GetHave(), 0)
+	}
 	switch {
 	case err != nil:
 		return nil, err

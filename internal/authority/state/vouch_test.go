@@ -1,0 +1,71 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// vouch begins a term after a leap. A machine that is loaded from a snapshot must then do the same as this one.
+func (r *rig) vouch() {
+	r.m.NoteTerm(r.index+1, r.m.term+1, func(_, _ uint64) bool { return true })
+	r.apply(wire.TickEntry(tickEvery))
+	r.twin = reload(r.tb, snapshotOf(r.m))
+}
+
+func TestASessionEndsIfAVouchHasLostWhatItsWorkerHeard(t *testing.T) {
+	for name, c := range map[string]struct {
+		next  func(*pb.Session) proto.Message
+		ahead bool
+	}{
+		"nothing":   {func(s *pb.Session) proto.Message { return &pb.RenewRequest{Session: s, Number: 9, Heard: 1} }, false},
+		"a renewal": {func(s *pb.Session) proto.Message { return &pb.RenewRequest{Session: s, Number: 9, Heard: 2} }, true},
+		"a change":  {func(s *pb.Session) proto.Message { return &pb.RenewRequest{Session: s, Number: 9, Heard: 1, Have: 1} }, true},
+		"an acquire": {func(s *pb.Session) proto.Message {
+			return &pb.AcquireRequest{Session: s, Counter: 2, Have: 1, Shards: []string{"a"}}
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRigOfVersion4(t)
+			open := func(secret uint64) *pb.Session {
+				s := r.open(secret)
+				r.must(&pb.RenewRequest{Session: s, Number: 1})
+				return s
+			}
+			ended := func(s *pb.Session) bool {
+				code := r.as(0, nil, c.next(s))
+				if live := r.m.bySecret[wire.Secret(s.GetSecret())] != nil; live == (code == pb.Code_CODE_SESSION_ENDED) {
+					t.Fatalf("the answer is %v, and the session is live: %v", code, live)
+				}
+				return code == pb.Code_CODE_SESSION_ENDED
+			}
+			before := open(1)
+			r.vouch()
+			if got := ended(before); got != c.ahead {
+				t.Errorf("the session from before the vouch has ended: %v", got)
+			}
+			if ended(open(2)) {
+				t.Error("a session from after the vouch has ended")
+			}
+		})
+	}
+}
+
+func TestAVouchEndsNoSessionWhoseRenewalsWereAnsweredAndNotCounted(t *testing.T) {
+	r := newRigOfVersion4(t)
+	s := r.must(&pb.OpenSessionRequest{Secret: 1, LeaseMs: 10_000}).GetUpdate().GetSession()
+	number := uint64(1)
+	for ; r.must(&pb.RenewRequest{Session: s, Number: number}).GetUpdate().GetHoldMs() > 0; number++ {
+		for range time.Second / tickEvery {
+			r.apply(wire.TickEntry(tickEvery))
+		}
+	}
+	r.vouch()
+	if r.must(&pb.RenewRequest{Session: s, Number: number + 1, Heard: number}).GetUpdate().GetHoldMs() == 0 {
+		t.Error("a worker that hears again is not renewed")
+	}
+}
