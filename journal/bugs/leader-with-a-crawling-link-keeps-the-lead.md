@@ -23,7 +23,8 @@ leader steps down, if the others are a majority without it.
 It cannot know whether their links are better. So for ten minutes its replies to heartbeats say that it crawled, and a
 successor does not count it among those who could do better. Once half of the voters have tried, the leader stays until
 its entry has arrived. A leader that has itself committed 256 KiB at once in good time ignores those reports, once in ten
-minutes, since it has shown that not all links are slow. A leader may step down at any time, so no rule of safety changed.
+minutes, since it has shown that not all links are slow. One that is elected again with no other leader between stays too: at
+1 Mbit/s on all links, a first version had the same server give way and win again, over and over. A leader may step down at any time, so no rule of safety changed.
 
 Doubling the allowance for each successor was not built. Every election starts the entry again, and the first
 successor already shows that the others are no better.
@@ -38,6 +39,7 @@ behind 4 MiB. The report is a new flag, which is set only from cluster version 4
 
 ## Test
 
-`TestALeaderWhoseLinkCrawlsGivesWay`, `TestASuccessorThatWasQuickGivesWayInTurn` and `TestAnEntryArrivesIfAllLinksAreSlow` in
+`TestALeaderWhoseLinkCrawlsGivesWay`, `TestASuccessorThatWasQuickGivesWayInTurn`,
+`TestALeaderStaysIfNoOtherWasElectedWhenItGaveWay` and `TestAnEntryArrivesIfAllLinksAreSlow` in
 `internal/authority/consensus`. `TestALeaderGivesWayIfItsEntryAlwaysStartsAgain` had required the very fault, a leader that stays for 20 s
 at 16 KiB/s. It now first lets another leader crawl, and is otherwise unchanged.

@@ -18,6 +18,7 @@ type crawl struct {
 
 	gaveUp   bool
 	gaveUpAt time.Duration
+	replaced bool // another server has led since then
 }
 
 func timeToCarry(bytes uint64) time.Duration { return time.Duration(bytes) * (time.Second / leastRate) }
@@ -41,7 +42,11 @@ func (w *crawl) overdue(c *Core) bool {
 func (w *crawl) lately(c *Core) bool { return w.gaveUp && c.time.since(w.gaveUpAt) < longestRest }
 
 // othersMayDoBetter counts even those that have crawled, if this leader has shown that not all links are slow.
+// It is false if they have had their chance, and could not even elect one of them.
 func (w *crawl) othersMayDoBetter(c *Core) bool {
+	if w.lately(c) && !w.replaced {
+		return false
+	}
 	ownFault := w.quickIn == c.state.Term && !w.lately(c)
 	return c.othersAreMajority(func(id uint64) bool { return c.eligible(id) && (ownFault || !c.peer(id).crawled) })
 }

@@ -11,8 +11,16 @@ import (
 // behind it. It returns when a leader has got the entry through, with the time and the elections that this took.
 func (w *world) carry(size uint64, rate func(*server) uint64) (took time.Duration, elections uint64) {
 	w.t.Helper()
-	began := w.now
+	began, before := w.now, w.route
 	w.loseEntries(func(*server) bool { return true })
+	if losing := w.route; before != nil {
+		w.route = func(from *server, m *Message) *server {
+			if before(from, m) == nil {
+				return nil
+			}
+			return losing(from, m)
+		}
+	}
 	elections = w.electionsIn(func() {
 		for sent, term := uint64(0), uint64(0); sent < size; w.run(100 * ms) {
 			leader := w.leader()
@@ -84,5 +92,20 @@ func TestAnEntryArrivesIfAllLinksAreSlow(t *testing.T) {
 				t.Errorf("it took %v and %d elections", took, n)
 			}
 		})
+	}
+}
+
+func TestALeaderStaysIfNoOtherWasElectedWhenItGaveWay(t *testing.T) {
+	t.Parallel()
+	w := newLightWorld(t, 3)
+	first := w.leader()
+	w.route = func(from *server, m *Message) *server {
+		if from != first && m.Kind == KindPreVote {
+			return nil
+		}
+		return w.servers[m.To]
+	}
+	if took, n := w.carry(3<<20, crawling(first)); n != 1 {
+		t.Errorf("it took %v and %d elections", took, n)
 	}
 }

@@ -34,6 +34,7 @@ type progress struct {
 }
 
 func (p *progress) tick(c *Core) {
+	p.crawl.replaced = p.crawl.replaced || c.leader != 0 && c.leader != c.id
 	if c.state.Commit != p.commit {
 		before := p.commit
 		p.crawl.committed(c, before, c.time.since(p.committedAt))
@@ -63,7 +64,7 @@ func (p *progress) tick(c *Core) {
 	case c.time.since(p.movedAt) >= giveUpAfter && c.othersAreMajority(c.eligible): // those whose own disks are the trouble say that they are unfit
 		p.giveUp(c, "its entries do not reach the others, although they answer its heartbeats")
 	case p.carrying(c) && p.crawl.overdue(c) && p.crawl.othersMayDoBetter(c):
-		p.crawl.gaveUp, p.crawl.gaveUpAt = true, c.time.age
+		p.crawl.gaveUp, p.crawl.gaveUpAt, p.crawl.replaced = true, c.time.age, false
 		p.giveUp(c, "its entries reach the others very slowly: check its network")
 	}
 }
