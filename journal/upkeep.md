@@ -99,7 +99,7 @@ Within one stream that looked like a gap, which a run of version 1 may not have.
 One node merges sixteen runs into one if they are under 64 MiB together or almost wholly trimmed, if they are due for the archive, or if they are the oldest of more than 240 runs that have been merged equally often.
 
 The leader applies the rules by sweeping the runs' indexes, in all sets at once, and begins within a second of a change. A sweep by age reads only what has expired since the last.
-A sweep by size reads the entries of the streams that have grown, and then rests four times as long, up to 10 minutes.
+A sweep by size reads the entries of the streams that have grown, and then rests four times as long, or [less if the limit would apply late](bugs/rest-after-a-sweep-makes-a-size-limit-late.md).
 
 The status calls a node behind when 368 runs wait for the same merge, or when freeing space or a sweep has not caught up for 10 minutes. To measure upkeep with a week's count of runs:
 

@@ -25,6 +25,8 @@ const (
 	// maxSweepRest, since a clock that jumps makes any sweep seem long.
 	sweepRest    = 4
 	maxSweepRest = 10 * time.Minute
+	// sizeAppliesIn is how long a stream may be over its size limit.
+	sizeAppliesIn = 10 * time.Minute
 	// A sweep by age may have waited for the archive, which is no work. So it rests for at most a part of its limit, or else leastRestCap.
 	restsPerAge, leastRestCap = 32, 5 * time.Second
 	// Each age limit has a sweep of its own, so that one which falls in the archive holds up no other. Past this many, they share.
@@ -139,7 +141,7 @@ type sweep struct {
 }
 
 // repeat sweeps over and over. A sweep passes over what the last whole one has seen to.
-func (t *retention) repeat(failing *atomic.Int32, rests bool, longestRest time.Duration, do func(*sweep) error) {
+func (t *retention) repeat(failing *atomic.Int32, bySize bool, longestRest time.Duration, do func(*sweep) error) {
 	t.tasks.Go(func() {
 		var since uint64
 		var sinceTime time.Duration
@@ -167,12 +169,21 @@ func (t *retention) repeat(failing *atomic.Int32, rests bool, longestRest time.D
 					failing.Add(-1)
 				}
 			}
-			if rest = t.cfg.Clock.Now().Sub(began); rests || failed {
-				rest *= sweepRest
-			}
-			rest = min(max(rest, UpkeepPause), longestRest)
+			rest = min(restAfter(t.cfg.Clock.Now().Sub(began), bySize, failed), longestRest)
 		}
 	})
+}
+
+// restAfter returns the rest that follows a sweep. An append that a sweep by size has just missed waits for that sweep, the
+// rest and the next sweep, which may take twice as long.
+func restAfter(took time.Duration, bySize, failed bool) time.Duration {
+	rest := took
+	if bySize {
+		rest = min(sweepRest*took, sizeAppliesIn-3*took)
+	} else if failed {
+		rest = sweepRest * took
+	}
+	return max(rest, UpkeepPause)
 }
 
 func (s *sweep) trim(id wire.ShardID, before wire.Seq) error {
