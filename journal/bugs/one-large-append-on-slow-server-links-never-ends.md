@@ -33,8 +33,17 @@ Three such appends now take about 40 s at 10 Mbit/s. One takes 43 s at 2 Mbit/s.
 
 A first attempt kept the limit of 3 s between pieces. At 2 Mbit/s TCP held single stripes back for longer, and leaders still stepped down.
 
-**At 1 Mbit/s it is still open.** The entry then crowds out the heartbeats themselves, and each election starts it again. Pacing the bulk
-connection by the heartbeats' delay has not been tried.
+**At 1 Mbit/s it is still open,** and at 2 Mbit/s the append took over 160 s in two runs of twelve. The entry fills the link's queue, which
+holds a second's worth. That crowds out the heartbeats themselves and the doors' probes, and each election starts the entry again. Three more changes
+were built, and each was run three times at 1 Mbit/s. None was kept.
+
+| Attempt | Confirmed within 170 s | What remained |
+| --- | --- | --- |
+| A follower bears with 10 s of silence while a slow entry arrives, and so does the leader | 0 | Doors lost their links to the leader, and elections went on |
+| The bulk connection keeps only about 8 KiB unacknowledged | 1 | Elections were much rarer. But the entry must be sent again through a door after [one leader has given way](leader-with-a-crawling-link-keeps-the-lead.md), and a window that small would cripple a fast link |
+| A follower closes the connection on which a deposed leader's entry still arrives | 0 | It made no clear difference, at 2 Mbit/s either |
+
+The second is the lead. It needs a window that follows the link's rate and round trip, which is a congestion control of its own on the path of every entry.
 
 ## Cost
 

@@ -1,0 +1,32 @@
+# A node that cannot keep up with merging piles up runs
+
+## Found by
+
+It was noted with [the brake for merging](../braking-for-a-set.md#merging).
+
+## How it showed
+
+One node of a set had room for appends, but less than the 512 MiB that a merge must leave free. After 400 windows it had 400 runs, and
+its peers had 10. A node that is only too slow to merge does the same. No event is lost, and the status names the node.
+
+## Cause
+
+Doors slow down by the backlog that a majority of the set has. A node that lags alone goes on taking a run for each window.
+
+## Fix
+
+**It is still open.** If runs arrive faster than a node can merge them, their number is bounded only if fewer arrive or the node refuses some. Both were
+worked through on paper, and each breaks a stronger promise.
+
+- **Let that node set the pace.** One slow or nearly full disk would then slow all of the set's appends, and stop them if it cannot merge at all.
+- **Have it take no more runs until it has caught up.** The newest events would then have two copies and not three, although the node has room for them.
+
+The node already copies its peers' merged runs, the widest that fit, instead of merging by itself. So it catches up quickly once it has the room or the time.
+
+## Cost
+
+None.
+
+## Test
+
+The expected failure `record/node-that-cannot-merge-piles-up-runs`.
