@@ -18,6 +18,7 @@ const patience = 5 * time.Second
 
 var (
 	errLostOnItsWay = errors.New("a message from NATS was lost on its way, and the next grant reads it again")
+	errNoLeader     = errors.New("the NATS stream has no leader, and the next grant asks again")
 	errBegunAgain   = errors.New("the NATS consumer has begun again, as when its server restarts, and the next grant makes another")
 )
 
@@ -30,7 +31,11 @@ func copyPartition(b *driftproof.Block, js jetstream.JetStream) error {
 	if err != nil {
 		return fmt.Errorf("opening the stream: %w", err)
 	}
-	source, err := driftproof.ResumeSource(b, describe(stream.CachedInfo()))
+	before, err := describe(stream.CachedInfo())
+	if err != nil {
+		return err
+	}
+	source, err := driftproof.ResumeSource(b, before)
 	if err != nil {
 		return err
 	}
@@ -48,7 +53,11 @@ func copyPartition(b *driftproof.Block, js jetstream.JetStream) error {
 	if err != nil {
 		return fmt.Errorf("opening the stream: %w", err)
 	}
-	if err := source.Check(describe(info)); err != nil {
+	after, err := describe(info)
+	if err != nil {
+		return err
+	}
+	if err := source.Check(after); err != nil {
 		return err
 	}
 	messages, err := consumer.Messages()
@@ -78,10 +87,14 @@ func copyPartition(b *driftproof.Block, js jetstream.JetStream) error {
 	return nil
 }
 
-func describe(info *jetstream.StreamInfo) driftproof.SourceInfo {
+// describe refuses the answer of a replica that knows no leader. It may be behind, which would look like lost messages.
+func describe(info *jetstream.StreamInfo) (driftproof.SourceInfo, error) {
+	if info.Config.Replicas > 1 && (info.Cluster == nil || info.Cluster.Leader == "") {
+		return driftproof.SourceInfo{}, errNoLeader
+	}
 	return driftproof.SourceInfo{
 		History: fmt.Sprint(info.Created.UnixNano()), Origin: 1, First: info.State.FirstSeq, End: info.State.LastSeq + 1, Copies: true,
-	}
+	}, nil
 }
 
 // next waits for the consumer's delivery with this number, for as long as NATS answers and has nothing to send.

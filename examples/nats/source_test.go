@@ -49,3 +49,19 @@ func TestAConsumerThatCameBackEmptyFailsTheHandler(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplicaWithNoLeaderIsNotBelieved(t *testing.T) {
+	for name, c := range map[string]struct {
+		replicas int
+		cluster  *jetstream.ClusterInfo
+		want     error
+	}{
+		"one server":      {replicas: 1},
+		"a leader":        {replicas: 3, cluster: &jetstream.ClusterInfo{Leader: "n1"}},
+		"no known leader": {replicas: 3, cluster: &jetstream.ClusterInfo{}, want: errNoLeader},
+	} {
+		if _, err := describe(&jetstream.StreamInfo{Config: jetstream.StreamConfig{Replicas: c.replicas}, Cluster: c.cluster}); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
