@@ -17,6 +17,9 @@ const leftBeats = 10
 type ledgerSender struct {
 	mu   sync.Mutex
 	sets []sentLedger
+	// term is the latest in which this server has led and had applied all earlier terms. Only then is its state no older
+	// than what other leaders have told the node. It is 0 for the server's own node.
+	term uint64
 	// The server's own node reads events from the Raft log, and what it has counts as synced. So its
 	// updates are held, oldest first, until the log is settled through the state that they came from.
 	held    []heldUpdates
@@ -37,10 +40,10 @@ type sentLedger struct {
 	refused         bool // the node took no update, and is tried again at the next beat
 }
 
-func (f *ledgerSender) reset() {
+func (f *ledgerSender) reset(term uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.sets = nil
+	f.sets, f.term = nil, term
 }
 
 // SendLedgers gives the managed nodes whatever is new to them.
@@ -57,6 +60,9 @@ func (c *Controller) sendLedgersTo(n *Node, beat bool) {
 	f := &n.ledgers
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if n != c.Nodes.own && f.term != c.server.Raft().Term {
+		return // the node would take this server's older state for a log that has gone back
+	}
 	updates := make([]*pb.LedgerUpdate, 0, 4)
 	m, index := c.server.RLock()
 	if last := len(f.held) - 1; last >= 0 && f.held[last].index == index {
@@ -67,7 +73,7 @@ func (c *Controller) sendLedgersTo(n *Node, beat bool) {
 			f.sets = append(f.sets, sentLedger{})
 		}
 		if u := c.nextUpdate(m, index, n.id, wire.SetID(set), &f.sets[set], beat); u != nil {
-			u.Slow = c.isSlow(n)
+			u.Term, u.Slow = f.term, c.isSlow(n)
 			updates = append(updates, u)
 		}
 	}
@@ -123,7 +129,7 @@ func (c *Controller) nextUpdate(m *state.Machine, index, node uint64, set wire.S
 		}
 	}
 	if node != c.cfg.ID {
-		if u.Term, u.Lineage = c.server.Raft().Term, m.Lineage().Sum(index); u.Lineage != sent.lineage {
+		if u.Lineage = m.Lineage().Sum(index); u.Lineage != sent.lineage {
 			u.Earlier = m.Lineage().Earlier()
 		}
 	}

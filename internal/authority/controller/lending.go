@@ -46,7 +46,7 @@ func (c *Controller) lendTo(n *Node) {
 	for _, r := range report.GetSets() {
 		if set := wire.SetID(r.GetSet()); c.server.Raft().Leader == 0 && mayLend(m, index, n.id, set, r.GetLoan()) {
 			u := c.nextUpdate(m, index, n.id, set, new(sentLedger), true)
-			u.Term, u.Loan, updates = 0, r.GetLoan(), append(updates, u)
+			u.Loan, updates = r.GetLoan(), append(updates, u)
 		}
 	}
 	c.server.RUnlock()

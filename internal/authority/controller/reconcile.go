@@ -88,7 +88,7 @@ func (c *Controller) watchNode(s *RaftView, n *Node, m *pb.SetMember, isServer b
 	ctx, cancel := context.WithCancel(s.Ctx)
 	stop := context.AfterFunc(n.ctx, cancel)
 	if !isServer {
-		n.ledgers.reset()
+		n.ledgers.reset(s.Term)
 		c.startUpkeep(ctx, n)
 	}
 	c.tasks.Go(func() {
