@@ -4,7 +4,7 @@ set -u
 cd "$(dirname "$0")" || exit 2
 logs=$(mktemp -d)
 trap 'rm -rf "$logs"' EXIT
-export DP=$logs/driftproof logs
+export DP=$logs/driftproof RELEASES=$logs logs
 go build -o "$DP" ../cmd/driftproof || exit 2
 
 # judge prints one line for a row of the table, and fails unless the bug showed for its stated reason.

@@ -30,9 +30,24 @@ compile() {
   go $verb -overlay "$work/overlay.json" "${output[@]}" "${files[@]}"
 }
 
+# release builds an earlier release from the repository's history. Trials that run together share it.
+release() {
+  local source=$RELEASES/$1.source
+  (
+    flock 9
+    [ ! -f "$RELEASES/$1" ] || exit 0
+    mkdir -p "$source" && git archive "$1" | tar -x -C "$source" &&
+      go build -C "$source" -trimpath -buildvcs=false -o "$RELEASES/$1" ./cmd/driftproof
+  ) 9>"$RELEASES/$1.lock"
+}
+
 compile || unready "the trial does not build"
 [ $verb = build ] || exit 0
 if [ -n "${DP:-}" ]; then cp "$DP" "$work/driftproof"; else go build -o "$work/driftproof" ./cmd/driftproof; fi || unready "the program does not build"
+export RELEASES=${RELEASES:-$work}
+while read -r commit; do
+  release "$commit" || unready "the release $commit does not build"
+done < <(grep -soP 'release\("\K[0-9a-f]+' "$trial/trial.py")
 
 command=("$work/program")
 [ ! -f "$trial/trial.py" ] || command=(python3 -u "$trial/trial.py")

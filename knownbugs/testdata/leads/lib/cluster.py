@@ -50,6 +50,16 @@ def need(cond, seconds, what):
     return v
 
 
+def release(commit):
+    """Returns the program of an earlier release, which trial.sh builds if the trial has this call."""
+    return f"{os.environ['RELEASES']}/{commit}"
+
+
+def spawn(*command, **kw):
+    CHILDREN.append(subprocess.Popen(list(map(str, command)), env=ENV, **kw))
+    return CHILDREN[-1]
+
+
 def tmpfs(path, mib):
     os.makedirs(path, exist_ok=True)
     subprocess.check_call(["mount", "-t", "tmpfs", "-o", f"size={mib}m", "tmpfs", path])
@@ -73,7 +83,8 @@ class Cluster:
 
     id, bin = "trial", BIN
 
-    def __init__(self, flags=(), servers=3, before=None):
+    def __init__(self, flags=(), servers=3, before=None, program=BIN):
+        self.bin = program
         self.flags, self.servers, self.procs, self.next = list(flags), list(range(1, servers + 1)), {}, 11
         tmpfs(WORK + "/witness", 8)
         for i in self.servers:
@@ -102,6 +113,10 @@ class Cluster:
     def witness(self, i):
         return f"{WORK}/witness/{i}"
 
+    def members(self, i):
+        """Returns the servers that a node's config lists."""
+        return self.servers
+
     def common(self, i):
         return [
             "--cluster",
@@ -110,7 +125,7 @@ class Cluster:
             str(i),
             "--dir",
             self.folder(i),
-            *[f"--member={s}={self.peer(s)},{self.door(s)}" for s in self.servers],
+            *[f"--member={s}={self.peer(s)},{self.door(s)}" for s in self.members(i)],
         ]
 
     def start(self, i, flags=None, binary=None):
@@ -136,6 +151,14 @@ class Cluster:
             self.start(i)
             time.sleep(0.5)
             self.healthy()
+
+    def upgrade(self):
+        """Moves every node to this checkout's program. The cluster's version stays until `finish`."""
+        self.bin = BIN
+        self.roll()
+
+    def finish(self):
+        need(lambda: self.cli("upgrade", "finish")[0] == 0, 30, "the end of the upgrade")
 
     def cli(self, *args, input=b"", limit=60):
         try:
@@ -206,6 +229,20 @@ class Cluster:
         for _ in range(n):
             self.must("erase", "--no-wait")
 
+    def archive(self, nodes=None, set=0, required=True):
+        """Moves all events so far to the archive. They must be over 20 kB, so that their run is larger than an empty one."""
+        self.cut(16)
+        self.cli("erase", "--resume", limit=60 if required else 5)
+
+        def moved():
+            try:
+                return all(os.path.getsize(f) < 20000 for i in nodes or self.servers for f in self.runs_of(i, set))
+            except FileNotFoundError:
+                return False
+
+        time.sleep(2)
+        assert until(moved, 60 if required else 15) or not required, "the events were not archived"
+
     def runs(self, i, folder="runs"):
         return sorted(f for f in os.listdir(f"{self.folder(i)}/{folder}") if not f.endswith(".tmp"))
 
@@ -228,6 +265,14 @@ class Cluster:
     def down(self):
         for i in self.procs:
             self.kill(i)
+
+    def up(self, nodes=None):
+        for i in nodes or list(self.procs):
+            self.start(i)
+
+    def vouch(self, *servers):
+        for i in servers:
+            need(lambda: self.cli("member", "vouch", i, "--accept-risk")[0] == 0, 30, f"a vouch for server {i}")
 
     def runs_of(self, i, set=0):
         folder = self.folder(i) + (f"/sets/{set}/runs" if set else "/runs")
@@ -283,17 +328,22 @@ class Restored(Cluster):
 
 
 def snapshot(c):
-    """Copies the disks of the servers, which must be down."""
+    """Copies the disks of the servers, which are stopped meanwhile."""
+    c.down()
     for i in c.servers:
         shutil.copytree(c.folder(i), f"{WORK}/snapshot{i}")
+    c.up()
+    c.healthy()
 
 
-def roll_back(c):
-    """Puts those copies back after a reboot, which also loses the witnesses."""
-    for i in c.servers:
+def roll_back(c, servers=None, reboot=True):
+    """Stops servers and puts those copies back. A reboot also loses their witnesses."""
+    for i in servers or c.servers:
         c.kill(i)
+    for i in servers or c.servers:
         shutil.rmtree(c.folder(i))
-        shutil.rmtree(c.witness(i))
+        if reboot:
+            shutil.rmtree(c.witness(i))
         shutil.copytree(f"{WORK}/snapshot{i}", c.folder(i))
 
 

@@ -1,0 +1,26 @@
+"""One server has grown to three. After a power cut it boots first, on its disk of that time. In the control its config is up to date."""
+
+from cluster import *
+
+
+class Grown(Cluster):
+    def members(self, i):
+        return self.servers if CONTROL or i > 1 else [1]
+
+
+c = Grown(servers=1)
+c.put("s", [b"one"])
+snapshot(c)
+for i in 2, 3:
+    c.servers.append(i)
+    c.start(i)
+    c.must("member", "add", f"{i}={c.peer(i)},{c.door(i)}")
+c.healthy()
+first = c.put("s", [b"two"])
+c.down()
+roll_back(c, [1])
+c.start(1)
+code, second = c.cli("append", "s", "--addr", c.door(1), "--timeout", "15s", input=b"other\n")
+if code == 0 and second == first:
+    end(1, f"number {first} was confirmed for two events")
+end(0, f"the second append gave {code}: {second[-200:]!r}")

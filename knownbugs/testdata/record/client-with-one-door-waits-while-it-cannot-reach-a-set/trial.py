@@ -1,0 +1,12 @@
+"""A gateway loses its links to a set's nodes. A client may use only that door, or in the control any."""
+
+from cluster import *
+
+c = Cluster(gateways=1, sets=1)
+c.must("set", "drain", 0)
+c.put("s", ["one"])
+c.cut(21, c.stores)
+only = [] if CONTROL else ["--no-discovery"]
+code = c.cli("append", "s", "--addr", c.addrs([21]), *only, "--timeout", "30s", input=b"two\n", limit=40)[0]
+c.put("other", ["the set takes appends through other doors"])
+verdict(code != 0, "the append was confirmed" if code == 0 else "the client of one door had no append confirmed for 30 s")
