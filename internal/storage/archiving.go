@@ -33,7 +33,7 @@ type archiver struct {
 	opened openedObjects
 	probe  lateProbe
 	marker knownMarker
-	// firstHeld is the first run that this process has read back from a bucket with no marker.
+	// firstHeld is the first run or probe that this process has read back from a bucket with no marker.
 	firstHeld atomic.Pointer[run.Info]
 	// leads says that this node led the latest round.
 	leads atomic.Bool
@@ -245,7 +245,10 @@ func (ar *archiver) upload(ctx context.Context, r catalog.Run) error {
 	}
 	err := ar.checkHolds(ctx, r.Info)
 	if errors.Is(err, errUnsound) {
-		if err = ar.put(ctx, r); err == nil {
+		if err = ar.markBefore(ctx, r.Info); err == nil {
+			err = ar.put(ctx, r)
+		}
+		if err == nil {
 			err = ar.checkHolds(ctx, r.Info)
 		}
 	}
@@ -272,7 +275,7 @@ func (ar *archiver) put(ctx context.Context, r catalog.Run) error {
 	if r.Events == 0 {
 		return store.PutClaimed(ctx, name, data)
 	}
-	return store.PutRevocable(ctx, name, data, func(note string) error { return ar.checkBegunHere(ctx, note) })
+	return store.PutRevocable(ctx, name, data, func(note string) (string, error) { return ar.checkBegunHere(ctx, note) })
 }
 
 // collector is what the node that leads knows of the objects that are no longer needed.
@@ -302,7 +305,7 @@ func (ar *archiver) collect(ctx context.Context, committed []string, archived ca
 		needless := map[string]int64{}
 		for _, name := range names {
 			info, ours := ar.parseObject(name)
-			if ours && isProbe(info) {
+			if ours && isProbe(info) && !ar.needsProbe(info) {
 				needless[name] = cmp.Or(c.needless[name], now+probeGrace.Milliseconds()) // its node may still be using it
 			}
 			// Other names with a committed run's stem are left over from broken uploads.

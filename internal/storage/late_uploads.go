@@ -58,17 +58,19 @@ func (g *guardedUpload) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // checkBegunHere fails unless an upload that has yet to send any event has begun in the set's own bucket. No other takes its parts,
-// so none is left with events that an erasure cannot reach.
-func (ar *archiver) checkBegunHere(ctx context.Context, note string) error {
+// so none is left with events that an erasure cannot reach. It sees only the upload's note, which was another request.
+// So it returns an object that no other bucket has, beside which the upload itself must be.
+func (ar *archiver) checkBegunHere(ctx context.Context, note string) (marker string, _ error) {
 	names, err := ar.listWith(ctx, note)
 	if err != nil {
-		return err
+		return "", err
 	}
 	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
 	if len(archived) > 0 && !ar.listsMarker(names) && !ar.listsAny(names, signsAmong(archived)) {
-		return errOtherArchive
+		return "", errOtherArchive
 	}
-	return ar.checkMarkerIn(names)
+	err = ar.checkMarkerIn(names)
+	return ar.knownMarkerName(), err
 }
 
 // deleteLateVersions deletes what a versioned bucket keeps of the late objects that the collector has deleted.

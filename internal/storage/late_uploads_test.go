@@ -28,6 +28,8 @@ type fakeS3 struct {
 	// lag is how many listings leave a new object out, and missed how many have left each out.
 	lag    int
 	missed map[string]int
+	// refusesCopies is its answer if it cannot copy an object into an upload.
+	refusesCopies int
 }
 
 type fakeUpload struct {
@@ -72,6 +74,14 @@ func (s *fakeS3) serve(w http.ResponseWriter, r *http.Request, body []byte) {
 		fmt.Fprintf(w, "<InitiateMultipartUploadResult><UploadId>%s</UploadId></InitiateMultipartUploadResult>", id)
 	case id != "" && s.uploads[id] == nil:
 		missing("NoSuchUpload")
+	case id != "" && r.Header.Get("X-Amz-Copy-Source") != "":
+		if source := s.objects[path.Base(r.Header.Get("X-Amz-Copy-Source"))]; s.refusesCopies != 0 {
+			w.WriteHeader(s.refusesCopies)
+		} else if source == nil {
+			missing("NoSuchKey")
+		} else {
+			fmt.Fprint(w, "<CopyPartResult><ETag>copied</ETag></CopyPartResult>")
+		}
 	case id != "" && r.Method == http.MethodPut:
 		s.uploads[id].part = body
 	case id != "" && r.Method == http.MethodPost:
@@ -211,6 +221,66 @@ func TestAWrongBucketTakesNoEventsWheneverItIsSwappedIn(t *testing.T) {
 		swapAt.Store(at)
 		if err := n.archiver.upload(t.Context(), due); len(wrong.withEvents()) > 0 {
 			t.Fatalf("from request %d on, the wrong bucket took %v (%v)", at, wrong.withEvents(), err)
+		}
+	}
+}
+
+func TestAWrongBucketTakesNoEventsThoughItGetsEveryRequestOfAnUpload(t *testing.T) {
+	var armed atomic.Bool
+	proper, wrong, r, h := newFakeS3(), newFakeS3(), new(record), newHistory(1, 40)
+	n := setWith(t, h, bucketBehind(t, func(r *http.Request) *fakeS3 {
+		if query := r.URL.Query(); armed.Load() && (query.Has("uploads") || query.Has("uploadId")) {
+			return wrong
+		}
+		return proper
+	}))[0]
+	must(t, n.tryArchive(r, true))
+	h.grow(400)
+	n.settle()
+	due := n.runs()[slices.IndexFunc(n.runs(), isDue)]
+	armed.Store(true)
+	if err := n.archiver.upload(t.Context(), due); err == nil || len(wrong.withEvents()) > 0 {
+		t.Fatalf("the wrong bucket took %v (%v)", wrong.withEvents(), err)
+	}
+	armed.Store(false)
+	must(t, n.archiver.upload(t.Context(), due))
+}
+
+func TestABucketThatCannotCopyPartsTakesRuns(t *testing.T) {
+	for status, wantFailures := range map[int]int{http.StatusNotImplemented: 0, http.StatusBadRequest: 3, http.StatusOK: 3} {
+		store, r, failures := newFakeS3(), new(record), 0
+		store.refusesCopies = status
+		n := setWith(t, newHistory(1, 40), bucketBehind(t, func(*http.Request) *fakeS3 { return store }))[0]
+		for failures <= wantFailures && n.archiver.upload(t.Context(), n.runs()[0]) != nil {
+			failures++
+		}
+		if must(t, n.tryArchive(r, true)); failures != wantFailures || n.countRuns(isDue) > 0 {
+			t.Errorf("with the status %d, %d uploads failed and %d runs are left", status, failures, n.countRuns(isDue))
+		}
+	}
+}
+
+// Whichever bucket takes the first events is the archive from then on, even for another leader. So no erasure ends without it.
+func TestABucketThatHasTakenTheFirstEventsIsNeverLeftBehind(t *testing.T) {
+	for at, took := int64(1), false; !took; at++ {
+		var requests atomic.Int64
+		first, second := newFakeS3(), newFakeS3()
+		bucket := bucketBehind(t, func(*http.Request) *fakeS3 {
+			if requests.Add(1) <= at {
+				return first
+			}
+			return second
+		})
+		nodes := setWith(t, newHistory(3, 40), bucket, bucket, bucket)
+		run := nodes[0].runs()[0]
+		requests.Store(0)
+		_ = nodes[0].archiver.upload(t.Context(), run)
+		requests.Store(at)
+		took = slices.Contains(first.withEvents(), nodes[0].archiver.objectName(run.Info))
+		for i, n := range nodes {
+			if took && (n.archiver.upload(t.Context(), run) == nil || n.archiver.checkArchiveToErase(t.Context(), nil) == nil) {
+				t.Fatalf("the first bucket took events in %d requests, and node %d takes the second for the archive", at, i)
+			}
 		}
 	}
 }

@@ -100,6 +100,18 @@ func (ar *archiver) knowsMarker() bool {
 	return ar.marker.number.Load() != 0 && !ar.set.node.archive.IsFolder()
 }
 
+// knownMarkerName returns an object of the marker that this node knows, or "".
+func (ar *archiver) knownMarkerName() string {
+	switch known := ar.marker.number.Load(); known {
+	case 0:
+		return ""
+	case operatorsMarker:
+		return ar.markerName()
+	default:
+		return ar.markerHalves(known)[1]
+	}
+}
+
 // checkMarkerIn fails if a listing is of another bucket than the one that this node knows.
 func (ar *archiver) checkMarkerIn(names []string) error {
 	if !ar.listsMarker(names) && ar.knowsMarker() {
@@ -132,15 +144,83 @@ func (ar *archiver) mark(ctx context.Context, held run.Info) error {
 		return nil
 	}
 	ar.firstHeld.CompareAndSwap(nil, &held)
+	if err := ar.writeMarker(ctx, func(half string) error { return ar.checkListed(ctx, held, half) }); err != nil {
+		return err
+	}
+	return ar.askMajorityToFind(ctx, held)
+}
+
+// markBefore sees to it that a bucket has a marker, which a majority has seen, before it is sent a run with events.
+// So the set never leaves behind a bucket that has some, unless an operator says so.
+func (ar *archiver) markBefore(ctx context.Context, next run.Info) error {
+	if next.Events == 0 || ar.knowsMarker() || ar.set.node.archive.IsFolder() {
+		return nil
+	}
+	check := func(written ...string) error {
+		archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
+		names, err := ar.listWith(ctx, written...)
+		if err != nil {
+			return err
+		} else if len(archived) == 0 && len(ar.otherSets) > 0 && !ar.listsOtherSet(names) {
+			return errOtherArchive
+		}
+		if err = ar.checkOwn(names, archived, next); err == nil && len(archived) == 0 && !ar.knowsMarker() {
+			err = ar.keepToFirstPlace(ctx, names)
+		}
+		return err
+	}
+	err := check()
+	if err == nil && !ar.knowsMarker() {
+		err = ar.writeMarker(ctx, func(half string) error { return check(half) })
+	}
+	if err != nil {
+		return err
+	} else if !ar.knowsMarker() {
+		return errors.New("the two halves of a new marker went to different buckets")
+	}
+	if first := ar.firstHeld.Load(); first != nil && isProbe(*first) {
+		_ = ar.set.deleteObject(ctx, ar.objectName(*first)) // or else the collector does
+	}
+	return ar.checkShared(ctx)
+}
+
+// keepToFirstPlace fails unless a listing has the first object that this process has read back. If there is none yet, it makes a probe for that.
+func (ar *archiver) keepToFirstPlace(ctx context.Context, names []string) error {
+	if first := ar.firstHeld.Load(); first != nil {
+		if !slices.Contains(names, ar.objectName(*first)) {
+			return ar.errNoMarker()
+		}
+		return nil
+	}
+	probe, data, err := newProbe(ctx)
+	if err != nil {
+		return err
+	} else if err := ar.set.node.archive.PutOnce(ctx, ar.objectName(probe), data); err != nil {
+		return err
+	} else if _, err := ar.listWith(ctx, ar.objectName(probe)); err != nil {
+		return err
+	}
+	ar.firstHeld.CompareAndSwap(nil, &probe)
+	return nil
+}
+
+// needsProbe reports whether a probe is all by which this process knows its bucket.
+func (ar *archiver) needsProbe(probe run.Info) bool {
+	first := ar.firstHeld.Load()
+	return first != nil && *first == probe && !ar.knowsMarker()
+}
+
+// writeMarker writes a new marker. check must fail unless it finds a half in the right bucket.
+func (ar *archiver) writeMarker(ctx context.Context, check func(half string) error) error {
 	text := strings.NewReader("Driftproof keeps old runs here. Do not delete this object.\n")
 	for _, name := range ar.markerHalves(rand.Uint64() | 1<<63) { //nolint:gosec // it need only be new
 		if err := ar.set.node.archive.PutOnce(ctx, name, io.NewSectionReader(text, 0, text.Size())); err != nil {
 			return err
-		} else if err := ar.checkListed(ctx, held, name); err != nil {
+		} else if err := check(name); err != nil {
 			return err
 		}
 	}
-	return ar.askMajorityToFind(ctx, held)
+	return nil
 }
 
 // checkFirstPlace keeps a set that has committed no run to the bucket in which this process has read its first one back.

@@ -31,6 +31,11 @@ func (ar *archiver) checkListed(ctx context.Context, info run.Info, also ...stri
 	} else if name := ar.objectName(info); !slices.Contains(names, name) {
 		return errNotListed(name)
 	}
+	return ar.checkOwn(names, archived, info)
+}
+
+// checkOwn fails unless a listing is of the set's archive, into which a run is to go or has gone. archived is from before the listing.
+func (ar *archiver) checkOwn(names []string, archived catalog.Runs, info run.Info) error {
 	if ar.set.node.archive.IsFolder() {
 		return nil // the listing was of the cluster's own folder
 	} else if ar.listsMarker(names) {
@@ -110,7 +115,7 @@ func (ar *archiver) checkSameArchive(ctx context.Context, archived catalog.Runs)
 	if len(signs) > 0 && ar.find(ctx, signs[len(signs)-1].Info) != nil || len(signs) == 0 && len(ar.otherSets) > 0 {
 		if names, err := ar.set.node.archive.List(ctx); err != nil {
 			return err
-		} else if !ar.listsAny(names, signs) && !slices.ContainsFunc(ar.otherSets, func(name string) bool { return slices.Contains(names, name) }) {
+		} else if !ar.listsAny(names, signs) && !ar.listsOtherSet(names) {
 			return errOtherArchive
 		}
 	}
@@ -118,6 +123,10 @@ func (ar *archiver) checkSameArchive(ctx context.Context, archived catalog.Runs)
 		return err
 	}
 	return ar.checkShared(ctx)
+}
+
+func (ar *archiver) listsOtherSet(names []string) bool {
+	return slices.ContainsFunc(ar.otherSets, func(name string) bool { return slices.Contains(names, name) })
 }
 
 var errOtherArchive = errors.New("the archive holds none of the runs that were moved there: check that it is the right one, and is mounted")

@@ -22,7 +22,7 @@ An earlier attempt had the node record each upload that it then could not find, 
 
 ## What is left
 
-A wrong bucket can still take a run before the set has a marker, or if the address leads to it for the request that begins the upload, to the right one for the requests before and after, and to it again for the parts.
+Two ways for a wrong bucket to take a run [were closed later](wrong-bucket-takes-a-first-or-a-split-upload.md).
 
 ## Cost
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/md5" //nolint:gosec // S3 asks for this checksum
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -27,6 +28,9 @@ type s3 struct {
 	bucket, prefix string
 	// versioned says that the bucket was found to have had versioning, which cannot be undone.
 	versioned atomic.Bool
+	// copiesParts says that the store has copied an object into an upload, and refusedCopies how often it would not before then.
+	copiesParts   atomic.Bool
+	refusedCopies atomic.Int64
 }
 
 func openS3(u *url.URL, cluster string) (Bucket, error) {
@@ -96,6 +100,26 @@ func storing(ctx context.Context, request func(minio.PutObjectOptions) error) er
 
 func (s *s3) beginParts(ctx context.Context, name string) (string, error) {
 	return s.client.NewMultipartUpload(ctx, s.bucket, s.prefix+name, minio.PutObjectOptions{})
+}
+
+// doubtfulCopies is how many uploads fail before a store that has never copied a part is taken to be unable to.
+const doubtfulCopies = 3
+
+// checkBeside copies the object into the upload. Not every store can do that, and one that cannot must still take uploads.
+// Stores differ in how they say so, and in how they say that the object is missing.
+func (s *s3) checkBeside(ctx context.Context, name, upload, object string) error {
+	_, err := s.client.CopyObjectPart(ctx, s.bucket, s.prefix+object, s.bucket, s.prefix+name, upload, 1, 0, -1, nil)
+	_, unanswered := errors.AsType[*url.Error](err)
+	switch status := minio.ToErrorResponse(err).StatusCode; {
+	case err == nil:
+		s.copiesParts.Store(true)
+		return nil
+	case unanswered, ctx.Err() != nil, status == http.StatusTooManyRequests, status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
+		return err
+	case !s.copiesParts.Load() && status != http.StatusNotFound && (status == http.StatusNotImplemented || s.refusedCopies.Add(1) > doubtfulCopies):
+		return nil
+	}
+	return fmt.Errorf("%w: %w", fs.ErrNotExist, err)
 }
 
 func (s *s3) putPart(ctx context.Context, name, upload string, number int, data *io.SectionReader) (string, error) {

@@ -26,6 +26,8 @@ type multipart interface {
 	beginParts(ctx context.Context, name string) (upload string, _ error)
 	// putPart stores the part with this number, which counts from 1.
 	putPart(ctx context.Context, name, upload string, number int, data *io.SectionReader) (tag string, _ error)
+	// checkBeside fails unless one request finds both an upload and an object. It may leave a first part, which the real one replaces.
+	checkBeside(ctx context.Context, name, upload, object string) error
 	// joinParts gives an error that matches fs.ErrNotExist if the upload has ended already.
 	joinParts(ctx context.Context, name, upload string, tags []string) error
 	abortParts(ctx context.Context, name, upload string) error
@@ -64,14 +66,15 @@ func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) 
 	defer a.Forget()
 	b, inParts := a.bucket.(multipart)
 	if inParts && data.Size() > partSize {
-		return a.putInParts(ctx, b, name, data, func(string) error { return nil })
+		return a.putInParts(ctx, b, name, data, func(string) (string, error) { return "", nil })
 	}
 	return a.putWhole(ctx, name, quickTries, data)
 }
 
 // PutRevocable is PutClaimed, but listings show the upload before any of data is read, and it fails if what they show is deleted.
 // In a folder that is its temporary file. In a bucket it goes in parts whatever its size, and only if begun accepts its note.
-func (a *Archive) PutRevocable(ctx context.Context, name string, data *io.SectionReader, begun func(note string) error) error {
+// begun may name a small object, and the parts then go only to a bucket that has it.
+func (a *Archive) PutRevocable(ctx context.Context, name string, data *io.SectionReader, begun func(note string) (beside string, _ error)) error {
 	b, inParts := a.bucket.(multipart)
 	if !inParts {
 		return a.PutClaimed(ctx, name, data)
@@ -103,7 +106,7 @@ func (a *Archive) PutNew(ctx context.Context, name string, data *io.SectionReade
 	return nil
 }
 
-func (a *Archive) putInParts(ctx context.Context, b multipart, name string, data *io.SectionReader, begun func(note string) error) error {
+func (a *Archive) putInParts(ctx context.Context, b multipart, name string, data *io.SectionReader, begun func(note string) (beside string, _ error)) error {
 	note := name + "." + rand.Text() + noteExt
 	var upload string
 	err := a.call(ctx, "beginning to write "+name, patientTries, callTimeout, func(ctx context.Context) (err error) {
@@ -116,7 +119,12 @@ func (a *Archive) putInParts(ctx context.Context, b multipart, name string, data
 		return err
 	}
 	var tags []string
-	if err = begun(note); err == nil {
+	beside, err := begun(note)
+	if err == nil && beside != "" {
+		err = a.call(ctx, "making sure that the upload of "+name+" has begun in the bucket that has "+beside, patientTries, callTimeout,
+			func(ctx context.Context) error { return b.checkBeside(ctx, name, upload, beside) })
+	}
+	if err == nil {
 		tags, err = a.sendParts(ctx, b, name, upload, data)
 	}
 	if err == nil {
