@@ -49,3 +49,9 @@ dead incarnation's receipts, took another search from 3.4 million states to 435,
 - Sets of five, and a change that replaces more than one node.
 - Bundles that ride with their heads, whose bytes Raft keeps until they are sealed.
 - Runs with wrong contents, merging, the archive and erasure. The model also assumes that a node reports only what it has synced.
+
+## Kept verdicts
+
+`models/kept.pml` has [the rule](bugs/outage-that-is-over-keeps-the-next-window-from-being-saved.md) by which a node keeps the bundles of
+sealed windows, and the state their verdicts. It is safe with three windows, in 3.8 million states, and seven weaker rules are not. Four windows
+took over 9 GB, and that search was not finished.
