@@ -28,7 +28,7 @@ type Salvager interface {
 	// SurveyBundles yields those that the node still has of some sealed verdicts' bundles.
 	SurveyBundles(ctx context.Context, set wire.SetID, verdicts []*pb.Verdict, yield func(Holding)) error
 	// StandIn stores something in the place of a lost piece. It holds only its Verdicts' events, and tells feeds of the Spans' ends.
-	// With an Object, it writes a run that is lost in part again: see giveUp.
+	// With an Object, it writes a run that is lost in part again: see giveUp. With BundlesUnplaced, it stores no stand-in.
 	StandIn(ctx context.Context, set wire.SetID, lost Holding) error
 	// TellTails answers a node that is setting aside a run of a lost history, if it asks. Call it over and over.
 	// The answers must be of a state that has applied at least the given index.
@@ -306,6 +306,8 @@ func (n *Node) StandIn(ctx context.Context, id wire.SetID, lost Holding) error {
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error {
 		if lost.Bundle {
 			return s.standInForBundle(lost)
+		} else if lost.Object == BundlesUnplaced {
+			return s.setAsideUnplaced(ctx, lost)
 		} else if lost.Object != NotArchived {
 			return s.giveUp(ctx, lost)
 		}

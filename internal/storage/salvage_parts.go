@@ -34,7 +34,8 @@ func (r *Remote) SurveyBundles(ctx context.Context, id wire.SetID, verdicts []*p
 
 // StandIn implements Salvager.
 func (r *Remote) StandIn(ctx context.Context, id wire.SetID, lost Holding) (err error) {
-	if request := appendHolding(varint.Append(nil, uint64(id)), lost); len(lost.Verdicts) == 0 && len(request) <= partBytes {
+	suitsEarlierReleases := len(lost.Verdicts) == 0 && lost.Object != BundlesUnplaced
+	if request := appendHolding(varint.Append(nil, uint64(id)), lost); suitsEarlierReleases && len(request) <= partBytes {
 		return r.do(ctx, rpc.Call{Type: typeStandIn, Request: request})
 	}
 	whole := appendHolding(appendVerdicts(nil, lost.Verdicts), lost)

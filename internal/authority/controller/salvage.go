@@ -80,6 +80,7 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	if err != nil {
 		return nil, err
 	}
+	unheld := found.unheld() // before the plan fills that with gaps
 	plan := c.planLoss(ctx, found)
 	answer, trims := plan.describe(c.nameOf), new(pb.TrimMany)
 	answer.Missing = found.missing()
@@ -96,6 +97,8 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 		// A run that can be made again in full gives nothing up, and the operator would see no reason to go on.
 		return answer, c.storeStandIns(ctx, found, (*lostPiece).allSaved)
 	} else if err := plan.checkListed(c.listedLoss.Load(), c.nameOf); err != nil {
+		return nil, err
+	} else if err := c.setAsideUnplaced(ctx, found, unheld); err != nil {
 		return nil, err
 	}
 	for _, id := range plan.ids() {

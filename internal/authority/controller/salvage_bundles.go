@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // A node may still have bundles of a lost run's windows. If the state has kept their verdicts, the run's stand-in gets those events.
@@ -65,6 +67,42 @@ func (c *Controller) findBundles(ctx context.Context, v *survey, p *lostPiece, k
 	})
 	p.save(kept, held)
 	return err
+}
+
+// unheld returns the kept numbers that no node can place, in order.
+func (v *survey) unheld() (spans []run.Span) {
+	for _, id := range slices.Sorted(maps.Keys(v.holes)) {
+		_, lacking := run.Span{Shard: id, First: v.readable.firsts[id], End: v.ends[id]}.Split(v.keptStretches(id))
+		spans = append(spans, lacking...)
+	}
+	return spans
+}
+
+// setAsideUnplaced has the nodes keep the bundles that may hold lost events, and whose verdicts are gone.
+func (c *Controller) setAsideUnplaced(ctx context.Context, v *survey, unheld []run.Span) error {
+	for _, src := range v.sources {
+		request, needed := storage.Holding{Object: storage.BundlesUnplaced, Spans: unheld}, false
+		for _, p := range v.lost {
+			if p.set == src.Set && !p.Bundle {
+				request.Verdicts, needed = append(request.Verdicts, p.Verdicts...), needed || !p.allSaved()
+			}
+		}
+		if !needed || len(unheld) == 0 {
+			continue
+		}
+		if err := onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
+			if !v.mayLeaveGaps {
+				// The earlier release knows no such request, and has dropped those bundles already.
+				if report, err := c.Nodes.Of(m).Report(ctx); err != nil || report.GetNewestVersion() < gapsSince {
+					return err
+				}
+			}
+			return c.salvager(m).StandIn(ctx, src.Set, request)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // save takes some of a lost run's windows, and the log indexes of the bundles that are held.
