@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // staleRead counts a stream's events at one server, as far as it gives them within some time.
@@ -142,6 +144,49 @@ func TestAServerThatIsFarBehindAnswersStaleReads(t *testing.T) {
 	}
 }
 
+// awaitNotedMerges seals all events, and waits until each storage node has merged runs, and has noted where the last ends.
+func (c *historyCluster) awaitNotedMerges() {
+	c.addBackup(newBucket(c.t, c.t.TempDir()))
+	for _, n := range c.layout.Storage {
+		c.until("the runs are merged", func() bool { return len(c.files(n, "*-L2-*")) > 0 })
+		c.until("the node has noted its last run", func() bool {
+			noted, _ := os.ReadFile(filepath.Join(n.Dir, c.setDir, "sealed"))
+			followed, _ := os.ReadFile(filepath.Join(n.Dir, c.setDir, "followed"))
+			runs := c.files(n, "*.run")
+			last, _ := run.ParseName(filepath.Base(runs[len(runs)-1]))
+			return len(followed) > 0 && len(noted) > 12 && binary.LittleEndian.Uint64(noted[4:]) == last.Through
+		})
+	}
+}
+
+func TestAServerThatIsFarBehindAnswersStaleReadsAfterTheStorageNodesRestart(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.useStorageNodes()
+	c.check(c.write(110))
+	behind := c.layout.Servers[2]
+	for i := range historyStreams {
+		c.awaitStale(behind, streamName(i), 110)
+	}
+	c.check(c.write(10))
+	time.Sleep(time.Second) // for it to save how far the log is committed
+	c.stop(behind)
+	c.check(c.write(500))
+	c.awaitNotedMerges()
+	c.stop(c.layout.Servers[0])
+	c.stop(c.layout.Servers[1])
+	c.restartStorage()
+	c.start(behind)
+	for i := range historyStreams {
+		if events, err := c.staleRead(behind, streamName(i), 30*time.Second); err != nil || events > 120 {
+			t.Fatalf("a stale read of %s gave %d events: %v", streamName(i), events, err)
+		}
+	}
+	c.start(c.layout.Servers[0])
+	c.start(c.layout.Servers[1])
+	c.check(c.write(100))
+	c.readBack()
+}
+
 func TestAStaleReadGivesNothingOfAHistoryThatTheNodesHaveLeft(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	c.useStorageNodes()
@@ -195,5 +240,58 @@ func TestAStaleReadGivesNothingOfAHistoryThatTheNodesHaveLeft(t *testing.T) {
 		t.Error("a stale read gave an event that was given up")
 	} else if strings.Contains(fmt.Sprint(err), "not sure") {
 		t.Errorf("the server did not try: %v", err)
+	}
+}
+
+// The logs go back to within the term that one node last followed, so that node borrows a ledger of the new history.
+func TestRunsAheadOfALenderServeNothingOnceItsLogHasParted(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.useStorageNodes()
+	c.check(c.write(10))
+	c.addBackup(newBucket(t, t.TempDir())) // which seals
+	saved, away, lender := t.TempDir(), c.layout.Storage[2], c.layout.Servers[0]
+	for _, n := range c.layout.Servers {
+		c.until("a running server's log is copied", func() bool { // a stop could begin another term
+			c.check(os.RemoveAll(filepath.Join(saved, n.Name)))
+			return os.CopyFS(filepath.Join(saved, n.Name), os.DirFS(filepath.Join(n.Dir, "log"))) == nil
+		})
+	}
+	appendTo := func(shard string) {
+		l, err := c.client.Acquire(c.ctx, shard)
+		c.check(err)
+		_, err = l.Append(nil, []byte(shard))
+		c.check(err)
+	}
+	appendTo("lost")
+	c.check(c.write(2000))
+	c.awaitNotedMerges()
+	c.check(c.client.Close())
+	c.stop(away)
+	for _, n := range c.layout.Servers {
+		c.stop(n)
+	}
+	for _, n := range c.layout.Servers {
+		c.check(os.RemoveAll(filepath.Join(n.Dir, "log")))
+		c.check(os.CopyFS(filepath.Join(n.Dir, "log"), os.DirFS(filepath.Join(saved, n.Name))))
+		c.check(os.RemoveAll(n.WitnessDir))
+		c.start(n)
+	}
+	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+	appendTo("other") // it gets the lost stream's id
+	c.awaitStale(lender, "other", 1)
+	for _, n := range slices.Concat(c.layout.Servers[1:], c.layout.Storage[:2]) {
+		c.stop(n)
+	}
+	c.until("nobody leads", func() bool {
+		status, err := c.client.Admin().Status(c.ctx)
+		return err == nil && status.Leader == 0
+	})
+	c.start(away)
+	ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+	defer cancel()
+	for e, err := range c.dial(driftproof.Config{Addrs: []string{lender.Door}, NoDiscovery: true}).Read(ctx, "other", driftproof.ReadOptions{Stale: true}) {
+		if err == nil && string(e.Data) != "other" {
+			t.Errorf("a stale read gave %q", e.Data)
+		}
 	}
 }

@@ -30,11 +30,25 @@ type follower struct {
 // open takes a file that is missing or damaged for none.
 func (f *follower) open(fs disk.FS) {
 	f.changed = wake.NewBell()
-	coded, _ := disk.ReadFile(fs, followedFile)
-	l, size := new(pb.LedgerLoan), len(coded)-crc32.Size
-	if size > 0 && binary.LittleEndian.Uint32(coded[size:]) == crc32.ChecksumIEEE(coded[:size]) && wire.ParseMessage(coded[:size], l) == nil && l.GetLineage() != 0 {
+	if l := new(pb.LedgerLoan); wire.ParseMessage(readChecked(fs, followedFile), l) == nil && l.GetLineage() != 0 {
 		f.log.Store(l)
 	}
+}
+
+// readChecked returns what replaceChecked has written, or nil if the file is missing or damaged.
+func readChecked(fs disk.FS, name string) []byte {
+	coded, _ := disk.ReadFile(fs, name)
+	if size := len(coded) - crc32.Size; size > 0 && binary.LittleEndian.Uint32(coded[size:]) == crc32.ChecksumIEEE(coded[:size]) {
+		return coded[:size]
+	}
+	return nil
+}
+
+func replaceChecked(fs disk.FS, name string, coded []byte) error {
+	return disk.Replace(fs, name, func(w io.Writer) error {
+		_, err := w.Write(binary.LittleEndian.AppendUint32(coded, crc32.ChecksumIEEE(coded)))
+		return err
+	})
 }
 
 // follow takes note of a leader's update. It needs the set's lock.
@@ -62,11 +76,8 @@ func (s *set) keepFollowed() {
 		if l == nil {
 			return nil
 		}
-		return disk.Replace(s.fs, followedFile, func(w io.Writer) error {
-			coded := wire.AppendMessage(nil, l)
-			_, err := w.Write(binary.LittleEndian.AppendUint32(coded, crc32.ChecksumIEEE(coded)))
-			return err
-		})
+		s.ahead.changed.Ring()
+		return replaceChecked(s.fs, followedFile, wire.AppendMessage(nil, l))
 	}
 	for s.follower.changed.Wait(s.ctx) {
 		for save() != nil && clock.Sleep(s.ctx, s.cfg.Clock, time.Second) == nil {

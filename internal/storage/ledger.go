@@ -105,6 +105,7 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 	if s.borrowed = u.GetLoan() != nil; !s.borrowed {
 		s.follower.follow(u)
 	}
+	s.ahead.noteLender(u, s.follower.log.Load())
 	undigested := s.chain.Undigested
 	for _, v := range u.GetVerdicts() {
 		if v.GetIndex() > s.chain.Known {

@@ -73,7 +73,12 @@ func prefixed(prefix, text string) string {
 // sees reports whether reads see a verdict, and of the same history as the asker's.
 func (s *set) sees(at At) bool {
 	l := s.layout.Load()
-	if s.visible.index.Load() < at.Index || len(l.windows) == 0 {
+	return s.visible.index.Load() >= at.Index && l.has(at)
+}
+
+// has reports whether the ledger has a verdict, or lies past it.
+func (l *layout) has(at At) bool {
+	if len(l.windows) == 0 {
 		return false
 	}
 	if first := l.windows[0]; at.Index <= first.After {
@@ -134,6 +139,24 @@ func (h local) reachWithin(ctx context.Context, at At, timeout time.Duration) (*
 	return s, s.await(ctx, timeout, func() bool { return s.sees(at) })
 }
 
+// reachToRead is reach for a call that the runs ahead of a borrowed ledger may answer too.
+func (h local) reachToRead(ctx context.Context, at At) (s *set, serve serving, err error) {
+	if s, err = h.node.set(h.id); err != nil {
+		return nil, nil, err
+	}
+	var ahead *layout
+	err = s.await(ctx, readTimeout, func() bool {
+		if l := s.layout.Load(); l.ahead != nil && at.Index <= l.chain.Known && l.has(at) {
+			ahead = l.ahead
+		}
+		return ahead != nil || s.sees(at)
+	})
+	if ahead != nil {
+		return s, ahead.serve, err
+	}
+	return s, s.serve, err
+}
+
 // long runs a call that may take a while, and ends it if the set closes.
 func (h local) long(ctx context.Context, at At, call func(context.Context, *set) error) error {
 	s, err := h.reachWithin(ctx, at, longTimeout)
@@ -156,19 +179,19 @@ func (h local) long(ctx context.Context, at At, call func(context.Context, *set)
 }
 
 func (h local) Await(ctx context.Context, at At) error {
-	if _, err := h.reach(ctx, at); err != nil {
+	if _, _, err := h.reachToRead(ctx, at); err != nil {
 		return err
 	}
 	return h.sharesHistory(at)
 }
 
 func (h local) Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error {
-	s, err := h.reach(ctx, at)
+	s, serve, err := h.reachToRead(ctx, at)
 	if err != nil {
 		return err
 	}
 	r := streamRead{set: s, ctx: ctx, id: id, from: from, end: end, last: min(lastAppend, at.Index), yield: yield}
-	if err := s.serve(ctx, r.read); err != nil {
+	if err := serve(ctx, r.read); err != nil {
 		return err
 	}
 	return r.gone

@@ -60,6 +60,7 @@ type set struct {
 	// borrowed says that no leader has added to the ledger. It needs mu.
 	borrowed bool
 	follower follower
+	ahead    runsAhead
 
 	problems problems
 	erasure  erasure
@@ -78,6 +79,8 @@ type layout struct {
 	state   *pb.SetState
 	// chain must be used under the set's lock, but its numbers may be read.
 	chain plan.Chain
+	// ahead is nil unless the ledger is borrowed: see ahead.go.
+	ahead *layout
 }
 
 func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
@@ -87,6 +90,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	s.archiver.init(s)
 	s.resent.init(s)
 	s.follower.open(s.fs)
+	s.ahead.open(s.fs)
 	s.repairer.set, s.repairer.wake = s, wake.NewBell()
 	s.resting, s.watcher = map[plan.Task]rest{}, peerWatcher{s, map[uint64]*watch{}}
 	s.layout.Store(new(layout))
@@ -107,7 +111,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	}
 	s.setFloor(disk.ReadNumber(s.fs, floorFile))
 	s.ctx, s.stop = context.WithCancel(n.ctx)
-	for _, task := range []func(){s.indexAll, s.keepFollowed, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub, s.resent.check, s.archiver.openObjects, s.archiver.scrubObjects} {
+	for _, task := range []func(){s.indexAll, s.keepFollowed, s.keepSealedEnd, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub, s.resent.check, s.archiver.openObjects, s.archiver.scrubObjects} {
 		s.tasks.Go(task)
 	}
 	return s, nil
@@ -127,8 +131,10 @@ func (s *set) publish() {
 	l := &layout{windows: slices.Clone(s.windows), state: s.state, chain: s.chain}
 	if s.state != nil {
 		l.runs, _ = s.chain.Judge(s.catalog.Runs())
+		l.ahead = s.layoutAhead()
 	}
 	s.layout.Store(l)
+	s.ahead.changed.Ring()
 	if s.id == 0 {
 		var first uint64
 		for _, w := range s.windows {

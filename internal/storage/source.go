@@ -196,7 +196,14 @@ func (s *set) attempt(ctx context.Context, job func(*layout) error) error {
 
 // serve is attempt for a call that another node may answer instead.
 func (s *set) serve(ctx context.Context, read func(*layout) error) error {
-	err := s.attempt(ctx, read)
+	return orElsewhere(ctx, s.attempt(ctx, read))
+}
+
+// serving runs a read on a layout.
+type serving func(ctx context.Context, read func(*layout) error) error
+
+// orElsewhere turns a failure that has no code into one that sends the asker to another node.
+func orElsewhere(ctx context.Context, err error) error {
 	if err == nil || ctx.Err() != nil || pb.CodeOf(err) != pb.Code_CODE_UNSPECIFIED {
 		return err
 	}

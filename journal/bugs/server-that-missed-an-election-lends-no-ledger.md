@@ -19,10 +19,8 @@ Whenever that sum changes, the leader also sends the 256 before it, each with th
 A server whose log ends with one of those sums, below that index, has a beginning of the node's log, and may lend. A server in a history that
 was given up has passed the index with the old sum, and is still refused.
 
-Two cases stay open, and both end in a refusal. Before version 4 there is no lineage. And a node cannot use an old ledger once it has merged
-that ledger's last windows with later ones, since it trusts no run that ends past its ledger. Trusting a run for a cut inside it would not do, since
-the rest of that run may be of a history that was given up. No other fix has been tried, and the trial
-`record/far-behind-server-serves-no-stale-read-after-storage-restarts` shows the case.
+Before version 4 there is no lineage, so such a read is still refused. So was one whose last windows the node had merged with later ones, until
+[a later fix](far-behind-server-serves-no-stale-read-after-storage-restarts.md).
 
 ## Cost
 

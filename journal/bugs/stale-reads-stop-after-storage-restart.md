@@ -22,9 +22,8 @@ Lending alone would let a server whose history was given up by a vouch serve the
 the bundle log. So each update from a leader has the sum of the log's lineage, and the node keeps the latest on its disk,
 with the index at which it first saw it. It borrows only from a server that has that sum at that index.
 
-A server that has missed the latest changes of leader [can lend too](server-that-missed-an-election-lends-no-ledger.md). Stale reads still
-fail for a server that is so far behind that the restarted nodes have merged its last windows with later ones, and in a cluster
-of version 3, which has no lineage.
+A server that has missed the latest changes of leader [can lend too](server-that-missed-an-election-lends-no-ledger.md), and so can one that is
+[far behind](far-behind-server-serves-no-stale-read-after-storage-restarts.md). Stale reads still fail in a cluster of version 3, which has no lineage.
 
 ## Cost
 
