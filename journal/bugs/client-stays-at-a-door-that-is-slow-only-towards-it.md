@@ -20,7 +20,14 @@ that is confirmed within 250 ms, the next two are raced as well. After three suc
 are slow no datagram is quick, so nobody moves.
 
 **It is still open without UDP,** and so in Python and TypeScript, and for delays of under a second. Such a client could compare doors only
-by handshakes, which is [how an overload feeds itself](lost-gateway-starts-an-overload-that-feeds-itself.md). That was not tried.
+by handshakes, which is [how an overload feeds itself](lost-gateway-starts-an-overload-that-feeds-itself.md). Three ways around that were
+worked through on paper, and none was built.
+
+- **Time a bare TCP connection to another door.** A kernel, or a proxy, answers that at once however slow its door is.
+- **Have the door say, in its answer to a probe, that it has CPU to spare.** A late answer then shows a slow path, and not an overloaded door. But it does not show
+  that another path is quicker. If the fleet's own network is full, every client would begin handshakes across it, although nothing is to move when all doors are slow.
+- **Keep a second connection to another door, and probe both.** That compares the paths with no handshake in an overload. It doubles the connections at every door,
+  for a fault that only delays a client.
 
 ## Cost
 
