@@ -21,7 +21,8 @@ one, and a server with the old one stops when it meets a leader, or takes its sn
 The clock matters only if the disks go back to before an earlier vouch too. Both histories have then leapt, and the later one wins if the clocks were about right.
 
 Refusing the snapshot was the first idea. Nothing in a snapshot shows whether it goes on from a given entry, and the old history would still win elections.
-For the same reason, this does not protect a history that began with a vouch under an earlier release.
+For the same reason, this does not protect a history that began with a vouch under an earlier release. The two can then even mix: a stream had
+the new history's event at number 2, and the old one's at 3 and 4.
 
 ## Cost
 
@@ -30,3 +31,4 @@ After a vouch, terms have 16 digits. No format changes.
 ## Test
 
 `TestHistoryThatWasGivenUpNeverReplacesTheNewOne` in `internal/authority/consensus`.
+The expected failure `leads/history-given-up-under-the-earlier-release-comes-back` shows what is left.

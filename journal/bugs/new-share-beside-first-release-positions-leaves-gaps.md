@@ -6,7 +6,7 @@ A reading of the journal and the code.
 
 ## How it showed
 
-It was not run.
+Of 16 streams, 8 were in neither of two shares.
 
 ## Cause
 
@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-None.
+The expected failure `leads/new-share-beside-a-position-of-the-first-release-leaves-gaps`.

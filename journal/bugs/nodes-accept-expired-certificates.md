@@ -27,4 +27,4 @@ None.
 
 ## Test
 
-None.
+The expected failure `record/nodes-with-expired-certificates-accept-each-other`.

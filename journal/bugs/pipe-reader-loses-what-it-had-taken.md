@@ -6,7 +6,7 @@ A reading of the journal and the code.
 
 ## How it showed
 
-It was not run. A reader that dies while it handles the last event of a page loses that event, and one that queues its
+A reader that dies while it handles the last event of a page loses that event, and one that queues its
 input loses its queue.
 
 ## Cause
@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-None.
+The expected failure `leads/pipe-reader-loses-what-it-had-taken`.

@@ -6,7 +6,7 @@ A reading of the journal and the code.
 
 ## How it showed
 
-It was not run. Both must get SIGKILL within 40 ms of the new group's start.
+The process went on beside the next holder. Both must get SIGKILL within 40 ms of the new group's start.
 
 ## Cause
 
@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-None.
+The expected failure `leads/process-group-made-as-run-is-killed-lives-on`.

@@ -27,3 +27,4 @@ up may still have the higher term.
 ## Test
 
 `TestTwoVouchesFromOneDiskGiveDifferentTerms`.
+The expected failure `leads/history-given-up-comes-back-after-a-vouch-with-a-late-clock` shows what is left.

@@ -6,7 +6,7 @@ A reading of the journal and the code.
 
 ## How it showed
 
-It was not run. The handler must become about three times slower within one page.
+The next grant began with the same page. The handler must become about three times slower within one page.
 
 ## Cause
 
@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-None.
+The expected failure `overload/slowed-consumer-repeats-a-page-after-a-recall`.
