@@ -34,11 +34,11 @@ func (c Config) serveBackup(w http.ResponseWriter, r *http.Request) {
 	case err == nil:
 		logger.Info("sent a backup")
 		return
-	case out.written > 0 && want.Checked:
-		w.Header().Set(backup.ErrorTrailer, err.Error())
 	case out.written > 0:
-		out.Flush()
-		out.breakOff()
+		if w.Header().Set(backup.ErrorTrailer, err.Error()); !want.Checked {
+			out.Flush()
+			out.breakOff()
+		}
 	case code == pb.Code_CODE_UNAUTHENTICATED || code == pb.Code_CODE_DENIED:
 		http.Error(w, err.Error(), http.StatusForbidden)
 	case code == pb.Code_CODE_CONFLICT:
