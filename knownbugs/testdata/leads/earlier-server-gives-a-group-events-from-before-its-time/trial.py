@@ -11,6 +11,7 @@ else:  # the upgrade has reached server 3
     c.kill(3, signal.SIGTERM)
     c.start(3, binary=BIN)
     c.healthy()
+c.must("member", "transfer", 1)  # so that no later release answers for it
 later = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 3600))
 c.must("group", "seek", "g", "--since", later, "--addr", c.door(1), "--no-discovery")
 c.put("s/1", [b"an hour too early"])
