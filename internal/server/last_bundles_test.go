@@ -112,6 +112,37 @@ func TestManyLostRunsAreMadeAgainFromTheBundlesOfANodeThatHadFallenBehind(t *tes
 	}
 }
 
+// shortOfSpace is a disk on which a node keeps nothing that can go.
+type shortOfSpace struct{ disk.FS }
+
+func (shortOfSpace) Free() (uint64, error) { return 2 << 30, nil }
+
+// The other nodes have sealed new windows on their empty disks, so they offer the end of what the node lacks.
+func TestANodeThatIsShortOfSpaceKeepsTheBundlesOfRunsThatNoPeerOffers(t *testing.T) {
+	c := unmergedSet(t)
+	c.writeRun(10, "*-80e-*")
+	away, others := c.holders[0], c.holders[1:]
+	c.stop(others[0]) // so that an append needs the first node
+	c.check(c.write(20))
+	c.start(others[0])
+	c.awaitHealth()
+	c.stop(away)
+	c.seal(4)
+	for _, n := range others {
+		c.stop(n)
+		c.check(os.RemoveAll(n.Dir))
+	}
+	for _, n := range others {
+		c.start(n)
+	}
+	c.check(c.write(400))
+	c.until("the others have new runs", func() bool { return len(c.files(others[0], "*.run")) > 2 })
+	c.diskOf = func(n *local.Node) disk.FS { return shortOfSpace{disk.Dir(n.Dir)} }
+	c.start(away)
+	c.until("the node has copied those", func() bool { return len(c.files(away, "*.run")) > 4 })
+	c.wantAllSaved()
+}
+
 func TestADryRunSaysThatARunIsMissingThoughItHeldNoEvent(t *testing.T) {
 	c := unmergedSet(t)
 	c.writeRun(10, "*-80e-*")

@@ -40,5 +40,6 @@ their bundles even when its disk is nearly full.
 
 ## Test
 
-`TestAnOutageThatIsOverCostsNoLaterWindow` and `TestManyLostRunsAreMadeAgainFromTheBundlesOfANodeThatHadFallenBehind` in
-`internal/server`, and `ledger_kept_test.go` in `internal/authority/state`.
+`TestAnOutageThatIsOverCostsNoLaterWindow`, `TestManyLostRunsAreMadeAgainFromTheBundlesOfANodeThatHadFallenBehind` and
+`TestANodeThatIsShortOfSpaceKeepsTheBundlesOfRunsThatNoPeerOffers` in `internal/server`, `ledger_kept_test.go` in
+`internal/authority/state`, and `models/kept.pml`.
