@@ -15,7 +15,7 @@ import (
 // checkStrayCopies refuses to give up a set's history while a node that the set does not list has files of it. A removal that
 // was cancelled, or that the log has lost, leaves such copies, and a survey cannot read them.
 func (c *Controller) checkStrayCopies(ctx context.Context, surveyed *survey, plan *lossPlan) error {
-	harmed := c.harmedSets(surveyed, plan)
+	harmed := harmedSets(surveyed, plan, c.holders)
 	if len(harmed) == 0 {
 		return nil
 	}
@@ -42,9 +42,9 @@ func (c *Controller) checkStrayCopies(ctx context.Context, surveyed *survey, pla
 	return nil
 }
 
-// harmedSets returns the sets that have lost a piece or an object, or have a damaged run. If there is none, events were freed for
-// a lost trim, and it returns every set that has held their streams.
-func (c *Controller) harmedSets(found *survey, plan *lossPlan) map[wire.SetID]bool {
+// harmedSets returns the sets that have lost a piece or an object, or have a damaged run. If a stream has been in none of those,
+// or has freed events that it should keep, then a trim was lost. So it also returns every set that has held such a stream.
+func harmedSets(found *survey, plan *lossPlan, holders func(wire.ShardID) []wire.SetID) map[wire.SetID]bool {
 	harmed := map[wire.SetID]bool{}
 	for _, p := range found.lost {
 		harmed[p.set] = true
@@ -57,9 +57,11 @@ func (c *Controller) harmedSets(found *survey, plan *lossPlan) map[wire.SetID]bo
 			harmed[src.Set] = true
 		}
 	}
-	if len(harmed) == 0 {
-		for id := range plan.streams {
-			for _, set := range c.holders(id) {
+	lacking := maps.Clone(harmed)
+	for id := range plan.streams {
+		held := holders(id)
+		if found.freed[id] > found.readable.firsts[id] || !slices.ContainsFunc(held, func(set wire.SetID) bool { return lacking[set] }) {
+			for _, set := range held {
 				harmed[set] = true
 			}
 		}
