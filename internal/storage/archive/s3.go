@@ -69,7 +69,8 @@ func (s *s3) Put(ctx context.Context, name string, data *io.SectionReader) error
 		return err
 	}
 	return storing(ctx, func(options minio.PutObjectOptions) error {
-		options.DisableContentSha256 = s.signer.signsAgain()
+		// With a streaming signature, the client sends an empty object with no length, which some stores refuse.
+		options.DisableContentSha256 = s.signer.signsAgain() || data.Size() == 0
 		_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, io.NewSectionReader(data, 0, data.Size()), data.Size(), sum, "", options)
 		return err
 	})

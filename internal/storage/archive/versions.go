@@ -64,10 +64,10 @@ const versionProbe = "probe/versioning"
 // An object that is there already cannot tell: it has no version if versioning was turned on later, or was suspended at the time.
 // A deletion leaves a marker in either case.
 func (s *s3) probeVersioning(ctx context.Context) (versioned bool, _ error) {
-	ctx = context.WithValue(ctx, versionSignKey{}, &versioned)
 	if err := s.Put(ctx, versionProbe, io.NewSectionReader(strings.NewReader(""), 0, 0)); err != nil {
 		return false, err
 	}
+	ctx = context.WithValue(ctx, versionSignKey{}, &versioned) // only now, since some stores with no versions give every upload an id
 	_, err := s.client.StatObject(ctx, s.bucket, s.prefix+versionProbe, minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // another probe has deleted it
 		err = nil

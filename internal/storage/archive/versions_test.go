@@ -70,3 +70,35 @@ func TestEveryUploadCarriesItsChecksum(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Garage has no versioning, and still gives each new object an id.
+func TestAnIDInTheReplyToAnUploadIsNoSignOfVersioning(t *testing.T) {
+	a := archiveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+		switch {
+		case r.URL.Query().Has("versions"):
+			w.WriteHeader(http.StatusNotImplemented)
+			fmt.Fprint(w, "<Error><Code>NotImplemented</Code></Error>")
+		case r.Method == http.MethodPut:
+			w.Header().Set("X-Amz-Version-Id", "5f3a")
+		case r.Method == http.MethodDelete:
+			w.WriteHeader(http.StatusNoContent)
+		}
+	})
+	if err := a.DeleteVersions(t.Context(), func(string) bool { return true }); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnEmptyObjectIsSentWithItsLength(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	a := archiveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength < 0 {
+			w.WriteHeader(http.StatusLengthRequired)
+		}
+	})
+	if err := a.Put(t.Context(), "empty", io.NewSectionReader(strings.NewReader(""), 0, 0)); err != nil {
+		t.Error(err)
+	}
+}
