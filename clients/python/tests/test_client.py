@@ -270,6 +270,21 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
         from_a_thread = await asyncio.to_thread(lease.append, b"b")
         self.assertEqual(await asyncio.create_task(from_a_thread), 7)
 
+    async def test_a_flush_covers_an_append_that_was_cancelled_just_before(self) -> None:
+        lease = await self.client.acquire("just cancelled")
+        asyncio.create_task(lease.append(b"a")).cancel()
+        self.assertEqual(await lease.flush(), 2)
+        asyncio.create_task(lease.append(b"b")).cancel()
+        with self.assertRaises(driftproof.NotStoredError):
+            await lease.release()
+
+    async def test_a_flush_reports_an_invalid_append_whose_caller_never_heard(self) -> None:
+        lease = await self.client.acquire("invalid and cancelled")
+        with self.assertRaises(TimeoutError):
+            await asyncio.wait_for(lease.append(bytes(2 << 20)), 0)
+        with self.assertRaisesRegex(driftproof.NotStoredError, "an event is at most"):
+            await lease.flush()
+
     async def test_another_thread_may_ask_whether_a_lease_is_held(self) -> None:
         asking, overtaken = threading.Event(), threading.Event()
 

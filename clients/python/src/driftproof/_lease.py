@@ -58,6 +58,9 @@ class Lease:
         self._appending: set[asyncio.Task[None]] = set()  # the appends among them, which outlive their callers
         self._adds: dict[asyncio.Future[None], Callable[[], object]] = {}  # what those and flushes add, by their turns
         self._refused_calls, self._append_refused = 0, False  # sends and appends; an append from before the release
+        self._unbegun: set[object] = set()  # the appends whose tasks have not run yet
+        self._cancelled_unbegun = 0  # how many were cancelled before then
+        self._unheard: AppendError | None = None  # the first refusal of one of those
         self._release_queued = False
         self._let_go = self._revoked = False  # the program has released it; the service has ended its token
 
@@ -164,13 +167,18 @@ class Lease:
         """Add a batch and flush. The batch is sent even if the caller is cancelled, or else `flush` raises."""
 
         async def append() -> T:
+            self._unbegun.discard(call)
             return result(await self._begin_append(*batch())())
 
         def begin_unheard() -> None:
-            self._append_refused |= self._let_go
-            with contextlib.suppress(AppendError):
+            self._unbegun.discard(call)
+            self._cancelled_unbegun += 1
+            try:
                 self._begin_append(*batch())
+            except AppendError as refusal:
+                self._unheard = self._unheard or refusal
 
+        self._unbegun.add(call := object())
         return Unwithdrawn(append(), begin_unheard)
 
     def _begin_append(
@@ -265,6 +273,17 @@ class Lease:
         return (await self._flush()).seq
 
     async def _flush(self) -> _Mark:
+        unbegun, cancelled = bool(self._unbegun), self._cancelled_unbegun
+        mark = await self._flush_begun()
+        if unbegun:
+            await asyncio.sleep(0)  # a task that was cancelled just before begins its append only in the next turn
+            if self._cancelled_unbegun > cancelled:
+                mark = await self._flush_begun()
+        if self._unheard:
+            raise self._unheard
+        return mark
+
+    async def _flush_begun(self) -> _Mark:
         refused_before, released = self._refused_calls, self._let_go
         marks: list[_Mark] = []
 
