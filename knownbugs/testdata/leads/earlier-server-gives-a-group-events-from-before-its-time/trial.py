@@ -15,6 +15,6 @@ c.must("member", "transfer", 1)  # so that no later release answers for it
 later = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 3600))
 c.must("group", "seek", "g", "--since", later, "--addr", c.door(1), "--no-discovery")
 c.put("s/1", [b"an hour too early"])
-page = c.api("Feed", {"group": "g", "position": c.api("Describe", {"shard": "g/0"})["cursor"]})
-got = [e for s in page.get("streams", []) for e in s["events"]]
+request = {"group": "g", "position": c.api("Describe", {"shard": "g/0"})["cursor"]}
+got = until(lambda: [e for s in c.api("Feed", request).get("streams", []) for e in s["events"]], 5)
 end(1 if got else 0, f"the group got {len(got)} events from an hour before its time")
