@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -44,9 +43,11 @@ func (ar *archiver) checkShared(ctx context.Context) error {
 	if late != nil {
 		if err := ar.find(ctx, *late); err == nil {
 			return ar.askMajorityToFind(ctx, *late)
-		} else if !errors.Is(err, fs.ErrNotExist) && !isObjectDamage(err) {
-			return fmt.Errorf("looking for this node's probe: %v", err) //nolint:errorlint // no run is to blame
+		} else if ctx.Err() != nil {
+			return ctx.Err()
 		}
+		// Whatever the failure, it may be of this object alone, and may last.
+		ar.probe.CompareAndSwap(late, nil)
 		_ = ar.set.deleteObject(ctx, ar.objectName(*late)) // a store that only fails to show it would gain one in each round
 	}
 	name, put, makesFolder := ar.objectName(probe), store.PutClaimed, false
@@ -56,7 +57,7 @@ func (ar *archiver) checkShared(ctx context.Context) error {
 	if err := put(ctx, name, data); err != nil {
 		return fmt.Errorf("%w: %w", errNoProbe, err)
 	}
-	if err = ar.askMajorityToFind(ctx, probe); err != nil && store.IsRemote() && ar.probe.CompareAndSwap(late, &probe) {
+	if err = ar.askMajorityToFind(ctx, probe); err != nil && store.IsRemote() && ar.probe.CompareAndSwap(nil, &probe) {
 		return err
 	}
 	_ = ar.set.deleteObject(ctx, name) // or else the collector does

@@ -158,6 +158,48 @@ func TestProbesThatNobodyFindsDoNotPileUp(t *testing.T) {
 	}
 }
 
+// spoiling is a bucket that can never read the objects that it takes while spoils is set, nor delete them.
+type spoiling struct {
+	archive.Bucket
+	spoils  atomic.Bool
+	spoiled sync.Map
+}
+
+func (s *spoiling) Put(ctx context.Context, name string, data *io.SectionReader) error {
+	if s.spoils.Load() {
+		s.spoiled.Store(name, true)
+	}
+	return s.Bucket.Put(ctx, name, data)
+}
+
+func (s *spoiling) Get(ctx context.Context, name string, b []byte, offset int64) error {
+	if _, spoiled := s.spoiled.Load(name); spoiled {
+		return syscall.ECONNRESET
+	}
+	return s.Bucket.Get(ctx, name, b, offset)
+}
+
+func (s *spoiling) Delete(ctx context.Context, name string) error {
+	if _, spoiled := s.spoiled.Load(name); spoiled {
+		return syscall.ECONNRESET
+	}
+	return s.Bucket.Delete(ctx, name)
+}
+
+func TestAProbeThatCannotBeReadIsReplaced(t *testing.T) {
+	t.Parallel()
+	bucket := &spoiling{Bucket: archive.Folder{FS: newMem(9)}}
+	n := setWith(t, newHistory(1, 40), bucket, bucket)[0]
+	if bucket.spoils.Store(true); n.archiver.checkShared(t.Context()) == nil || n.archiver.probe.Load() == nil {
+		t.Fatal("the probe was found, or was not kept")
+	}
+	bucket.spoils.Store(false)
+	must(t, n.tryArchive(new(record), true))
+	if n.countRuns(isDue) > 0 {
+		t.Errorf("the node is left with %v", n.runs())
+	}
+}
+
 func TestAFullArchiveDoesNotHoldUpAnErasure(t *testing.T) {
 	t.Parallel()
 	var full atomic.Bool
