@@ -81,7 +81,7 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, a
 
 // unknownNext has every part keep the whole of each trimmed span that may begin in it. Any part may be the last that
 // comes from this node, and a span that is left out would be a hole. The restore cuts the spans to fit.
-func unknownNext(wire.ShardID) wire.Seq { return math.MaxInt64 }
+func unknownNext(run.Span) wire.Seq { return math.MaxInt64 }
 
 func copyWhole(ctx context.Context, blocks *teeAt, r catalog.Run, h *catalog.Handle) error {
 	if err := h.Verify(ctx, blocks); blocks.failed != nil {

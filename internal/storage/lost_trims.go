@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -65,7 +66,11 @@ type tailsQuestion struct {
 	index, shared uint64
 	streams       map[wire.ShardID]*gaps
 	answered      chan bool
+	// failure says why the last server that had applied the index could not answer.
+	failure error
 }
+
+var errMovedBeforeUpgrade = errors.New("it has trimmed events of a stream that has moved, and other sets can be asked about those only after `driftproof upgrade finish`")
 
 // TellTails implements Salvager.
 func (n *Node) TellTails(ctx context.Context, id wire.SetID, applied uint64, tails Tails) error {
@@ -78,7 +83,11 @@ func (n *Node) TellTails(ctx context.Context, id wire.SetID, applied uint64, tai
 		for id, g := range q.streams {
 			g.StreamTail = tails.Of(id)
 		}
-		q.answered <- applied >= q.index && ctx.Err() == nil && q.cutMoved(tails) == nil
+		able := applied >= q.index && ctx.Err() == nil
+		if able {
+			q.failure = q.cutMoved(tails)
+		}
+		q.answered <- able && q.failure == nil
 	default:
 	}
 	return nil
@@ -94,7 +103,7 @@ func (q *tailsQuestion) cutMoved(tails Tails) error {
 	}
 	for some := range slices.Chunk(claims, claimsAtOnce) {
 		if tails.CutAtOthers == nil {
-			break
+			return errMovedBeforeUpgrade
 		} else if err := tails.CutAtOthers(Claims{q.shared, some}); err != nil {
 			return err
 		}
@@ -103,7 +112,7 @@ func (q *tailsQuestion) cutMoved(tails Tails) error {
 		q.streams[span.Shard].trimmed = nil
 	}
 	for _, span := range claims {
-		if g := q.streams[span.Shard]; tails.CutAtOthers != nil && span.First < span.End {
+		if g := q.streams[span.Shard]; span.First < span.End {
 			g.trimmed = append(g.trimmed, span)
 		}
 	}
@@ -147,11 +156,13 @@ func (s *set) known() uint64 {
 
 // askTails returns once each stream has its tail, and the ledger has reached its last append.
 func (j job) askTails(shared uint64, streams map[wire.ShardID]*gaps) error {
-	q := &tailsQuestion{j.known(), shared, streams, make(chan bool)}
+	q := &tailsQuestion{index: j.known(), shared: shared, streams: streams, answered: make(chan bool)}
 	for answered := false; !answered; {
 		select {
 		case j.tails <- q:
-			answered = <-q.answered
+			if answered = <-q.answered; errors.Is(q.failure, errMovedBeforeUpgrade) {
+				return q.failure
+			}
 		case <-j.ctx.Done():
 			return j.ctx.Err()
 		}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,14 +29,16 @@ func (v *voter) tellTails() {
 }
 
 func (v *voter) tellTailsTo(n *node) {
-	_ = n.remote.TellTails(v.t.Context(), v.id, v.applied.Load(), Tails{Of: func(id wire.ShardID) (tail StreamTail) {
-		if int(id) < len(v.history.streams) {
-			if s := v.history.stream(id); len(s.events) > 0 {
-				tail = StreamTail{Next: s.next(), LastAppend: s.events[len(s.events)-1].Index}
-			}
+	_ = n.remote.TellTails(v.t.Context(), v.id, v.applied.Load(), Tails{Of: v.tailOf})
+}
+
+func (v *voter) tailOf(id wire.ShardID) (tail StreamTail) {
+	if int(id) < len(v.history.streams) {
+		if s := v.history.stream(id); len(s.events) > 0 {
+			tail = StreamTail{Next: s.next(), LastAppend: s.events[len(s.events)-1].Index}
 		}
-		return tail
-	}})
+	}
+	return tail
 }
 
 // gapWatcher is a consumer that takes any report of a gap, and still fails on one that is not reported.
@@ -287,5 +290,65 @@ func TestANodeThatItsSetHasOvertakenStillReportsALostTrim(t *testing.T) {
 	n.mu.Unlock()
 	n.tellsTails = true
 	n.seal()
+	followFrom(t, n, 1)
+}
+
+// The lost run is written again in several parts. One node has freed the events of all of them, and the other has them.
+func TestAFeedThatChangesNodesBetweenThePartsOfALostRunIsToldOfALostTrim(t *testing.T) {
+	t.Parallel()
+	for _, shared := range []int{100, 215} {
+		var nodes [2]*node
+		var cut uint64
+		for i := range nodes {
+			nodes[i], cut, _ = afterLostTrims(t, shared, 0, i == 0)
+			must(t, nodes[i].net.Versions().Learn(overlapsSince, ""))
+			nodes[i].frozen = true
+			nodes[i].apply()
+			nodes[i].awaitSetAside()
+		}
+		parts := nodes[0].runs().Overlap(0, cut)
+		if len(parts) < 2 {
+			t.Fatalf("the shared stretch is in the runs %v", parts)
+		}
+		for _, step := range []func(*node){func(*node) {}, func(n *node) { n.frozen = false; n.history.grow(400); n.settle() }} {
+			for _, n := range nodes {
+				step(n)
+			}
+			for _, part := range parts {
+				for first := range nodes {
+					followAt(t, &pb.FeedPlace{After: 1}, 1, func(w gapWatcher) PageSink { return earlyGapWatcher{w, map[wire.ShardID]wire.Seq{}} }, func(_ int, at *pb.FeedPlace) *node {
+						if at.GetAfter() < part.Through {
+							return nodes[first]
+						}
+						return nodes[1-first]
+					})
+				}
+			}
+		}
+		if problem := nodes[0].problem(); strings.Contains(problem, "follow") || len(nodes[0].runs().Overlap(0, cut)) >= len(parts) {
+			t.Errorf("the parts were not merged: %v (%s)", nodes[0].runs(), problem)
+		}
+	}
+}
+
+// Until the upgrade is finished, no server can say which numbers of a stream that has moved are in another set.
+func TestALostRunWithATrimOfAStreamThatMovedWaitsForTheUpgrade(t *testing.T) {
+	t.Parallel()
+	n, cut, _ := afterLostTrims(t, 100, 0, true)
+	n.frozen, n.tellsTails = true, false
+	n.send()
+	tails := Tails{Of: func(id wire.ShardID) StreamTail {
+		tail := n.tailOf(id)
+		tail.Moved = cut + 1
+		return tail
+	}}
+	setAside := func() bool {
+		_ = n.remote.TellTails(t.Context(), n.voter.id, n.applied.Load(), tails) // or else the node asks again
+		return len(n.catalog.Runs()) == len(n.runs())
+	}
+	n.until("the node says what it waits for, or goes on", func() bool { return setAside() || strings.Contains(n.problems.of(abandoning), "upgrade finish") })
+	tails.CutAtOthers = func(Claims) error { return nil }
+	n.until("the run is set aside", setAside)
+	n.apply()
 	followFrom(t, n, 1)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
 )
 
@@ -38,7 +39,7 @@ func (j job) version1Start(r catalog.Run, h *catalog.Handle) ([]*catalog.Draft, 
 		}
 		return end
 	}
-	contents := h.Start(j.blocks(j.ctx, r, h, scan), header, func(id wire.ShardID) wire.Seq { return endOf(id).Next },
+	contents := h.Start(j.blocks(j.ctx, r, h, scan), header, func(s run.Span) wire.Seq { return endOf(s.Shard).Next },
 		func(ended wire.Range) bool { return ended.End <= endOf(ended.Shard).TokenFirst })
 	defer contents.Spans.Close()
 	contents.Scratch = j.catalog.Scratch

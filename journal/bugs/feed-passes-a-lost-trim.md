@@ -35,11 +35,7 @@ A survey lists a stand-in as a trimmed span, unless it follows an event in the s
 
 A notice in every rebuilt bundle would have closed the second and third cases at once. It was not built, since it grows as streams times bundles, and runs have no place for it.
 
-These cases are open. They were found by reading, and none has been shown.
-
-- Before `upgrade finish`, a stream that moved gets no mark, since nodes of the earlier release cannot be asked.
-- A lost run that is written again in several parts has a stream's trimmed span only in the last. A feed can take an earlier part from that node, and the last from one that had freed nothing.
-- Bundles of a window that both histories share in full, but which the kept log had not sealed, are rebuilt with no stand-in.
+Two more cases [were fixed later](feed-passes-a-lost-trim-in-parts.md), and that page lists what is still open.
 
 ## Cost
 

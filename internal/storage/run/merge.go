@@ -18,7 +18,7 @@ func Merge(parts ...Cursor) Cursor {
 	return &merged{parts: parts}
 }
 
-// MergeSparse is Merge for a set, which lacks the stretches during which a stream was in another.
+// MergeSparse is Merge for a set, which lacks the stretches during which a stream was in another. Its trimmed spans may overlap others.
 func MergeSparse(parts ...Cursor) Cursor {
 	if len(parts) == 1 {
 		return parts[0]
@@ -42,28 +42,60 @@ type merged struct {
 	parts   []Cursor
 	order   order // order[0] is the current part
 	started bool
-	span    Span
-	err     error
+	// ahead says that the current part has gone on from span already.
+	ahead bool
+	span  Span
+	err   error
 }
 
 func (m *merged) Next() bool {
-	if !m.started {
+	for last := m.span; m.step(); {
+		if m.span = m.parts[m.order.part()].Span(); m.gaps && m.span.Trimmed && !m.span.Gap {
+			if m.fitTrimmed(last); m.span.First >= m.span.End {
+				continue
+			}
+		}
+		m.err = cmp.Or(m.err, checkOrder(last, m.span, m.gaps))
+		return m.err == nil
+	}
+	return false
+}
+
+func (m *merged) step() bool {
+	switch {
+	case !m.started:
 		m.started = true
 		for i := range m.parts {
 			if shard, ok := m.advance(i); ok {
 				m.order.add(shard, i)
 			}
 		}
-	} else if len(m.order) > 0 {
+	case m.ahead:
+		m.ahead = false
+	case len(m.order) > 0:
 		m.order.move(m.advance(m.order.part()))
 	}
-	if m.err != nil || len(m.order) == 0 {
-		return false
+	return m.err == nil && len(m.order) > 0
+}
+
+// fitTrimmed joins a trimmed span with the later ones that it overlaps, and leaves out the numbers that its other neighbours have.
+// The parts of a lost run each have the whole of a span that may begin in them, and some may have been replaced by a peer's.
+func (m *merged) fitTrimmed(last Span) {
+	s := &m.span
+	if last.Shard == s.Shard {
+		s.First = max(s.First, last.End)
 	}
-	last := m.span
-	m.span = m.parts[m.order.part()].Span()
-	m.err = checkOrder(last, m.span, m.gaps)
-	return m.err == nil
+	for m.step() {
+		next := m.parts[m.order.part()].Span()
+		if next.Shard != s.Shard || next.First >= s.End {
+			break
+		} else if !next.Trimmed || next.Gap {
+			s.End = next.First
+			break
+		}
+		s.End, s.LastIndex = max(s.End, next.End), max(s.LastIndex, next.LastIndex)
+	}
+	m.ahead = true
 }
 
 func (m *merged) advance(part int) (wire.ShardID, bool) {

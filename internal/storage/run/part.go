@@ -34,9 +34,8 @@ func (r *Reader) Parts(after, through uint64) (parts []Header) {
 // Part returns the contents of one of the run's Parts. The caller closes its Spans.
 //
 // A merge joins a stream's trimmed spans into one, which no longer says how many of its events came before a cut.
-// next must say that: it gives a stream's next number at h.Through, and a trimmed span that ends later is cut there.
-// With 0 the span is left out, which is right only if a later part will have it.
-func (r *Reader) Part(blocks io.ReaderAt, h Header, next func(wire.ShardID) wire.Seq) Contents {
+// So a trimmed span that ends after h.Through is cut at the number that next gives for it, and is left out with 0.
+func (r *Reader) Part(blocks io.ReaderAt, h Header, next func(Span) wire.Seq) Contents {
 	within := func(index uint64) bool { return h.After < index && index <= h.Through }
 	return Contents{Header: h, Spans: &part{Cursor: r.Seek(blocks, 0, 0), extent: h.Extent, next: next},
 		Cuts:  slices.DeleteFunc(slices.Clone(r.cuts), func(c Cut) bool { return !within(c.Index) || c.Index == h.Through }),
@@ -45,7 +44,7 @@ func (r *Reader) Part(blocks io.ReaderAt, h Header, next func(wire.ShardID) wire
 
 // Start is Part for the start of a run of version 1, which lacks the indexes of ended ranges and of most trimmed events.
 // ended says whether a range had ended by h.Through.
-func (r *Reader) Start(blocks io.ReaderAt, h Header, next func(wire.ShardID) wire.Seq, ended func(wire.Range) bool) Contents {
+func (r *Reader) Start(blocks io.ReaderAt, h Header, next func(Span) wire.Seq, ended func(wire.Range) bool) Contents {
 	return Contents{Header: h, Spans: &part{Cursor: r.Seek(blocks, 0, 0), extent: h.Extent, next: next}, Ended: r.endedThat(ended)}
 }
 
@@ -62,7 +61,7 @@ func (r *Reader) endedThat(want func(wire.Range) bool) iter.Seq2[wire.Range, err
 // part is a cursor over the events of one stretch of the log.
 type part struct {
 	Cursor
-	next   func(wire.ShardID) wire.Seq
+	next   func(Span) wire.Seq
 	extent Extent
 	span   Span
 	events []Event
@@ -78,7 +77,7 @@ func (p *part) Next() bool {
 			if p.span.LastIndex <= p.extent.Through {
 				return true
 			}
-			if next := p.next(p.span.Shard); p.span.First < next && !p.span.Gap {
+			if next := p.next(p.span); p.span.First < next && !p.span.Gap {
 				p.span.End, p.span.LastIndex = min(p.span.End, next), p.extent.Through
 				return true
 			}
