@@ -50,6 +50,8 @@ expect safe retired FLAW=NONE CHANGES=6
 for flaw in REUSE NO_MARK ANY_LOG; do
   expect unsafe retired FLAW=$flaw CHANGES=6
 done
+expect safe retired FLAW=NONE CHANGES=4 MIXED
+expect unsafe retired FLAW=NO_END CHANGES=4 MIXED
 
 # Each rejected rule is checked within bounds at which the chosen one is safe.
 one_set=(APPENDS=2 CUTS=2 RESTARTS=2 CHANGES=0)

@@ -7,25 +7,34 @@
  * do, and their disks can go back. All three servers are founders.
  *
  * -DCHANGES  how many times the members change
+ * -DMIXED    leaders of the earlier release may still come until the upgrade is finished, which is marked too
  * -DFLAW     NONE, or one of the rejected rules
  */
 #define NONE     0
 #define REUSE    1 /* a leader of this release accepts a retired id too */
 #define NO_MARK  2 /* ids are retired from the start */
 #define ANY_LOG  3 /* a server that has heard of the mark retires ids, however old its log is */
+#define NO_END   4 /* with MIXED, a recovery does without a retired id though its log ends before the second mark */
 
 #define BIT(i) (1 << (i))
 #define NO_INDEX 255
 
 byte members[CHANGES + 1] = 7;
-byte last, mark = NO_INDEX;
+byte last, mark = NO_INDEX, finished = NO_INDEX;
 byte at[2], retired[2], knowsMark;
 
 #define LEFT(i) (7 & ~members[i])
-#define REFUSES(id) (mark != NO_INDEX && FLAW != REUSE && (LEFT(last) & BIT(id)))
+#ifdef MIXED
+#define STRICT (finished != NO_INDEX)
+#define EXCUSED(i) (FLAW == NO_END || at[i] >= finished -> retired[i] & LEFT(at[i]) : 0)
+#else
+#define STRICT (mark != NO_INDEX)
+#define EXCUSED(i) retired[i]
+#endif
+#define REFUSES(id) (STRICT && FLAW != REUSE && (LEFT(last) & BIT(id)))
 #define MAY_CHANGE(id) (last < CHANGES && members[last] != BIT(id) && !REFUSES(id))
 
-inline check() { assert(((retired[0] | retired[1]) & members[last]) == 0) }
+inline check() { assert(((EXCUSED(0) | EXCUSED(1)) & members[last]) == 0) }
 inline change(id) { members[last + 1] = members[last] ^ BIT(id); last++; check() }
 
 active proctype leader() {
@@ -34,6 +43,9 @@ end:	do
 	:: d_step { MAY_CHANGE(1) -> change(1) }
 	:: d_step { MAY_CHANGE(2) -> change(2) }
 	:: d_step { mark == NO_INDEX -> mark = last }
+#ifdef MIXED
+	:: d_step { mark != NO_INDEX && finished == NO_INDEX -> finished = last }
+#endif
 	od
 }
 

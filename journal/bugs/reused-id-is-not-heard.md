@@ -22,8 +22,8 @@ retires the ids that earlier releases removed, so a disk that only an earlier re
 The first attempt allowed the id again, and waited for every listed server. That is safe too, but one stale config then keeps the
 cluster down after any power cut. The second let only sure servers retire ids, which hung after a power cut just after a removal.
 
-A leader of an earlier release still accepts a retired id, during a rolling upgrade or after one is undone. The loss remains possible
-for such an id, with a disk from between the two changes, if the server that came back does not reach it in time.
+A leader of an earlier release still accepts a retired id, during a rolling upgrade or after one is undone.
+That [was fixed later](earlier-leader-adds-a-retired-id-again.md).
 
 A later test found [a second way](old-disk-retires-live-members.md), which is fixed.
 

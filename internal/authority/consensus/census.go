@@ -17,6 +17,7 @@ import (
 //
 // It does without a removed server, since a config may list that for good. An old disk cannot know
 // whether a server has come back, so a removal retires the id, and a retired id is never added again.
+// A leader of an earlier release would add it, so the log must also reach a time when there can be none.
 
 // strangerFor is how long a message from a server that nobody lists makes a recovery wait for it.
 const strangerFor = time.Second
@@ -29,7 +30,7 @@ func (s *recovery) expected(c *Core, best Message) []*pb.Member {
 		others = union(others, without(s.named[m.Id], func(m *pb.Member) bool { return !m.Learner && c.seemsRemoved(m.Id, best.position()) }))
 	}
 	return union(best.Members, without(others, func(m *pb.Member) bool {
-		return c.leftForGood(m.Id, best.position()) && !c.mayHaveReturned(m.Id, best.position())
+		return c.isExcused(m.Id, best.position()) && !c.mayHaveReturned(m.Id, best.position())
 	}))
 }
 
@@ -57,7 +58,7 @@ func (c *Core) speaks(id uint64) bool { return c.time.since(c.peer(id).heardAt) 
 func (c *Core) nameCandidates(r *Message) {
 	var others []*pb.Member
 	for _, m := range c.candidates() {
-		if m.Id != r.To && m.Id != c.id && !c.leftForGood(m.Id, r.position()) {
+		if m.Id != r.To && m.Id != c.id && !c.isExcused(m.Id, r.position()) {
 			others = append(others, &pb.Member{Id: m.Id, PeerAddr: m.PeerAddr, DoorAddr: m.DoorAddr, Learner: true})
 		}
 	}
@@ -71,6 +72,9 @@ func removalOf(server uint64) uint64 { return server | dummyID }
 // noServer is the first id that a leader retires, which tells the others that it keeps that rule.
 const noServer = 0
 
+// earlierLeaders is the id that a leader retires once the cluster has the version retiredSince, at which every server keeps that rule.
+const earlierLeaders, retiredSince = dummyID - 1, 4
+
 // noteRemovals retires the ids of servers that have left. It begins once there has been a leader that refuses
 // retired ids, and this log has reached that leader's members. An earlier log may be from before an earlier
 // release added one of them again.
@@ -78,6 +82,9 @@ func (s *recovery) noteRemovals(c *Core) {
 	begins := c.membersSettled() && !c.isRetired(noServer)
 	if begins {
 		c.retireID(noServer)
+	}
+	if c.membersSettled() && !c.upgrading && !c.isRetired(earlierLeaders) {
+		c.retireID(earlierLeaders)
 	}
 	if !c.membersSettled() && !c.leftForGood(noServer, position{index: c.members.GetIndex()}) {
 		return
@@ -113,6 +120,11 @@ func (c *Core) isRetired(id uint64) bool { return c.incarnations.of(removalOf(id
 // leftForGood reports whether an id was retired by the end of a log that does not have it as a voter.
 func (c *Core) leftForGood(id uint64, end position) bool {
 	return c.isRetired(id) && c.incarnations.of(removalOf(id)).Serial <= end.index
+}
+
+// isExcused reports whether a server has left by the end of a log, and no leader can have added it again since.
+func (c *Core) isExcused(id uint64, end position) bool {
+	return c.leftForGood(id, end) && c.leftForGood(earlierLeaders, end)
 }
 
 // seemsRemoved also counts a server that may have come back since. Earlier releases retired no ids, but each

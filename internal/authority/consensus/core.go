@@ -27,6 +27,8 @@ type Core struct {
 	proposer Proposer
 	logger   *slog.Logger
 	rand     *rand.Rand
+	// upgrading says that the cluster's version may still allow a leader that does not keep to retired ids.
+	upgrading bool
 
 	raft *raft.RawNode
 	log  logView

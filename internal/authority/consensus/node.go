@@ -73,6 +73,7 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.core.upgrading = true // until the first tick
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.stop = sync.OnceValue(n.shutDown)
 	n.ticker = cfg.Clock.AfterFunc(TickEvery, n.ticks.Ring)
@@ -152,6 +153,7 @@ func (n *Node) runLocked(input func(now clock.Instant)) bool {
 
 func (n *Node) tick(struct{}) {
 	n.run(func(now clock.Instant) {
+		n.core.upgrading = n.config.Net.Versions().Current() < retiredSince
 		n.core.Tick(now)
 		n.updateRemotes()
 		n.arm(now)

@@ -91,6 +91,14 @@ func member(id uint64) *pb.Member { return &pb.Member{Id: id, PeerAddr: fmt.Spri
 // newWorld founds a cluster, starts it and waits until all is well.
 func newWorld(t *testing.T, size int, seed uint64) *world {
 	t.Helper()
+	w := foundWorld(t, size, seed)
+	w.settle()
+	return w
+}
+
+// foundWorld starts the servers, and lets no time pass.
+func foundWorld(t *testing.T, size int, seed uint64) *world {
+	t.Helper()
 	w := &world{
 		t: t, rand: rand.New(rand.NewPCG(seed, 0)), servers: []*server{nil}, load: 1, entryBytes: 100,
 		limits:  Limits{TailBytes: 8 << 10, KeepBytes: 64 << 10, SegmentBytes: 64 << 10},
@@ -109,7 +117,6 @@ func newWorld(t *testing.T, size int, seed uint64) *world {
 		w.must(Found(s.fs, w.seeds, 1, s.save))
 		s.start()
 	}
-	w.settle()
 	return w
 }
 
