@@ -28,7 +28,8 @@ var (
 
 // Causes, to be matched with errors.Is.
 var (
-	// ErrLost means that the service has ended the lease: it was revoked, or its session ended.
+	// ErrLost means that the service has ended the lease: it was revoked, or its session ended. The client also gives up
+	// a lease whose confirmed appends a vouch has lost.
 	ErrLost = holder.ErrLost
 	// ErrReleased means that the holder has begun to release the lease.
 	ErrReleased = holder.ErrReleased

@@ -61,6 +61,7 @@ var rules = []struct {
 	{"ASlowSetHoldsUpNoOtherShard", single, aSlowSetHoldsUpNoOtherShard},
 	{"AStoppedSetHoldsUpNoOtherSettling", single, aStoppedSetHoldsUpNoOtherSettling},
 	{"ASaveWhoseRecordWasLostHasAnUnknownOutcome", single, aSaveWhoseRecordWasLostHasAnUnknownOutcome},
+	{"ALeaseEndsIfItsConfirmedAppendsAreGone", single, aLeaseEndsIfItsConfirmedAppendsAreGone},
 	{"ASilentDoorIsLeft", driftprooftest.Options{}, aSilentDoorIsLeft},
 	{"SilentGatewaysCostNoLease", single, silentGatewaysCostNoLease},
 	{"AnOutageCostsNoLease", single, anOutageCostsNoLease},

@@ -4,7 +4,7 @@ import { DriftproofError, fromService } from "./errors.js";
 import { type Change, Change_Kind } from "./gen/driftproof/v1/driftproof_pb.js";
 import { Grant, type Holder } from "./grant.js";
 import type { Outbox } from "./outbox.js";
-import { Pipeline } from "./pipeline.js";
+import { CONFIRMED_IS_GONE, Pipeline } from "./pipeline.js";
 import { Recalls } from "./recalls.js";
 import { Settling } from "./settling.js";
 import type { Term } from "./term.js";
@@ -200,7 +200,7 @@ export class Holdings implements Holder {
   #appendFailed(outbox: Outbox, error: DriftproofError): void {
     const grant = this.#grants.get(keyOf(outbox.ref));
     if (!grant) return;
-    this.#finish(grant, error.code === "lost" ? REVOKED : error);
+    this.#finish(grant, error.code === "lost" && error !== CONFIRMED_IS_GONE ? REVOKED : error);
     this.giveBack(grant); // settling waits for the token's end
   }
 }

@@ -59,6 +59,11 @@ export class Outbox {
     return this.#batches[0]?.sent ?? false;
   }
 
+  /** Says whether no earlier batch is pending. */
+  isFirst(batch: Batch): boolean {
+    return this.#batches[0] === batch;
+  }
+
   /** Joins appends that gather before the next request into one batch, which costs far less than one each. */
   add({ events, shards, cursor, size }: Append): void {
     const last = this.#batches.at(-1);

@@ -3,7 +3,7 @@ import type { CallOptions } from "@connectrpc/connect";
 import type { Service } from "./connection.js";
 import type { Door } from "./door.js";
 import { type Doors, FIRST_PAUSE_MS, LONGEST_PAUSE_MS } from "./doors.js";
-import { type DriftproofError, fromService, isTemporary, NoAnswerError } from "./errors.js";
+import { DriftproofError, fromService, isTemporary, NoAnswerError } from "./errors.js";
 import { type AppendManyResponse, Code, type Session } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Append, Batch, Outbox } from "./outbox.js";
 import type { Term } from "./term.js";
@@ -19,8 +19,14 @@ const REQUESTS_IN_FLIGHT = 4;
 const IDLE_MS = 30_000;
 const STOPPED_SET_PAUSE_MS = 500;
 
-/** The batches of one request. */
-type Flight = { outbox: Outbox; batch: Batch }[];
+/** A batch is out of order, though all earlier ones were confirmed before it was sent. */
+export const CONFIRMED_IS_GONE = new DriftproofError(
+  "lost",
+  "the service no longer has appends that it confirmed, as after a vouch for an old disk",
+);
+
+/** The batches of one request. `first` says that all earlier ones of the lease were confirmed when this copy was sent. */
+type Flight = { outbox: Outbox; batch: Batch; first: boolean }[];
 
 /** What a pipeline tells its session. */
 export interface Outcomes {
@@ -193,7 +199,7 @@ export class Pipeline {
       this.#ready.delete(outbox);
       const batch = outbox.take();
       if (!batch) continue;
-      flight.push({ outbox, batch });
+      flight.push({ outbox, batch, first: outbox.isFirst(batch) });
       size += batch.size;
       if (outbox.sendable) this.#ready.add(outbox); // the loop comes to it again, after the others
     }
@@ -203,7 +209,7 @@ export class Pipeline {
   #answer(flight: Flight, reply: AppendManyResponse): void {
     if (reply.stored + reply.failures.length !== flight.length) throw new Error("a reply does not match its request");
     const failures = new Map(reply.failures.map((failure) => [failure.index, failure]));
-    for (const [index, { outbox, batch }] of flight.entries()) {
+    for (const [index, { outbox, batch, first }] of flight.entries()) {
       if (!this.#active.has(outbox)) continue;
       const failure = failures.get(index);
       const code = failure?.error?.code ?? Code.INTERNAL;
@@ -215,6 +221,8 @@ export class Pipeline {
         else if (outbox.sendable) this.#ready.add(outbox);
         const set = reply.sets[index] ?? 0;
         if (set !== this.#set) this.#outcomes.moved(outbox, set);
+      } else if (code === Code.OUT_OF_ORDER && first) {
+        this.#outcomes.failed(outbox, CONFIRMED_IS_GONE);
       } else if (!isTemporary(code)) {
         this.#outcomes.failed(outbox, fromService(failure.error));
       } else if (failure.setStopped) {

@@ -181,7 +181,7 @@ func appendSession(b []byte, s *session, format uint8) []byte {
 	}
 	b = varint.Append(b, uint64(s.secret), s.opened, s.key, uint64(s.lease.Milliseconds()), uint64(s.renewed), s.number,
 		s.heard, uint64(s.unacknowledgedFor), s.rate.millis, uint64(s.rate.at), s.rate.ppm,
-		uint64(one(s.overdue)), uint64(one(s.ended)), s.counter)
+		uint64(one(s.overdue)), uint64(one(s.ended)+2*one(s.barred)), s.counter)
 	b = varint.Append(appendBytes(b, s.worker), uint64(s.bypassed), uint64(len(s.holdings)-1))
 	for _, h := range s.holdings[1:] {
 		b = varint.Append(b, uint64(h.pool.number), uint64(one(h.member)), uint64(h.since), uint64(one(h.onProbation)), uint64(h.penalty), uint64(h.failingUntil))
@@ -218,8 +218,8 @@ func (m *Machine) readSession(d *decoder, at sessionID) *session {
 	s.secret, s.opened, s.key = secret, d.any(), d.upTo(uint64(len(m.keys)))
 	s.lease, s.renewed, s.number = time.Duration(d.uint32())*time.Millisecond, time.Duration(d.upTo(now)), d.any()
 	s.heard, s.unacknowledgedFor, s.rate = d.any(), d.duration(), rateMeter{d.any(), time.Duration(d.upTo(now)), d.count()}
-	overdue := d.bool()
-	s.ended, s.counter, s.worker = d.bool(), d.count(), d.text(wire.MaxNameBytes)
+	overdue, flags := d.bool(), d.below(2+2*one(d.version >= 4))
+	s.ended, s.barred, s.counter, s.worker = flags&1 != 0, flags&2 != 0, d.count(), d.text(wire.MaxNameBytes)
 	if d.version >= 3 {
 		s.bypassed = d.duration()
 	}

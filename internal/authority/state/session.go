@@ -63,6 +63,8 @@ type session struct {
 	overdue bool
 	// ended is final. The session's shards are free from then, though they name it until they are swept.
 	ended bool
+	// barred is final too. To its worker the session has ended, but it keeps its shards until its deadline. See barIfAhead.
+	barred bool
 
 	counter  uint64 // of the last acquire, release or join
 	log      changeLog
@@ -168,8 +170,8 @@ func (m *Machine) fit(s *session) bool {
 	return m.mayWrite(s) && !s.overdue && !s.log.full() && !s.unreachable()
 }
 
-// mayWrite turns false, for good, when the session ends or its key is revoked.
-func (m *Machine) mayWrite(s *session) bool { return !s.ended && m.keyIsValid(s.key) }
+// mayWrite turns false, for good, when the session ends or is barred, or its key is revoked.
+func (m *Machine) mayWrite(s *session) bool { return !s.ended && !s.barred && m.keyIsValid(s.key) }
 
 // findSession returns the live session that a request names.
 func (m *Machine) findSession(key uint64, id *pb.Session) (*session, error) {
@@ -177,7 +179,7 @@ func (m *Machine) findSession(key uint64, id *pb.Session) (*session, error) {
 		return nil, err
 	}
 	s := m.bySecret[wire.Secret(id.GetSecret())]
-	if s == nil || s.opened != id.GetOpened() {
+	if s == nil || s.barred || s.opened != id.GetOpened() {
 		return nil, pb.Errorf(pb.Code_CODE_SESSION_ENDED, "the session has ended, and its leases with it: open a new one")
 	}
 	if m.needsKeys() && s.key != key {
@@ -235,7 +237,7 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 	if r.GetNumber() == 0 {
 		return nil, invalid("a session's renewals are numbered from 1")
 	}
-	if err := m.endIfAhead(s, r.GetHave(), r.GetHeard()); err != nil {
+	if err := m.barIfAhead(s, r.GetHave(), r.GetHeard(), 0); err != nil {
 		return nil, err
 	}
 	m.editSession(s)
@@ -262,14 +264,20 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 	return m.update(s, r.GetHave(), m.holdMillis(s)), nil
 }
 
-// endIfAhead ends a session whose worker has had an answer from a part of the log that a vouch has lost. Such a worker
+// barIfAhead bars a session whose worker has had an answer from a part of the log that a vouch has lost. Such a worker
 // may hold leases that were never granted here, and its appends and requests would be out of order for ever.
-// The renewals of a worker that could not hear are answered and not counted, so they prove nothing.
-func (m *Machine) endIfAhead(s *session, have, heard uint64) error {
-	if ahead := have > s.log.version() || heard > s.number && s.unacknowledgedFor < s.lease; !ahead || s.opened > m.lastVouch {
+// The renewals of a worker that could not hear are answered and not counted, so they prove nothing. A counter does, since a
+// worker sends the next only once the last has succeeded.
+//
+// The worker may not get this answer, and may be counting from a renewal that was lost. So its shards wait for a whole lease.
+func (m *Machine) barIfAhead(s *session, have, heard, counter uint64) error {
+	ahead := have > s.log.version() || counter > s.counter+1 || heard > s.number && s.unacknowledgedFor < s.lease
+	if !ahead || s.opened > m.lastVouch {
 		return nil
 	}
-	m.endSession(s)
+	m.editSession(s)
+	s.barred, s.renewed = true, m.clock.now
+	m.out.Owners, m.out.Closed = true, append(m.out.Closed, s.secret)
 	return pb.Errorf(pb.Code_CODE_SESSION_ENDED, "a vouch has lost the latest part of the session, so it has ended, and its leases with it: open a new one")
 }
 
@@ -327,7 +335,7 @@ type countedRequest interface {
 func (m *Machine) counted(key uint64, r countedRequest, do func(*session) error) (*pb.Response, error) {
 	s, err := m.findSession(key, r.GetSession())
 	if err == nil {
-		err = m.endIfAhead(s, r.GetHave(), 0)
+		err = m.barIfAhead(s, r.GetHave(), 0, r.GetCounter())
 	}
 	switch {
 	case err != nil:

@@ -28,6 +28,8 @@ func TestASessionEndsIfAVouchHasLostWhatItsWorkerHeard(t *testing.T) {
 		"an acquire": {func(s *pb.Session) proto.Message {
 			return &pb.AcquireRequest{Session: s, Counter: 2, Have: 1, Shards: []string{"a"}}
 		}, true},
+		"a release":  {func(s *pb.Session) proto.Message { return &pb.ReleaseRequest{Session: s, Counter: 2} }, true},
+		"no release": {func(s *pb.Session) proto.Message { return &pb.ReleaseRequest{Session: s, Counter: 1} }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRigOfVersion4(t)
@@ -38,7 +40,7 @@ func TestASessionEndsIfAVouchHasLostWhatItsWorkerHeard(t *testing.T) {
 			}
 			ended := func(s *pb.Session) bool {
 				code := r.as(0, nil, c.next(s))
-				if live := r.m.bySecret[wire.Secret(s.GetSecret())] != nil; live == (code == pb.Code_CODE_SESSION_ENDED) {
+				if live := r.as(0, nil, &pb.RenewRequest{Session: s, Number: 1}) == 0; live == (code == pb.Code_CODE_SESSION_ENDED) {
 					t.Fatalf("the answer is %v, and the session is live: %v", code, live)
 				}
 				return code == pb.Code_CODE_SESSION_ENDED
@@ -52,6 +54,37 @@ func TestASessionEndsIfAVouchHasLostWhatItsWorkerHeard(t *testing.T) {
 				t.Error("a session from after the vouch has ended")
 			}
 		})
+	}
+}
+
+func TestTheShardsOfASessionThatAVouchEndsWaitOutItsLease(t *testing.T) {
+	const lease = 10 * time.Second
+	r := newRigOfVersion4(t)
+	pass := func(d time.Duration, renewals ...*pb.RenewRequest) {
+		for range d / tickEvery {
+			r.apply(wire.TickEntry(tickEvery))
+			for _, renewal := range renewals {
+				renewal.Number, renewal.Heard = renewal.GetNumber()+1, renewal.GetNumber()
+				r.do(request(renewal))
+			}
+			r.deal()
+		}
+	}
+	holder, waiter := r.open(1), r.open(2)
+	for _, s := range []*pb.Session{holder, waiter} {
+		r.must(&pb.AcquireRequest{Session: s, Counter: 1, Shards: []string{"a"}, Wait: true})
+	}
+	id, _ := r.m.Lookup("a")
+	ahead, waiting := &pb.RenewRequest{Session: holder, Number: 5}, &pb.RenewRequest{Session: waiter}
+	pass(lease/2, waiting)
+	r.vouch()
+	pass(tickEvery, ahead)
+	r.twin = reload(t, snapshotOf(r.m))
+	if pass(lease, ahead, waiting); r.m.IsLive(id, 1) || r.m.Token(id) != 1 {
+		t.Fatalf("within the lease, the first token is live: %v, and the latest is %d", r.m.IsLive(id, 1), r.m.Token(id))
+	}
+	if pass(lease/5, ahead, waiting); !r.m.IsLive(id, 2) {
+		t.Error("the waiter does not have the shard after the lease")
 	}
 }
 

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"errors"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -17,6 +18,8 @@ const (
 	forgottenAfter = 3 * time.Second
 	sweepEvery     = time.Second
 )
+
+var errConfirmedIsGone = errors.New("the service no longer has appends that it confirmed, as after a vouch for an old disk")
 
 // Outcome is what became of an append.
 type Outcome uint8
@@ -47,7 +50,7 @@ type Answer struct {
 func (w *window) fetchLeases(acks []byte) {
 	var sum int
 	for ; len(acks) >= wire.AckSize; acks = acks[wire.AckSize:] {
-		if tag := wire.AckTag(acks); uint64(tag) < uint64(len(w.batches)) && w.batches[tag].lease != nil {
+		if tag := wire.AckTag(acks) &^ sentAsHead; uint64(tag) < uint64(len(w.batches)) && w.batches[tag].lease != nil {
 			l := w.batches[tag].lease
 			sum += len(l.Shard) + int(l.head) // one from each line
 		}
@@ -62,10 +65,11 @@ func (c *Core) Ack(ack wire.Ack) {
 		w.movedAt, c.watch.progressAt = c.now, c.now
 		c.watch.leaderless = c.watch.leaderless && ack.Status == wire.DiskFull
 	}
-	if uint64(ack.Tag) >= uint64(len(w.batches)) {
+	at := ack.Tag &^ sentAsHead
+	if uint64(at) >= uint64(len(w.batches)) {
 		return
 	}
-	b := &w.batches[ack.Tag]
+	b := &w.batches[at]
 	l := b.lease
 	if l == nil || l.ID != ack.Shard || l.Token != ack.Token || b.seq != ack.Seq {
 		return // about a batch that has had its answer
@@ -93,6 +97,12 @@ func (c *Core) Ack(ack wire.Ack) {
 		l.giveUp(ErrConflict)
 	case wire.CursorRequired:
 		l.giveUp(ErrCursorRequired)
+	case wire.OutOfOrder:
+		if ack.Tag&sentAsHead != 0 {
+			l.giveUp(errConfirmedIsGone)
+		} else {
+			c.refused(b, firstPause)
+		}
 	case wire.DiskFull, wire.SetStopped:
 		c.pushedBack(b, stoppedPause)
 	case wire.Busy:
@@ -128,6 +138,9 @@ func (c *Core) send(l *Lease) {
 			c.watchBy(c.now.Add(overdueAfter))
 		}
 		b := &w.batches[l.unsent]
+		if l.unsent == l.head {
+			wire.SetTag(b.item, uint32(l.head)|sentAsHead)
+		}
 		b.everSent, b.inFlight, b.sentAt, b.sentBy = true, true, c.now, set
 		f.sentAt = c.now
 		c.noteSent()

@@ -38,6 +38,24 @@ func TestPushBackResendsInOrderWithASmallerWindow(t *testing.T) {
 	h.wantOutcomes(slices.Repeat([]Outcome{Stored}, 9)...)
 }
 
+func TestOutOfOrderEndsALeaseOnlyIfNothingEarlierWasPending(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	copies := h.send(l, 2)
+	h.ack(wire.Stored, copies[0])
+	var resent []wire.Ack
+	for range 3 {
+		h.ack(wire.OutOfOrder, copies[1]) // it overtook the first
+		h.pass(longestPause)
+		resent = h.copies()
+		h.want("a late or repeated answer only has it sent again", l.Held() && len(resent) == 1, resent)
+	}
+	h.ack(wire.OutOfOrder, resent...)
+	h.want("given up", errors.Is(l.Err(), ErrLost) && take(h, (*pb.Request).GetRelease).GetRelease().Leases[0].Token == 1)
+	h.settle(true, 0)
+	h.wantOutcomes(Stored, NotStored)
+}
+
 func TestCopiesAreResentOnlyWhenThatCanHelp(t *testing.T) {
 	h := newHarness(t)
 	copies := h.send(h.acquire("a"), 3)

@@ -19,10 +19,14 @@ type batchID uint32
 
 const none batchID = 0
 
+// sentAsHead is set in the tag of a copy that was sent after all earlier batches of its lease were confirmed.
+// Acks can be late or repeated, so nothing else says which copy one is about.
+const sentAsHead = 1 << 31
+
 type batch struct {
 	lease  *Lease // nil while the id is free
 	chunk  *chunk
-	item   []byte // as it is sent, unchanged for good
+	item   []byte // as it is sent, unchanged for good but for sentAsHead
 	seq    wire.Seq
 	tag    uint64
 	sentAt clock.Instant

@@ -112,6 +112,9 @@ func AppendTagged(b []byte, tag uint32, a *Append) []byte {
 	return a.appendHead(le.AppendUint32(b, tag))
 }
 
+// SetTag replaces the tag of an item that AppendTagged began.
+func SetTag(item []byte, tag uint32) { le.PutUint32(item, tag) }
+
 // ParseTagged reads one item of an Appends frame into a. The results point into b.
 func ParseTagged(b []byte, a *Append) (tag uint32, events, rest []byte, err error) {
 	if len(b) < 4 {

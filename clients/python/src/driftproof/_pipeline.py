@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from ._door import AppendStream, Door, NoAnswerError
 from ._doors import FIRST_PAUSE, LONGEST_PAUSE, Doors
-from ._errors import DriftproofError, exception_for
+from ._errors import DriftproofError, LostError, exception_for
 from ._outbox import Batch, Outbox
 from ._tasks import Signal, now, wait_up_to
 from ._term import Term
@@ -20,7 +20,14 @@ _REQUESTS_IN_FLIGHT = 4
 _IDLE = 30.0  # the door would end the stream after a minute
 _STOPPED_SET_PAUSE = 0.5
 
-Request = list[tuple[Outbox, Batch]]
+_CONFIRMED_IS_GONE = "the service no longer has appends that it confirmed, as after a vouch for an old disk"
+
+# With each batch goes whether all earlier ones of its lease were confirmed when this copy was sent.
+Request = list[tuple[Outbox, Batch, bool]]
+
+
+class ConfirmedIsGoneError(LostError):
+    """A batch is out of order, though all earlier ones were confirmed before it was sent."""
 
 
 class Pipeline:
@@ -129,8 +136,9 @@ class Pipeline:
             del self._ready[outbox]
             if not outbox.sendable:
                 continue
+            first = not outbox.flying
             batch = outbox.take(request)
-            flight.append((outbox, batch))
+            flight.append((outbox, batch, first))
             size += batch.size
             if outbox.sendable:
                 self._ready[outbox] = None
@@ -151,15 +159,17 @@ class Pipeline:
             if reply.stored + len(reply.failures) != len(flight):
                 raise NoAnswerError("a reply does not match its request")
             failures, sets = {failure.index: failure for failure in reply.failures}, list(reply.sets)
-            for index, (outbox, batch) in enumerate(flight):
+            for index, (outbox, batch, first) in enumerate(flight):
                 if outbox in self._active:
-                    self._answer(outbox, batch, failures.get(index), sets[index] if index < len(sets) else 0)
+                    self._answer(outbox, batch, first, failures.get(index), sets[index] if index < len(sets) else 0)
             if not self._stalled:
                 self._pause = FIRST_PAUSE
                 self._watch.succeeded(door, self._kind)
             self.resume()
 
-    def _answer(self, outbox: Outbox, batch: Batch, failure: pb.BatchFailure | None, storage_set: int) -> None:
+    def _answer(
+        self, outbox: Outbox, batch: Batch, first: bool, failure: pb.BatchFailure | None, storage_set: int
+    ) -> None:
         # TRIMMED says that this token has stored the numbers, and the client gave them to this batch alone.
         if failure is None or failure.error.code == pb.CODE_TRIMMED:
             self.window.confirm(outbox, batch.made)
@@ -171,6 +181,8 @@ class Pipeline:
                 self._ready[outbox] = None
             if storage_set != self._set:
                 self._moved(outbox, storage_set)
+        elif failure.error.code == pb.CODE_OUT_OF_ORDER and first:
+            self._failed(outbox, ConfirmedIsGoneError(_CONFIRMED_IS_GONE))
         elif failure.error.code not in (pb.CODE_UNAVAILABLE, pb.CODE_OUT_OF_ORDER, pb.CODE_INTERNAL):
             self._failed(outbox, exception_for(failure.error))
         elif failure.set_stopped:

@@ -26,7 +26,7 @@ from ._errors import (
 )
 from ._lease import Lease
 from ._outbox import Outbox
-from ._pipeline import Pipeline
+from ._pipeline import ConfirmedIsGoneError, Pipeline
 from ._recalls import Recalls
 from ._settling import MAX_SHARDS_PER_CALL, Settling
 from ._tasks import Slice, Tasks, log, wait_up_to
@@ -284,7 +284,8 @@ class Session:
 
     def _append_failed(self, outbox: Outbox, error: DriftproofError) -> None:
         lease = self.leases[outbox.shard_id, outbox.token]
-        self._finish(lease, LostError(_REVOKED) if isinstance(error, LostError) else error)
+        fenced = isinstance(error, LostError) and not isinstance(error, ConfirmedIsGoneError)
+        self._finish(lease, LostError(_REVOKED) if fenced else error)
         self.give_back(lease)  # settling waits for the token's end
 
     def _command(self, kind: Kind, pool: str = "") -> _Command:
