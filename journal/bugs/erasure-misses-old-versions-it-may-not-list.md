@@ -14,11 +14,11 @@ The bucket was judged by the version of its last object, and an empty listing pa
 
 ## Fix
 
-If listing versions is denied, the node puts, looks at and deletes an empty object, `probe/versioning`. A version or a delete marker in the last two replies shows that the bucket has had versioning, and the erasure waits for the rights. A process remembers that, so probes do not pile up as versions. Asking for the bucket's setting would have needed a further right.
+If listing versions is denied, the node puts, looks at and deletes an empty object, `probe/versioning`. A version or a delete marker in any reply but the first shows that the bucket has had versioning, and the erasure waits for the rights. A process remembers that, so probes do not pile up as versions. Asking for the bucket's setting would have needed a further right.
 
 ## Cost
 
-Three small requests for each erasure or prune whose keys may not list versions.
+Four small requests for each erasure or prune whose keys may not list versions.
 
 ## Test
 

@@ -7,7 +7,7 @@ import (
 
 func TestATemporaryFileLeavesTheDiskItsReserve(t *testing.T) {
 	r := startAlone(t)
-	must(0, r.backUp(io.Discard)) // so the node hosts its set
+	r.until("the node hosts its set", func() bool { return r.backUp(io.Discard) == nil })
 	f, got := must(r.scratch()), make([]byte, 5)
 	defer f.Close()
 	must(f.WriteAt([]byte("bytes"), 0))

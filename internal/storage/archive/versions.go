@@ -62,17 +62,20 @@ const versionProbe = "probe/versioning"
 
 // probeVersioning reports whether the bucket has ever had versioning, with no more than the rights to put, get and delete.
 // An object that is there already cannot tell: it has no version if versioning was turned on later, or was suspended at the time.
-// A deletion leaves a marker in either case.
+// A deletion leaves a marker in either case, which some stores name only at the next look.
 func (s *s3) probeVersioning(ctx context.Context) (versioned bool, _ error) {
 	if err := s.Put(ctx, versionProbe, io.NewSectionReader(strings.NewReader(""), 0, 0)); err != nil {
 		return false, err
 	}
 	ctx = context.WithValue(ctx, versionSignKey{}, &versioned) // only now, since some stores with no versions give every upload an id
-	_, err := s.client.StatObject(ctx, s.bucket, s.prefix+versionProbe, minio.StatObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // another probe has deleted it
-		err = nil
+	look := func() error {
+		_, err := s.client.StatObject(ctx, s.bucket, s.prefix+versionProbe, minio.StatObjectOptions{})
+		if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // this probe or another has deleted it
+			return nil
+		}
+		return err
 	}
-	err = errors.Join(err, s.Delete(ctx, versionProbe))
+	err := errors.Join(look(), s.Delete(ctx, versionProbe), look())
 	return versioned, err
 }
 

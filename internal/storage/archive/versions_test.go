@@ -102,3 +102,25 @@ func TestAnEmptyObjectIsSentWithItsLength(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// MinIO with suspended versioning names the delete marker only to one who looks for the object afterward.
+func TestADeleteMarkerThatShowsOnlyLaterIsASignOfVersioning(t *testing.T) {
+	var deleted atomic.Bool
+	a := archiveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+		switch {
+		case r.URL.Query().Has("versions"):
+			w.WriteHeader(http.StatusForbidden)
+			fmt.Fprint(w, "<Error><Code>AccessDenied</Code></Error>")
+		case r.Method == http.MethodDelete:
+			deleted.Store(true)
+			w.WriteHeader(http.StatusNoContent)
+		case r.Method == http.MethodHead && deleted.Load():
+			w.Header().Set("X-Amz-Delete-Marker", "true")
+			w.WriteHeader(http.StatusNotFound)
+		}
+	})
+	if err := a.DeleteVersions(t.Context(), func(string) bool { return true }); err == nil || !strings.Contains(err.Error(), "keeps old versions") {
+		t.Errorf("it gave %v", err)
+	}
+}
