@@ -21,7 +21,8 @@ A storage node sends an empty piece as soon as it holds the run. A server of b4c
 
 ## Cost
 
-One more frame for each run. A storage node of b4c77bc sends no such piece, so with so slow an archive, backups fail
+One more frame for each run. A node whose archive hangs is now left after 60 s, and not 5.
+A storage node of b4c77bc sends no such piece, so with so slow an archive, backups fail
 until the storage nodes have been upgraded too.
 
 ## Test
