@@ -10,6 +10,9 @@ for _ in range(3):  # each restart adds a term to the history that will be given
     c.down()
     c.up()
     c.healthy()
+c.put("other", [b"x"])
+c.must("trim", "other", "--all")
+c.must("erase")  # after which the log begins at a snapshot. Without one, the histories mix or there is no leader
 c.down()
 roll_back(c, [1, 2])
 if CONTROL:
