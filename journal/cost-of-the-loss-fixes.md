@@ -25,3 +25,15 @@ host slowed the first run of each commit, and the second of b4c77bc.
 
 The medians differ by 8% in CPU, and the latencies again cannot be told apart. This scenario has no erasure, so it does not
 show the round trip that each append takes after one.
+
+It was made once more at 4e3c4a7, after the last fixes to the path of an append. Other guests of the host slowed the first two runs of
+each commit.
+
+| | b4c77bc | 4e3c4a7 |
+| --- | --- | --- |
+| Median latency, ms | 5.3, 4.5, 3.4 | 4.6, 3.6, 3.3 |
+| 99th percentile, ms | 20, 11.6, 8.3 | 12.1, 9.8, 8.6 |
+| CPU for each event, µs | 25.2, 25.6, 22.5 | 24.5, 28.7, 24.3 |
+| Disk space for each event, bytes | 68.2, 68.3, 68.3 | 74.2, 74.3, 74.2 |
+
+The two undisturbed runs differ by 8% in CPU, which is less than the spread of either commit. Each event takes 9% more space.

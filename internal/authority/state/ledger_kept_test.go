@@ -62,7 +62,9 @@ func (k *keeper) want(when string, cuts ...[]uint64) {
 	for _, m := range []*Machine{k.m, reload(k.tb, snapshotOf(k.m))} {
 		var kept []uint64
 		for _, w := range m.KeptWindows(1) {
-			kept = append(kept, w.Verdicts[len(w.Verdicts)-1].GetIndex())
+			if kept = append(kept, w.Cut); w.Verdicts[len(w.Verdicts)-1].GetIndex() != w.Cut {
+				k.tb.Fatalf("%s, the verdicts of the window through %d end elsewhere", when, w.Cut)
+			}
 		}
 		if !slices.Equal(kept, slices.Concat(cuts...)) {
 			k.tb.Fatalf("%s, the state keeps the windows through %v, not %v", when, kept, cuts)
