@@ -96,6 +96,7 @@ func always() bool { return true }
 func (m *Machine) record(s *session, c change) {
 	m.editSession(s)
 	m.keep(s, c)
+	s.unsent += uint64(one(s.compared != m.lastVouch))
 	m.notice(s)
 }
 

@@ -70,6 +70,8 @@ type logNotes struct {
 	lastGap  uint64
 	// lastVouch is the index at which the first leader after the latest vouch began, or 0.
 	lastVouch uint64
+	// vouchFloor is above every token that a vouch may have lost, and below those of all later grants.
+	vouchFloor wire.Token
 	// term is that of the last entry.
 	term uint64
 }
@@ -81,7 +83,9 @@ func (m *Machine) LastGap() uint64 { return cmp.Or(m.lastGap, m.index+1) }
 // NoteTerm takes the term of the entry that is about to be applied. leapt says whether a vouch may lie between two terms.
 func (m *Machine) NoteTerm(index, term uint64, leapt func(from, to uint64) bool) {
 	if m.notedFrom != 0 && leapt(m.term, term) {
-		m.lastGap, m.lastVouch = index, index
+		if m.lastGap, m.lastVouch = index, index; term > m.term { // a restore begins with a low term, and has its own floor
+			m.vouchFloor = m.HighestToken() + tokenLeap
+		}
 	}
 	m.term = term
 }
@@ -112,7 +116,7 @@ func (m *Machine) noteEntry(index uint64, e wire.Entry, out *Outcome) {
 }
 
 func (n *logNotes) appendNotes(b []byte) []byte {
-	b = varint.Append(b, n.notedFrom, n.lastGap, n.lastVouch, n.term, uint64(one(n.labelDue)), uint64(len(n.lineage.marks)))
+	b = varint.Append(b, n.notedFrom, n.lastGap, n.lastVouch, uint64(n.vouchFloor), n.term, uint64(one(n.labelDue)), uint64(len(n.lineage.marks)))
 	for _, mark := range n.lineage.marks {
 		b = varint.Append(b, mark.index, uint64(mark.sum))
 	}
@@ -121,7 +125,7 @@ func (n *logNotes) appendNotes(b []byte) []byte {
 
 func (m *Machine) readNotes(d *decoder) {
 	m.notedFrom, m.lastGap, m.lastVouch = d.upTo(m.index), d.upTo(m.index), d.upTo(m.index)
-	m.term, m.labelDue = d.upTo(math.MaxUint64), d.bool()
+	m.vouchFloor, m.term, m.labelDue = d.token(), d.upTo(math.MaxUint64), d.bool()
 	for range d.upTo(maxMarks) {
 		m.lineage.marks = append(m.lineage.marks, logMark{d.upTo(m.index), uint32(d.upTo(math.MaxUint32))})
 	}

@@ -49,6 +49,8 @@ func (m *Machine) changes(key uint64, r *pb.ChangesRequest) (*pb.Response, error
 	s, err := m.findSession(key, r.GetSession())
 	if err != nil {
 		return nil, err
+	} else if s.unsent > 0 {
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the session has not been renewed since a vouch: renew it, and ask again")
 	}
 	return &pb.Response{Body: &pb.Response_Update{Update: m.page(s, r.GetHave(), maxChangesPerPage)}}, nil
 }

@@ -202,6 +202,9 @@ func appendSession(b []byte, s *session, format uint8) []byte {
 			b = varint.Append(b, uint64(t.extended))
 		}
 	}
+	if format >= 4 {
+		b = varint.Append(b, s.compared, s.unsent)
+	}
 	b = varint.Append(b, s.log.forgotten, uint64(len(s.log.changes)))
 	for i := range s.log.changes {
 		b = appendChange(b, &s.log.changes[i])
@@ -254,6 +257,9 @@ func (m *Machine) readSession(d *decoder, at sessionID) *session {
 		}
 		d.require(t.phase > held && !s.ended && (!m.pending(t) || m.shard(t.shard).holder == at), "a timer is not valid")
 		s.timers.add(t)
+	}
+	if d.version >= 4 {
+		s.compared, s.unsent = d.upTo(m.index), d.count()
 	}
 	s.log.forgotten = d.count()
 	for n := d.count(); n > 0 && d.ok(); n-- {

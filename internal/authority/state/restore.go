@@ -15,12 +15,15 @@ import (
 // TokenFloor is the floor that this cluster was restored with, or 0.
 func (m *Machine) TokenFloor() wire.Token { return m.floor }
 
+// grantsAbove returns a token that is lower than that of every grant from now on.
+func (m *Machine) grantsAbove() wire.Token { return max(m.floor, m.vouchFloor) }
+
 // TokenCeiling is above every token that this cluster has issued or will issue.
 func (m *Machine) TokenCeiling() wire.Token { return m.floor + tokenSpan }
 
 // HighestToken returns the highest token issued so far, or the floor if that is higher.
 func (m *Machine) HighestToken() wire.Token {
-	highest := m.floor
+	highest := m.grantsAbove()
 	for id := range wire.ShardID(m.shardCount) {
 		highest = max(highest, m.shard(id).token)
 	}

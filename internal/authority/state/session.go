@@ -65,6 +65,9 @@ type session struct {
 	ended bool
 	// barred is final too. To its worker the session has ended, but it keeps its shards until its deadline. See barIfAhead.
 	barred bool
+	// compared is the latest vouch after which its worker has said what it has, or the one before the session was opened.
+	// While that is not the latest, unsent counts the newer changes. The worker is not given those, so it cannot have them.
+	compared, unsent uint64
 
 	counter  uint64 // of the last acquire, release or join
 	log      changeLog
@@ -194,6 +197,7 @@ func (m *Machine) openSession(key uint64, r *pb.OpenSessionRequest) (*pb.Respons
 		if _, err := m.findSession(key, s.ref()); err != nil {
 			return nil, err
 		}
+		m.noteCompared(s)
 		return m.update(s, 0, m.holdMillis(s)), nil
 	}
 	k, err := m.useKey(key, pb.Role_ROLE_WRITE)
@@ -215,7 +219,7 @@ func (m *Machine) openSession(key uint64, r *pb.OpenSessionRequest) (*pb.Respons
 	s := newSession(m.takeSlot())
 	m.editSession(s)
 	s.secret, s.opened, s.key, s.worker, s.lease, s.renewed = secret, m.index, k.GetId(), r.GetWorker(), lease, m.clock.now
-	m.sessions[s.id], m.bySecret[secret] = s, s
+	m.sessions[s.id], m.bySecret[secret], s.compared = s, s, m.lastVouch
 	return m.update(s, 0, m.holdMillis(s)), nil
 }
 
@@ -271,14 +275,23 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 //
 // The worker may not get this answer, and may be counting from a renewal that was lost. So its shards wait for a whole lease.
 func (m *Machine) barIfAhead(s *session, have, heard, counter uint64) error {
-	ahead := have > s.log.version() || counter > s.counter+1 || heard > s.number && s.unacknowledgedFor < s.lease
+	ahead := have > s.log.version()-s.unsent || counter > s.counter+1 || heard > s.number && s.unacknowledgedFor < s.lease
 	if !ahead || s.opened > m.lastVouch {
+		m.noteCompared(s)
 		return nil
 	}
 	m.editSession(s)
 	s.barred, s.renewed = true, m.clock.now
 	m.out.Owners, m.out.Closed = true, append(m.out.Closed, s.secret)
 	return pb.Errorf(pb.Code_CODE_SESSION_ENDED, "a vouch has lost the latest part of the session, so it has ended, and its leases with it: open a new one")
+}
+
+// noteCompared lets a worker have all its session's changes, since it has none from a part of the log that was lost.
+func (m *Machine) noteCompared(s *session) {
+	if s.compared != m.lastVouch {
+		m.editSession(s)
+		s.compared, s.unsent = m.lastVouch, 0
+	}
 }
 
 // hears says whether a new renewal should count. A worker that can send but not receive is suspended

@@ -19,7 +19,7 @@ func (m *Machine) Settle(id wire.ShardID, token wire.Token) (ended bool, end wir
 		}
 		return true, 0, true
 	case token > sh.token:
-		return token <= m.floor, 0, false
+		return token <= m.grantsAbove(), 0, false
 	case sh.last == sh.before && m.Saves(id, token) == 0:
 		return !m.live(sh), 0, false
 	default:

@@ -83,7 +83,7 @@ func TestTheShardsOfASessionThatAVouchEndsWaitOutItsLease(t *testing.T) {
 	if pass(lease, ahead, waiting); r.m.IsLive(id, 1) || r.m.Token(id) != 1 {
 		t.Fatalf("within the lease, the first token is live: %v, and the latest is %d", r.m.IsLive(id, 1), r.m.Token(id))
 	}
-	if pass(lease/5, ahead, waiting); !r.m.IsLive(id, 2) {
+	if pass(lease/5, ahead, waiting); !r.m.IsLive(id, 2+tokenLeap) {
 		t.Error("the waiter does not have the shard after the lease")
 	}
 }
@@ -100,5 +100,47 @@ func TestAVouchEndsNoSessionWhoseRenewalsWereAnsweredAndNotCounted(t *testing.T)
 	r.vouch()
 	if r.must(&pb.RenewRequest{Session: s, Number: number + 1, Heard: number}).GetUpdate().GetHoldMs() == 0 {
 		t.Error("a worker that hears again is not renewed")
+	}
+}
+
+func TestAGrantThatAVouchMayHaveLostHasEndedAndItsTokenIsNotGivenAgain(t *testing.T) {
+	r := newRigOfVersion4(t)
+	first := r.open(1)
+	r.must(&pb.AcquireRequest{Session: first, Counter: 1, Shards: []string{"a"}})
+	r.must(&pb.CloseSessionRequest{Session: first})
+	r.deal()
+	r.vouch()
+	id, _ := r.m.Lookup("a")
+	const lost = 1000
+	if ended, end, _ := r.m.Settle(id, lost); !ended || end != 0 {
+		t.Errorf("the lost token has ended: %v, and stored up to %d", ended, end)
+	}
+	r.must(&pb.AcquireRequest{Session: r.open(2), Counter: 1, Shards: []string{"a"}})
+	if token := r.m.Token(id); token <= lost {
+		t.Errorf("the next grant has the token %d", token)
+	}
+}
+
+func TestANewChangeDoesNotPassForOneThatAVouchHasLost(t *testing.T) {
+	for _, have := range []uint64{0, 1} {
+		r := newRigOfVersion4(t)
+		holder, waiter := r.open(1), r.open(2)
+		for _, s := range []*pb.Session{holder, waiter} {
+			r.must(&pb.AcquireRequest{Session: s, Counter: 1, Shards: []string{"a"}, Wait: true})
+		}
+		log := &r.m.bySecret[2].log
+		kept := log.version()
+		r.vouch()
+		r.must(&pb.CloseSessionRequest{Session: holder})
+		r.deal()
+		r.twin = reload(t, snapshotOf(r.m))
+		fetch := &pb.ChangesRequest{Session: waiter, Have: kept}
+		if _, err := r.m.changes(0, fetch); log.version() != kept+1 || pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
+			t.Fatalf("at version %d, asking for the changes before a renewal gave %v", log.version(), err)
+		}
+		ended := r.as(0, nil, &pb.RenewRequest{Session: waiter, Number: 1, Have: kept + have}) == pb.Code_CODE_SESSION_ENDED
+		if changes, _ := r.m.changes(0, fetch); ended != (have == 1) || len(changes.GetUpdate().GetChanges()) != one(!ended) {
+			t.Errorf("with %d changes lost, the session has ended: %v, and is given %v", have, ended, changes)
+		}
 	}
 }

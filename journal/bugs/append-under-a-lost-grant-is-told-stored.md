@@ -1,0 +1,32 @@
+# An append under a grant that a vouch had lost was told that it was stored
+
+## Found by
+
+An independent test of [the fix for sessions after a vouch](sessions-outlive-a-vouch-that-lost-their-history.md).
+
+## How it showed
+
+A vouch lost a grant while its worker had an append under way. In all three clients that append had no outcome. Then the
+next holder got the same token, stored an event and released the shard, and the first append was told that it was
+stored.
+
+## Cause
+
+Tokens went on from the old disks, so the lost ones were given again. `Settle` took a lost token for one that was still
+to come, and later answered for the other holder's.
+
+## Fix
+
+From cluster version 4, a vouch puts every later token 2^24 above the highest that the log has, in the way that a
+restore does. The tokens in between count as ended, with nothing stored.
+
+## Cost
+
+Tokens jump after every vouch, even one that lost nothing. A snapshot of version 4 has one more number, and each server
+looks at every shard once after a vouch.
+
+Tokens can still be given twice after a vouch before `upgrade finish`, or after two vouches for the same old disks.
+
+## Test
+
+`TestAGrantThatAVouchMayHaveLostHasEndedAndItsTokenIsNotGivenAgain` in `internal/authority/state`.
