@@ -17,7 +17,7 @@ to come, and later answered for the other holder's.
 
 ## Fix
 
-From cluster version 4, a vouch puts every later token 2^24 above the highest that the log has, in the way that a
+From cluster version 4, a vouch puts every later token 2^16 above the highest that the log has, in the way that a
 restore does. The tokens in between count as ended, with nothing stored.
 
 ## Cost
@@ -25,7 +25,8 @@ restore does. The tokens in between count as ended, with nothing stored.
 Tokens jump after every vouch, even one that lost nothing. A snapshot of version 4 has one more number, and each server
 looks at every shard once after a vouch.
 
-Tokens can still be given twice after a vouch before `upgrade finish`, or after two vouches for the same old disks.
+Tokens can still be given twice or go down after a vouch before `upgrade finish`, for disks from before an earlier vouch,
+or if it loses over 2^16 grants of one shard. The first size of the jump [caused another bug](restore-soon-after-a-vouch-lowers-tokens.md).
 
 ## Test
 

@@ -130,8 +130,9 @@ const (
 	tokenLimit = 1 << 53
 	// tokenSpan is how many grants of one shard fit between two restores: 35 years of 1,000 a second.
 	tokenSpan = 1 << 40
-	// tokenLeap is more grants of one shard than a vouch is taken to lose: six months of one a second.
-	tokenLeap = 1 << 24
+	// tokenLeap is more grants of one shard than a vouch is taken to lose: 18 hours of one a second. It must not take
+	// tokens ahead of the clock, on which a later restore relies.
+	tokenLeap = 1 << 16
 )
 
 // New returns the state of a cluster that was just founded. A drift bound above 50% is taken as 50%.

@@ -144,3 +144,13 @@ func TestANewChangeDoesNotPassForOneThatAVouchHasLost(t *testing.T) {
 		}
 	}
 }
+
+// A restore counts on tokens rising by less than one in 4 µs, and a vouch takes half a second or more.
+func TestAVouchTakesTokensNoFurtherThanARestoreAllowsFor(t *testing.T) {
+	r := newRigOfVersion4(t)
+	before := r.m.HighestToken()
+	r.vouch()
+	if leap := time.Duration(r.m.HighestToken() - before); leap == 0 || leap*4*time.Microsecond > time.Second/2 {
+		t.Errorf("tokens have leapt by %d", leap)
+	}
+}

@@ -1,0 +1,27 @@
+# Tokens went down at a restore soon after another restore and a vouch
+
+## Found by
+
+An independent test of [the jump of tokens at a vouch](append-under-a-lost-grant-is-told-stored.md), which caused it.
+
+## How it showed
+
+A backup was restored, the new cluster was vouched for, and the backup was restored again within 17 s. Tokens went down
+by 12.7 million, and the restore had not asked for `--above`.
+
+## Cause
+
+A restore's floor is the time in microseconds, and it relies on tokens rising more slowly than that. The jump was 2^24,
+which is 17 s of that clock.
+
+## Fix
+
+The jump is 2^16. That is within what a restore allows for the half second that a vouch takes at least.
+
+## Cost
+
+A vouch that loses over 65,536 grants of one shard can give a token twice.
+
+## Test
+
+`TestAVouchTakesTokensNoFurtherThanARestoreAllowsFor` in `internal/authority/state`.
