@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"sync"
 	"syscall"
@@ -43,12 +44,17 @@ func (c *cluster) watchersHold() error {
 		return err
 	}
 	defer client.Close()
+	// A vouch raises the token of a shard's first grant, so a shard that nobody has had shows what that is now.
+	unused, err := client.Acquire(ctx, "flood-unused/"+rand.Text())
+	if err != nil {
+		return err
+	}
 	holds := map[string]bool{}
 	for info, err := range client.Shards(ctx, steadyPrefix) {
 		if err != nil {
 			return err
 		}
-		holds[info.Worker] = info.Held && info.Token == 1 && info.Next > 1
+		holds[info.Worker] = info.Held && info.Token == unused.Token() && info.Next > 1
 	}
 	for _, p := range c.floodWatchers {
 		if !holds[p.name] {

@@ -31,3 +31,6 @@ or if it loses over 2^16 grants of one shard. The first size of the jump [caused
 ## Test
 
 `TestAGrantThatAVouchMayHaveLostHasEndedAndItsTokenIsNotGivenAgain` in `internal/authority/state`.
+
+The jump made the audit's check `steady` fail in two runs with vouches, since it took a shard's first grant to have the token 1. Its
+workers had kept their first grants. It now compares with the token of a shard that nobody has had.
