@@ -219,21 +219,35 @@ type export struct {
 	turn  chan *backup.Writer
 	done  chan struct{}
 	err   error
+	// These belong to the export's goroutine. out is set once it has its turn.
+	isReady bool
+	out     *backup.Writer
+}
+
+// awaitTurn says that the export is ready, and waits for its turn. Another node may get here after a wait that was cancelled.
+func (e *export) awaitTurn(ctx context.Context) error {
+	if e.out != nil {
+		return nil
+	}
+	if !e.isReady {
+		e.isReady = true
+		close(e.ready)
+	}
+	select {
+	case e.out = <-e.turn:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (r *Replica) startExport(ctx context.Context, src query.Source, after uint64, first func(wire.ShardID) wire.Seq) *export {
 	e := &export{ready: make(chan struct{}), turn: make(chan *backup.Writer, 1), done: make(chan struct{})}
-	var out *backup.Writer
 	add := func(write func(io.Writer) (run.Info, error)) error {
-		if out == nil {
-			close(e.ready)
-			select {
-			case out = <-e.turn:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+		if err := e.awaitTurn(ctx); err != nil {
+			return err
 		}
-		return out.Run(src.Set, func(w io.Writer) (run.Info, error) {
+		return e.out.Run(src.Set, func(w io.Writer) (run.Info, error) {
 			info, err := write(w)
 			if err == nil {
 				after = info.Through // if this node fails, the next goes on from here
@@ -243,7 +257,7 @@ func (r *Replica) startExport(ctx context.Context, src query.Source, after uint6
 	}
 	r.tasks.Go(func() {
 		defer close(e.done)
-		for round, late := 0, true; late && round < exportRounds && (round == 0 || e.err != nil); round++ {
+		for round, late := 0, true; late && round < exportRounds && (round == 0 || e.err != nil && ctx.Err() == nil); round++ {
 			late = false
 			e.err = r.controller.Nodes.Ask(ctx, src, false, func(h storage.History) error {
 				asking, giveUp := context.WithCancel(ctx)

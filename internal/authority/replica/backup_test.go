@@ -68,3 +68,14 @@ func TestAServerStopsThoughABackupsReaderHasStalled(t *testing.T) {
 		t.Error("the backup that was broken off ended with no error")
 	}
 }
+
+func TestASecondNodeMayBeginTheExportOfABackupThatWasCancelled(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	e := &export{ready: make(chan struct{})}
+	for range 2 {
+		if err := e.awaitTurn(ctx); err == nil {
+			t.Error("it has a turn that nobody gave it")
+		}
+	}
+}
