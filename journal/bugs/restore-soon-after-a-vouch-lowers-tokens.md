@@ -25,3 +25,6 @@ A vouch that loses over 65,536 grants of one shard can give a token twice.
 ## Test
 
 `TestAVouchTakesTokensNoFurtherThanARestoreAllowsFor` in `internal/authority/state`.
+
+On real processes, four workers that contended for one shard made that many grants in 261 s. A vouch for disks that old then lowered
+its token from 66,005 to 65,538. That case is open. A floor that is taken from the clock, as in a restore, might close it.

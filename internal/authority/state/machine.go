@@ -130,7 +130,7 @@ const (
 	tokenLimit = 1 << 53
 	// tokenSpan is how many grants of one shard fit between two restores: 35 years of 1,000 a second.
 	tokenSpan = 1 << 40
-	// tokenLeap is more grants of one shard than a vouch is taken to lose: 18 hours of one a second. It must not take
+	// tokenLeap covers 18 hours of one grant a second that a vouch has lost, but only minutes of a busy lock. It must not take
 	// tokens ahead of the clock, on which a later restore relies.
 	tokenLeap = 1 << 16
 )
