@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the expected failures of expected.tsv, or those whose names match a pattern. See README.md.
+# Runs the expected failures of expected.tsv, or those whose names match a pattern, or with --steady those that CI runs. See README.md.
 set -u
 cd "$(dirname "$0")" || exit 2
 logs=$(mktemp -d)
@@ -33,8 +33,10 @@ rows() {
 }
 
 pattern=${1:-} cores=$(nproc)
+[ "$pattern" != --steady ] || pattern=''
 rows steady $((cores / 4 + 1)) 300
 verdict=$?
+[ "${1:-}" != --steady ] || exit $((verdict != 0))
 # A slow trial or a race only reports, and so does one that runs out of time.
 rows loose $((cores / 2)) 480 || (($? != 124)) || echo "known bugs: time ran out before all the slow trials had run"
 rows heavy $((cores / 8 + 1)) 240 || (($? != 124)) || echo "known bugs: time ran out before all the heavy trials had run"
