@@ -7,10 +7,14 @@ import "fmt"
 const (
 	// First is the version that a cluster of an earlier release takes by itself. Every later one is the operator's choice.
 	First = 3
+	// V4 is the version of release 038032ff.
+	V4 = 4
+	// V5 guards whatever a program of version 4 does not understand: rules of apply, messages and files.
+	V5 = 5
 	// Newest is the highest version that this program supports.
-	Newest = 4
+	Newest = V5
 	// Oldest is the lowest version at which this program takes part in a cluster. It opens data of any earlier one.
-	Oldest = max(First, Newest-1)
+	Oldest = First
 )
 
 // Program is a release, and the versions of a cluster that it supports.

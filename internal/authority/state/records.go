@@ -40,10 +40,7 @@ func (m *Machine) appendHead(b []byte) []byte {
 		b = varint.Append(b, uint64(e.pool.number), uint64(e.id), uint64(e.count), uint64(e.index), e.adopted)
 	}
 	b = varint.Append(b, m.rulesVersion, m.stamps.issued, m.stamps.forgotten, uint64(len(m.stamps.latest)), m.upgraded, uint64(m.version))
-	if m.version >= 4 {
-		b = m.appendNotes(b)
-	}
-	return b
+	return m.appendSections(b)
 }
 
 func (m *Machine) readHead(d *decoder) counts {
@@ -86,9 +83,7 @@ func (m *Machine) readHead(d *decoder) counts {
 	} else {
 		m.version = wire.FirstEntryVersion + uint8(one(m.upgraded != 0))
 	}
-	if d.version >= 4 {
-		m.readNotes(d)
-	}
+	m.readSections(d)
 	return n
 }
 

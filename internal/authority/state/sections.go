@@ -1,0 +1,30 @@
+package state
+
+import "github.com/driftproof/driftproof/internal/version"
+
+// sections end a snapshot's head, in this order. Each is there from a version of the cluster on, so a machine must
+// keep nothing in one before it has that version.
+var sections = []struct {
+	since uint8
+	write func(*Machine, []byte) []byte
+	read  func(*Machine, *decoder)
+}{
+	{version.V4, (*Machine).appendNotes, (*Machine).readNotes},
+}
+
+func (m *Machine) appendSections(b []byte) []byte {
+	for _, s := range sections {
+		if m.version >= s.since {
+			b = s.write(m, b)
+		}
+	}
+	return b
+}
+
+func (m *Machine) readSections(d *decoder) {
+	for _, s := range sections {
+		if d.version >= s.since {
+			s.read(m, d)
+		}
+	}
+}
