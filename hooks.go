@@ -103,7 +103,9 @@ func (h host) Happened(e holder.Event) {
 		if e.Want != nil && e.Want.Owner != nil {
 			e.Want.Owner.(wanted).answer(l, nil)
 		}
-		h.hooks.addFor(l, s.hooks.Granted)
+		if h.hooks.addFor(l, s.hooks.Granted); e.Want == nil {
+			h.hooks.addFor(l, s.dealt)
+		}
 	case holder.Refused:
 		if w, waited := e.Want.Owner.(wanted); waited {
 			w.answer(nil, e.Err)

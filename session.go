@@ -20,6 +20,8 @@ type SessionConfig struct {
 	Lease  time.Duration
 	Worker string
 	Hooks  Hooks
+
+	dealt func(*Lease) // Work's stand-in for Hooks.Granted, which hears only of what its pool deals
 }
 
 // Session is one worker in the service's eyes. The client renews it, and one renewal extends all
@@ -28,6 +30,7 @@ type Session struct {
 	client       *Client
 	core         *holder.Session
 	hooks        Hooks
+	dealt        func(*Lease)
 	lease        time.Duration
 	opened, done chan struct{}
 
@@ -64,7 +67,7 @@ func (c *Client) open(config SessionConfig) *Session {
 		_, _ = rand.Read(b[:]) // it never fails
 		secret = wire.Secret(binary.LittleEndian.Uint64(b[:]))
 	}
-	s := &Session{client: c, lease: config.Lease, hooks: config.Hooks, opened: make(chan struct{}), done: make(chan struct{})}
+	s := &Session{client: c, lease: config.Lease, hooks: config.Hooks, dealt: config.dealt, opened: make(chan struct{}), done: make(chan struct{})}
 	s.core = c.core.Open(secret, config.Lease, config.Worker, s)
 	return s
 }
@@ -194,8 +197,13 @@ func checkShards(shards []string) error {
 	return checkNames(shards...)
 }
 
+var errWorkersSession = invalid(errors.New("the session of Work has no hook that could take these leases: use Acquire, or call Work for the other pool too"))
+
 // Queue queues for shards and returns at once. Each ends in Hooks.Granted or Hooks.Refused.
 func (s *Session) Queue(shards ...string) error {
+	if s.dealt != nil {
+		return errWorkersSession
+	}
 	if err := checkShards(shards); err != nil {
 		return err
 	}
@@ -213,7 +221,9 @@ func (s *Session) Queue(shards ...string) error {
 // Join asks a pool for a share of its shards. They arrive through Hooks.Granted, perhaps before
 // Join returns. If ctx ends first, the session may still join.
 func (s *Session) Join(ctx context.Context, pool string) error {
-	if s.hooks.Granted == nil {
+	if s.dealt != nil {
+		return errWorkersSession
+	} else if s.hooks.Granted == nil {
 		return invalid(errors.New("a session needs Hooks.Granted to join a pool; Client.Work needs no hooks"))
 	}
 	return s.changePool(ctx, pool, (*holder.Session).Join)

@@ -25,7 +25,8 @@ const (
 // again; should it come back here, the next call is delayed, longer each time, up to 30 s.
 // If most of this worker's handlers fail while other workers' do not, the pool deals those shards to the others.
 //
-// Work has a session of its own, and opens another if that one ends. When ctx ends or the client
+// Work has a session of its own, and opens another if that one ends. A handler may acquire more shards in it by name,
+// and must release those itself. When ctx ends or the client
 // shuts down, it leaves the pool, drains every lease, waits for the handlers, hands the shards on
 // and returns nil. A shard whose handler has not returned after one lease time is handed on without it. If the cluster is out of reach for a whole lease then, it gives up with
 // ErrUnavailable, after two leases at most. It also returns an error if there is no such pool or the key is refused.
@@ -113,7 +114,7 @@ func (b backOff) left(now clock.Instant) time.Duration {
 
 // serve works through one session. It returns nil if it was told to stop, and did so cleanly.
 func (w *worker) serve(ctx context.Context) error {
-	s, err := w.client.NewSession(ctx, SessionConfig{Hooks: Hooks{Granted: w.start}})
+	s, err := w.client.NewSession(ctx, SessionConfig{dealt: w.start})
 	if err != nil {
 		if ctx.Err() != nil || errors.Is(err, ErrClosed) {
 			return nil

@@ -302,3 +302,31 @@ func TestAStoppingWorkerHandsOnTheShardOfAStuckHandler(t *testing.T) {
 	close(unstick)
 	check(t, receive(ctx, t, returned))
 }
+
+func TestWorkHandlesOnlyWhatItsPoolDeals(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c := cluster.Client(longLease)
+	putPool(ctx, t, c, 1)
+	check(t, c.Admin().PutPool(ctx, driftproof.Pool{Name: "other", Shards: 1}))
+	check(t, c.Admin().PutPool(ctx, driftproof.Pool{Name: "paused", Shards: 2, Partitions: 1, StartPaused: true}))
+	working, stop := context.WithCancel(ctx)
+	handled, done := make(chan *driftproof.Lease, 8), make(chan error)
+	go func() {
+		done <- c.Work(working, "p", func(l *driftproof.Lease) error {
+			handled <- l
+			<-l.Draining().Done()
+			return nil
+		})
+	}()
+	s := receive(ctx, t, handled).Session()
+	for _, name := range []string{"checkpoints/0", "paused/block/0"} {
+		must(must(s.Acquire(ctx, name))(t).Append([]byte("1")))(t)
+	}
+	wantError(t, s.Join(ctx, "other"), driftproof.ErrInvalid)
+	wantError(t, s.Queue("queued"), driftproof.ErrInvalid)
+	stop()
+	check(t, receive(ctx, t, done))
+	if len(handled) > 0 {
+		t.Errorf("the handler of the pool p was called for %s", (<-handled).Shard())
+	}
+}
