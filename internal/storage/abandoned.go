@@ -20,7 +20,7 @@ func (s *set) isReplaced(ctx context.Context, r catalog.Run) bool {
 			s.repairer.suspect(&run.Error{Run: c.Info})
 			return true
 		}
-		return c.Archived && c.Events > 0 && s.archiver.verifyObject(ctx, c.Info) != nil
+		return c.Archived && c.Events > 0 && s.archiver.Verify(ctx, c.Info) != nil
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 )
 
@@ -34,6 +35,11 @@ func (n *node) tryArchive(r *record, lead bool) error {
 	return nil
 }
 
+func (n *node) tryEndErasure() error {
+	_, err := n.archiver.EndErasure(n.t.Context(), 1)
+	return err
+}
+
 type record struct{ runs []string }
 
 func (n *node) countRuns(match func(catalog.Run) bool) (count int) {
@@ -46,7 +52,7 @@ func (n *node) countRuns(match func(catalog.Run) bool) (count int) {
 }
 
 func isArchived(r catalog.Run) bool { return r.Archived }
-func isDue(r catalog.Run) bool      { return !r.Archived && r.Level >= archiveLevel }
+func isDue(r catalog.Run) bool      { return !r.Archived && r.Level >= archiver.Level }
 
 func withBucket(b archive.Bucket) Options {
 	o := small
@@ -73,8 +79,7 @@ func testArchiving(t *testing.T, bucket archive.Bucket) {
 		}
 		objects, err := bucket.List(t.Context())
 		must(t, err)
-		marker := leader.archiver.markerHalves(leader.archiver.marker.number.Load())
-		objects = slices.DeleteFunc(objects, func(name string) bool { return slices.Contains(marker, name) })
+		objects = slices.DeleteFunc(objects, isMarker)
 		for _, n := range nodes {
 			if got := n.countRuns(isArchived); got == 0 || got != len(objects) || got != len(r.runs) || n.countRuns(isDue) > 0 {
 				t.Fatalf("a node has %v, the ledger %v and the bucket %v", n.catalog.Runs(), r.runs, objects)
@@ -260,13 +265,13 @@ func TestASupersededObjectOutlivesItsReaders(t *testing.T) {
 	must(t, leader.tryArchive(r, true))
 	follower.apply()
 	follower.check() // from the old objects
-	if archived, _ := splitArchived(r.runs); len(objects.Files()) <= len(archived) {
+	if archived := archiver.Counting(r.runs); len(objects.Files()) <= len(archived) {
 		t.Fatalf("nothing was superseded: the bucket has %v", objects.Files())
 	}
 	h.grow(100)
 	leader.settle()
 	must(t, leader.tryArchive(r, true))
-	if _, superseded := splitArchived(r.runs); len(superseded) > 0 || len(objects.Files()) != len(r.runs) {
+	if len(archiver.Counting(r.runs)) < len(r.runs) || len(objects.Files()) != len(r.runs) {
 		t.Errorf("the bucket has %v for the runs %v", objects.Files(), r.runs)
 	}
 }
@@ -304,7 +309,7 @@ func TestARunStaysUntilOthersFindItsObject(t *testing.T) {
 			t.Fatalf("the ledger has %v, and the problem is %q", r.runs, leader.problem())
 		}
 	}
-	must(t, leader.archiver.put(t.Context(), leader.catalog.Runs()[0]))
+	must(t, leader.archiver.Put(t.Context(), leader.catalog.Runs()[0]))
 	r.runs = []string{leader.catalog.Runs()[0].Name()}
 	if leader.tryArchive(r, false) == nil || leader.countRuns(isArchived) > 0 {
 		t.Fatal("a node dropped a committed run whose object only it can find")

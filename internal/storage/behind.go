@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -19,7 +20,7 @@ const (
 // unmerged counts, by level, the runs that are yet to be merged.
 func (s *set) unmerged(l *layout) (counts [topLevel]int) {
 	for _, r := range l.runs {
-		if r.Level < topLevel && (s.node.archive == nil || r.Level < archiveLevel) {
+		if r.Level < topLevel && (s.node.archive == nil || r.Level < archiver.Level) {
 			counts[r.Level]++
 		}
 	}

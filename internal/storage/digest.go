@@ -9,13 +9,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // digestOf reads all the set's history on this node's disk.
 func (s *set) digestOf(ctx context.Context, at Checkpoint) (Digest, error) {
-	archived, _ := splitArchived(at.Archived)
+	archived := archiver.Counting(at.Archived)
 	d := digester{ctx: ctx, at: at, Digest: Digest{Archived: archived.Reach(catalog.Origin)}}
 	// This may take hours, during which runs are merged. So each step takes whatever then holds the next index.
 	for d.after = catalog.Origin; d.after < at.Index; {

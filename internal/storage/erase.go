@@ -47,8 +47,6 @@ type erasure struct {
 	disowned bool
 	// readElsewhere has the members' runs that the node has found sound so far. Only removeLeft uses it.
 	readElsewhere catalog.Runs
-	// strays need s.archiver.working.
-	strays []run.Info
 
 	mu      sync.Mutex
 	latest  *pb.ErasureState
@@ -116,7 +114,10 @@ func (r round) erase() error {
 	case onDisk:
 		failure = r.endOnDisk(r.ctx, e)
 	case e.GetDisks() == index: // no node has anything else to upload any more
-		failure = r.archiver.endInArchive(r.ctx, index)
+		var ended bool
+		if ended, failure = r.archiver.EndErasure(r.ctx, index); ended {
+			r.erasure.archive.Store(index)
+		}
 	}
 	return r.problems.report(erasingRuns, failure)
 }
@@ -203,8 +204,7 @@ func (s *set) hasRefutedRuns() bool {
 // purge ends an erasure on this disk, unless a run from before it is in the making, or is there and must not stay.
 func (s *set) purge(ctx context.Context, e *pb.ErasureState, below uint64, stays func(catalog.Run) bool) error {
 	index := e.GetIndex()
-	s.archiver.working.Lock() // an upload that has begun may be of a run that is not clean
-	defer s.archiver.working.Unlock()
+	defer s.archiver.Pause()() // an upload that has begun may be of a run that is not clean
 	s.mu.Lock()
 	busy := slices.ContainsFunc(s.busy, func(r *running) bool { return r.Run.After < index }) ||
 		slices.ContainsFunc(s.claims, func(c *claim) bool { return c.After < index && c.ending < index })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/remote"
 )
@@ -125,9 +126,9 @@ func (s *set) readCopies(member *pb.Member, runs catalog.Runs) (err error) {
 		case r.Events == 0 || slices.Contains(s.erasure.readElsewhere, r):
 			continue
 		case r.Archived && s.node.archive == nil:
-			err = errNoArchive
+			err = archiver.ErrNoArchive
 		case r.Archived:
-			err = s.archiver.verifyObject(s.ctx, r.Info)
+			err = s.archiver.Verify(s.ctx, r.Info)
 		default:
 			if draft, err = j.download(r, func(d *catalog.Draft) error { return d.Verify(s.ctx) }); err == nil {
 				draft.Discard()

@@ -170,7 +170,7 @@ func TestAnErasureWaitsForALostHistorysLaterObject(t *testing.T) {
 	n, objects, r := withArchivedRuns(t)
 	n.eraseDiskFirst()
 	index := n.voter.erasure.GetIndex()
-	lost := n.archiver.objectName(run.Info{Extent: run.Extent{After: index + 500, AfterDigest: 1, Through: index + 600, Digest: 2, Level: 1}, Events: 5, Bytes: 900})
+	lost := n.archiver.ObjectName(run.Info{Extent: run.Extent{After: index + 500, AfterDigest: 1, Through: index + 600, Digest: 2, Level: 1}, Events: 5, Bytes: 900})
 	must(t, disk.Replace(objects, lost, func(io.Writer) error { return nil }))
 	n.until("the erasure has listed the archive", func() bool {
 		_ = n.tidy(Trims{First: n.history.first, Erase: index, Lead: true}) // the node reports it
@@ -226,7 +226,7 @@ func TestAnObjectThatArrivesAfterAnErasureIsDeleted(t *testing.T) {
 		n.mu.Lock()
 		n.serviceMilli += time.Minute.Milliseconds()
 		n.mu.Unlock()
-		_, err := n.archiver.archiveOnce(t.Context(), true, nil)
+		_, err := n.archiver.Round(t.Context(), true, nil)
 		must(t, err)
 	}
 	if !slices.Equal(objects.Files(), clean) {
@@ -249,7 +249,7 @@ func TestANodeThatMissedAnErasureUploadsNoOldRun(t *testing.T) {
 	v.poll()
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	if err := removed.archiver.put(ctx, old); err == nil || slices.Contains(objects.Files(), removed.archiver.objectName(old.Info)) {
+	if err := removed.archiver.Put(ctx, old); err == nil || slices.Contains(objects.Files(), removed.archiver.ObjectName(old.Info)) {
 		t.Errorf("the upload gave %v, and the archive holds %v", err, objects.Files())
 	}
 }
@@ -273,13 +273,14 @@ func TestAnObjectThatAPlainTrimReplacesAfterAnErasureIsNotLate(t *testing.T) {
 	n.reclaim(true)
 	must(t, n.tryArchive(r, true))
 	restart()
-	if must(t, n.tryArchive(r, true)); len(n.archiver.collector.needless) == 0 || len(n.archiver.collector.late) > 0 {
-		t.Fatalf("of the needless objects %v, these count as late: %v", n.archiver.collector.needless, n.archiver.collector.late)
+	must(t, n.tryArchive(r, true))
+	if needless, late := n.archiver.Needless(); len(needless) == 0 || len(late) > 0 {
+		t.Fatalf("of the needless objects %v, these count as late: %v", needless, late)
 	}
 	n.mu.Lock()
 	n.serviceMilli += time.Minute.Milliseconds()
 	n.mu.Unlock()
-	change, err := n.archiver.archiveOnce(t.Context(), true, nil)
+	change, err := n.archiver.Round(t.Context(), true, nil)
 	if left := len(r.runs) - len(change.GetRemove()); err != nil || left != len(objects.Files()) || slices.ContainsFunc(objects.Files(), objectHasEvents) {
 		t.Errorf("after the grace the ledger names %d runs, and the archive holds %v (%v)", left, objects.Files(), err)
 	}

@@ -110,7 +110,7 @@ func TestAnErasureClearsWhatFormerLeadersLeftInTheArchive(t *testing.T) {
 	// A merge of two archived runs was uploaded, and its leader lost before the commit.
 	stray, err := n.rewrite(t.Context(), n.runs()[:2], 2, nil)
 	must(t, err)
-	must(t, n.archiver.upload(t.Context(), catalog.Run{Info: stray}))
+	must(t, n.archiver.Upload(t.Context(), catalog.Run{Info: stray}))
 	must(t, n.catalog.Remove(catalog.Run{Info: stray}))
 	n.runsChanged()
 	must(t, n.tryArchive(r, false))
@@ -124,7 +124,7 @@ func TestAnErasureClearsWhatFormerLeadersLeftInTheArchive(t *testing.T) {
 		must(t, n.tryArchive(r, true))
 		return n.report().GetArchiveErased() == e.Index
 	})
-	if files := objects.Files(); n.dirtyRuns() > 0 || len(files) != len(r.runs) || slices.Contains(files, n.archiver.objectName(stray)) {
+	if files := objects.Files(); n.dirtyRuns() > 0 || len(files) != len(r.runs) || slices.Contains(files, n.archiver.ObjectName(stray)) {
 		t.Errorf("the archive holds %v, and the ledger %v", files, r.runs)
 	}
 	n.check()

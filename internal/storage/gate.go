@@ -60,7 +60,7 @@ func (s *set) allowIndexes(drafts []*catalog.Draft) error {
 	hasEvents := func(r catalog.Run) bool { return !r.Archived && r.Events > 0 }
 	for _, d := range drafts {
 		if d.Archived && d.Events > 0 && slices.ContainsFunc(s.catalog.Runs().Overlap(d.After, d.Through), hasEvents) {
-			if err := s.archiver.checkHolds(s.ctx, d.Info); err != nil {
+			if err := s.archiver.CheckHolds(s.ctx, d.Info); err != nil {
 				s.trustParts(d)
 				return err
 			}
@@ -149,27 +149,17 @@ func (s *set) removeLeftRuns(state *pb.SetState, later catalog.Runs) error {
 	return err
 }
 
-// deleteObject deletes an object from the archive, unless it is that of a committed run that no other supersedes.
-// The caller has found that it is superseded, or that it is left over from a broken upload. A probe holds nothing.
-func (s *set) deleteObject(ctx context.Context, name string) error {
-	if info, ours := s.archiver.parseObject(name); ours && isProbe(info) {
-		return s.node.archive.Delete(ctx, name)
+// trustParts learns from the index of a run of this history where the node's own parts of it should end. The node then serves
+// those, which may be the last copy of some events.
+func (s *set) trustParts(index *catalog.Draft) {
+	h, err := index.Hold()
+	if err != nil {
+		return // the next try may
 	}
-	if err := s.allow(func(l *layout) bool {
-		info, ours := s.archiver.parseObject(name)
-		archived, _ := splitArchived(l.state.GetArchived())
-		a, covered := archived.Next(info.After)
-		return ours && (name != s.archiver.objectName(info) || covered && a.Supersedes(info))
-	}); err != nil {
-		return err
+	defer h.Release()
+	for _, cut := range h.Cuts() {
+		if own, _ := s.catalog.Runs().Next(cut.Index - 1); own.Through == cut.Index && own.Digest == cut.Digest && cut.Digest != 0 {
+			s.learn(cut)
+		}
 	}
-	return s.node.archive.Delete(ctx, name)
-}
-
-// deleteOldVersions deletes, for an erasure, what a versioned bucket keeps of objects that were deleted or replaced.
-func (s *set) deleteOldVersions(ctx context.Context, index uint64, match func(name string) bool) error {
-	if err := s.allowErasure(index); err != nil {
-		return err
-	}
-	return s.node.archive.DeleteVersions(ctx, match)
 }

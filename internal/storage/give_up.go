@@ -41,7 +41,7 @@ func (s *set) giveUp(ctx context.Context, lost Holding) error {
 
 func (s *set) rewriteWithGaps(ctx context.Context, r catalog.Run, lost Holding) error {
 	if lost.Object == ObjectMissing {
-		if state, err := s.archiver.objectState(ctx, s.archiver.find(ctx, r.Info)); err != nil || state != ObjectMissing {
+		if state, err := s.objectState(ctx, s.archiver.Find(ctx, r.Info)); err != nil || state != ObjectMissing {
 			return err
 		}
 	}

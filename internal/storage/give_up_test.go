@@ -28,7 +28,7 @@ func TestANodeThatDiesWithARunAndItsIndexKeepsTheRun(t *testing.T) {
 	must(t, n.tryArchive(r, true))
 	n.shut()
 	bringBack(t, before, n.fs, whole)
-	must(t, objects.Corrupt(n.archiver.objectName(whole.Info), 0, 1))
+	must(t, objects.Corrupt(n.archiver.ObjectName(whole.Info), 0, 1))
 	n.open()
 	n.apply()
 	must(t, n.tryArchive(r, true))
@@ -76,7 +76,7 @@ func TestANodeThatComesBackWithLostRunsTakesTheirStandIn(t *testing.T) {
 		h.grow(5)
 		back.seal()
 	}
-	lost := joined(back.runs(), topLevel)
+	lost := back.runs().Joined(topLevel)
 	back.shut()
 	h.trimAll()
 	for _, n := range nodes[1:] {

@@ -18,6 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -248,7 +249,7 @@ func (v *voter) settle() {
 
 func (n *node) merged() bool {
 	for group := range n.runs().Groups(n.cfg.FanIn) {
-		if group[0].Level < topLevel && (n.options.Bucket == nil || group[0].Level < archiveLevel) {
+		if group[0].Level < topLevel && (n.options.Bucket == nil || group[0].Level < archiver.Level) {
 			return false
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
@@ -25,8 +26,7 @@ type heirSearch struct {
 
 // commitHeir returns the change that commits an heir, if there is one.
 func (s *set) commitHeir(ctx context.Context) (*pb.ArchiveChange, error) {
-	s.archiver.working.Lock()
-	defer s.archiver.working.Unlock()
+	defer s.archiver.Pause()()
 	incarnation := s.node.incarnation.Load()
 	if s.heirs.doneAt.Load() == incarnation || s.allowIfCurrent() != nil {
 		return nil, nil
@@ -35,7 +35,7 @@ func (s *set) commitHeir(ctx context.Context) (*pb.ArchiveChange, error) {
 	if err == nil && !found {
 		s.heirs.doneAt.Store(incarnation)
 	} else if err == nil {
-		err = s.archiver.checkHolds(ctx, heir)
+		err = s.archiver.CheckHolds(ctx, heir)
 	}
 	if err != nil || !found {
 		return nil, err
@@ -56,8 +56,8 @@ func (s *set) noHeirWaits(ctx context.Context) error {
 
 // findHeir returns a sound object of this history that supersedes a committed run whose own object is gone.
 func (s *set) findHeir(ctx context.Context) (heir run.Info, found bool, _ error) {
-	ar := &s.archiver
-	archived, _ := splitArchived(s.layout.Load().state.GetArchived())
+	ar := s.archiver
+	archived := archiver.Counting(s.layout.Load().state.GetArchived())
 	if s.node.archive == nil || len(archived) == 0 {
 		return heir, false, nil
 	}
@@ -70,7 +70,7 @@ func (s *set) findHeir(ctx context.Context) (heir run.Info, found bool, _ error)
 	var objects []run.Info
 	listed := map[run.Info]bool{}
 	for _, name := range names {
-		if info, ours := ar.parseObject(name); ours && name == ar.objectName(info) {
+		if info, ours := ar.ParseObject(name); ours && name == ar.ObjectName(info) {
 			objects, listed[info] = append(objects, info), true
 		}
 	}
@@ -79,7 +79,7 @@ func (s *set) findHeir(ctx context.Context) (heir run.Info, found bool, _ error)
 		if !slices.ContainsFunc(archived.Overlap(info.After, info.Through), func(a catalog.Run) bool { return !listed[a.Info] && s.inherits(info, a.Info) }) {
 			continue
 		}
-		object := ar.object(ctx, info, scan)
+		object := ar.Object(ctx, info, true)
 		stored, err := run.Open(info, object)
 		if err == nil {
 			err = stored.Verify(ctx, object)
@@ -96,5 +96,5 @@ func (s *set) inherits(object, gone run.Info) bool {
 	if own, _ := s.runs().Next(gone.After); own.Info == gone && !own.Archived {
 		return false
 	}
-	return object.Supersedes(gone) && (object.Extent == gone.Extent || s.archiver.isOfThisHistory(object))
+	return object.Supersedes(gone) && (object.Extent == gone.Extent || s.archiver.IsOfThisHistory(object))
 }

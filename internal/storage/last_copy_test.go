@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -119,7 +120,7 @@ func TestNodesThatEachHaveTheirOwnMountPointKeepTheirRuns(t *testing.T) {
 	first := nodes[0].runs()[0]
 	r.runs = []string{first.Name()}
 	for _, n := range nodes {
-		must(t, n.archiver.put(t.Context(), first))
+		must(t, n.archiver.Put(t.Context(), first))
 	}
 	for _, n := range nodes {
 		if n.tryArchive(r, true) == nil || n.countRuns(isArchived) > 0 {
@@ -135,7 +136,7 @@ func TestALeaderWithNoShareDoesNotEndAnErasure(t *testing.T) {
 	bare := nodes[2]
 	refusesToErase := func() {
 		t.Helper()
-		if err := bare.archiver.endInArchive(t.Context(), 1); err == nil || !strings.Contains(err.Error(), "mounted") {
+		if err := bare.tryEndErasure(); err == nil || !strings.Contains(err.Error(), "mounted") {
 			t.Errorf("an erasure in a mount point gave %v", err)
 		}
 	}
@@ -259,19 +260,16 @@ func TestAProbeThatIsLeftOverIsCollected(t *testing.T) {
 	t.Parallel()
 	h, objects, r := newHistory(1, 40), newMem(9), new(record)
 	n := setWith(t, h, archive.Folder{FS: objects})[0]
-	probe, data, err := newProbe(t.Context())
-	must(t, err)
-	name := n.archiver.objectName(probe)
-	must(t, n.node.archive.Put(t.Context(), name, data))
+	name := n.archiver.ObjectName(run.Info{Extent: run.Extent{Through: catalog.Origin, AfterDigest: 1, Digest: 3}, Bytes: 100})
+	must(t, disk.Replace(objects, name, func(io.Writer) error { return nil }))
 	if must(t, n.tryArchive(r, true)); !slices.Contains(objects.Files(), name) {
 		t.Fatal("a probe was deleted while it may have been in use")
 	}
-	n.archiver.collector.needless[name] -= probeGrace.Milliseconds()
-	if must(t, n.tryArchive(r, true)); slices.Contains(objects.Files(), name) {
-		t.Error("the probe is still there")
-	}
-	if parsed, ok := run.ParseName(probe.Name()); !ok || parsed != probe {
-		t.Errorf("a peer cannot be asked for %s", probe.Name())
+	n.mu.Lock()
+	n.serviceMilli += 2 * time.Hour.Milliseconds()
+	n.mu.Unlock()
+	if _, err := n.archiver.Round(t.Context(), true, nil); err != nil || slices.Contains(objects.Files(), name) {
+		t.Errorf("the probe is still there (%v)", err)
 	}
 }
 
@@ -280,10 +278,10 @@ func TestASetsFirstRunGoesOnlyWhereTheOtherSetsRunsAre(t *testing.T) {
 	bucket := &volume{mem: newMem(9)}
 	n := setWith(t, newHistory(1, 40), bucket)[0]
 	committed := []*pb.ArchivedRun{{Set: 1, Name: n.runs()[0].Name()}}
-	if signs := SignsForFirstRun(1, committed); signs != nil {
+	if signs := archiver.SignsForFirstRun(1, committed); signs != nil {
 		t.Errorf("a set that has a run of its own is given %v", signs)
 	}
-	signs := SignsForFirstRun(0, committed)
+	signs := archiver.SignsForFirstRun(0, committed)
 	for range 2 {
 		if change, err := n.call().Archive(t.Context(), true, signs...); change != nil || err == nil || len(bucket.mem.Files()) > 0 {
 			t.Fatalf("a round gave %v, %v, and the empty bucket has %v", change, err, bucket.mem.Files())

@@ -157,7 +157,7 @@ func TestAnUploadThatWasAllButSentFailsAfterAnErasure(t *testing.T) {
 		removed, leader, v := nodes[0], nodes[1], nodes[0].voter
 		old := removed.runs()[0]
 		armed.Store(true)
-		go func() { ended <- removed.archiver.put(t.Context(), old) }()
+		go func() { ended <- removed.archiver.Put(t.Context(), old) }()
 		<-paused
 
 		v.members = nodes[1:]
@@ -173,7 +173,7 @@ func TestAnUploadThatWasAllButSentFailsAfterAnErasure(t *testing.T) {
 			must(t, leader.tryArchive(r, true))
 			return false
 		})
-		if err := resume(); slices.Contains(store.withEvents(), removed.archiver.objectName(old.Info)) {
+		if err := resume(); slices.Contains(store.withEvents(), removed.archiver.ObjectName(old.Info)) {
 			t.Errorf("waking early: %v, the upload gave %v, and the erased run is in the archive", wakesEarly, err)
 		}
 	}
@@ -192,8 +192,8 @@ func TestAPausedUploadThatIsDeletedHoldsUpNoErasure(t *testing.T) {
 		return store
 	})
 	n := setWith(t, newHistory(3, 40), bucket)[0]
-	must(t, n.archiver.upload(t.Context(), n.runs()[0]))
-	if armed.Store(true); n.archiver.upload(t.Context(), n.runs()[0]) == nil {
+	must(t, n.archiver.Upload(t.Context(), n.runs()[0]))
+	if armed.Store(true); n.archiver.Upload(t.Context(), n.runs()[0]) == nil {
 		t.Fatal("an upload that was deleted has passed")
 	}
 	armed.Store(false)
@@ -216,10 +216,10 @@ func TestAWrongBucketTakesNoEventsWheneverItIsSwappedIn(t *testing.T) {
 	h.grow(400)
 	n.settle()
 	due := n.runs()[slices.IndexFunc(n.runs(), isDue)]
-	for at := int64(1); !slices.Contains(proper.withEvents(), n.archiver.objectName(due.Info)); at++ {
+	for at := int64(1); !slices.Contains(proper.withEvents(), n.archiver.ObjectName(due.Info)); at++ {
 		requests.Store(0)
 		swapAt.Store(at)
-		if err := n.archiver.upload(t.Context(), due); len(wrong.withEvents()) > 0 {
+		if err := n.archiver.Upload(t.Context(), due); len(wrong.withEvents()) > 0 {
 			t.Fatalf("from request %d on, the wrong bucket took %v (%v)", at, wrong.withEvents(), err)
 		}
 	}
@@ -239,11 +239,11 @@ func TestAWrongBucketTakesNoEventsThoughItGetsEveryRequestOfAnUpload(t *testing.
 	n.settle()
 	due := n.runs()[slices.IndexFunc(n.runs(), isDue)]
 	armed.Store(true)
-	if err := n.archiver.upload(t.Context(), due); err == nil || len(wrong.withEvents()) > 0 {
+	if err := n.archiver.Upload(t.Context(), due); err == nil || len(wrong.withEvents()) > 0 {
 		t.Fatalf("the wrong bucket took %v (%v)", wrong.withEvents(), err)
 	}
 	armed.Store(false)
-	must(t, n.archiver.upload(t.Context(), due))
+	must(t, n.archiver.Upload(t.Context(), due))
 }
 
 func TestABucketThatCannotCopyPartsTakesRuns(t *testing.T) {
@@ -251,7 +251,7 @@ func TestABucketThatCannotCopyPartsTakesRuns(t *testing.T) {
 		store, r, failures := newFakeS3(), new(record), 0
 		store.refusesCopies = status
 		n := setWith(t, newHistory(1, 40), bucketBehind(t, func(*http.Request) *fakeS3 { return store }))[0]
-		for failures <= wantFailures && n.archiver.upload(t.Context(), n.runs()[0]) != nil {
+		for failures <= wantFailures && n.archiver.Upload(t.Context(), n.runs()[0]) != nil {
 			failures++
 		}
 		if must(t, n.tryArchive(r, true)); failures != wantFailures || n.countRuns(isDue) > 0 {
@@ -274,11 +274,11 @@ func TestABucketThatHasTakenTheFirstEventsIsNeverLeftBehind(t *testing.T) {
 		nodes := setWith(t, newHistory(3, 40), bucket, bucket, bucket)
 		run := nodes[0].runs()[0]
 		requests.Store(0)
-		_ = nodes[0].archiver.upload(t.Context(), run)
+		_ = nodes[0].archiver.Upload(t.Context(), run)
 		requests.Store(at)
-		took = slices.Contains(first.withEvents(), nodes[0].archiver.objectName(run.Info))
+		took = slices.Contains(first.withEvents(), nodes[0].archiver.ObjectName(run.Info))
 		for i, n := range nodes {
-			if took && (n.archiver.upload(t.Context(), run) == nil || n.archiver.checkArchiveToErase(t.Context(), nil) == nil) {
+			if took && (n.archiver.Upload(t.Context(), run) == nil || n.tryEndErasure() == nil) {
 				t.Fatalf("the first bucket took events in %d requests, and node %d takes the second for the archive", at, i)
 			}
 		}

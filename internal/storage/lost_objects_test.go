@@ -86,12 +86,12 @@ func TestAFailureThatEndsAfterAnotherRetryHasSucceededIsRetriedToo(t *testing.T)
 	h.grow(400)
 	n.settle()
 	must(t, n.tryArchive(new(record), true))
-	n.archiver.noteUnread(n.runs()[0], &run.Error{Run: n.runs()[0].Info, Err: io.ErrUnexpectedEOF})
-	bucket.meanwhile.Store(new(func() { n.archiver.retryUnread(t.Context()) }))
-	if n.archiver.retryUnread(t.Context()); n.problem() == "" {
+	n.archiver.NoteUnread(n.runs()[0], &run.Error{Run: n.runs()[0].Info, Err: io.ErrUnexpectedEOF})
+	bucket.meanwhile.Store(new(func() { n.archiver.RetryUnread(t.Context()) }))
+	if n.archiver.RetryUnread(t.Context()); n.problem() == "" {
 		t.Error("the read that failed last is not reported")
 	}
-	if n.archiver.retryUnread(t.Context()); n.problem() != "" {
+	if n.archiver.RetryUnread(t.Context()); n.problem() != "" {
 		t.Errorf("the object reads well, and the problem is %q", n.problem())
 	}
 }
@@ -134,7 +134,7 @@ func TestAnObjectOfALostHistoryIsNotCollected(t *testing.T) {
 	h.grow(400)
 	n.settle()
 	first := n.runs()[0]
-	lost := n.archiver.objectName(run.Info{Extent: run.Extent{After: first.After, Through: first.Through - 1, Level: 1, Digest: 7}, Events: 1, Bytes: 1})
+	lost := n.archiver.ObjectName(run.Info{Extent: run.Extent{After: first.After, Through: first.Through - 1, Level: 1, Digest: 7}, Events: 1, Bytes: 1})
 	must(t, disk.Replace(objects, lost, func(io.Writer) error { return nil }))
 	if must(t, n.tryArchive(r, true)); !slices.Contains(objects.Files(), lost) {
 		t.Errorf("%s was deleted", lost)
@@ -159,8 +159,8 @@ func TestAnyNodeThatStillHasALostObjectPutsItBack(t *testing.T) {
 	leader.reclaim(true)
 	must(t, leader.tryArchive(r, true))
 	empty := leader.runs()[0]
-	must(t, objects.Remove(leader.archiver.objectName(empty.Info)))
-	leader.archiver.noteUnread(empty, &run.Error{Run: empty.Info}) // as the scrub does
+	must(t, objects.Remove(leader.archiver.ObjectName(empty.Info)))
+	leader.archiver.NoteUnread(empty, &run.Error{Run: empty.Info}) // as the scrub does
 	for _, n := range nodes {
 		if must(t, n.tryArchive(r, n == leader)); n.problem() != "" || n.runs()[0] != empty {
 			t.Errorf("a node has %v, and the problem %q", n.runs(), n.problem())

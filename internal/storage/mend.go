@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/blob"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
@@ -69,8 +70,8 @@ func (r round) mendTrimmed() {
 	for _, in := range r.settled() {
 		damaged := r.anySuspect(catalog.Runs{in}) && r.problems.any(repairing)
 		if in.Archived {
-			failed := r.archiver.unread.failure(in)
-			damaged = r.Lead && failed != nil && isObjectDamage(failed)
+			failed := r.archiver.Failure(in)
+			damaged = r.Lead && failed != nil && archiver.IsDamage(failed)
 		}
 		if !damaged || r.awaitsErasure(in) {
 			continue

@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -109,7 +110,7 @@ func (m *merger) pass() (bool, error) {
 		if unmerged -= len(group); !due || m.anySuspect(group) {
 			continue
 		}
-		whole := joined(group, m.level+1)
+		whole := group.Joined(m.level + 1)
 		if waiting[whole] = cmp.Or(before[whole], m.cfg.Clock.Now()); !m.hasTime() {
 			continue
 		}
@@ -158,8 +159,8 @@ func (s *set) isDue(group catalog.Runs, unmerged int) bool {
 	if s.node.archive == nil {
 		return cheap
 	}
-	// Runs of archiveLevel go as they are. Merging them further would only keep them here for longer.
-	if group[0].Level >= archiveLevel {
+	// Runs of archiver.Level go as they are. Merging them further would only keep them here for longer.
+	if group[0].Level >= archiver.Level {
 		return false
 	}
 	h, err := s.header(group[len(group)-1])
@@ -190,11 +191,6 @@ func (s *set) indexBytes(r catalog.Run) int64 {
 	}
 	defer h.Release()
 	return r.Bytes - h.IndexOffset()
-}
-
-func joined(parts catalog.Runs, level uint8) run.Extent {
-	first, last := parts[0], parts[len(parts)-1]
-	return run.Extent{After: first.After, Through: last.Through, Level: level, AfterDigest: first.AfterDigest, Digest: last.Digest}
 }
 
 // mergeTask is a claimed group, and the ways to get its merged run.
@@ -242,7 +238,7 @@ func (m *merger) findWays(t *mergeTask, waited time.Duration) {
 		}
 		// An archived one comes through the ledger. Of a wider one, this node's runs must show that it is of this history.
 		parts := m.set.settled().Overlap(theirs.After, theirs.Through)
-		if len(parts) == 0 || joined(parts, theirs.Level) != theirs.Extent || theirs.Archived || !t.Covers(theirs.Extent) && !m.widen(t.claim, parts) {
+		if len(parts) == 0 || parts.Joined(theirs.Level) != theirs.Extent || theirs.Archived || !t.Covers(theirs.Extent) && !m.widen(t.claim, parts) {
 			taken = true
 		} else {
 			t.offers = append(t.offers, mergeOffer{theirs, peer.member})

@@ -44,10 +44,8 @@ func (rp *repairer) suspect(failed *run.Error) {
 	}
 	if r.Archived && failed.InBlock {
 		// No peer has another copy. The bytes may have been spoiled only on their way here.
-		if rp.set.node.archive != nil {
-			rp.set.node.archive.Forget()
-		}
-		rp.set.archiver.noteUnread(r, failed)
+		rp.set.archiver.Forget()
+		rp.set.archiver.NoteUnread(r, failed)
 		return
 	}
 	rp.mu.Lock()
@@ -174,11 +172,11 @@ func (rp *repairer) scrub() {
 			if rp.set.ctx.Err() != nil {
 				return
 			}
-			if failed, ok := errors.AsType[*run.Error](rp.set.archiver.reach(rp.set.ctx, r)); ok {
-				rp.set.archiver.noteUnread(r, failed)
+			if failed, ok := errors.AsType[*run.Error](rp.set.archiver.Reach(rp.set.ctx, r)); ok {
+				rp.set.archiver.NoteUnread(r, failed)
 			}
 		}
-		rp.set.archiver.retryUnread(rp.set.ctx)
+		rp.set.archiver.RetryUnread(rp.set.ctx)
 	})
 }
 

@@ -1,10 +1,7 @@
 package storage
 
 import (
-	"cmp"
-	"context"
 	"errors"
-	"slices"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 )
@@ -23,26 +20,13 @@ const (
 	maxSlight, slightBytes = 16, 1 << 20
 	// While uploads fail, replacements may take this much of the reserve, or else a full archive would keep the disk full.
 	lentOfReserve = Reserve / 4
-	// After a failed upload, a round tries so many replacements.
-	triesAfterFailure = 3
 )
 
 var errAwaitsUpload = errors.New("earlier rewrites wait for their uploads")
 
-// replacements returns the local runs that are to take the place of archived ones.
-func (s *set) replacements() (waiting catalog.Runs) {
-	archived, _ := splitArchived(s.layout.Load().state.GetArchived())
-	for _, r := range s.settled() {
-		if a, ok := archived.Next(r.After); ok && !r.Archived && r.Level >= archiveLevel && improves(r.Info, a.Info) {
-			waiting = append(waiting, r)
-		}
-	}
-	return waiting
-}
-
 // mayFetch reports whether the disk can take another replacement of some size.
 func (r round) mayFetch(c *claim, bytes int64) bool {
-	if waiting := r.replacements(); len(waiting) > 0 {
+	if waiting := r.archiver.Replacements(); len(waiting) > 0 {
 		return waiting.Bytes()+bytes <= maxWaitingBytes && r.hasRoomBeside(c, bytes+mergeReserve)
 	}
 	return r.hasRoomBeside(c, bytes+Reserve+fetchMargin)
@@ -50,7 +34,7 @@ func (r round) mayFetch(c *claim, bytes int64) bool {
 
 // checkFetch fails if an archived run must not be rewritten now. Its replacement needs so many bytes, of which kept are events.
 func (r round) checkFetch(c *claim, in catalog.Run, kept, need int64) error {
-	waiting := r.replacements()
+	waiting := r.archiver.Replacements()
 	switch {
 	case kept == 0, kept <= slightBytes && len(waiting) < maxSlight, r.mayFetch(c, need):
 		return nil
@@ -75,20 +59,4 @@ func (t *uploadTurn) note(s *set, err error) error {
 	}
 	t.waits, t.ended = true, !s.problems.any(archiving)
 	return nil
-}
-
-// uploadSmallest uploads one of the smallest replacements, and returns its name. It follows a failed upload: the archive may be
-// too full for that run, and each replacement lets a larger object go.
-func (ar *archiver) uploadSmallest(ctx context.Context) string {
-	s := ar.set
-	waiting := slices.DeleteFunc(s.replacements(), func(r catalog.Run) bool {
-		return !s.erasure.mayShare(s.layout.Load().state.GetErasure().GetDisks(), r)
-	})
-	slices.SortStableFunc(waiting, func(a, b catalog.Run) int { return cmp.Compare(a.Bytes, b.Bytes) })
-	for _, r := range waiting[:min(len(waiting), triesAfterFailure)] {
-		if ctx.Err() == nil && ar.upload(ctx, r) == nil {
-			return r.Name()
-		}
-	}
-	return ""
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -23,7 +24,7 @@ func (h *history) addNoise(id wire.ShardID, size int) {
 	h.bundle(1, func() (wire.ShardID, [][]byte) { return id, [][]byte{data} })
 }
 
-// addRun adds a run of archiveLevel, in which each stream has one event of the given size.
+// addRun adds a run of archiver.Level, in which each stream has one event of the given size.
 func (n *node) addRun(sizes ...int) {
 	h := n.history
 	h.windowWeight = 1 << 30
@@ -137,7 +138,7 @@ func TestTrimsFreeAFullArchive(t *testing.T) {
 	}
 	names, err := bucket.List(t.Context())
 	must(t, err)
-	has := func(r catalog.Run) bool { return slices.Contains(names, n.archiver.objectName(r.Info)) }
+	has := func(r catalog.Run) bool { return slices.Contains(names, n.archiver.ObjectName(r.Info)) }
 	if n.check(); !has(old[0]) || has(old[1]) {
 		t.Errorf("of %v, the archive has %v", old, names)
 	}
@@ -202,14 +203,14 @@ func TestWhatAKilledUploadLeftDoesNotKeepTheArchiveFull(t *testing.T) {
 	}
 	ofLostHistory := n.runs()[1].Info
 	ofLostHistory.Digest++
-	foreign := n.archiver.objectName(ofLostHistory) + ".copy"
+	foreign := n.archiver.ObjectName(ofLostHistory) + ".copy"
 	put(foreign)
 	bucket.limit.Store(bucket.used(t.Context()) + 60_000)
-	put(n.archiver.objectName(n.runs()[1].Info) + ".RANDOM.tmp")
+	put(n.archiver.ObjectName(n.runs()[1].Info) + ".RANDOM.tmp")
 	n.mu.Lock()
-	n.serviceMilli += deleteGrace.Milliseconds()
+	n.serviceMilli += time.Minute.Milliseconds()
 	n.mu.Unlock()
-	if _, err := n.archiver.archiveOnce(t.Context(), true, nil); err == nil {
+	if _, err := n.archiver.Round(t.Context(), true, nil); err == nil {
 		t.Fatal("the archive is not full")
 	}
 	must(t, n.tryArchive(r, true))

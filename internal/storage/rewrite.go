@@ -98,7 +98,7 @@ func (s *set) checkDraft(ctx context.Context, d *catalog.Draft, w rewriting, all
 // checkOffer compares a peer's merged run with this node's parts of it. If those cannot be read, its checksums must do.
 func (s *set) checkOffer(ctx context.Context, d *catalog.Draft) error {
 	parts := s.settled().Overlap(d.After, d.Through)
-	if len(parts) == 0 || joined(parts, d.Level) != d.Extent || slices.ContainsFunc(parts, func(r catalog.Run) bool { return r.Archived }) {
+	if len(parts) == 0 || parts.Joined(d.Level) != d.Extent || slices.ContainsFunc(parts, func(r catalog.Run) bool { return r.Archived }) {
 		return d.Verify(ctx)
 	}
 	// The peer may know of later trims, and may have merged the parts in several steps.

@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/rpc"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
@@ -96,10 +97,10 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through At, yield func
 			}
 			err = s.surveyRuns(ctx, runs, yield, func(r catalog.Run) bool {
 				yield(Holding{Extent: r.Extent, Sum: r.Sum, Listed: true})
-				return r.Through > l.chain.Sealed || s.anySuspect(catalog.Runs{r}) || s.archiver.unread.failure(r) != nil
+				return r.Through > l.chain.Sealed || s.anySuspect(catalog.Runs{r}) || s.archiver.Failure(r) != nil
 			})
 			if err == nil {
-				err = s.archiver.surveyUnfetched(ctx, l, yield)
+				err = s.surveyUnfetched(ctx, l, yield)
 			}
 			for i := 0; i < len(l.windows) && err == nil; i++ {
 				w := l.windows[i]
@@ -171,12 +172,12 @@ func (s *set) findDamage(ctx context.Context, r catalog.Run) error {
 	} else if s.catalog.Verify(ctx, r, nil) != nil && ctx.Err() == nil {
 		s.repairer.suspect(&run.Error{Run: r.Info})
 		return nil
-	} else if !r.Archived || s.archiver.reach(ctx, r) != nil {
+	} else if !r.Archived || s.archiver.Reach(ctx, r) != nil {
 		return ctx.Err()
 	}
 	return s.withIndex(ctx, r, func(h *catalog.Handle) error {
-		err := h.Verify(ctx, s.archiver.object(ctx, r.Info, scan))
-		if failed, ok := errors.AsType[*run.Error](err); ok && isObjectDamage(err) {
+		err := h.Verify(ctx, s.archiver.Object(ctx, r.Info, true))
+		if failed, ok := errors.AsType[*run.Error](err); ok && archiver.IsDamage(err) {
 			s.repairer.suspect(failed)
 			return nil
 		}
@@ -186,7 +187,7 @@ func (s *set) findDamage(ctx context.Context, r catalog.Run) error {
 
 // surveyRuns reads the wanted ones of some runs. For one that is replaced meanwhile, it reads what has taken its place.
 func (s *set) surveyRuns(ctx context.Context, runs catalog.Runs, yield func(Holding), wanted func(catalog.Run) bool) error {
-	archived, _ := splitArchived(s.layout.Load().state.GetArchived())
+	archived := archiver.Counting(s.layout.Load().state.GetArchived())
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(tinyRunsAtOnce)
 	var large sync.Mutex
@@ -235,9 +236,9 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 		}
 	}
 	h := Holding{Extent: r.Extent, Sum: r.Sum}
-	if h.Object, err = s.archiver.stateOfObject(ctx, r, archived); err != nil {
+	if h.Object, err = s.stateOfObject(ctx, r, archived); err != nil {
 		return err
-	} else if stale, err := s.archiver.isStale(ctx, r, h.Object, archived); stale || err != nil {
+	} else if stale, err := s.isStale(ctx, r, h.Object, archived); stale || err != nil {
 		return err
 	}
 	// A whole copy that cannot take a lost object's place is as good as a damaged one: its events can be saved from it.
@@ -254,7 +255,7 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	freed := standInFinder{reads: !damaged && !inPart && (!r.Archived || h.Object == ObjectFound)}
 	for spans.Next() && ctx.Err() == nil {
 		if (damaged || inPart) && !spans.Span().Trimmed {
-			if _, err := spans.Events(); err != nil && inPart && !isObjectDamage(err) {
+			if _, err := spans.Events(); err != nil && inPart && !archiver.IsDamage(err) {
 				return err
 			} else if err != nil {
 				lost.Spans = append(lost.Spans, spans.Span())

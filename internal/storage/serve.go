@@ -88,7 +88,7 @@ func (n *Node) servePeer(ctx context.Context, t wire.Type, request []byte) ([]by
 		r := varint.Reader{Rest: request}
 		s, err := n.set(wire.SetID(r.Next()))
 		if info, ok := run.ParseName(string(r.Rest)); err == nil && ok {
-			return nil, s.archiver.findForPeer(ctx, info)
+			return nil, s.archiver.FindForPeer(ctx, info)
 		}
 		return nil, cmp.Or(err, fmt.Errorf("%q names no run", r.Rest))
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
@@ -64,7 +65,7 @@ type set struct {
 
 	problems problems
 	erasure  erasure
-	archiver archiver
+	archiver *archiver.Archiver
 	repairer repairer
 	resent   resentRuns
 	watcher  peerWatcher
@@ -87,7 +88,6 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	logger := n.cfg.Logger.With("set", id)
 	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(), tails: make(chan *tailsQuestion),
 		copies: semaphore.NewWeighted(wholeLog), problems: problems{logger: logger}}
-	s.archiver.init(s)
 	s.resent.init(s)
 	s.follower.open(s.fs)
 	s.ahead.open(s.fs)
@@ -99,6 +99,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	if s.catalog, err = catalog.Open(s.fs, logger); err != nil {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
+	s.archiver = newArchiver(s)
 	var began clock.Instant
 	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.fs, SegmentBytes: n.cfg.SegmentBytes, Written: s.bundlesWritten,
 		Writing: func() { began = n.cfg.Clock.Now() },
@@ -111,9 +112,11 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	}
 	s.setFloor(disk.ReadNumber(s.fs, floorFile))
 	s.ctx, s.stop = context.WithCancel(n.ctx)
-	for _, task := range []func(){s.indexAll, s.keepFollowed, s.keepSealedEnd, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub, s.resent.check, s.archiver.openObjects, s.archiver.scrubObjects} {
+	for _, task := range []func(){s.indexAll, s.keepFollowed, s.keepSealedEnd, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub, s.resent.check} {
 		s.tasks.Go(task)
 	}
+	s.tasks.Go(func() { s.archiver.OpenObjects(s.ctx) })
+	s.tasks.Go(func() { s.archiver.Scrub(s.ctx) })
 	return s, nil
 }
 
@@ -175,7 +178,7 @@ func (s *set) peers() (peers []*pb.Member) {
 
 func (s *set) report() *pb.SetReport {
 	copied, held := s.completeThrough()
-	complete := s.archiver.openedThrough(copied)
+	complete := s.archiver.OpenedThrough(copied)
 	s.mu.Lock()
 	r := &pb.SetReport{Set: uint32(s.id), Complete: complete, Copied: copied, Held: held, Erased: s.erasure.endedInLog(), ArchiveErased: s.erasure.archive.Load()}
 	r.OnlyInBundles = s.onlyInBundles()

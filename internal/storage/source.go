@@ -47,7 +47,7 @@ func (s *set) seek(ctx context.Context, r catalog.Run, shard wire.ShardID, seq w
 
 func (s *set) blocks(ctx context.Context, r catalog.Run, h *catalog.Handle, how access) io.ReaderAt {
 	if r.Archived {
-		return s.archiver.object(ctx, r.Info, how)
+		return s.archiver.Object(ctx, r.Info, how == scan)
 	}
 	return h.File
 }

@@ -45,7 +45,7 @@ func (r round) takeStandInsOf(peer *pb.Member) (done bool) {
 	done = err == nil && theirs.Runs.Reach(catalog.Origin) >= r.through
 	for _, offer := range theirs.Runs {
 		own := r.settled().Overlap(offer.After, offer.Through)
-		if offer.Level != topLevel || offer.Events > 0 && (offer.Archived || offer.Bytes > lastCopyBytes) || offer.Digest == 0 || len(own) == 0 || joined(own, topLevel) != offer.Extent ||
+		if offer.Level != topLevel || offer.Events > 0 && (offer.Archived || offer.Bytes > lastCopyBytes) || offer.Digest == 0 || len(own) == 0 || own.Joined(topLevel) != offer.Extent ||
 			len(own) == 1 && own[0].Level == topLevel && own[0].Events <= offer.Events {
 			continue
 		}

@@ -121,7 +121,7 @@ func (s *set) claimToErase(parts catalog.Runs) *claim {
 
 // widen makes a claim be for some runs, unless another job has any of them.
 func (s *set) widen(c *claim, parts catalog.Runs) bool {
-	extent := joined(parts, 0)
+	extent := parts.Joined(0)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if slices.ContainsFunc(s.claims, func(o *claim) bool { return o != c && o.After < extent.Through && extent.After < o.Through }) {

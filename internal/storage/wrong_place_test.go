@@ -100,10 +100,10 @@ func TestAnObjectStaysWhileItsSuccessorIsMissing(t *testing.T) {
 	old := n.runs()[0].Info
 	heir := old
 	heir.Events--
-	committed := append([]string{heir.Name()}, r.runs[1:]...)
-	archived, _ := splitArchived(committed)
-	must(t, n.archiver.collect(t.Context(), committed, archived))
-	if _, doomed := n.archiver.collector.needless[n.archiver.objectName(old)]; doomed || !slices.Contains(objects.Files(), n.archiver.objectName(old)) {
+	n.archived = append([]string{heir.Name()}, r.runs[1:]...)
+	n.poll()
+	_, _ = n.archiver.Round(t.Context(), true, nil) // it fails to fetch the successor's index
+	if doomed, _ := n.archiver.Needless(); len(doomed) > 0 || !slices.Contains(objects.Files(), n.archiver.ObjectName(old)) {
 		t.Error("the only object with these events is to be deleted")
 	}
 }
@@ -152,7 +152,7 @@ func TestProbesThatNobodyFindsDoNotPileUp(t *testing.T) {
 	blind := &lagging{Bucket: archive.Folder{FS: objects}}
 	n := setWith(t, newHistory(1, 40), blind, &lagging{Bucket: blind.Bucket})[0]
 	for range 3 {
-		if blind.known.Clear(); n.archiver.checkShared(t.Context()) == nil || len(objects.Files()) != 1 {
+		if blind.known.Clear(); n.archiver.Upload(t.Context(), n.runs()[0]) == nil || len(objects.Files()) != 1 {
 			t.Fatalf("the archive has %v", objects.Files())
 		}
 	}
@@ -190,8 +190,8 @@ func TestAProbeThatCannotBeReadIsReplaced(t *testing.T) {
 	t.Parallel()
 	bucket := &spoiling{Bucket: archive.Folder{FS: newMem(9)}}
 	n := setWith(t, newHistory(1, 40), bucket, bucket)[0]
-	if bucket.spoils.Store(true); n.archiver.checkShared(t.Context()) == nil || n.archiver.probe.Load() == nil {
-		t.Fatal("the probe was found, or was not kept")
+	if bucket.spoils.Store(true); n.archiver.Upload(t.Context(), n.runs()[0]) == nil {
+		t.Fatal("the probe was found")
 	}
 	bucket.spoils.Store(false)
 	must(t, n.tryArchive(new(record), true))
@@ -215,9 +215,9 @@ func TestAFullArchiveDoesNotHoldUpAnErasure(t *testing.T) {
 	full.Store(true)
 	n.beginErasure()
 	n.poll()
-	must(t, n.archiver.endInArchive(t.Context(), 1))
+	must(t, n.tryEndErasure())
 	must(t, objects.Remove(r.runs[0]+".run"))
-	if err := n.archiver.endInArchive(t.Context(), 1); err == nil || !strings.Contains(err.Error(), "space") {
+	if err := n.tryEndErasure(); err == nil || !strings.Contains(err.Error(), "space") {
 		t.Errorf("with no probe, and only some of the runs, an erasure gave %v", err)
 	}
 }
@@ -249,7 +249,7 @@ func TestAStrayMarkerAndAStrayRunDoNotMakeABucketTheArchive(t *testing.T) {
 				must(t, proper.Remove(name))
 			}
 		}
-		must(t, n.fs.Remove(markerFile))
+		must(t, n.fs.Remove("archive-marker"))
 		for _, before := range []func(string) error{astray(store, wrong, nth, isMarker), astray(store, wrong, 1, objectHasEvents), astray(store, wrong, 1, objectHasEvents)} {
 			n.shut()
 			n.open()
@@ -300,7 +300,7 @@ func TestABucketWithAStrayCopyOfEveryRunIsNotTheArchive(t *testing.T) {
 	t.Parallel()
 	for name, forget := range map[string]func(*node){
 		"after a restart":                    func(*node) {},
-		"to a leader that never knew it":     func(n *node) { _ = n.fs.Remove(markerFile) },
+		"to a leader that never knew it":     func(n *node) { _ = n.fs.Remove("archive-marker") },
 		"with a marker that nobody has seen": nil,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -316,7 +316,7 @@ func TestABucketWithAStrayCopyOfEveryRunIsNotTheArchive(t *testing.T) {
 				}
 			}
 			if forget == nil {
-				for _, half := range n.archiver.markerHalves(1 << 63) {
+				for _, half := range []string{"marker.9223372036854775808.1", "marker.9223372036854775808.2"} {
 					must(t, archive.Folder{FS: wrong}.Put(t.Context(), half, io.NewSectionReader(strings.NewReader("x"), 0, 1)))
 				}
 			}
@@ -330,7 +330,7 @@ func TestABucketWithAStrayCopyOfEveryRunIsNotTheArchive(t *testing.T) {
 			if err := n.tryArchive(r, true); err == nil || !slices.Equal(r.runs, committed) || store.uploads != len(committed) {
 				t.Fatalf("%d runs were in the right bucket, %d are uploaded and %d committed (%v)", len(committed), store.uploads, len(r.runs), err)
 			}
-			if n.archiver.endInArchive(t.Context(), 1) == nil {
+			if n.tryEndErasure() == nil {
 				t.Error("an erasure ended in the wrong bucket")
 			}
 			store.swap(proper)
@@ -347,7 +347,7 @@ func TestAnOperatorsMarkerMovesTheArchiveForGood(t *testing.T) {
 	n := setWith(t, h, store)[0]
 	must(t, n.tryArchive(r, true))
 	second := withoutMarkers(t, first)
-	must(t, disk.Replace(second, n.archiver.markerName(), func(io.Writer) error { return nil }))
+	must(t, disk.Replace(second, "marker", func(io.Writer) error { return nil }))
 	for _, bucket := range []*disk.Mem{second, first} {
 		store.swap(bucket)
 		n.shut()

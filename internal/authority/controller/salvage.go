@@ -17,6 +17,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -280,7 +281,7 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 		v.sources = without(v.absent, query.AllSources(m))
 		for _, src := range v.sources {
 			kept[src.Set] = m.KeptWindows(src.Set)
-			verdicts, v.readable.archived[src.Set] = append(verdicts, m.Verdicts(src.Set, 0)), storage.CountingRuns(ArchivedRuns(m, src.Set))
+			verdicts, v.readable.archived[src.Set] = append(verdicts, m.Verdicts(src.Set, 0)), archiver.Counting(ArchivedRuns(m, src.Set))
 		}
 		return nil
 	}); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -102,7 +103,7 @@ func (c *Controller) archive(ctx context.Context, s *RaftView, n *Node, set wire
 	var signs []string
 	if lead {
 		_, err := c.server.ViewAs(s, func(m *state.Machine) error {
-			signs = storage.SignsForFirstRun(set, m.Archived())
+			signs = archiver.SignsForFirstRun(set, m.Archived())
 			return nil
 		})
 		lead = err == nil

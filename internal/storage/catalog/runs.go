@@ -100,3 +100,9 @@ func (rs Runs) Groups(n int) iter.Seq[Runs] {
 		}
 	}
 }
+
+// Joined returns the extent of the run of some level that the runs make together.
+func (rs Runs) Joined(level uint8) run.Extent {
+	first, last := rs[0], rs[len(rs)-1]
+	return run.Extent{After: first.After, Through: last.Through, Level: level, AfterDigest: first.AfterDigest, Digest: last.Digest}
+}

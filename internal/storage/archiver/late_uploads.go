@@ -1,4 +1,4 @@
-package storage
+package archiver
 
 import (
 	"context"
@@ -32,15 +32,15 @@ type guardedUpload struct {
 	askedAt atomic.Pointer[clock.Instant]
 }
 
-func (ar *archiver) guardUpload(ctx context.Context, r catalog.Run, file io.ReaderAt) io.ReaderAt {
+func (ar *Archiver) guardUpload(ctx context.Context, r catalog.Run, file io.ReaderAt) io.ReaderAt {
 	agrees := func(ctx context.Context, peer *pb.Member) error {
-		_, list, err := ar.set.ask(ctx, peer, new(pb.ListRuns))
-		if err == nil && !ar.set.erasure.mayShare(list.GetErasedDisks(), r) {
+		erased, err := ar.set.AskErased(ctx, peer)
+		if err == nil && !ar.set.MayShare(erased, r) {
 			err = fmt.Errorf("node %d: the run may hold events that have been erased", peer.GetId())
 		}
 		return err
 	}
-	return &guardedUpload{file: file, clock: ar.set.cfg.Clock,
+	return &guardedUpload{file: file, clock: ar.cfg.Clock,
 		ask: func() error { return ar.askMajority(ctx, "too few other nodes agree to the upload", agrees) }}
 }
 
@@ -60,12 +60,12 @@ func (g *guardedUpload) ReadAt(p []byte, offset int64) (int, error) {
 // checkBegunHere fails unless an upload that has yet to send any event has begun in the set's own bucket. No other takes its parts,
 // so none is left with events that an erasure cannot reach. It sees only the upload's note, which was another request.
 // So it returns an object that no other bucket has, beside which the upload itself must be.
-func (ar *archiver) checkBegunHere(ctx context.Context, note string) (marker string, _ error) {
+func (ar *Archiver) checkBegunHere(ctx context.Context, note string) (marker string, _ error) {
 	names, err := ar.listWith(ctx, note)
 	if err != nil {
 		return "", err
 	}
-	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
+	archived := Counting(ar.state().GetArchived())
 	if len(archived) > 0 && !ar.listsMarker(names) && !ar.listsAny(names, signsAmong(archived)) {
 		return "", errOtherArchive
 	}
@@ -74,14 +74,14 @@ func (ar *archiver) checkBegunHere(ctx context.Context, note string) (marker str
 }
 
 // deleteLateVersions deletes what a versioned bucket keeps of the late objects that the collector has deleted.
-func (ar *archiver) deleteLateVersions(ctx context.Context) error {
+func (ar *Archiver) deleteLateVersions(ctx context.Context) error {
 	c := &ar.collector
 	deleted := maps.Clone(c.late)
 	maps.DeleteFunc(deleted, func(name string, _ bool) bool { _, there := c.needless[name]; return there })
 	if len(deleted) == 0 {
 		return nil
 	}
-	err := ar.set.deleteOldVersions(ctx, ar.set.layout.Load().state.GetErasure().GetDone(), func(name string) bool { return deleted[name] })
+	err := ar.deleteOldVersions(ctx, ar.state().GetErasure().GetDone(), func(name string) bool { return deleted[name] })
 	if err == nil {
 		maps.DeleteFunc(c.late, func(name string, _ bool) bool { return deleted[name] })
 	}

@@ -1,4 +1,4 @@
-package storage
+package archiver
 
 import (
 	"context"
@@ -54,15 +54,15 @@ func (k *knownMarker) save(folder disk.FS) {
 }
 
 // markerName is the name of an operator's marker, and begins those of the set's own.
-func (ar *archiver) markerName() string { return ar.objectPrefix() + "marker" }
+func (ar *Archiver) markerName() string { return ar.objectPrefix() + "marker" }
 
-func (ar *archiver) markerHalves(number uint64) []string {
+func (ar *Archiver) markerHalves(number uint64) []string {
 	stem := fmt.Sprintf("%s.%d", ar.markerName(), number)
 	return []string{stem + firstHalf, stem + secondHalf}
 }
 
 // wholeMarkers returns the numbers of the set's own markers of which a listing has both halves.
-func (ar *archiver) wholeMarkers(names []string) (numbers []uint64) {
+func (ar *Archiver) wholeMarkers(names []string) (numbers []uint64) {
 	prefix := ar.markerName() + "."
 	for _, name := range names {
 		if rest, isMarker := strings.CutPrefix(name, prefix); isMarker && strings.HasSuffix(rest, firstHalf) {
@@ -76,7 +76,7 @@ func (ar *archiver) wholeMarkers(names []string) (numbers []uint64) {
 }
 
 // listsMarker reports whether a listing has a marker that this node accepts. The node then knows that one.
-func (ar *archiver) listsMarker(names []string) bool {
+func (ar *Archiver) listsMarker(names []string) bool {
 	known, whole, byOperator := ar.marker.number.Load(), ar.wholeMarkers(names), slices.Contains(names, ar.markerName())
 	seen := known
 	switch {
@@ -91,17 +91,17 @@ func (ar *archiver) listsMarker(names []string) bool {
 	if !ar.marker.number.CompareAndSwap(known, seen) {
 		return ar.listsMarker(names)
 	}
-	ar.marker.save(ar.set.fs)
+	ar.marker.save(ar.cfg.FS)
 	return true
 }
 
 // knowsMarker reports whether the archive is a bucket, and this node has seen its marker.
-func (ar *archiver) knowsMarker() bool {
-	return ar.marker.number.Load() != 0 && !ar.set.node.archive.IsFolder()
+func (ar *Archiver) knowsMarker() bool {
+	return ar.marker.number.Load() != 0 && !ar.cfg.Store.IsFolder()
 }
 
 // knownMarkerName returns an object of the marker that this node knows, or "".
-func (ar *archiver) knownMarkerName() string {
+func (ar *Archiver) knownMarkerName() string {
 	switch known := ar.marker.number.Load(); known {
 	case 0:
 		return ""
@@ -113,7 +113,7 @@ func (ar *archiver) knownMarkerName() string {
 }
 
 // checkMarkerIn fails if a listing is of another bucket than the one that this node knows.
-func (ar *archiver) checkMarkerIn(names []string) error {
+func (ar *Archiver) checkMarkerIn(names []string) error {
 	if !ar.listsMarker(names) && ar.knowsMarker() {
 		return ar.errNoMarker()
 	}
@@ -121,8 +121,8 @@ func (ar *archiver) checkMarkerIn(names []string) error {
 }
 
 // checkMarker is checkMarkerIn for the archive as it is now. It spares the listing if it can read the known marker.
-func (ar *archiver) checkMarker(ctx context.Context) error {
-	store, known := ar.set.node.archive, ar.marker.number.Load()
+func (ar *Archiver) checkMarker(ctx context.Context) error {
+	store, known := ar.cfg.Store, ar.marker.number.Load()
 	unread := func(name string) bool { return ar.readFirstByte(ctx, name) != nil }
 	if store.IsFolder() || known > operatorsMarker && known == ar.marker.saved.Load() && !slices.ContainsFunc(ar.markerHalves(known), unread) {
 		return nil
@@ -134,13 +134,13 @@ func (ar *archiver) checkMarker(ctx context.Context) error {
 	return ar.checkMarkerIn(names)
 }
 
-func (ar *archiver) errNoMarker() error {
+func (ar *Archiver) errNoMarker() error {
 	return fmt.Errorf("the archive lacks the set's marker: check that it is the right one. If it is, create an object named %q under the cluster's id in it", ar.markerName())
 }
 
 // mark leaves a marker in a bucket that has just been found to hold a run, and to have no marker. It then has a majority see it.
-func (ar *archiver) mark(ctx context.Context, held run.Info) error {
-	if ar.knowsMarker() || ar.set.node.archive.IsFolder() {
+func (ar *Archiver) mark(ctx context.Context, held run.Info) error {
+	if ar.knowsMarker() || ar.cfg.Store.IsFolder() {
 		return nil
 	}
 	ar.firstHeld.CompareAndSwap(nil, &held)
@@ -152,12 +152,12 @@ func (ar *archiver) mark(ctx context.Context, held run.Info) error {
 
 // markBefore sees to it that a bucket has a marker, which a majority has seen, before it is sent a run with events.
 // So the set never leaves behind a bucket that has some, unless an operator says so.
-func (ar *archiver) markBefore(ctx context.Context, next run.Info) error {
-	if next.Events == 0 || ar.knowsMarker() || ar.set.node.archive.IsFolder() {
+func (ar *Archiver) markBefore(ctx context.Context, next run.Info) error {
+	if next.Events == 0 || ar.knowsMarker() || ar.cfg.Store.IsFolder() {
 		return nil
 	}
 	check := func(written ...string) error {
-		archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
+		archived := Counting(ar.state().GetArchived())
 		names, err := ar.listWith(ctx, written...)
 		if err != nil {
 			return err
@@ -179,15 +179,15 @@ func (ar *archiver) markBefore(ctx context.Context, next run.Info) error {
 		return errors.New("the two halves of a new marker went to different buckets")
 	}
 	if first := ar.firstHeld.Load(); first != nil && isProbe(*first) {
-		_ = ar.set.deleteObject(ctx, ar.objectName(*first)) // or else the collector does
+		_ = ar.deleteObject(ctx, ar.ObjectName(*first)) // or else the collector does
 	}
 	return ar.checkShared(ctx)
 }
 
 // keepToFirstPlace fails unless a listing has the first object that this process has read back. If there is none yet, it makes a probe for that.
-func (ar *archiver) keepToFirstPlace(ctx context.Context, names []string) error {
+func (ar *Archiver) keepToFirstPlace(ctx context.Context, names []string) error {
 	if first := ar.firstHeld.Load(); first != nil {
-		if !slices.Contains(names, ar.objectName(*first)) {
+		if !slices.Contains(names, ar.ObjectName(*first)) {
 			return ar.errNoMarker()
 		}
 		return nil
@@ -195,9 +195,9 @@ func (ar *archiver) keepToFirstPlace(ctx context.Context, names []string) error 
 	probe, data, err := newProbe(ctx)
 	if err != nil {
 		return err
-	} else if err := ar.set.node.archive.PutOnce(ctx, ar.objectName(probe), data); err != nil {
+	} else if err := ar.cfg.Store.PutOnce(ctx, ar.ObjectName(probe), data); err != nil {
 		return err
-	} else if _, err := ar.listWith(ctx, ar.objectName(probe)); err != nil {
+	} else if _, err := ar.listWith(ctx, ar.ObjectName(probe)); err != nil {
 		return err
 	}
 	ar.firstHeld.CompareAndSwap(nil, &probe)
@@ -205,16 +205,16 @@ func (ar *archiver) keepToFirstPlace(ctx context.Context, names []string) error 
 }
 
 // needsProbe reports whether a probe is all by which this process knows its bucket.
-func (ar *archiver) needsProbe(probe run.Info) bool {
+func (ar *Archiver) needsProbe(probe run.Info) bool {
 	first := ar.firstHeld.Load()
 	return first != nil && *first == probe && !ar.knowsMarker()
 }
 
 // writeMarker writes a new marker. check must fail unless it finds a half in the right bucket.
-func (ar *archiver) writeMarker(ctx context.Context, check func(half string) error) error {
+func (ar *Archiver) writeMarker(ctx context.Context, check func(half string) error) error {
 	text := strings.NewReader("Driftproof keeps old runs here. Do not delete this object.\n")
 	for _, name := range ar.markerHalves(rand.Uint64() | 1<<63) { //nolint:gosec // it need only be new
-		if err := ar.set.node.archive.PutOnce(ctx, name, io.NewSectionReader(text, 0, text.Size())); err != nil {
+		if err := ar.cfg.Store.PutOnce(ctx, name, io.NewSectionReader(text, 0, text.Size())); err != nil {
 			return err
 		} else if err := check(name); err != nil {
 			return err
@@ -224,12 +224,12 @@ func (ar *archiver) writeMarker(ctx context.Context, check func(half string) err
 }
 
 // checkFirstPlace keeps a set that has committed no run to the bucket in which this process has read its first one back.
-func (ar *archiver) checkFirstPlace(ctx context.Context) error {
+func (ar *Archiver) checkFirstPlace(ctx context.Context) error {
 	first := ar.firstHeld.Load()
-	if first == nil || !errors.Is(ar.find(ctx, *first), fs.ErrNotExist) {
+	if first == nil || !errors.Is(ar.Find(ctx, *first), fs.ErrNotExist) {
 		return nil
 	}
-	names, err := ar.set.node.archive.List(ctx)
+	names, err := ar.cfg.Store.List(ctx)
 	if err == nil && !ar.listsMarker(names) {
 		err = ar.errNoMarker()
 	}

@@ -1,4 +1,4 @@
-package storage
+package archiver
 
 import (
 	"bytes"
@@ -11,12 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/net/rpc"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/varint"
 )
 
 // probeGrace is how long the collector spares a probe. It is well above the time for which a share's clients cache a listing.
@@ -31,27 +29,27 @@ var errNoProbe = errors.New("cannot write to the archive")
 //
 // The mount point of a share that is not mounted takes uploads too, and reads them back whole. A run has the same name and
 // bytes on every node, so a peer that finds it may have found a copy of its own. Only this node can have written a probe.
-func (ar *archiver) checkShared(ctx context.Context) error {
-	if len(ar.set.peers()) == 0 {
+func (ar *Archiver) checkShared(ctx context.Context) error {
+	if len(ar.set.Peers()) == 0 {
 		return nil
 	}
 	probe, data, err := newProbe(ctx)
 	if err != nil {
 		return err
 	}
-	store, late := ar.set.node.archive, ar.probe.Load()
+	store, late := ar.cfg.Store, ar.probe.Load()
 	if late != nil {
-		if err := ar.find(ctx, *late); err == nil {
+		if err := ar.Find(ctx, *late); err == nil {
 			return ar.askMajorityToFind(ctx, *late)
 		} else if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		// Whatever the failure, it may be of this object alone, and may last.
 		ar.probe.CompareAndSwap(late, nil)
-		_ = ar.set.deleteObject(ctx, ar.objectName(*late)) // a store that only fails to show it would gain one in each round
+		_ = ar.deleteObject(ctx, ar.ObjectName(*late)) // a store that only fails to show it would gain one in each round
 	}
-	name, put, makesFolder := ar.objectName(probe), store.PutClaimed, false
-	if len(ar.set.layout.Load().state.GetArchived()) == 0 && store.CheckPresent() != nil {
+	name, put, makesFolder := ar.ObjectName(probe), store.PutClaimed, false
+	if len(ar.state().GetArchived()) == 0 && store.CheckPresent() != nil {
 		put, makesFolder = store.Put, true
 	}
 	if err := put(ctx, name, data); err != nil {
@@ -60,7 +58,7 @@ func (ar *archiver) checkShared(ctx context.Context) error {
 	if err = ar.askMajorityToFind(ctx, probe); err != nil && store.IsRemote() && ar.probe.CompareAndSwap(nil, &probe) {
 		return err
 	}
-	_ = ar.set.deleteObject(ctx, name) // or else the collector does
+	_ = ar.deleteObject(ctx, name) // or else the collector does
 	if err != nil && makesFolder {
 		store.Unclaim()
 	}
@@ -78,16 +76,16 @@ func newProbe(ctx context.Context) (run.Info, *io.SectionReader, error) {
 func isProbe(info run.Info) bool { return info.Through == catalog.Origin }
 
 // askMajorityToFind fails unless enough peers to make a majority with this node find a run's object.
-func (ar *archiver) askMajorityToFind(ctx context.Context, info run.Info) error {
+func (ar *Archiver) askMajorityToFind(ctx context.Context, info run.Info) error {
 	return ar.askMajority(ctx, "too few other nodes find what this one puts in the archive, so check that all have the same archive, and have it mounted",
-		func(ctx context.Context, peer *pb.Member) error { return ar.askToFind(ctx, peer, info) })
+		func(ctx context.Context, peer *pb.Member) error { return ar.set.AskToFind(ctx, peer, info) })
 }
 
 // askMajority fails, in the words of tooFew, unless ask succeeds with enough peers to make a majority with this node.
-func (ar *archiver) askMajority(ctx context.Context, tooFew string, ask func(context.Context, *pb.Member) error) error {
+func (ar *Archiver) askMajority(ctx context.Context, tooFew string, ask func(context.Context, *pb.Member) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peers := ar.set.peers()
+	peers := ar.set.Peers()
 	answers := make(chan error, len(peers))
 	for _, peer := range peers {
 		go func() { answers <- ask(ctx, peer) }()
@@ -105,23 +103,15 @@ func (ar *archiver) askMajority(ctx context.Context, tooFew string, ask func(con
 	return nil
 }
 
-func (ar *archiver) askToFind(ctx context.Context, peer *pb.Member, info run.Info) error {
-	err := ar.set.node.peers.Do(ctx, peer, rpc.Call{Type: typeFind, Request: append(varint.Append(nil, uint64(ar.set.id)), info.Name()...)})
-	if err != nil {
-		return fmt.Errorf("node %d: %v", peer.GetId(), err) //nolint:errorlint // a peer's refusal is a problem here
-	}
-	return nil
-}
-
-// find checks that this node can open a run's object.
-func (ar *archiver) find(ctx context.Context, info run.Info) error {
-	_, err := run.Open(info, ar.object(ctx, info, oneStream))
+// Find checks that this node can open a run's object.
+func (ar *Archiver) Find(ctx context.Context, info run.Info) error {
+	_, err := run.Open(info, ar.Object(ctx, info, oneStream))
 	return err
 }
 
-// findForPeer is find, but only in the archive that this node knows for the set's own.
-func (ar *archiver) findForPeer(ctx context.Context, info run.Info) error {
-	if err := ar.find(ctx, info); err != nil {
+// FindForPeer is find, but only in the archive that this node knows for the set's own.
+func (ar *Archiver) FindForPeer(ctx context.Context, info run.Info) error {
+	if err := ar.Find(ctx, info); err != nil {
 		return err
 	}
 	return ar.checkMarker(ctx)
@@ -134,17 +124,17 @@ func unsound(cause error) error {
 	return fmt.Errorf("%w: %v", errUnsound, cause) //nolint:errorlint // the local run of that name is not to blame
 }
 
-// verifyObject reads all of a run's object afresh, and checks every checksum. It begins with the block that failed last
+// Verify reads all of a run's object afresh, and checks every checksum. It begins with the block that failed last
 // time, so that a damaged object is not read through at every try.
-func (ar *archiver) verifyObject(ctx context.Context, info run.Info) error {
-	pieces := ar.object(ctx, info, oneStream)
+func (ar *Archiver) Verify(ctx context.Context, info run.Info) error {
+	pieces := ar.Object(ctx, info, oneStream)
 	stored, err := run.Open(info, pieces)
 	if offset, failed := ar.failedBlocks.Get(info); failed && err == nil {
 		err = stored.VerifyBlock(pieces, offset)
 	}
 	if err == nil {
-		ar.set.node.archive.Forget()
-		object := ar.object(ctx, info, scan)
+		ar.cfg.Store.Forget()
+		object := ar.Object(ctx, info, scan)
 		if stored, err = run.Open(info, object); err == nil {
 			err = stored.Verify(ctx, object)
 		}
@@ -161,11 +151,11 @@ func (ar *archiver) verifyObject(ctx context.Context, info run.Info) error {
 	return unsound(err)
 }
 
-// checkHolds fails unless a run's object can be trusted with the only copy of its events: a majority of the set has this
+// CheckHolds fails unless a run's object can be trusted with the only copy of its events: a majority of the set has this
 // node's archive and finds it there, this node has just read all of it, and it is the set's own archive.
 // The cheap checks come first.
-func (ar *archiver) checkHolds(ctx context.Context, info run.Info) error {
-	if err := ar.find(ctx, info); err != nil {
+func (ar *Archiver) CheckHolds(ctx context.Context, info run.Info) error {
+	if err := ar.Find(ctx, info); err != nil {
 		return unsound(err)
 	}
 	if err := ar.askMajorityToFind(ctx, info); err != nil {
@@ -174,7 +164,7 @@ func (ar *archiver) checkHolds(ctx context.Context, info run.Info) error {
 	if err := ar.checkShared(ctx); err != nil {
 		return err
 	}
-	if err := ar.verifyObject(ctx, info); err != nil {
+	if err := ar.Verify(ctx, info); err != nil {
 		return err
 	}
 	return ar.checkListed(ctx, info)

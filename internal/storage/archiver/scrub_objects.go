@@ -1,60 +1,63 @@
-package storage
+package archiver
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
+// A folder is read at so many bytes for each pause.
+const scrubBytes, scrubPause = 1 << 20, time.Second / 16
+
 // A bucket keeps checksums of its own, and may charge for each byte, so it is read this many times more slowly than a folder.
 const bucketSlowness = 16
 
-// scrubObjects has the node that leads read the set's objects through, over and over, so that damage is found while a backup
+// Scrub has the node that leads read the set's objects through, over and over, so that damage is found while a backup
 // may still have the events. It goes on beside the scrub, which a large archive would otherwise keep from the node's own runs.
-func (ar *archiver) scrubObjects() {
-	s := ar.set
-	if s.node.archive == nil {
+func (ar *Archiver) Scrub(ctx context.Context) {
+	if !ar.HasArchive() {
 		return
 	}
 	pause := scrubPause
-	if !s.node.archive.IsFolder() {
+	if !ar.cfg.Store.IsFolder() {
 		pause *= bucketSlowness
 	}
 	read := 0
 	pace := func(n int) {
 		for read += n; read >= scrubBytes; read -= scrubBytes {
-			_ = clock.Sleep(s.ctx, s.cfg.Clock, pause)
+			_ = clock.Sleep(ctx, ar.cfg.Clock, pause)
 		}
 	}
-	clock.Every(s.ctx, s.cfg.Clock, s.cfg.ScrubPause, func() {
+	clock.Every(ctx, ar.cfg.Clock, ar.cfg.ScrubPause, func() {
 		if ar.leads.Load() {
-			s.node.archive.Forget() // the cache may have what a small archive held at the last pass
+			ar.cfg.Store.Forget() // the cache may have what a small archive held at the last pass
 		}
-		runs := s.runs()
+		runs := ar.set.Runs()
 		start := rand.IntN(len(runs) + 1)
 		for _, r := range slices.Concat(runs[start:], runs[:start]) {
-			if r.Archived && ar.leads.Load() && s.ctx.Err() == nil {
-				ar.scrubObject(r, pace)
+			if r.Archived && ar.leads.Load() && ctx.Err() == nil {
+				ar.scrubObject(ctx, r, pace)
 			}
 		}
 	})
 }
 
-func (ar *archiver) scrubObject(r catalog.Run, pace func(int)) {
-	s := ar.set
-	h, err := s.catalog.Hold(r)
+func (ar *Archiver) scrubObject(ctx context.Context, r catalog.Run, pace func(int)) {
+	h, err := ar.cfg.Catalog.Hold(r)
 	if err != nil {
 		return // it has been replaced, or the scrub repairs it
 	}
 	defer h.Release()
-	err = h.Verify(s.ctx, pacedReader{ar.object(s.ctx, r.Info, scan), pace})
-	if failed, ok := errors.AsType[*run.Error](err); ok && failed.InBlock && s.ctx.Err() == nil {
-		s.repairer.suspect(failed)
+	err = h.Verify(ctx, pacedReader{ar.Object(ctx, r.Info, scan), pace})
+	if failed, ok := errors.AsType[*run.Error](err); ok && failed.InBlock && ctx.Err() == nil {
+		ar.set.Suspect(failed)
 	}
 }
 

@@ -1,4 +1,4 @@
-package storage
+package archiver
 
 import (
 	"context"
@@ -23,20 +23,20 @@ import (
 //
 // An upload that has gone astray leaves a copy in the wrong bucket, and its name is committed once it has reached the right one too.
 // So one committed run does not prove a bucket with no marker. It must have all that this run does not replace.
-func (ar *archiver) checkListed(ctx context.Context, info run.Info, also ...string) error {
-	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
+func (ar *Archiver) checkListed(ctx context.Context, info run.Info, also ...string) error {
+	archived := Counting(ar.state().GetArchived())
 	names, err := ar.listWith(ctx, also...)
 	if err != nil {
 		return err
-	} else if name := ar.objectName(info); !slices.Contains(names, name) {
+	} else if name := ar.ObjectName(info); !slices.Contains(names, name) {
 		return errNotListed(name)
 	}
 	return ar.checkOwn(names, archived, info)
 }
 
 // checkOwn fails unless a listing is of the set's archive, into which a run is to go or has gone. archived is from before the listing.
-func (ar *archiver) checkOwn(names []string, archived catalog.Runs, info run.Info) error {
-	if ar.set.node.archive.IsFolder() {
+func (ar *Archiver) checkOwn(names []string, archived catalog.Runs, info run.Info) error {
+	if ar.cfg.Store.IsFolder() {
 		return nil // the listing was of the cluster's own folder
 	} else if ar.listsMarker(names) {
 		return nil
@@ -54,8 +54,8 @@ const longestListingLag, firstRelistPause, lastRelistPause = 2 * time.Minute, 20
 
 // listWith returns a listing that has some objects which were just written. It waits for them, unless one does not exist:
 // their names are random, so the next round could only begin again with others.
-func (ar *archiver) listWith(ctx context.Context, written ...string) ([]string, error) {
-	store, waited := ar.set.node.archive, time.Duration(0)
+func (ar *Archiver) listWith(ctx context.Context, written ...string) ([]string, error) {
+	store, waited := ar.cfg.Store, time.Duration(0)
 	for pause := firstRelistPause; ; waited, pause = waited+pause, min(2*pause, lastRelistPause) {
 		names, err := store.List(ctx)
 		i := slices.IndexFunc(written, func(name string) bool { return !slices.Contains(names, name) })
@@ -63,14 +63,14 @@ func (ar *archiver) listWith(ctx context.Context, written ...string) ([]string, 
 			return names, err
 		} else if waited >= longestListingLag || errors.Is(ar.readFirstByte(ctx, written[i]), fs.ErrNotExist) {
 			return nil, errNotListed(written[i])
-		} else if err := clock.Sleep(ctx, ar.set.cfg.Clock, pause); err != nil {
+		} else if err := clock.Sleep(ctx, ar.cfg.Clock, pause); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (ar *archiver) readFirstByte(ctx context.Context, name string) error {
-	_, err := ar.set.node.archive.Reader(ctx, name, 1, false).ReadAt(make([]byte, 1), 0)
+func (ar *Archiver) readFirstByte(ctx context.Context, name string) error {
+	_, err := ar.cfg.Store.Reader(ctx, name, 1, false).ReadAt(make([]byte, 1), 0)
 	return err
 }
 
@@ -79,19 +79,19 @@ func errNotListed(name string) error {
 }
 
 // claimArchive has a node with no peers, which can ask nobody whether they see its uploads, make sure of the archive before the first.
-func (ar *archiver) claimArchive(archived catalog.Runs) error {
-	if len(archived) > 0 || len(ar.set.peers()) > 0 {
+func (ar *Archiver) claimArchive(archived catalog.Runs) error {
+	if len(archived) > 0 || len(ar.set.Peers()) > 0 {
 		return nil
 	}
-	return ar.set.node.archive.Claim()
+	return ar.cfg.Store.Claim()
 }
 
 // checkDestination fails if a run might be uploaded to another place than the set's archive. One that is committed
 // already, supersedes one that is, or has no events, may be about to replace the only object, which was lost.
-func (ar *archiver) checkDestination(ctx context.Context, r catalog.Run) error {
-	archived, _ := splitArchived(ar.set.layout.Load().state.GetArchived())
-	if len(ar.set.peers()) == 0 || len(archived) > 0 {
-		if err := ar.set.node.archive.CheckPresent(); err != nil {
+func (ar *Archiver) checkDestination(ctx context.Context, r catalog.Run) error {
+	archived := Counting(ar.state().GetArchived())
+	if len(ar.set.Peers()) == 0 || len(archived) > 0 {
+		if err := ar.cfg.Store.CheckPresent(); err != nil {
 			return err
 		}
 	}
@@ -110,10 +110,10 @@ func (ar *archiver) checkDestination(ctx context.Context, r catalog.Run) error {
 }
 
 // checkSameArchive fails unless the archive is shared, has any marker that this node knows, and holds one of the cluster's committed runs, if there are any.
-func (ar *archiver) checkSameArchive(ctx context.Context, archived catalog.Runs) error {
+func (ar *Archiver) checkSameArchive(ctx context.Context, archived catalog.Runs) error {
 	signs := signsAmong(archived)
-	if len(signs) > 0 && ar.find(ctx, signs[len(signs)-1].Info) != nil || len(signs) == 0 && len(ar.otherSets) > 0 {
-		if names, err := ar.set.node.archive.List(ctx); err != nil {
+	if len(signs) > 0 && ar.Find(ctx, signs[len(signs)-1].Info) != nil || len(signs) == 0 && len(ar.otherSets) > 0 {
+		if names, err := ar.cfg.Store.List(ctx); err != nil {
 			return err
 		} else if !ar.listsAny(names, signs) && !ar.listsOtherSet(names) {
 			return errOtherArchive
@@ -125,15 +125,15 @@ func (ar *archiver) checkSameArchive(ctx context.Context, archived catalog.Runs)
 	return ar.checkShared(ctx)
 }
 
-func (ar *archiver) listsOtherSet(names []string) bool {
+func (ar *Archiver) listsOtherSet(names []string) bool {
 	return slices.ContainsFunc(ar.otherSets, func(name string) bool { return slices.Contains(names, name) })
 }
 
 var errOtherArchive = errors.New("the archive holds none of the runs that were moved there: check that it is the right one, and is mounted")
 
 // listOwnArchive lists the archive, and fails unless it is shared and is the set's own, though it may have lost every run.
-func (ar *archiver) listOwnArchive(ctx context.Context, archived catalog.Runs) ([]string, error) {
-	store := ar.set.node.archive
+func (ar *Archiver) listOwnArchive(ctx context.Context, archived catalog.Runs) ([]string, error) {
+	store := ar.cfg.Store
 	names, err := store.List(ctx)
 	switch {
 	case err != nil:
@@ -183,28 +183,28 @@ func SignsForFirstRun(set wire.SetID, committed []*pb.ArchivedRun) []string {
 
 // checkArchiveToErase is checkSameArchive for an erasure, which must also end in an archive that is too full for a probe.
 // There this node must list every committed run, and a majority must find the latest.
-func (ar *archiver) checkArchiveToErase(ctx context.Context, archived catalog.Runs) error {
+func (ar *Archiver) checkArchiveToErase(ctx context.Context, archived catalog.Runs) error {
 	err := ar.checkSameArchive(ctx, archived)
 	if signs := signsAmong(archived); errors.Is(err, errNoProbe) && len(signs) > 0 {
-		if names, failed := ar.set.node.archive.List(ctx); failed == nil && ar.listsAll(names, signs) {
+		if names, failed := ar.cfg.Store.List(ctx); failed == nil && ar.listsAll(names, signs) {
 			return ar.askMajorityToFind(ctx, signs[len(signs)-1].Info)
 		}
 	}
 	return err
 }
 
-func (ar *archiver) listsAll(names []string, runs catalog.Runs) bool {
+func (ar *Archiver) listsAll(names []string, runs catalog.Runs) bool {
 	sorted := slices.Sorted(slices.Values(names))
 	return !slices.ContainsFunc(runs, func(r catalog.Run) bool {
-		_, listed := slices.BinarySearch(sorted, ar.objectName(r.Info))
+		_, listed := slices.BinarySearch(sorted, ar.ObjectName(r.Info))
 		return !listed
 	})
 }
 
-func (ar *archiver) listsAny(names []string, runs catalog.Runs) bool {
+func (ar *Archiver) listsAny(names []string, runs catalog.Runs) bool {
 	return slices.ContainsFunc(names, func(name string) bool {
-		info, _ := ar.parseObject(name)
+		info, _ := ar.ParseObject(name)
 		r, ok := runs.Next(info.After)
-		return ok && name == ar.objectName(r.Info)
+		return ok && name == ar.ObjectName(r.Info)
 	})
 }

@@ -1,6 +1,7 @@
-package storage
+package archiver
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -56,39 +58,38 @@ func (o *openedObjects) keepOnly(runs catalog.Runs) {
 	maps.DeleteFunc(o.infos, func(info run.Info, _ bool) bool { r, _ := runs.Next(info.After); return r.Info != info })
 }
 
-// openedThrough lowers an index to where the first object that this node has not opened begins.
-func (ar *archiver) openedThrough(complete uint64) uint64 {
-	if unopened := ar.opened.missingFrom(ar.set.runs()); len(unopened) > 0 {
+// OpenedThrough lowers an index to where the first object that this node has not opened begins.
+func (ar *Archiver) OpenedThrough(complete uint64) uint64 {
+	if unopened := ar.opened.missingFrom(ar.set.Runs()); len(unopened) > 0 {
 		return min(complete, unopened[0].After)
 	}
 	return complete
 }
 
-// openObjects opens the objects of new indexes, for as long as the set is open. While any has failed, retryUnread does the trying.
-func (ar *archiver) openObjects() {
-	s := ar.set
-	clock.Every(s.ctx, s.cfg.Clock, openEvery, func() {
-		if s.node.archive == nil || s.allowIfCurrent() != nil {
+// OpenObjects opens the objects of new indexes, for as long as the set is open. While any has failed, RetryUnread does the trying.
+func (ar *Archiver) OpenObjects(ctx context.Context) {
+	clock.Every(ctx, ar.cfg.Clock, openEvery, func() {
+		if !ar.HasArchive() || ar.set.Allow(func(*pb.SetState) bool { return true }) != nil {
 			return
 		}
-		ar.opened.keepOnly(s.catalog.Runs())
-		unopened := ar.opened.missingFrom(s.runs())
+		ar.opened.keepOnly(ar.cfg.Catalog.Runs())
+		unopened := ar.opened.missingFrom(ar.set.Runs())
 		if slices.ContainsFunc(unopened, func(r catalog.Run) bool { return ar.unread.failure(r) != nil }) {
 			return
 		}
 		if len(unopened) > 0 && !ar.knowsMarker() {
-			_ = ar.checkMarker(s.ctx) // a new node learns it here, or else when it is next asked to find an object
+			_ = ar.checkMarker(ctx) // a new node learns it here, or else when it is next asked to find an object
 		}
-		tasks, failing := errgroup.WithContext(s.ctx)
+		tasks, failing := errgroup.WithContext(ctx)
 		tasks.SetLimit(opensAtOnce)
 		for _, r := range unopened {
 			tasks.Go(func() error {
 				if failing.Err() != nil {
 					return nil
 				}
-				err := ar.reach(s.ctx, r)
+				err := ar.Reach(ctx, r)
 				if failed, ok := errors.AsType[*run.Error](err); ok {
-					ar.noteUnread(r, failed)
+					ar.NoteUnread(r, failed)
 				}
 				return err
 			})

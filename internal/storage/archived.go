@@ -1,0 +1,62 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/net/rpc"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/varint"
+)
+
+// archivedSet is what a set shows to its archiver. It implements archiver.Set.
+type archivedSet struct{ s *set }
+
+func newArchiver(s *set) *archiver.Archiver {
+	return archiver.New(archiver.Config{Set: archivedSet{s}, ID: s.id, Catalog: s.catalog, FS: s.fs, Clock: s.cfg.Clock,
+		Store: s.node.archive, KeepLocal: s.cfg.KeepLocal, ScrubPause: s.cfg.ScrubPause})
+}
+
+func (a archivedSet) Ledger() (*pb.SetState, bool) {
+	l := a.s.layout.Load()
+	return l.state, l.chain.Current
+}
+
+func (a archivedSet) Attempt(ctx context.Context, job func() error) error {
+	return a.s.attempt(ctx, func(*layout) error { return job() })
+}
+
+func (a archivedSet) Allow(fact func(*pb.SetState) bool) error {
+	return a.s.allow(func(l *layout) bool { return fact(l.state) })
+}
+
+func (a archivedSet) ServiceMilli() int64                   { return a.s.serviceTime() }
+func (a archivedSet) Runs() catalog.Runs                    { return a.s.runs() }
+func (a archivedSet) Settled() catalog.Runs                 { return a.s.settled() }
+func (a archivedSet) Learn(c run.Cut)                       { a.s.learn(c) }
+func (a archivedSet) Suspect(failed *run.Error)             { a.s.repairer.suspect(failed) }
+func (a archivedSet) AllowErasure(index uint64) error       { return a.s.allowErasure(index) }
+func (a archivedSet) Install(d *catalog.Draft) error        { return a.s.install(d) }
+func (a archivedSet) IsClean(index uint64, r run.Info) bool { return a.s.erasure.isClean(index, r) }
+func (a archivedSet) MayShare(index uint64, r catalog.Run) bool {
+	return a.s.erasure.mayShare(index, r)
+}
+func (a archivedSet) Peers() []*pb.Member       { return a.s.peers() }
+func (a archivedSet) ReportArchiving(err error) { _ = a.s.problems.report(archiving, err) }
+func (a archivedSet) ReportFetching(err error)  { _ = a.s.problems.report(fetching, err) }
+
+func (a archivedSet) AskToFind(ctx context.Context, peer *pb.Member, info run.Info) error {
+	err := a.s.node.peers.Do(ctx, peer, rpc.Call{Type: typeFind, Request: append(varint.Append(nil, uint64(a.s.id)), info.Name()...)})
+	if err != nil {
+		return fmt.Errorf("node %d: %v", peer.GetId(), err) //nolint:errorlint // a peer's refusal is a problem here
+	}
+	return nil
+}
+
+func (a archivedSet) AskErased(ctx context.Context, peer *pb.Member) (uint64, error) {
+	_, list, err := a.s.ask(ctx, peer, new(pb.ListRuns))
+	return list.GetErasedDisks(), err
+}

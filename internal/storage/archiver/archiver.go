@@ -1,0 +1,143 @@
+// Package archiver moves a storage set's old runs to object storage, reads them there, and deletes the objects that are no
+// longer needed. It sees its set only through the interface Set, so it cannot touch bundles or windows, and it replaces a
+// run on the disk only by way of the set's own gate.
+package archiver
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+// Level is the lowest of the runs that move to object storage.
+const Level = 1
+
+// Set is one storage set on one node.
+type Set interface {
+	// Ledger returns the set's state as the node last heard of it, and says whether the node has all verdicts up to there.
+	Ledger() (_ *pb.SetState, whole bool)
+	ServiceMilli() int64
+	// Runs returns the runs of this history, and Settled those of them that are sealed.
+	Runs() catalog.Runs
+	Settled() catalog.Runs
+	// Attempt runs a job again if a run is replaced under it, and has a run that fails to read repaired.
+	Attempt(ctx context.Context, job func() error) error
+	// Learn takes a cut of this history.
+	Learn(run.Cut)
+	Suspect(*run.Error)
+
+	// Allow fails unless the ledger is current, and shows a fact. AllowErasure asks for a committed erasure.
+	Allow(fact func(*pb.SetState) bool) error
+	AllowErasure(index uint64) error
+	// Install puts an index in the place of the runs that it covers.
+	Install(*catalog.Draft) error
+
+	// IsClean reports whether a run is known to hold nothing that an erasure removes, and MayShare whether it may go to a
+	// place where that erasure has ended.
+	IsClean(erasure uint64, _ run.Info) bool
+	MayShare(erasure uint64, _ catalog.Run) bool
+
+	// Peers returns the set's other nodes.
+	Peers() []*pb.Member
+	AskToFind(context.Context, *pb.Member, run.Info) error
+	// AskErased returns the latest erasure that a peer knows to have ended on all disks.
+	AskErased(context.Context, *pb.Member) (uint64, error)
+
+	// ReportArchiving and ReportFetching note how uploads and reads have gone, for the status.
+	ReportArchiving(error)
+	ReportFetching(error)
+}
+
+// Config is what an Archiver needs.
+type Config struct {
+	Set     Set
+	ID      wire.SetID
+	Catalog *catalog.Catalog
+	// FS is the set's folder.
+	FS    disk.FS
+	Clock clock.Clock
+	// Store is nil if the node has no archive.
+	Store *archive.Archive
+	// KeepLocal is the age, in service time, at which a run moves.
+	KeepLocal time.Duration
+	// ScrubPause is the rest before each pass of Scrub.
+	ScrubPause time.Duration
+}
+
+// Archiver does one set's work for object storage on one node. It is safe for concurrent use.
+type Archiver struct {
+	set    Set
+	cfg    Config
+	unread unreadObjects
+	opened openedObjects
+	probe  lateProbe
+	marker knownMarker
+	// firstHeld is the first run or probe that this process has read back from a bucket with no marker.
+	firstHeld atomic.Pointer[run.Info]
+	// leads says that this node led the latest round.
+	leads atomic.Bool
+	// failedBlocks has, for the objects that last failed Verify, the offset of the block.
+	failedBlocks *lru.Cache[run.Info, int64]
+
+	// working keeps a former leader's call from overlapping the present one's. It guards the rest.
+	working   sync.Mutex
+	collector collector
+	// otherSets is what the latest round was given of SignsForFirstRun.
+	otherSets []string
+	// strays are the objects of this history that an erasure has found, and that were never committed.
+	strays []run.Info
+}
+
+const failedBlocksKept = 256
+
+// New returns the Archiver of a set. The caller runs OpenObjects and Scrub for as long as the set is open.
+func New(cfg Config) *Archiver {
+	ar := &Archiver{set: cfg.Set, cfg: cfg, collector: collector{late: map[string]bool{}}}
+	ar.marker.load(cfg.FS)
+	ar.failedBlocks, _ = lru.New[run.Info, int64](failedBlocksKept) // fails only for a size below 1
+	return ar
+}
+
+// Pause waits for the round that is under way, and keeps the next from beginning until resume is called.
+func (ar *Archiver) Pause() (resume func()) {
+	ar.working.Lock()
+	return ar.working.Unlock
+}
+
+// HasArchive reports whether the node has object storage.
+func (ar *Archiver) HasArchive() bool { return ar.cfg.Store != nil }
+
+// Forget empties the cache of objects' bytes, which may hold some that turned out wrong.
+func (ar *Archiver) Forget() {
+	if ar.HasArchive() {
+		ar.cfg.Store.Forget()
+	}
+}
+
+func (ar *Archiver) state() *pb.SetState {
+	state, _ := ar.set.Ledger()
+	return state
+}
+
+// Object returns a reader of a run's object. With scan it reads ahead, which suits reading on and on.
+func (ar *Archiver) Object(ctx context.Context, info run.Info, scan bool) io.ReaderAt {
+	if !ar.HasArchive() {
+		return noArchive{}
+	}
+	return ar.cfg.Store.Reader(ctx, ar.ObjectName(info), info.Bytes, scan)
+}
+
+// The ways to read an object.
+const oneStream, scan = false, true

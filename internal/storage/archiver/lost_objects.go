@@ -1,0 +1,135 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
+
+// An archived run's object is its only copy, so no peer can repair it. A node reports each one that has failed to read,
+// from the failure until the same bytes read well or the run is replaced. See journal/archive-checks.md.
+
+// unreadObjects has, for each archived run that has failed to read, the failure.
+type unreadObjects struct {
+	mu       sync.Mutex
+	failures map[catalog.Run]*run.Error
+}
+
+func (u *unreadObjects) failure(r catalog.Run) *run.Error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.failures[r]
+}
+
+// NoteUnread reports an object until it reads well again.
+func (ar *Archiver) NoteUnread(r catalog.Run, failed *run.Error) {
+	u := &ar.unread
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.failures == nil {
+		u.failures = map[catalog.Run]*run.Error{}
+	}
+	if u.failures[r] == nil || failed.InBlock {
+		u.failures[r] = failed
+	}
+	ar.set.ReportFetching(failed)
+}
+
+// RetryUnread tries the objects that have failed, and stops at the first that fails again.
+func (ar *Archiver) RetryUnread(ctx context.Context) {
+	u := &ar.unread
+	u.mu.Lock()
+	tried := maps.Clone(u.failures)
+	u.mu.Unlock()
+	for _, r := range slices.SortedFunc(maps.Keys(tried), func(a, b catalog.Run) int { return run.Compare(a.Info, b.Info) }) {
+		if err := ar.Reach(ctx, r); err != nil {
+			// Another caller may have found it sound meanwhile, and only a noted failure is ever tried again.
+			failed, _ := errors.AsType[*run.Error](err)
+			ar.NoteUnread(r, cmp.Or(failed, tried[r]))
+			return
+		}
+		u.mu.Lock()
+		if u.failures[r] == tried[r] {
+			delete(u.failures, r)
+		}
+		if len(u.failures) == 0 {
+			ar.set.ReportFetching(nil)
+		}
+		u.mu.Unlock()
+	}
+}
+
+// Reach checks that the object of a current, archived run is there, and reads the block that last failed, if any.
+func (ar *Archiver) Reach(ctx context.Context, r catalog.Run) error {
+	if current, _ := ar.set.Runs().Next(r.After); !r.Archived || current != r {
+		return nil
+	}
+	object := ar.Object(ctx, r.Info, oneStream)
+	_, err := run.Open(r.Info, object)
+	if err == nil {
+		ar.opened.add(r.Info)
+	}
+	failed := ar.unread.failure(r)
+	if err != nil || failed == nil || !failed.InBlock {
+		return err
+	}
+	h, err := ar.cfg.Catalog.Hold(r)
+	if err != nil {
+		return err
+	}
+	defer h.Release()
+	return h.VerifyBlock(object, failed.Offset)
+}
+
+// putBack uploads a committed run again, of which this node still has all the bytes. The object may be lost or
+// damaged, or an earlier release may have put it where only one node can find it.
+func (ar *Archiver) putBack(ctx context.Context, r catalog.Run) error {
+	if !ar.set.MayShare(ar.state().GetErasure().GetDisks(), r) {
+		return nil
+	}
+	return ar.Upload(ctx, r)
+}
+
+// putBackEmpty puts back an archived run that has failed to read, if it has no events. Its index is then all of it.
+func (ar *Archiver) putBackEmpty(ctx context.Context, r catalog.Run) error {
+	if r.Events > 0 || ar.unread.failure(r) == nil {
+		return nil
+	}
+	return ar.putBack(ctx, r)
+}
+
+// IsDamage reports whether a read has failed for the bytes that an object holds.
+func IsDamage(err error) bool {
+	return errors.Is(err, run.ErrDamaged) || errors.Is(err, archive.ErrShort)
+}
+
+// ConfirmLoss takes the failure of a read of an object, and tells whether that is missing or else damaged. It fails unless the set's own
+// archive has given a clear answer, and its listing agrees. An outage is not a loss.
+func (ar *Archiver) ConfirmLoss(ctx context.Context, read error) (missing bool, _ error) {
+	failed, ofRun := errors.AsType[*run.Error](read)
+	absent := errors.Is(read, fs.ErrNotExist)
+	if !ofRun || !ar.HasArchive() || !absent && !IsDamage(read) {
+		return false, read
+	}
+	names, err := ar.listOwnArchive(ctx, Counting(ar.state().GetArchived()))
+	if err != nil {
+		return false, err
+	}
+	listed := slices.Contains(names, ar.ObjectName(failed.Run))
+	if listed && absent {
+		return false, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node cannot read that history now: %v", read)
+	}
+	return !listed, nil
+}
+
+// Failure returns why the object of an archived run has failed to read, or nil.
+func (ar *Archiver) Failure(r catalog.Run) *run.Error { return ar.unread.failure(r) }

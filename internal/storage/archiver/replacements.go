@@ -1,0 +1,38 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+)
+
+// After a failed upload, a round tries so many replacements.
+const triesAfterFailure = 3
+
+// Replacements returns the local runs that are to take the place of archived ones.
+func (ar *Archiver) Replacements() (waiting catalog.Runs) {
+	archived := Counting(ar.state().GetArchived())
+	for _, r := range ar.set.Settled() {
+		if a, ok := archived.Next(r.After); ok && !r.Archived && r.Level >= Level && improves(r.Info, a.Info) {
+			waiting = append(waiting, r)
+		}
+	}
+	return waiting
+}
+
+// uploadSmallest uploads one of the smallest replacements, and returns its name. It follows a failed upload: the archive may be
+// too full for that run, and each replacement lets a larger object go.
+func (ar *Archiver) uploadSmallest(ctx context.Context) string {
+	waiting := slices.DeleteFunc(ar.Replacements(), func(r catalog.Run) bool {
+		return !ar.set.MayShare(ar.state().GetErasure().GetDisks(), r)
+	})
+	slices.SortStableFunc(waiting, func(a, b catalog.Run) int { return cmp.Compare(a.Bytes, b.Bytes) })
+	for _, r := range waiting[:min(len(waiting), triesAfterFailure)] {
+		if ctx.Err() == nil && ar.Upload(ctx, r) == nil {
+			return r.Name()
+		}
+	}
+	return ""
+}
