@@ -147,7 +147,7 @@ func (c *Core) sendCall(call *Call) {
 }
 
 func (c *Core) callDue(call *Call) {
-	if call.resendUp && (!call.atDoor || !c.isCrowded()) {
+	if call.resendUp && (!call.atDoor || !c.isCrowded() && !c.watch.behindFrame) {
 		if call.atDoor { // it may only be slow, and copies would make it slower
 			call.resendAfter = min(2*call.resendAfter, resendQueryAfter)
 		}

@@ -44,10 +44,12 @@ type watch struct {
 	heardAt    clock.Instant // of anything from the door
 	progressAt clock.Instant // of any answer from the service behind it
 	sweptAt    clock.Instant
+	leftAt     clock.Instant // when the client last left a silent door
 
 	overdue      bool
 	overdueSince clock.Instant
 	probing      bool // a probe is unanswered
+	behindFrame  bool // and part of a frame has come since it was sent
 	probedAt     clock.Instant
 	arrivedUpTo  clock.Instant // when the last probe that was answered was sent
 	leaderless   bool          // a probe was told so, and no leader has answered since
@@ -72,7 +74,7 @@ func (c *Core) probed(answer wire.Probed) {
 		if answer.HasLeader {
 			c.window.storingAt = c.now
 		}
-		c.Carrying()
+		c.carrying()
 		return
 	}
 	c.heard()
@@ -92,15 +94,25 @@ func (c *Core) probed(answer wire.Probed) {
 	if w.leaderless && hasLeader {
 		w.ledAt = c.now
 	}
-	w.probing, w.leaderless = false, !hasLeader
+	w.probing, w.behindFrame, w.leaderless = false, false, !hasLeader
 	if w.overdue {
 		c.checkDoor()
 	}
 }
 
-// Carrying says that part of a frame has crossed the connection, either way. Probes and answers wait behind that
-// frame, so on a slow link their delay says nothing against the door.
+// Carrying says that part of a frame has come from the door. The answer to a probe waits behind that frame, so
+// it is known to be slow before it comes. The client thus grows patient with the time that a move would throw away.
 func (c *Core) Carrying() {
+	if w := &c.watch; w.probing {
+		w.behindFrame = true
+		c.delay.atLeast(c.now.Sub(w.probedAt), c.now)
+	}
+	c.carrying()
+}
+
+// carrying takes a sign that part of a frame has crossed the connection, either way. On a slow link the delay of
+// what waits behind it says nothing against the door.
+func (c *Core) carrying() {
 	c.watch.progressAt = c.now
 	c.heard()
 }
@@ -120,18 +132,24 @@ func (c *Core) watchBy(at clock.Instant) {
 	}
 }
 
-// leaveDoor makes the client more patient with the next door, if this one had a leader and yet answered nothing.
-// The leader may be the one that is slow, and then a fleet would go from door to door.
+// leaveDoor makes the client more patient with the next door, if this one had a leader and yet answered nothing, or
+// fell silent right after the last. The leader or the client's own link may be what is slow, and then it would go from door to door.
 func (c *Core) leaveDoor() {
-	if c.watch.verdict == DoorCutOff && !c.watch.leaderless {
+	switch w := &c.watch; {
+	case w.verdict == DoorCutOff && !w.leaderless:
 		c.delay.atLeast(max(2*c.delay.is, stuckAfter/4), c.now)
+	case w.verdict == DoorSilent:
+		if w.leftAt != 0 && c.now.Sub(w.leftAt) < c.stretch(stuckAfter) {
+			c.delay.atLeast(max(2*c.delay.is, silentAfter/2), c.now)
+		}
+		w.leftAt = c.now
 	}
 	c.resetWatch()
 }
 
 func (c *Core) resetWatch() {
 	w := &c.watch
-	w.verdict, w.overdue, w.probing, w.leaderless = DoorWell, false, false, false
+	w.verdict, w.overdue, w.probing, w.behindFrame, w.leaderless = DoorWell, false, false, false, false
 	c.stop(&w.timer)
 }
 
