@@ -107,3 +107,4 @@ connections that are within the share B, so that one client's flood does not shu
 | Calls to an archive folder that have been given up and have not returned | 1,024 | further calls fail at once |
 | Readers that wait for the local disk without a turn | 32 | further ones keep their turns |
 | Runs that wait for a check because peers keep asking for them | 16 for each set | the peer goes on asking |
+| Lines of a node's log that standard error has not taken | 1 MiB | further ones are dropped and counted |

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"reflect"
@@ -17,6 +18,7 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/logqueue"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -117,6 +119,8 @@ type app struct {
 	clock       clock.Clock
 	out         *output
 	connection  connection
+	// log is nil unless the command is a node.
+	log *logqueue.Queue
 	// reportsOutage is set for a command to which a cluster that is not up is an answer, not a reason to wait.
 	reportsOutage bool
 }
@@ -158,7 +162,7 @@ func MainWithRuns(args []string, shape RunShape) int {
 		notef("%v\nSee `%s --help`.", err, name.FullPath())
 		return exitUsage
 	}
-	return report(run(parsed, c.Connection))
+	return report(os.Stderr, run(parsed, c.Connection))
 }
 
 func newParser(c *commands) *kong.Kong {
@@ -184,20 +188,22 @@ func run(parsed *kong.Context, conn connection) error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	a := &app{ctx: ctx, keepSignals: context.AfterFunc(ctx, stop), clock: c, out: newOutput(os.Stdout), connection: conn}
-	err = parsed.Run(a)
+	if err = parsed.Run(a); a.log != nil {
+		return a.closeLog(err)
+	}
 	if flushed := a.out.Flush(); err == nil {
 		return flushed
 	}
 	return err
 }
 
-func report(err error) int {
+func report(stderr io.Writer, err error) int {
 	if err == nil {
 		return 0
 	}
 	exit, chosen := errors.AsType[*exitError](err)
 	if !chosen || exit.err != nil {
-		notef("%v%s", err, advice(err))
+		noteTo(stderr, "%v%s", err, advice(err))
 	}
 	switch {
 	case chosen:

@@ -47,16 +47,12 @@ type nodeFlags struct {
 
 // node prepares the server or storage node with this id, or with 0 a gateway.
 func (f nodeFlags) node(a *app, id uint64) (n server.Node, err error) {
-	options := &slog.HandlerOptions{Level: f.LogLevel}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
-	if f.LogFormat == "json" {
-		handler = slog.NewJSONHandler(os.Stderr, options)
-	}
 	// SIGHUP asks a daemon to read its files again, and by default would end it.
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer func() { go reloadOn(a.ctx, hangups, n) }()
-	n = server.Node{Cluster: f.Cluster, Insecure: f.Insecure, Clock: a.clock, Logger: slog.New(handler)}
+	n = server.Node{Cluster: f.Cluster, Insecure: f.Insecure, Clock: a.clock, Logger: f.openLog(a)}
+	n.DroppedLines = a.log.Dropped
 	if n.Members, err = membership(f.Member); err != nil {
 		return n, err
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"sync"
@@ -109,8 +110,10 @@ func list[T any, R row](o *output, f format, header string, items []T, view func
 }
 
 // notef tells the user something on standard error.
-func notef(format string, args ...any) {
-	_, _ = os.Stderr.Write(printable(fmt.Appendf(nil, "driftproof: "+format+"\n", args...)))
+func notef(format string, args ...any) { noteTo(os.Stderr, format, args...) }
+
+func noteTo(w io.Writer, format string, args ...any) {
+	_, _ = w.Write(printable(fmt.Appendf(nil, "driftproof: "+format+"\n", args...)))
 }
 
 // printable escapes whatever a terminal would obey instead of showing. JSON stays valid and keeps

@@ -13,13 +13,9 @@ func (d *Door) Waits() (boundsMs []float64, counts []uint64) {
 // Metrics reports on the door.
 func (d *Door) Metrics() metrics.Collector {
 	return func(m metrics.Sink) {
-		d.mu.Lock()
-		conns := len(d.conns)
-		d.mu.Unlock()
-
 		d.CollectInTouch(m)
 		m.Flag("door_slow", "1 if the door is much slower than its peers, and tells its clients to leave.", d.LeaveWithinMs() > 0)
-		m.Gauge("door_connections", "Clients' connections.", float64(conns))
+		m.Gauge("door_connections", "Clients' connections.", float64(d.connections()))
 		m.Gauge("door_connections_limit", "The most connections that the door takes.", float64(d.maxConns))
 		const datagrams = "Renewals that came as datagrams, which clients send when their connections are late."
 		m.Counter("door_datagrams_total", datagrams, d.datagrams.Load(), "pass", "valid")
@@ -31,4 +27,10 @@ func (d *Door) Metrics() metrics.Collector {
 // CollectInTouch gives the one figure that is no secret.
 func (d *Door) CollectInTouch(m metrics.Sink) {
 	m.Flag("door_in_touch", "1 if the door has lately heard from a leader.", d.InTouch())
+}
+
+func (d *Door) connections() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.conns)
 }

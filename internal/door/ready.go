@@ -49,3 +49,9 @@ func (d *Door) Lists(node uint64) (bool, error) {
 	}
 	return listed, nil
 }
+
+// Pass returns once the door has taken its turn.
+func (d *Door) Pass() {
+	d.connections()
+	d.upstream.View()
+}

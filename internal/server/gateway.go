@@ -43,7 +43,7 @@ func StartGateway(c GatewayConfig) (*Gateway, error) {
 	versions := version.NewTracker(c.Program, version.First, nil)
 	network := c.network(nil, versions)
 	undo.addFunc(network.Close)
-	undo.addFunc(c.openDoor(network, 0, nil, c.Advertise, clients, nil))
+	undo.addFunc(c.openDoor(network, 0, nil, c.Advertise, clients))
 	c.Logger.Info("gateway started", "cluster", c.Cluster, "clients", c.Advertise)
 	return &Gateway{running{sync.OnceValue(undo.run), versions.Outdated()}}, nil
 }

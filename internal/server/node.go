@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/driftproof/driftproof/internal/authority/replica"
 	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/door/web"
 	"github.com/driftproof/driftproof/internal/metrics"
@@ -41,6 +42,8 @@ type Node struct {
 	Clock  clock.Clock
 	Faults *fault.Injector
 	Logger *slog.Logger
+	// DroppedLines counts what the logger could not write.
+	DroppedLines func() uint64
 	// Sockets is TCP by default.
 	Sockets socket.Network
 	// Program is this one by default. A simulation gives others, to run several releases in one process.
@@ -139,6 +142,9 @@ func (n *Node) metrics(parts []prometheus.Collector) *prometheus.Registry {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		metrics.Collector(func(m metrics.Sink) {
 			m.Gauge("build_info", "Always 1.", 1, "version", n.Program.Release, "cluster", n.Cluster)
+			if n.DroppedLines != nil {
+				m.Counter("log_lines_dropped_total", "Lines of the node's log that standard error did not take.", n.DroppedLines())
+			}
 			if n.TLS != nil {
 				m.Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(n.TLS.Expires().Unix()))
 			}
@@ -171,13 +177,19 @@ func (n *Node) siteConfig(d *door.Door, parts ...prometheus.Collector) web.Confi
 	return web.Config{Cluster: n.Cluster, Door: d, Metrics: n.metrics(parts), LocalOnly: n.TLS == nil && !n.Insecure, Clock: n.Clock, Logger: n.Logger}
 }
 
-// openDoor serves clients, natively and over HTTP on one port, and returns what closes it.
-func (n *Node) openDoor(network *transport.Network, server uint64, voter door.Voter, addr string, clients net.Listener, backup web.BackupFunc, more ...prometheus.Collector) func() {
+// openDoor serves clients, natively and over HTTP on one port, and returns what closes it. A gateway has no replica.
+func (n *Node) openDoor(network *transport.Network, server uint64, r *replica.Replica, addr string, clients net.Listener) func() {
 	config := n.doorConfig(network, clients)
-	config.Server, config.Voter, config.Addr = server, voter, addr
+	config.Server, config.Addr = server, addr
+	if r != nil {
+		config.Voter = r
+	}
 	d := door.Start(config)
-	pages := n.siteConfig(d, append(more, d.Metrics())...)
-	pages.Backup = backup
+	pages := n.siteConfig(d, d.Metrics())
+	if r != nil {
+		pages = n.siteConfig(d, d.Metrics(), r.Metrics())
+		pages.Backup, pages.Parts = r.Backup, []web.Part{{Name: "consensus", Pass: r.PassConsensus}, {Name: "apply", Pass: r.PassApply}}
+	}
 	site := web.Start(pages)
 	n.serveDatagrams(d, clients.Addr().(*net.TCPAddr))
 	d.Serve(clients, site.Serve)

@@ -109,7 +109,7 @@ func Start(c Config) (_ *Server, err error) {
 		return nil, errors.Join(err, r.Stop())
 	}
 	// The replica stops first, so that the door can still pass on its last results.
-	undo.addFunc(c.openDoor(network, c.ID, r, self.GetDoorAddr(), clients, r.Backup, r.Metrics()))
+	undo.addFunc(c.openDoor(network, c.ID, r, self.GetDoorAddr(), clients))
 	undo.add(r.Stop)
 	c.Logger.Info("server started", "cluster", c.Cluster, "id", c.ID, "clients", clients.Addr().String(), "peers", peers.Addr().String())
 	return &Server{replica: r, stop: sync.OnceValue(undo.run)}, nil

@@ -8,7 +8,7 @@ import (
 // serveProbes adds what every kind of node shows of itself.
 func (c Config) serveProbes(mux *http.ServeMux, ready func() error) {
 	mux.Handle("GET /metrics", c.metricsPage())
-	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("alive\n")) })
+	mux.Handle("GET /livez", &liveness{parts: append([]Part{{"the door", c.Door.Pass}}, c.Parts...), clock: c.Clock})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := ready(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

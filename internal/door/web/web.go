@@ -23,6 +23,8 @@ type Config struct {
 	Metrics prometheus.Gatherer
 	// Backup is nil in a gateway.
 	Backup BackupFunc
+	// Parts are what /livez checks besides the door.
+	Parts []Part
 	// LocalOnly says that only being on loopback protects the door.
 	LocalOnly bool
 	Clock     clock.Clock
