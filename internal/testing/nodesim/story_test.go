@@ -220,7 +220,8 @@ func TestElectionsDoNotKeepADeadWorkerAlive(t *testing.T) {
 		_, c := w.newClient("bystander")
 		var live *driftproof.Lease
 		w.within("a grant", func() { live = w.acquire(c, busyShard, lease) })
-		for h := w.nextHolder(lease, 1); w.now() < time.Minute; { // each dies just after its first renewal, the worst moment
+		// The twelfth leader is killed half a second after the first minute.
+		for h := w.nextHolder(lease, 1); w.now() < time.Minute+time.Second; { // each dies just after its first renewal, the worst moment
 			w.locked(func() { h.p.kill(true) })
 			died := w.now()
 			h = w.nextHolder(lease, 1)
