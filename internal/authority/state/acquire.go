@@ -93,7 +93,7 @@ func (m *Machine) acquireOne(s *session, name string, r *pb.AcquireRequest) erro
 	case m.shard(id).phase == vacant:
 		m.grant(s.holdings[0], id)
 	case r.GetWait():
-		return m.enqueue(s, id, r.GetFurther() && m.version >= 4)
+		return m.enqueue(s, id, r.GetFurther() && m.has(severalPlaces))
 	default:
 		m.record(s, change{kind: pb.Change_KIND_BUSY, shard: id})
 	}
@@ -175,7 +175,7 @@ func (m *Machine) release(s *session, r *pb.ReleaseRequest) error {
 	for i, name := range r.GetWithdraw() {
 		// Places are counted from the back, since a grant may have taken the front ones while the request was on its way.
 		behind := 0
-		if i < len(r.GetPlacesBehind()) && m.version >= 4 {
+		if i < len(r.GetPlacesBehind()) && m.has(severalPlaces) {
 			behind = int(min(r.GetPlacesBehind()[i], maxWaitsPerSession))
 		}
 		if id, ok := m.Lookup(name); ok && behind < len(s.waiting[id]) {

@@ -106,7 +106,7 @@ const setBlockCursors = "acquire each block by name, save the source's position 
 
 // checkAdoptedCursors says why a new pool with partitions cannot start active.
 func (m *Machine) checkAdoptedCursors(spec *pb.PoolSpec, plan []stretch) error {
-	if m.version < 3 || spec.GetPartitions() == 0 || spec.GetStartPaused() {
+	if !m.has(adoptedCursors) || spec.GetPartitions() == 0 || spec.GetStartPaused() {
 		return nil
 	}
 	for _, s := range plan {
@@ -122,7 +122,7 @@ func (m *Machine) checkAdoptedCursors(spec *pb.PoolSpec, plan []stretch) error {
 
 // checkBlockCursors says why a pool cannot be resumed.
 func (m *Machine) checkBlockCursors(p *pool) error {
-	if m.version < 3 || p.adoptedToken == 0 || p.inner.active() {
+	if !m.has(adoptedCursors) || p.adoptedToken == 0 || p.inner.active() {
 		return nil
 	}
 	for block := range p.inner.size {

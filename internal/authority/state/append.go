@@ -55,7 +55,7 @@ func (ap *appender) applyLogged(e wire.Entry) {
 		ap.refuseBundle(l)
 	default:
 		ap.applyBundle(e.Version, 0)
-		if v := ap.recordAppends(l, b.EventBytes()); v != nil && m.version < 3 {
+		if v := ap.recordAppends(l, b.EventBytes()); v != nil && !m.has(eventsInLog) {
 			v.Body = e.Body // earlier releases kept the events in the state
 		} else if v != nil {
 			v.Name, v.Sum = wire.LoggedName(l.window().Number, ap.index).AppendTo(v.Name), wire.BundleSum(e.Body)

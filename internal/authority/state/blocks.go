@@ -51,7 +51,7 @@ func (ps *poolTable) LeaseOf(id wire.ShardID) wire.ShardID {
 // checkBlockAccess says why a key may not hold or revoke a shard of p, which may be nil. A block's lease covers
 // streams with other names than its own, so the key must reach the whole pool.
 func (m *Machine) checkBlockAccess(key uint64, role pb.Role, p *pool) error {
-	if m.version < 3 || p == nil || p.outer == nil {
+	if !m.has(poolReach) || p == nil || p.outer == nil {
 		return nil
 	}
 	return m.checkPoolAccess(key, role, p.outer.name)

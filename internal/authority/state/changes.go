@@ -82,7 +82,7 @@ func (m *Machine) forget(s *session, have uint64) {
 // checkRoom comes before a request that may add changes. bringsRefusal says whether it would add a refusal. Only such
 // a request waits for room among those, so that no session's mistakes hold up another's work.
 func (m *Machine) checkRoom(s *session, bringsRefusal func() bool) error {
-	switch full := m.version >= 4 && (s.log.refused >= maxRefusedPerSession || m.refused[s.key] >= maxRefusedPerKey); {
+	switch full := m.has(boundedRefusals) && (s.log.refused >= maxRefusedPerSession || m.refused[s.key] >= maxRefusedPerKey); {
 	case s.log.full(), full && s.log.refused > 0 && bringsRefusal():
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the session has %d changes that it has not applied: fetch them, renew with the new version, and send this again", len(s.log.changes))
 	case full && bringsRefusal():
@@ -195,7 +195,7 @@ func (m *Machine) page(s *session, have uint64, limit int) *pb.SessionUpdate {
 			continue
 		}
 		msg.Shard, msg.ShardId, msg.Token, msg.Next = m.name(c.shard), uint32(c.shard), uint64(c.token), uint64(c.next)
-		msg.Slot, msg.Extendable = uint32(m.slotOf(c.shard)), c.kind == pb.Change_KIND_RECALLED && m.version >= 4
+		msg.Slot, msg.Extendable = uint32(m.slotOf(c.shard)), c.kind == pb.Change_KIND_RECALLED && m.has(extendedRecalls)
 		if c.kind == pb.Change_KIND_GRANTED {
 			msg.Set = uint32(m.setOf(c.shard))
 		}

@@ -78,7 +78,7 @@ func (p *pool) mustRecall(now time.Duration) bool {
 // recallsNow says whether a recall is needed, and the pace allows it. Entries of version 1 have no pace.
 func (m *Machine) recallsNow(p *pool) bool {
 	paced := m.clock.now < p.recallAt || p.inPhase[recalled] >= max(maxRecalling, int(p.size)/32)
-	return (m.upgraded == 0 || !paced) && p.mustRecall(m.clock.now)
+	return (!m.has(pacedDeals) || !paced) && p.mustRecall(m.clock.now)
 }
 
 // surplus returns how many blocks the most loaded member should give up.
@@ -125,7 +125,7 @@ func (p *pool) blocksPerTurn() int { return p.blocksOf(1024) }
 // members, some take a quarter of a share too much, and rebalancing evens that out at its own pace.
 func (m *Machine) portion(p *pool, load int) int {
 	each, extra := p.share()
-	if m.upgraded == 0 || min(p.freeBlocks(), p.leastLoaded.Len()) <= manyNotices {
+	if !m.has(pacedDeals) || min(p.freeBlocks(), p.leastLoaded.Len()) <= manyNotices {
 		return max(each-load, 1)
 	}
 	return max(each+one(p.atLoad[each+1] < extra)-load, each/4, 1)
@@ -161,7 +161,7 @@ func (m *Machine) recallSurplus(p *pool) (shards int) {
 		m.recall(p, index/p.block)
 		shards += int(p.block)
 	}
-	if m.upgraded != 0 {
+	if m.has(pacedDeals) {
 		p.recallAt = max(p.recallAt, m.clock.now-recallBurst) + time.Duration(shards)*recallSpacing
 	}
 	return shards
@@ -213,7 +213,7 @@ func (m *Machine) rest(h *holding, id wire.ShardID) {
 	sh := m.setPhase(h, id, resting)
 	pause := firstRest << sh.strikes
 	if m.heldFor(sh) >= forgiveSeconds*time.Second {
-		if pause = firstRest; m.version < 3 || !m.storedNothing(id) {
+		if pause = firstRest; !m.has(slowFailures) || !m.storedNothing(id) {
 			sh.strikes = 0
 		}
 	}
@@ -225,7 +225,7 @@ func (m *Machine) rest(h *holding, id wire.ShardID) {
 // returnToPool frees a shard and keeps its block together: if others of the block are held, the shard
 // goes to the same member again, or else they are recalled.
 func (m *Machine) returnToPool(h *holding, id wire.ShardID) {
-	if sh := m.shard(id); m.version >= 3 && sh.phase != resting && m.heldFor(sh) >= forgiveSeconds*time.Second {
+	if sh := m.shard(id); m.has(slowFailures) && sh.phase != resting && m.heldFor(sh) >= forgiveSeconds*time.Second {
 		m.editShard(id).strikes = 0
 	}
 	if h.session.ended {

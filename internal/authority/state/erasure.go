@@ -22,7 +22,7 @@ func (m *Machine) erase(key uint64) (*pb.Response, error) {
 	if err := m.Authorize(key, pb.Role_ROLE_ADMIN, ""); err != nil {
 		return nil, err
 	}
-	if m.version >= 4 && m.erasure.GetDone() != m.erasure.GetIndex() {
+	if m.has(queuedErasures) && m.erasure.GetDone() != m.erasure.GetIndex() {
 		m.editErasure(func(e *pb.ErasureState) { e.Queued = m.index })
 		m.cutAll()
 	} else {

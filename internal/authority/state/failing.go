@@ -40,12 +40,12 @@ func (st *streams) storedNothing(id wire.ShardID) bool {
 // failed says whether a shard has come back unasked, and its latest grant has stored nothing. Before version 3, time alone forgave that.
 func (m *Machine) failed(id wire.ShardID) bool {
 	sh := m.shard(id)
-	return sh.strikes > 0 && m.storedNothing(id) && (m.version >= 3 || m.heldFor(sh) < forgiveSeconds*time.Second)
+	return sh.strikes > 0 && m.storedNothing(id) && (m.has(slowFailures) || m.heldFor(sh) < forgiveSeconds*time.Second)
 }
 
 // noteFailure follows the unasked return of a shard.
 func (m *Machine) noteFailure(h *holding, id wire.ShardID) {
-	if m.upgraded == 0 || h.onProbation || !m.failed(id) {
+	if !m.has(probation) || h.onProbation || !m.failed(id) {
 		return
 	}
 	sample, failed := min(h.kept, failingSample), 0
@@ -56,7 +56,7 @@ func (m *Machine) noteFailure(h *holding, id wire.ShardID) {
 		return
 	}
 	now, others := m.clock.now, h.pool.serving-one(h.indexed.serving)
-	took := m.heldFor(m.shard(id)) * time.Duration(one(m.version >= 3))
+	took := m.heldFor(m.shard(id)) * time.Duration(one(m.has(slowFailures)))
 	h.failingUntil = now + forgiveSeconds*time.Second + 2*took // past its next failure, however slow
 	penalty := h.penalty * time.Duration(one(h.age() <= longestPenalty+2*took))
 	failedTrial := penalty > 0 && took > time.Second // slow failures are too dear to wait for three again

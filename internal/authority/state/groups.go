@@ -93,7 +93,7 @@ func (m *Machine) checkGroup(key uint64, p *pool, spec *pb.PoolSpec) error {
 // as "scans*", and the state does not say which groups those were. So any group from before version 4 takes both.
 func (m *Machine) standsFor(text string, g *Group) bool {
 	given, has := m.prefixOf(text), prefix.Parse(g.Prefix)
-	return given == has || given.Stem == has.Stem && (m.version < 4 || given.Whole && g.Index < m.notedFrom)
+	return given == has || given.Stem == has.Stem && (!m.has(distinctGroups) || given.Whole && g.Index < m.notedFrom)
 }
 
 // checkConsumer keeps consumers and other workers to their own kind of pool.
@@ -146,5 +146,5 @@ func (ps *poolTable) holdsNoEvents(id wire.ShardID) bool {
 // savesOnServers says whether an extent is a group's shares, whose saves only set 0 takes, whatever their slots. They bring
 // no events, and would otherwise wait for a storage set that is full or down, which the group may not even read.
 func (m *Machine) savesOnServers(e *extent) bool {
-	return m.version >= 3 && e != nil && e.pool.group != nil
+	return m.has(savesOnServers) && e != nil && e.pool.group != nil
 }

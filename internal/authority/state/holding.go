@@ -121,14 +121,14 @@ func one(b bool) int {
 func (m *Machine) grant(h *holding, id wire.ShardID) {
 	sh := m.setPhase(h, id, held)
 	saves := m.recordToken(&m.step, id, sh)
-	if m.upgraded != 0 && sh.token > m.grantsAbove() && saves == 0 {
+	if m.has(earlierTokenBits) && sh.token > m.grantsAbove() && saves == 0 {
 		sh.earlier = sh.earlier.add(sh.last > sh.before)
 	} else { // the tokens jump, the entry is one of version 1, or only the history has room for the answer
 		sh.earlier = 0
 	}
 	sh.token, sh.before, sh.granted = max(sh.token, m.grantsAbove())+1, sh.last, m.seconds()
 	m.totals.Grants++
-	byName := sh.byName() || h.pool == nil && m.version >= 3 // a pool may adopt the shard before the worker has fetched this
+	byName := sh.byName() || h.pool == nil && m.has(grantsByName) // a pool may adopt the shard before the worker has fetched this
 	m.record(h.session, change{kind: pb.Change_KIND_GRANTED, shard: id, token: sh.token, next: sh.last + 1, cursor: string(m.cursors.get(sh)), byName: byName})
 }
 

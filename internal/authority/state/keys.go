@@ -156,7 +156,7 @@ func (m *Machine) createKey(by uint64, k *pb.Key) (*pb.Response, error) {
 	}
 	first := !m.needsKeys()
 	switch {
-	case k.GetRole() < pb.Role_ROLE_READ && (k.GetRole() != pb.Role_ROLE_MONITOR || m.version < 3) || k.GetRole() > pb.Role_ROLE_ADMIN:
+	case k.GetRole() < pb.Role_ROLE_READ && (k.GetRole() != pb.Role_ROLE_MONITOR || !m.has(monitorRole)) || k.GetRole() > pb.Role_ROLE_ADMIN:
 		return nil, invalid("a key's role is monitor, read, write or admin")
 	case len(k.GetHash()) != sha256.Size:
 		return nil, invalid("a key's hash is the %d bytes of a SHA-256, and this one has %d", sha256.Size, len(k.GetHash()))

@@ -167,7 +167,7 @@ func (ap *appender) recordAppends(l *ledger, size int) *pb.Verdict {
 	if len(ap.numbered) > 0 {
 		v.Parts = slices.Clone(ap.numbered)
 	}
-	v.Fingerprinted = ap.m.version >= wire.FingerprintsSince
+	v.Fingerprinted = ap.m.has(fingerprints)
 	v.Skipped, ap.out.Weight = skipped, size+events*eventWeight
 	return v
 }
@@ -197,7 +197,7 @@ func (m *Machine) cutIdle() {
 	since := func(ms int64) time.Duration { return m.clock.now - time.Duration(ms)*time.Millisecond }
 	for _, l := range m.ledgers {
 		weight := l.open().Weight
-		holdsLog := m.version >= 3 && l == m.ledgers[0] && l.Drained && l.open().Stored // while the other sets make it grow fast
+		holdsLog := m.has(drainedCuts) && l == m.ledgers[0] && l.Drained && l.open().Stored // while the other sets make it grow fast
 		due := weight > 0 && since(l.OpenedMs) >= windowAge || (weight >= someWeight || l.StoredBefore || holdsLog) && since(l.ActiveMs) >= windowPause
 		if due && l.hasRoom() {
 			m.verdict(l).Cut = true

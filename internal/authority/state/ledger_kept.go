@@ -14,13 +14,12 @@ import (
 
 // These are part of the log's format.
 const (
-	keptSince = 4
 	// A set keeps no further window once it has so many windows, verdicts or bytes of memory beside those.
 	maxKeptWindows, maxKeptVerdicts, maxKeptMemory = 1024, 4 * defaultWindowWeight / verdictWeight, 4 * windowMemory
 )
 
 func (m *Machine) keeps(l *ledger) bool {
-	return m.version >= keptSince && !l.OnServers // a majority of the servers' disks takes the log with it
+	return m.has(keptVerdicts) && !l.OnServers // a majority of the servers' disks takes the log with it
 }
 
 // noteReceipts takes those of a bundle that has counted.

@@ -95,7 +95,7 @@ func (n *logNotes) Lineage() Lineage { return n.lineage }
 
 // noteEntry is called for each entry, in the log's order. e is zero for one of Raft's own.
 func (m *Machine) noteEntry(index uint64, e wire.Entry, out *Outcome) {
-	if m.version < 4 {
+	if !m.has(notedLog) {
 		return
 	}
 	if out.Weight > 0 { // it has stored events

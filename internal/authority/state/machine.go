@@ -240,7 +240,7 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 	case *pb.Request_Acquire:
 		resp, err := m.counted(key, b.Acquire, func(s *session) error { return m.acquire(s, b.Acquire) })
 		if u := resp.GetUpdate(); u != nil {
-			u.SeveralPlaces = m.version >= 4
+			u.SeveralPlaces = m.has(severalPlaces)
 		}
 		return resp, err
 	case *pb.Request_Release:

@@ -85,7 +85,7 @@ func (m *Machine) recallNext(p *pool) (shards int) {
 // checkByName says why a name that is reserved for a pool cannot be acquired now.
 func (m *Machine) checkByName(p *pool, name string, index uint32) error {
 	switch {
-	case m.upgraded == 0: // a refusal is part of the state, so entries of version 1 keep their wording
+	case !m.has(pausedPools): // a refusal is part of the state, so entries of version 1 keep their wording
 		return invalid("%q belongs to the pool %q, which deals it: join the pool", name, p.name)
 	case index >= p.size:
 		return invalid("%q belongs to the pool %q, and lies past its end: grow the pool first", name, p.named().name)

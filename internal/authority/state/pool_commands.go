@@ -171,7 +171,7 @@ func (m *Machine) joinPool(s *session, r *pb.JoinPoolRequest) error {
 	if err == nil {
 		p, err = p.dealt(), p.checkJoin(r)
 	}
-	if err == nil && m.version >= 3 && !r.GetLeave() {
+	if err == nil && m.has(poolReach) && !r.GetLeave() {
 		err = m.checkLending(s.key, p)
 	}
 	if err != nil {
@@ -193,7 +193,7 @@ func (m *Machine) joinPool(s *session, r *pb.JoinPoolRequest) error {
 func (m *Machine) setMember(h *holding, member bool) {
 	if h.member != member {
 		now := m.clock.now
-		if member && m.upgraded != 0 {
+		if member && m.has(probation) {
 			h.since, h.onProbation, h.penalty = now, h.pool.admitsOnProbation(now) && h.pool.established > 0, 0
 		}
 		if !h.onProbation {

@@ -10,7 +10,7 @@ import (
 
 // prefixOf reads a prefix in the entry being applied.
 func (m *Machine) prefixOf(text string) prefix.Prefix {
-	if m.version < 3 {
+	if !m.has(wholePrefixes) {
 		return prefix.Partial(text)
 	}
 	return prefix.Parse(text)

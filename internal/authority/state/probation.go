@@ -33,7 +33,7 @@ func (p *pool) admitsOnProbation(now time.Duration) bool { return now < p.probat
 // noteSilence follows a session's becoming overdue.
 func (m *Machine) noteSilence(s *session) {
 	for _, h := range s.holdings[1:] {
-		if m.upgraded != 0 && h.member && h.age() < youngLeases*s.lease {
+		if m.has(probation) && h.member && h.age() < youngLeases*s.lease {
 			h.pool.probationUntil = max(h.pool.probationUntil, m.clock.now+waryLeases*s.lease)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // timeNewBlocks starts the ages of the blocks that were created since the last tick, or before the cluster had version 3.
 func (m *Machine) timeNewBlocks() {
 	for _, p := range m.pools {
-		for m.version >= 3 && p.inner != nil && len(p.cursorTimes) < int(p.inner.size) {
+		for m.has(cursorAges) && p.inner != nil && len(p.cursorTimes) < int(p.inner.size) {
 			p.cursorTimes = append(p.cursorTimes, m.clock.now)
 		}
 	}

@@ -58,7 +58,7 @@ func (m *Machine) ruleCommand(r *pb.Request) adminCommand {
 	rule := &pb.RetentionRule{Name: put.GetName(), IsPrefix: put.GetIsPrefix(), MaxAgeMs: put.GetMaxAgeMs(), MaxBytes: put.GetMaxBytes()}
 	kind := "rule/false"
 	if rule.IsPrefix {
-		if kind = "rule/true"; m.version < 3 {
+		if kind = "rule/true"; !m.has(wholePrefixes) {
 			inherit(rule)
 		}
 		rule.Name = scopeOf(rule).String()
@@ -98,7 +98,7 @@ func (m *Machine) putRule(key, stamp uint64, rule *pb.RetentionRule, mayBeLate b
 	switch remove := isRemoval(rule); {
 	case remove && !found, proto.Equal(rule, old):
 		return nil
-	case mayBeLate && m.version >= 4:
+	case mayBeLate && m.has(strictStamps):
 		return needsStamp(fmt.Sprintf("this would override the last command about %q", rule.GetName()))
 	case mayBeLate && m.deletesMore(old, rule):
 		return needsStamp(fmt.Sprintf("this would delete more than the last command about %q does", rule.GetName()))
@@ -109,7 +109,7 @@ func (m *Machine) putRule(key, stamp uint64, rule *pb.RetentionRule, mayBeLate b
 	default:
 		m.rules = slices.Replace(m.rules, i, i+one(found), rule)
 	}
-	if m.version >= 3 { // one stamp may serve the commands about several rules
+	if m.has(countedRules) { // one stamp may serve the commands about several rules
 		stamp = m.rulesVersion + 1
 	}
 	m.rulesVersion = stamp

@@ -80,7 +80,7 @@ func (ap *appender) numberParts(p *pool, s *wire.Save, token wire.Token, place i
 		sh := ap.editShard(id)
 		// This is the block's first event in an adopted stream. Version 2 took it to be so for the first tokens of
 		// any block that was added later, and so recorded their ranges in pieces, one for each batch.
-		if sh.token <= p.adoptedToken && (m.version < 3 || m.adopted(id)) {
+		if sh.token <= p.adoptedToken && (!m.has(wholeAdoptedRuns) || m.adopted(id)) {
 			m.recordToken(ap.step, id, sh)
 			sh.before, sh.earlier = sh.last, 0
 		}

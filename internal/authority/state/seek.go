@@ -104,7 +104,7 @@ func (m *Machine) sought(key uint64, name string) (ids []wire.ShardID, whole *Gr
 // checkMoving says why a key may not move the cursors of p, which may be nil. A seek also revokes, and it decides
 // what is read or stored in streams of other names, so it takes the reach that holding the lease does.
 func (m *Machine) checkMoving(key uint64, p *pool) error {
-	if m.version < 4 || p == nil {
+	if !m.has(seekReach) || p == nil {
 		return nil
 	}
 	return cmp.Or(m.checkBlockAccess(key, pb.Role_ROLE_ADMIN, p), m.checkLending(key, p))

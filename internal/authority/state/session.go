@@ -261,7 +261,7 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 		}
 		s.number, s.renewed = r.GetNumber(), m.clock.now
 		m.setOverdue(s, false)
-		if r.GetFlushing() && m.version >= 4 {
+		if r.GetFlushing() && m.has(extendedRecalls) {
 			m.extendRecalls(s)
 		}
 	}

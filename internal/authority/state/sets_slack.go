@@ -11,7 +11,7 @@ const slackLasts = 30 * time.Second
 
 // noteAge takes the window in the name of a bundle that has arrived.
 func (m *Machine) noteAge(l *ledger, named uint64) {
-	if open := l.window().Number; m.version >= 3 && named < open && open-named > 1 {
+	if open := l.window().Number; m.has(windowSlack) && named < open && open-named > 1 {
 		most := unsealedWindows * defaultWindowWeight / max(m.windowWeight, 1)
 		l.SlackWanted, l.SlackWantedMs = max(m.slackWanted(l), min(2*(open-named), most)), m.clock.now.Milliseconds()
 	}

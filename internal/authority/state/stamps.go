@@ -130,7 +130,7 @@ func (m *Machine) inOrder(r *pb.Request, c adminCommand) (*pb.Response, error) {
 	if err := m.stamps.check(stamp); err != nil {
 		return nil, err
 	}
-	if m.version < 4 {
+	if !m.has(strictStamps) {
 		c.follows, c.marks, c.content = nil, nil, nil
 	}
 	last := m.stamps.about(c.kind, c.name)
@@ -152,7 +152,7 @@ func (m *Machine) inOrder(r *pb.Request, c adminCommand) (*pb.Response, error) {
 	switch {
 	case err == nil && !c.repeatable:
 		// What may be a late copy has replaced nothing, so an earlier stamp's command must not count as replaced by it.
-		if !mayBeLate || m.version < 4 {
+		if !mayBeLate || !m.has(strictStamps) {
 			outcome.Accepted = stamp
 		}
 		m.stamps.record(outcome)

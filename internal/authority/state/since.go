@@ -1,0 +1,49 @@
+package state
+
+import "github.com/driftproof/driftproof/internal/version"
+
+// An applyRule is a change to what apply does. Its value is the first version of the cluster that has it.
+//
+// A log is replayed by the rules under which it was written, since they decided its replies, verdicts and digests.
+// So the code for the time before a rule must stay for as long as a log of that time can be opened.
+type applyRule uint8
+
+const (
+	// Of pools.
+	pacedDeals       applyRule = 2 // recalls have a pace, and a member takes a portion of many free shards at once
+	probation        applyRule = 2 // members that are new or failing get few shards
+	pausedPools      applyRule = 2 // a paused pool's shards can be acquired by name
+	slowFailures     applyRule = 3 // only storing something forgives a shard's failures, where time alone did
+	cursorAges       applyRule = 3 // the age of each block's cursor is kept
+	adoptedCursors   applyRule = 3 // a pool that adopts streams as blocks stays paused until each block has a cursor
+	wholeAdoptedRuns applyRule = 3 // the tokens of a block that was added to an adopted pool are recorded in one piece
+	grantsByName     applyRule = 3 // a grant says that it was asked for by name, even if a pool has adopted the shard since
+
+	// Of sessions and leases.
+	earlierTokenBits applyRule = 2          // a shard remembers which of its latest tokens stored events
+	severalPlaces    applyRule = version.V4 // a session may stand in one queue more than once
+	boundedRefusals  applyRule = version.V4 // the refusals that a session or a key has not applied are limited
+	extendedRecalls  applyRule = version.V4 // a holder that is still flushing gets longer to answer a recall
+
+	// Of keys, prefixes and administrative commands.
+	wholePrefixes  applyRule = 3          // the prefix "scans" no longer covers "scans-hr/1"
+	monitorRole    applyRule = 3          // a key may have the role of a monitor
+	poolReach      applyRule = 3          // to hold a block or a group's share, a key must reach all the streams that it covers
+	countedRules   applyRule = 3          // the retention rules' version counts their changes, where it was the last stamp
+	seekReach      applyRule = version.V4 // to seek, a key needs that reach too
+	strictStamps   applyRule = version.V4 // a command that may be a late copy overrides nothing
+	distinctGroups applyRule = version.V4 // a new group's "scans" and "scans*" differ
+
+	// Of storage.
+	eventsInLog    applyRule = 3          // set 0's events stay in the log, where a verdict held them
+	drainedCuts    applyRule = 3          // a drained set 0 is cut when it is idle, so that it does not hold the log
+	windowSlack    applyRule = 3          // a set whose bundles arrive late gets more unsealed windows
+	savesOnServers applyRule = 3          // set 0 takes every save of a group's share
+	fingerprints   applyRule = version.V4 // runs keep which batch each event came in
+	keptVerdicts   applyRule = version.V4 // the verdicts of sealed windows are kept for a node that lags
+	queuedErasures applyRule = version.V4 // an erasure waits for the last one, where it took its place
+	notedLog       applyRule = version.V4 // the state keeps the log's lineage and time labels
+)
+
+// has reports whether the entry being applied is under a rule.
+func (m *Machine) has(r applyRule) bool { return m.version >= uint8(r) }
