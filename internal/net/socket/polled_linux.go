@@ -67,6 +67,13 @@ func (s *socket) moveTo(p *Poller, onReadable Reader) bool {
 	return true
 }
 
+// recall has the Reader called as if something had arrived. Before moveTo it does nothing, since that calls it anyway.
+func (s *socket) recall() {
+	if polled := s.polled.Load(); polled != nil && polled.notify(unix.EPOLLIN) {
+		go polled.readAlone()
+	}
+}
+
 // notify takes an event, and reports whether the caller has claimed the socket.
 func (s *polled) notify(events uint32) bool {
 	bits := uint32(0)

@@ -1,6 +1,9 @@
 package socket
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 // ErrDrained is what Read returns, in place of waiting, once a Poller has the connection.
 var ErrDrained error = drained{}
@@ -22,4 +25,12 @@ type PollerConfig struct {
 	Period time.Duration
 	// AfterRound is called whenever a round of reading is done, perhaps in several goroutines at once.
 	AfterRound func()
+}
+
+// A Holder wraps a connection, and may hold back what has arrived on it, as an injected fault does.
+type Holder interface {
+	NetConn() net.Conn
+	// SetRecall reports whether a Poller may take the connection. The Holder's Read then returns ErrDrained in place of
+	// waiting, and it calls recall once it has more. Nil takes that back.
+	SetRecall(recall func()) bool
 }

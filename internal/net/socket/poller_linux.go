@@ -68,13 +68,24 @@ func (p *Poller) open() (err error) {
 	return nil
 }
 
-// Take has the Poller read conn from now on, if that came from Wrap. If it returns false, conn is as it was.
+// Take has the Poller read conn from now on, if that came from Wrap, or is a Holder of one that did. If it returns false, conn is as it was.
 //
 // onReadable is called soon, then whenever something has arrived, and after Close, one call at a time.
 // Deadlines no longer work.
 func (p *Poller) Take(conn net.Conn, onReadable Reader) bool {
+	holder, held := conn.(Holder)
+	if held {
+		conn = holder.NetConn()
+	}
 	s, ok := conn.(*socket)
-	return ok && p.start() == nil && s.moveTo(p, onReadable)
+	if !ok || p.start() != nil || held && !holder.SetRecall(s.recall) {
+		return false
+	}
+	taken := s.moveTo(p, onReadable)
+	if held && !taken {
+		holder.SetRecall(nil)
+	}
+	return taken
 }
 
 // Close follows that of every connection that the Poller took.

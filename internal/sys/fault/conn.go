@@ -32,7 +32,8 @@ func (inj *Injector) Conn(c net.Conn, far Side) net.Conn {
 	if inj == nil {
 		return c
 	}
-	w := &conn{Conn: c, inj: inj, closed: make(chan struct{})}
+	w := &conn{Conn: c, inj: inj, distance: inj.distanceTo(c.RemoteAddr().String()), closed: make(chan struct{})}
+	w.whenDue = func() { w.flush(false) }
 	w.in.init(c.SetReadDeadline)
 	w.out.init(c.SetWriteDeadline)
 	w.far.Store(uint32(far))
@@ -50,8 +51,8 @@ func Identify(c net.Conn, far Side) {
 // learn whether anyone is listening.
 func (inj *Injector) Dial(ctx context.Context, d socket.Dialer, addr string, far Side) (net.Conn, error) {
 	for inj != nil {
-		n := inj.net()
-		if !(n.CutOut | n.CutIn).covers(far) {
+		n, way := inj.net(), inj.distanceTo(addr)
+		if !n.cutsOut(far, way) && !n.cutsIn(far, way) {
 			break
 		}
 		select {
@@ -60,14 +61,15 @@ func (inj *Injector) Dial(ctx context.Context, d socket.Dialer, addr string, far
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}
 		}
 	}
+	if _, plain := d.(socket.TCP); plain && inj != nil && inj.zone != nil {
+		d = &net.Dialer{LocalAddr: &net.TCPAddr{IP: inj.zone.Source.AsSlice()}}
+	}
 	c, err := d.DialContext(ctx, "tcp", addr)
-	if err != nil {
-		return nil, err
+	if err != nil || inj == nil {
+		return c, err
 	}
-	if inj != nil {
-		c = socket.Wrap(c) // the caller cannot do that through the injector
-	}
-	return inj.Conn(c, far), nil
+	sleep(2 * inj.distanceTo(addr).oneWay)    // TCP's handshake
+	return inj.Conn(socket.Wrap(c), far), nil // the caller cannot wrap it through the injector
 }
 
 func (s Side) covers(far Side) bool { return s&far == far }
@@ -75,10 +77,15 @@ func (s Side) covers(far Side) bool { return s&far == far }
 // conn passes calls straight through while its network is calm and nothing is queued.
 type conn struct {
 	net.Conn
-	inj     *Injector
-	far     atomic.Uint32
-	in, out flow
-	closed  chan struct{} // closed with both flows locked
+	inj      *Injector
+	far      atomic.Uint32
+	distance distance
+	in, out  flow
+	closed   chan struct{} // closed with both flows locked
+	whenDue  func()        // flush, bound once
+
+	recall    func() // set while a socket.Poller reads; guarded by in.mu
+	recalling atomic.Bool
 }
 
 // NetConn returns the connection beneath, for questions about its socket.
@@ -86,17 +93,16 @@ func (c *conn) NetConn() net.Conn { return c.Conn }
 
 // path returns the network, and whether it cuts one of this connection's flows.
 func (c *conn) path(f *flow) (n Network, cut bool) {
-	n = c.inj.net()
-	sides := n.CutOut
+	n, far := c.inj.net(), Side(c.far.Load())
 	if f == &c.in {
-		sides = n.CutIn
+		return n, n.cutsIn(far, c.distance)
 	}
-	return n, sides.covers(Side(c.far.Load()))
+	return n, n.cutsOut(far, c.distance)
 }
 
 func (c *conn) calm(f *flow) bool {
 	n, cut := c.path(f)
-	return !cut && n.Delay == 0
+	return !cut && n.Delay == 0 && (f == &c.in || c.distance.oneWay == 0)
 }
 
 func (c *conn) isClosed() bool {
@@ -116,14 +122,15 @@ func (c *conn) usable(f *flow) error {
 	case !f.deadline.IsZero() && !trueClock.Wall().Before(f.deadline):
 		return os.ErrDeadlineExceeded
 	}
-	return nil
+	return f.broken
 }
 
-// arrived reports whether the flow's first packet may be handed over. If not, it waits until that
+// arrived reports whether the first packet that has come in may be handed over. If not, it waits until that
 // may have changed, or one of the ends comes.
-func (c *conn) arrived(f *flow, deadline time.Time, closed <-chan struct{}) bool {
+func (c *conn) arrived() bool {
 	var healed <-chan struct{}
-	timeout := until(deadline)
+	f := &c.in
+	timeout := until(f.deadline)
 	if n, cut := c.path(f); cut {
 		healed = c.inj.change(n)
 	} else if len(f.queue) > 0 {
@@ -135,7 +142,7 @@ func (c *conn) arrived(f *flow, deadline time.Time, closed <-chan struct{}) bool
 	} else if !f.pumping {
 		return false // it healed just now, and nothing would end the wait
 	}
-	f.wait(f.added, timeout, healed, closed)
+	f.wait(f.added, timeout, healed, c.closed)
 	return false
 }
 
@@ -145,6 +152,9 @@ func (c *conn) Read(p []byte) (int, error) {
 	defer f.turn.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if c.recall != nil {
+		return c.readPolled(p)
+	}
 	for {
 		if err := c.usable(f); err != nil {
 			return 0, err
@@ -168,7 +178,7 @@ func (c *conn) Read(p []byte) (int, error) {
 			f.put(bytes.Clone(p[:n]), err, c.inj.net().Delay)
 			continue
 		}
-		if c.arrived(f, f.deadline, c.closed) {
+		if c.arrived() {
 			data, err := f.take(len(p))
 			return copy(p, data), err
 		}
@@ -202,10 +212,16 @@ func (c *conn) WriteNow(p []byte) int {
 	f := &c.out
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if c.usable(f) != nil || f.pumping || !c.calm(f) {
+	if c.usable(f) != nil || f.full() {
 		return 0
 	}
-	return socket.WriteNow(c.Conn, p)
+	if f.pumping || !c.calm(f) {
+		c.send(bytes.Clone(p), nil)
+		return len(p)
+	}
+	n := socket.WriteNow(c.Conn, p)
+	c.distance.count(n)
+	return n
 }
 
 func (c *conn) Write(p []byte) (int, error) {
@@ -221,39 +237,63 @@ func (c *conn) Write(p []byte) (int, error) {
 		if !f.pumping && c.calm(f) {
 			f.mu.Unlock()
 			defer f.mu.Lock()
-			return c.Conn.Write(p)
+			n, err := c.Conn.Write(p)
+			c.distance.count(n)
+			return n, err
 		}
 		if !f.full() {
 			break
 		}
 		f.wait(f.taken, until(f.deadline), nil, c.closed)
 	}
-	f.put(bytes.Clone(p), nil, c.inj.net().Delay)
-	if !f.pumping {
-		f.setPumping(true)
-		go c.flush()
-	}
+	c.send(bytes.Clone(p), nil)
 	return len(p), nil
 }
 
-// flush sends what is queued as it falls due. A write that fails is dropped, as the kernel would
-// drop it: the connection is broken, and the next direct call says so.
-func (c *conn) flush() {
+// send queues bytes, or the end of the stream. It needs c.out.mu.
+func (c *conn) send(data []byte, end error) {
+	f := &c.out
+	c.distance.count(len(data))
+	if f.put(data, end, c.inj.net().Delay+c.distance.oneWay); !f.pumping && len(f.queue) > 0 {
+		f.setPumping(true)
+		at(f.queue[0].due, c.whenDue)
+	}
+}
+
+// flush sends what is due, and has itself called again for the rest. It takes a goroutine only if it must wait.
+// A write that fails is dropped, as the kernel would drop it: the connection is broken, and the next call says so.
+func (c *conn) flush(mayWait bool) {
 	f := &c.out
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for len(f.queue) > 0 {
-		if !c.arrived(f, time.Time{}, nil) {
-			continue
-		}
-		data, end := f.take(window)
-		if end != nil {
+		first := f.queue[0]
+		switch network, cut := c.path(f); {
+		case first.due > trueClock.Now():
+			at(first.due, c.whenDue)
+			return
+		case !mayWait:
+			if !cut && first.end == nil {
+				n := socket.WriteNow(c.Conn, first.data)
+				if _, _ = f.take(n); n == len(first.data) {
+					continue
+				}
+			}
+			go c.flush(true)
+			return
+		case cut:
+			f.wait(f.added, forever, c.inj.change(network), nil)
+		case first.end != nil:
 			_ = c.Conn.Close()
 			return
+		default:
+			data, _ := f.take(window)
+			f.mu.Unlock()
+			_, err := c.Conn.Write(data)
+			if f.mu.Lock(); err != nil {
+				f.broken = err
+			}
 		}
-		f.mu.Unlock()
-		_, _ = c.Conn.Write(data)
-		f.mu.Lock()
 	}
 	f.setPumping(false)
 }
@@ -272,14 +312,15 @@ func (c *conn) Close() error {
 	if !f.pumping && c.calm(f) {
 		return c.Conn.Close()
 	}
-	f.put(nil, net.ErrClosed, c.inj.net().Delay)
-	past := time.Unix(1, 0)
-	if f.pumping {
-		return c.Conn.SetReadDeadline(past)
+	if c.recall != nil {
+		c.recall()
+	} else if f.pumping {
+		_ = c.Conn.SetReadDeadline(longAgo) // fails only on a closed socket
+	} else {
+		defer func() { _ = c.Conn.SetDeadline(longAgo) }() // for a direct write too, and after send has cleared its deadline
 	}
-	f.pumping = true
-	go c.flush()
-	return c.Conn.SetDeadline(past)
+	c.send(nil, net.ErrClosed)
+	return nil
 }
 
 func (c *conn) SetDeadline(t time.Time) error {

@@ -184,7 +184,7 @@ func TestStreamSurvivesChangingFaults(t *testing.T) {
 			}
 			return
 		case <-time.After(time.Millisecond):
-			control.SetNetwork(Network{Side(mathrand.IntN(3)), Side(mathrand.IntN(3)), time.Duration(mathrand.IntN(2)) * time.Millisecond})
+			control.SetNetwork(Network{CutOut: Side(mathrand.IntN(3)), CutIn: Side(mathrand.IntN(3)), Delay: time.Duration(mathrand.IntN(2)) * time.Millisecond})
 		}
 	}
 }

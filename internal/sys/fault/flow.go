@@ -16,6 +16,7 @@ type flow struct {
 	queue    []packet
 	queued   int // bytes
 	deadline time.Time
+	broken   error // why a queued write failed
 	// pumping is set while a goroutine moves bytes between the queue and the socket. Nobody else may
 	// then use that direction of the socket, and it has no deadline.
 	pumping           bool
@@ -38,6 +39,9 @@ const (
 	maxInFlight = 256 << 20
 	forever     = time.Duration(1<<63 - 1)
 )
+
+// longAgo is a deadline that ends a call at once.
+var longAgo = time.Unix(1, 0)
 
 func (f *flow) init(setSocketDeadline func(time.Time) error) {
 	f.setSocketDeadline, f.added, f.taken = setSocketDeadline, wake.NewBell(), wake.NewBell()

@@ -6,7 +6,6 @@
 package fault
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,7 +21,9 @@ var trueClock clock.System
 // Injector applies the faults that a Control asks for. A nil one applies none and costs nothing.
 type Injector struct {
 	*switches
-	undo *undoLog // nil unless Options.Undo is set
+	links *links
+	zone  *Zone
+	undo  *undoLog // nil unless Options.Undo is set
 
 	mu      sync.Mutex
 	watched Network
@@ -53,7 +54,11 @@ func Open(path string) (*Injector, error) {
 	if c.magic != magic || json.Unmarshal(c.mapped[switchesSize:], &o) != nil {
 		return nil, errors.Join(errNotControl, c.Close())
 	}
-	inj := &Injector{switches: c.switches}
+	if err := c.mapLinks(path); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	c.links.opened.Store(true)
+	inj := &Injector{switches: c.switches, links: c.links, zone: o.Zone}
 	if o.Undo != "" {
 		inj.undo = &undoLog{dir: o.Undo, keep: max(o.Keep, writeBackAfter)}
 	}
@@ -84,10 +89,4 @@ func (inj *Injector) change(seen Network) <-chan struct{} {
 		close(changed)
 	}()
 	return changed
-}
-
-func sleep(d time.Duration) {
-	if d > 0 {
-		_ = clock.Sleep(context.Background(), trueClock, d) // the context never ends
-	}
 }
