@@ -24,6 +24,7 @@ import (
 
 const (
 	exitError       = 2
+	exitMissed      = 3
 	exitInterrupted = 130
 
 	description = `Runs a scenario against real Driftproof processes, and checks the history.
@@ -34,11 +35,13 @@ Examples:
 
   driftlab run scenarios/small.toml
   driftlab run scenarios/bad-disks.toml --report out.json --html out.html
-  driftlab run scenarios/harborline.toml --set rate=1000000 --set seed=2 --profiles prof`
+  driftlab run scenarios/harborline.toml --set rate=1000000 --set seed=2 --profiles prof
+  driftlab search scenarios/harborline.toml --tls --set duration=20s --set gateway_cores=4`
 )
 
 type commands struct {
 	Run         runCommand         `cmd:"" help:"Run a scenario on this machine."`
+	Search      searchCommand      `cmd:"" help:"Find the highest rate at which a scenario's p99 wait stays within a bound."`
 	Host        hostCommand        `cmd:"" help:"Run one host's part of a scenario across machines, and leave a record."`
 	ReadBack    readBackCommand    `cmd:"" help:"Read everything back from servers, for a merge that is far from them."`
 	Merge       mergeCommand       `cmd:"" help:"Check the hosts' records, and report."`
@@ -54,7 +57,7 @@ type scenarioArgs struct {
 func (a scenarioArgs) load() (*scenario.Scenario, error) { return scenario.Load(a.File, a.Set...) }
 
 type processFlags struct {
-	Program  string `type:"existingfile" placeholder:"FILE" help:"Run the nodes with this driftproof binary, and not with the code built in."`
+	Program  string `type:"existingfile" placeholder:"FILE" help:"Found and run the nodes with this driftproof binary, such as another commit's, and not with the code built in."`
 	Profiles string `type:"path" placeholder:"DIR" help:"Write each process's CPU and heap profile of the timed part here."`
 	Quiet    bool   `short:"q" help:"Show no progress."`
 }
@@ -135,7 +138,11 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.publish(lab.Run(ctx, s, lab.RunOptions{Options: c.options(c.Dir), TLS: c.TLS, Keep: c.Keep}))
+	return c.publish(c.once(ctx, s))
+}
+
+func (c *runCommand) once(ctx context.Context, s *scenario.Scenario) (*report.Report, error) {
+	return lab.Run(ctx, s, lab.RunOptions{Options: c.options(c.Dir), TLS: c.TLS, Keep: c.Keep})
 }
 
 type hostCommand struct {

@@ -123,55 +123,81 @@ func (p *process) awaitStop(l *life) {
 // A process that has lost power is kept stopped, and is killed only when it is to come back. Its
 // peers thus meet silence and then a reset, as they would, and not the kernel's polite close.
 func (p *process) settle() {
-	var (
-		network                         fault.Network
-		syncDelay                       time.Duration
-		paused, frozen, full, failSyncs bool
-		rate                            = p.drift
-	)
+	paused, frozen, rate := false, false, p.drift
 	for _, o := range p.faults {
 		switch o.Do {
 		case scenario.Pause, scenario.PowerLoss:
 			paused, frozen = true, frozen || o.FreezeClock
+		case scenario.ClockDrift:
+			rate = o.Rate
+		case scenario.ClockFreeze:
+			frozen = true
+		case scenario.FailSync:
+			p.life.Load().syncsFailed.Store(true)
+		}
+	}
+	if paused {
+		p.pause(true)
+	}
+	if p.clock != nil { // the readers have none
+		if now := p.clock.Setting(); now.Frozen != frozen || now.Rate != rate {
+			if p.clock.SetRate(rate); frozen {
+				p.clock.Freeze()
+			} else {
+				p.clock.Thaw()
+			}
+		}
+	}
+	if p.injector != nil {
+		p.settleInjector()
+	}
+	if !paused {
+		p.pause(false)
+	}
+}
+
+// settleInjector adds the faults in force to what the scenario has for the whole run.
+func (p *process) settleInjector() {
+	var (
+		network         fault.Network
+		udp             scenario.UDP
+		syncDelay       = p.host.scenario.Cluster.SyncDelay.Duration
+		full, failSyncs bool
+	)
+	if p.role == machineRole {
+		udp = p.host.scenario.Fleet.UDP
+	}
+	for _, o := range p.faults {
+		switch o.Do {
 		case scenario.Partition:
+			if o.From == "zones" {
+				p.cutBetweenZones(&network, o)
+				continue
+			}
 			sides := map[string]fault.Side{"": fault.Anyone, "all": fault.Anyone, "servers": fault.Servers, "clients": fault.Clients}[o.From]
 			if network.CutOut |= sides; !o.OneWay {
 				network.CutIn |= sides
 			}
 		case scenario.SlowNet:
 			network.Delay += o.Delay.Duration
+		case scenario.BadUDP:
+			udp = udp.And(o.UDP)
 		case scenario.SlowDisk:
 			syncDelay += o.Delay.Duration
 		case scenario.DiskFull:
 			full = true
 		case scenario.FailSync:
 			failSyncs = true
-			p.life.Load().syncsFailed.Store(true)
-		case scenario.ClockDrift:
-			rate = o.Rate
-		case scenario.ClockFreeze:
-			frozen = true
 		}
 	}
-	if paused {
-		p.pause(true)
+	if udp.Blocked {
+		udp.Loss = 1
 	}
-	if now := p.clock.Setting(); now.Frozen != frozen || now.Rate != rate {
-		if p.clock.SetRate(rate); frozen {
-			p.clock.Freeze()
-		} else {
-			p.clock.Thaw()
-		}
-	}
-	if p.injector != nil {
-		p.injector.SetNetwork(network)
-		p.injector.SetSyncDelay(syncDelay)
-		p.injector.SetFull(full)
-		p.injector.SetFailSyncs(failSyncs)
-	}
-	if !paused {
-		p.pause(false)
-	}
+	p.injector.SetNetwork(network)
+	p.injector.SetUDP(fault.UDP{Loss: udp.Loss, Reorder: udp.Reorder, MTU: udp.MTU, RebindEvery: udp.RebindEvery.Duration})
+	p.injector.SetSyncDelay(syncDelay)
+	p.injector.SetFull(full)
+	p.injector.SetFailSyncs(failSyncs)
 }
 
 func (p *process) pause(on bool) {

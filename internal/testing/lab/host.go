@@ -39,6 +39,7 @@ type host struct {
 	// record holds the journal, and in fleetRecords what the fleet writes.
 	record string
 	access access
+	cores  cores
 
 	// processes lists those of every host, so that all hosts choose targets alike.
 	processes []*process
@@ -64,7 +65,7 @@ func newHost(s *scenario.Scenario, o Options) (h *host, err error) {
 	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
 		return nil, err
 	}
-	h = &host{Options: o, scenario: s, began: time.Now()}
+	h = &host{Options: o, scenario: s, began: time.Now(), cores: cores{all: ownCores()}}
 	h.memory = memoryDir(o.Dir)
 	h.record = filepath.Join(h.memory, "record")
 	// What is left in memory is from before a power cut, or from a kill that stands for one.

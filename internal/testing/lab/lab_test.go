@@ -70,6 +70,9 @@ func TestScenarios(t *testing.T) {
 			if h := s.History; h.TrimAfter.Duration > 0 && r.EventsTrimmed == 0 || h.ArchiveAfter.Duration > 0 && r.Server.ArchivedMiB == 0 {
 				t.Errorf("%d events were trimmed, and %v MiB archived", r.EventsTrimmed, r.Server.ArchivedMiB)
 			}
+			if far := s.Cluster.ZoneRoundTrip.Seconds() * 1000; far > 0 && (r.Wait.P50 < far || r.Server.CrossZoneBytesPerEvent == 0) {
+				t.Errorf("the median wait is %v ms, and %v bytes crossed zones for an event", r.Wait.P50, r.Server.CrossZoneBytesPerEvent)
+			}
 			if s.Expires() && (r.EventsCompared >= r.EventsChecked || r.ErasureS == 0 || r.GroupLag.Max == 0) {
 				t.Errorf("%d of %d events are left, the erasure took %v s, and the group's lag is %v", r.EventsCompared, r.EventsChecked, r.ErasureS, r.GroupLag)
 			}

@@ -47,6 +47,11 @@ func (h *host) layOutHere(secure bool) error {
 		n.WitnessDir = h.witness(n.Name)
 		p := h.add(serverRole, i, h.name)
 		p.door, p.peer, p.dir, p.args = n.Door, n.Peer, n.Dir, n.Command()[1:]
+		if h.Program != "" && p.member {
+			if err := h.foundWithProgram(p, p.dir); err != nil {
+				return err
+			}
+		}
 	}
 	for range spares(s, scenario.ReplaceStorage) {
 		if _, err := cluster.AddStorage(); err != nil {
@@ -88,6 +93,7 @@ func (h *host) witness(name string) string { return filepath.Join(h.memory, name
 
 func (h *host) add(r role, index int, hostName string) *process {
 	p := &process{name: r.name(index), role: r, index: index, member: r == serverRole && index < h.scenario.Cluster.Servers}
+	p.zone = zoneOf(h.scenario.Cluster, r, index)
 	if c := h.scenario.Cluster; r == storageRole && index < c.StorageNodes() {
 		p.member, p.set = true, 1+index/c.NodesPerSet()
 	}
@@ -119,15 +125,21 @@ func (h *host) addFleet(hosts []string, readers ...string) error {
 	return nil
 }
 
-// prepare gives a process its clock and, if the scenario has faults for it, its injector.
+// prepare gives a process its clock and, if the scenario needs one for it, its injector.
 func (h *host) prepare(p *process) (err error) {
 	machines := len(h.own(machineRole))
 	p.child = child{
 		Role: p.role, Index: p.index, HostMachines: machines, ReaderProcesses: len(h.with(readersRole)),
-		Scenario: h.scenarioFile(), Records: h.fleetRecords(), Doors: h.doors(), Access: h.access,
+		Scenario: h.scenarioFile(), Records: h.fleetRecords(), Doors: h.doors(), Access: h.access, Source: p.source(),
 	}
 	if h.Profiles != "" {
 		p.child.Profile = filepath.Join(h.Profiles, p.name)
+	}
+	if h.scenario.Cluster.Zones > 0 {
+		p.env = append(p.env, zoneEnv+"="+zoneName(p.zone))
+	}
+	if err := h.prepareInjector(p); err != nil {
+		return err
 	}
 	if p.role == readersRole {
 		if len(h.own(allRoles...)) > 1 {
@@ -148,16 +160,20 @@ func (h *host) prepare(p *process) (err error) {
 	offset, p.drift = drawClock(h.scenario, p.name)
 	p.clock.SetOffset(offset)
 	p.clock.SetRate(p.drift)
+	return nil
+}
 
+func (h *host) prepareInjector(p *process) (err error) {
 	options, needed := h.injectorFor(p)
 	if !needed {
 		return nil
 	}
-	path = filepath.Join(h.memory, p.name+".faults")
+	path := filepath.Join(h.memory, p.name+".faults")
 	if p.injector, err = fault.CreateControl(path, options); err != nil {
 		return err
 	}
 	h.closers, p.env = append(h.closers, p.injector), append(p.env, fault.Env+"="+path)
+	p.settleInjector()
 	return nil
 }
 
@@ -176,12 +192,15 @@ func machineThreads(machines int, shareConnection bool) int {
 
 // injectorFor asks for no more than the scenario needs, since an undo log copies all that is overwritten.
 func (h *host) injectorFor(p *process) (o fault.Options, needed bool) {
-	for _, f := range h.scenario.Faults {
-		if targetRoles[f.Target.Kind] != p.role {
+	s := h.scenario
+	o.Zone = h.zoneFor(p)
+	needed = o.Zone != nil || p.role.hasDisk() && s.Cluster.SyncDelay.Duration > 0 || p.role == machineRole && s.Fleet.UDP != scenario.UDP{}
+	for _, f := range s.Faults {
+		if !slices.Contains(rolesOf(f.Target.Kind), p.role) {
 			continue
 		}
 		switch f.Do {
-		case scenario.Partition, scenario.SlowNet, scenario.SlowDisk, scenario.DiskFull:
+		case scenario.Partition, scenario.SlowNet, scenario.SlowDisk, scenario.DiskFull, scenario.BadUDP:
 			needed = true
 		case scenario.PowerLoss, scenario.Rollback, scenario.FailSync:
 			if p.role.hasDisk() {

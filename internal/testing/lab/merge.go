@@ -271,34 +271,6 @@ func (r *run) fillLeaders(out *report.Report) {
 	}
 }
 
-func (r *run) fillUsage(out *report.Report) {
-	server, seconds := &out.Server, math.Floor(r.scenario.Duration.Seconds())
-	var written uint64
-	for _, u := range r.usages {
-		if u.Second < 0 || u.Second >= len(out.Timeline) {
-			continue
-		}
-		second := &out.Timeline[u.Second]
-		second.RSSMiB = max(second.RSSMiB, float64(u.RSS)/mib)
-		server.MaxRSSMiB = max(server.MaxRSSMiB, float64(u.PeakRSS)/mib)
-		server.MaxOpenFiles = max(server.MaxOpenFiles, u.OpenFiles)
-		server.MaxDiskMiB = max(server.MaxDiskMiB, float64(u.DiskBytes)/mib)
-		server.LeaderCores += u.ServerCPU[second.Leader] / seconds
-		server.FleetCores += u.FleetCPU / seconds
-		server.StorageCores += u.StorageCPU / seconds
-		server.GatewayCores += u.GatewayCPU / seconds
-		server.AllCores += (u.StorageCPU + u.GatewayCPU) / seconds
-		written += u.Written
-		for _, cpu := range u.ServerCPU {
-			server.AllCores += cpu / seconds
-		}
-	}
-	if out.ConfirmedPerS > 0 {
-		server.CPUMicrosPerEvent = 1e6 * server.AllCores / out.ConfirmedPerS
-		server.WrittenBytesPerEvent = float64(written) / seconds / out.ConfirmedPerS
-	}
-}
-
 // fillFaults joins the hosts' shares of each occurrence. Those numbered -1 are not the scenario's.
 func (r *run) fillFaults(out *report.Report) {
 	slices.SortFunc(r.blows, func(a, b *blow) int { return a.Start.Compare(b.Start) })

@@ -19,9 +19,13 @@ import (
 // usage is what one host's processes used in one second of the timed part.
 type usage struct {
 	Second int
-	// ServerCPU is by id, in seconds like the other three.
-	ServerCPU                        map[uint64]float64 `json:",omitempty"`
-	StorageCPU, GatewayCPU, FleetCPU float64
+	// ServerCPU is by id, in seconds like the other four.
+	ServerCPU                                    map[uint64]float64 `json:",omitempty"`
+	StorageCPU, GatewayCPU, FleetCPU, ReadersCPU float64
+	// HostCPU is all the time of the cores that driftlab was given, and StolenCPU the part that the hypervisor kept.
+	HostCPU, StolenCPU float64
+	// Packets counts those of IP that the host's network namespace received.
+	Packets, CrossZoneBytes uint64
 	// Written is how many bytes reached the disk that has the nodes' data.
 	Written uint64
 	// RSS and PeakRSS, which is since its start, are those of the largest node, in bytes.
@@ -35,7 +39,7 @@ type usage struct {
 func (h *host) meter(ctx context.Context) {
 	processes, spent := h.own(allRoles...), map[int]float64{} // by pid
 	seconds, started := int(h.scenario.Duration.Seconds()), false
-	var written uint64
+	var before usage // its counts are since the host started
 	for second := -1; second < seconds; second++ {
 		due := h.start().Add(time.Duration(second+1) * time.Second)
 		if due.Before(h.began) {
@@ -51,9 +55,11 @@ func (h *host) meter(ctx context.Context) {
 			u.measure(p, pid, spent, count)
 		}
 		if len(h.own(serverRole, storageRole)) > 0 {
-			now := max(deviceWritten(h.data()), written)
-			u.Written, written = now-written, now
+			u.Written = gained(&before.Written, deviceWritten(h.data()))
 		}
+		all, stolen := coreTimes(h.cores.all)
+		u.HostCPU, u.StolenCPU = gained(&before.HostCPU, all), gained(&before.StolenCPU, stolen)
+		u.Packets, u.CrossZoneBytes = gained(&before.Packets, packetsReceived()), gained(&before.CrossZoneBytes, h.crossZoneBytes())
 		if count {
 			u.DiskBytes = folderBytes(h.data())
 		}
@@ -62,6 +68,36 @@ func (h *host) meter(ctx context.Context) {
 		}
 		started = true
 	}
+}
+
+// gained moves a count on, and returns by how much.
+func gained[T uint64 | float64](count *T, now T) T {
+	more := max(now, *count) - *count
+	*count += more
+	return more
+}
+
+// coreTimes returns the seconds that some cores have spent in all, and waiting for the hypervisor.
+func coreTimes(cores []int) (all, stolen float64) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	stat, _ := fs.Stat()
+	for _, core := range cores {
+		c := stat.CPU[int64(core)]
+		all, stolen = all+c.User+c.Nice+c.System+c.Idle+c.Iowait+c.IRQ+c.SoftIRQ+c.Steal, stolen+c.Steal
+	}
+	return all, stolen
+}
+
+func packetsReceived() uint64 {
+	if self, err := procfs.Self(); err == nil {
+		if snmp, _ := self.Snmp(); snmp.InReceives != nil {
+			return uint64(*snmp.InReceives)
+		}
+	}
+	return 0
 }
 
 func (u *usage) measure(p *process, pid int, spent map[int]float64, countFiles bool) {
@@ -86,6 +122,9 @@ func (u *usage) measure(p *process, pid int, spent map[int]float64, countFiles b
 		u.StorageCPU += cpu
 	case gatewayRole:
 		u.GatewayCPU += cpu
+	case readersRole:
+		u.ReadersCPU += cpu
+		return
 	default:
 		u.FleetCPU += cpu
 		return

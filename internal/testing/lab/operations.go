@@ -17,8 +17,8 @@ import (
 // operationLimit is how long an operator waits for one step.
 const operationLimit = time.Minute
 
-// operations are the faults that an operator causes, through the public API. Each step is taken by
-// the host of the node that it is about.
+// operations are the faults that strike no one process. An operator causes most of them, through the public API,
+// and each step is taken by the host of the node that it is about.
 var operations = map[scenario.Action]func(*host, context.Context, *occurrence) error{
 	scenario.AddServer: func(h *host, ctx context.Context, o *occurrence) error {
 		if err := h.join(ctx, o.joining); err != nil || o.until == never || !sleepUntil(ctx, h.start().Add(o.until)) {
@@ -36,6 +36,7 @@ var operations = map[scenario.Action]func(*host, context.Context, *occurrence) e
 	scenario.Transfer: func(h *host, ctx context.Context, o *occurrence) error {
 		return insist(ctx, func(ctx context.Context) error { return h.client.Admin().TransferLeadership(ctx, o.targets[0].id()) })
 	},
+	scenario.TakeCores:      (*host).takeCores,
 	scenario.Revoke:         (*host).revoke,
 	scenario.ReplaceStorage: (*host).replaceStorage,
 	scenario.DrainSet:       (*host).drainSet,

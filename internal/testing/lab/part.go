@@ -112,6 +112,8 @@ func (p *Part) validate(s *scenario.Scenario) error {
 		return fmt.Errorf("a run has ports for at most %d servers and %d gateways, less two for each storage node that a host has", gatewayPorts, peerPorts-gatewayPorts)
 	case len(p.Gateways) == 0 && s.Gateways() > 0:
 		return fmt.Errorf("the scenario needs %d gateways: list their hosts with --gateways", s.Gateways())
+	case s.Cluster.Zones > 0:
+		return errors.New("cluster.zones works only in a run on one machine: across machines, the network has its own distances")
 	case s.History.ArchiveAfter.Duration > 0:
 		return errors.New("history.archive_after works only in a run on one machine")
 	case s.History.TrimAfter.Duration > 0 && s.Fleet.Shards > check.MostSharedShards:
@@ -167,7 +169,12 @@ func (h *host) layOutAcross(part *Part) error {
 		p.args = append([]string{"server", "--id", strconv.Itoa(i + 1), "--dir", p.dir, "--witness-dir", h.witness(p.name),
 			"--listen", addr(listen, i), "--peer-listen", addr(listen, peerPorts+i)}, common(members[:max(i+1, len(founders))])...)
 		if p.here() && p.member && !h.late() {
-			if err := foundOnce(p.dir, server.Founding{Cluster: cluster, ID: m.Id, Members: founders, Genesis: h.access.genesis()}); err != nil {
+			if err := foundOnce(p.dir, func(dir string) error {
+				if h.Program != "" {
+					return h.foundWithProgram(p, dir)
+				}
+				return server.Found(dir, server.Founding{Cluster: cluster, ID: m.Id, Members: founders, Genesis: h.access.genesis()})
+			}); err != nil {
 				return err
 			}
 		}
@@ -199,12 +206,12 @@ func (h *host) layOutAcross(part *Part) error {
 
 // foundOnce founds under another name, so that a power cut leaves a whole folder or none. A server
 // whose host comes back with no folder once the run is under way is not founded, but caught up.
-func foundOnce(dir string, f server.Founding) error {
+func foundOnce(dir string, found func(dir string) error) error {
 	if _, err := os.Stat(dir); err == nil {
 		return nil
 	}
 	unfinished := dir + ".new"
-	if err := errors.Join(os.RemoveAll(unfinished), server.Found(unfinished, f)); err != nil {
+	if err := errors.Join(os.RemoveAll(unfinished), found(unfinished)); err != nil {
 		return err
 	}
 	if err := os.Rename(unfinished, dir); err != nil {

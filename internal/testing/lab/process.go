@@ -58,12 +58,12 @@ func (r role) name(index int) string {
 
 // process is a node or a machine, which may be started many times.
 type process struct {
-	name      string
-	role      role
-	index     int
-	door      string   // a node's
-	peer, dir string   // a server's or a storage node's
-	args      []string // a node's, for driftproof
+	name        string
+	role        role
+	index, zone int
+	door        string   // a node's
+	peer, dir   string   // a server's or a storage node's
+	args        []string // a node's, for driftproof
 
 	// Every host works these out for every process, from the scenario alone. Only the scheduler uses them.
 	member   bool
@@ -113,12 +113,19 @@ func (p *process) state() (pid int, paused bool) {
 }
 
 func (p *process) start() error {
-	program, err := os.Executable()
+	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	if p.args != nil && p.host.Program != "" {
-		program = p.host.Program
+	h, child, program := p.host, p.child, self
+	if p.args != nil && h.Program != "" {
+		program = h.Program
+	}
+	h.cores.mu.Lock()
+	cores := h.cores.left(p.role)
+	h.cores.mu.Unlock()
+	if len(cores) < len(h.cores.all) {
+		child.Cores, child.Program, program = cores, program, self
 	}
 	log, err := os.OpenFile(p.logFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -130,13 +137,12 @@ func (p *process) start() error {
 	if err != nil {
 		return err
 	}
-	spec, err := json.Marshal(p.child)
+	spec, err := json.Marshal(child)
 	if err != nil {
 		return err
 	}
-	inherited := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DRIFTPROOF_") })
 	cmd := exec.Command(program, p.args...)
-	cmd.Env = slices.Concat(inherited, p.env, []string{childEnv + "=" + string(spec)})
+	cmd.Env = slices.Concat(inheritedEnv(), p.env, []string{childEnv + "=" + string(spec)})
 	cmd.Stdout, cmd.Stderr = log, log
 	l := &life{began: time.Now(), judged: make(chan struct{})}
 	if l.Process, err = local.Spawn(cmd); err != nil {
@@ -145,6 +151,11 @@ func (p *process) start() error {
 	p.life.Store(l)
 	go p.judge(l, logStart)
 	return nil
+}
+
+// inheritedEnv leaves out the settings and secrets that are meant for another cluster.
+func inheritedEnv() []string {
+	return slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DRIFTPROOF_") })
 }
 
 var (

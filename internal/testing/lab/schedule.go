@@ -27,6 +27,14 @@ var targetRoles = map[scenario.TargetKind]role{
 	scenario.Gateway: gatewayRole, scenario.Gateways: gatewayRole, scenario.Machines: machineRole, scenario.HotOwner: machineRole,
 }
 
+// rolesOf returns the roles that a kind of target may choose from. No fault is aimed at the readers, whose record must be whole.
+func rolesOf(kind scenario.TargetKind) []role {
+	if kind == scenario.Zone {
+		return append([]role{machineRole}, nodeRoles...)
+	}
+	return []role{targetRoles[kind]}
+}
+
 // occurrence is one start of a fault.
 type occurrence struct {
 	*scenario.Fault
@@ -149,7 +157,7 @@ func (s *scheduler) choose(o *occurrence, random *rand.Rand) error {
 }
 
 func (s *scheduler) candidates(kind scenario.TargetKind, o *occurrence, random *rand.Rand) (chosen []*process) {
-	all := s.with(targetRoles[kind])
+	all := s.with(rolesOf(kind)...)
 	leader, hot := s.view.leader(), s.view.hotOwner()
 	if kind == scenario.Machines || kind == scenario.Gateways {
 		for _, i := range sample(random, len(all), o.Target.Count(len(all))) {
@@ -167,6 +175,8 @@ func (s *scheduler) candidates(kind scenario.TargetKind, o *occurrence, random *
 			return !p.member
 		case scenario.HotOwner:
 			return p.index != hot
+		case scenario.Zone:
+			return leader == 0 || p.zone != zoneOf(s.scenario.Cluster, serverRole, int(leader)-1) || p.role.hasDisk() && !p.member
 		}
 		return false
 	})
@@ -200,7 +210,9 @@ func (s *scheduler) play(ctx context.Context, o *occurrence, unchosen error) {
 	var involved bool
 	switch {
 	case unchosen != nil:
-		involved = len(s.own(targetRoles[o.Target.Kind])) > 0
+		involved = len(s.own(rolesOf(o.Target.Kind)...)) > 0
+	case o.Do == scenario.TakeCores:
+		involved = true
 	case o.Do == scenario.Revoke:
 		involved = len(s.own(readersRole)) > 0
 	default:
@@ -225,6 +237,9 @@ func (s *scheduler) play(ctx context.Context, o *occurrence, unchosen error) {
 	case isOperation:
 		err = operate(s.host, ctx, o)
 	default:
+		if o.From == "zones" { // each end of a link heeds the cut
+			mine = slices.DeleteFunc(s.own(allRoles...), func(p *process) bool { return p.life.Load() == nil })
+		}
 		err = each(mine, func(p *process) error { return p.apply(o) })
 		if o.until != never && sleepUntil(ctx, s.start().Add(o.until)) {
 			s.say("undo %s %s", o.Do, summarize(blow.Hit))

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/driftproof/driftproof/internal/sys/fault"
+	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 )
 
 // choices returns whom each fault hits, as seen by a host that takes server 2 for the leader.
@@ -58,5 +61,22 @@ func TestTargetsFollowTheMembership(t *testing.T) {
 		"{at='9s', do='kill', target='hot-owner'}]")
 	if want := []string{"server-2", "server-1 server-3 server-4", "machine-7"}; !slices.Equal(hit, want) {
 		t.Errorf("hit %q, want %q", hit, want)
+	}
+}
+
+func TestTheZoneIsTheLeaders(t *testing.T) {
+	hit := choices(t, "a", "zones=3", "gateways=4", "machines=6", "fault=[{at='1s', do='kill', target='zone'}]")
+	if want := []string{"server-2 server-5 gateway-2 machine-1 machine-4"}; !slices.Equal(hit, want) {
+		t.Errorf("hit %q, want %q", hit, want)
+	}
+}
+
+func TestBothEndsHeedACutBetweenZones(t *testing.T) {
+	o := &occurrence{Fault: &scenario.Fault{OneWay: true}, targets: []*process{{zone: 1}}}
+	for zone, want := range []fault.Network{{CutFrom: 0b10}, {CutTo: 0b11111101}} {
+		var got fault.Network
+		if (&process{zone: zone}).cutBetweenZones(&got, o); got != want {
+			t.Errorf("zone %d has %+v, want %+v", zone, got, want)
+		}
 	}
 }

@@ -15,6 +15,9 @@ import (
 const stallLimit = time.Minute
 
 func (h *host) startCluster(ctx context.Context) error {
+	if err := h.setGatewayCores(); err != nil {
+		return err
+	}
 	for _, p := range h.own(allRoles...) {
 		if err := h.prepare(p); err != nil {
 			return err
@@ -53,10 +56,11 @@ func (h *host) startCluster(ctx context.Context) error {
 		}
 		return status.Gateways, err == nil && len(status.Gateways) >= len(h.with(gatewayRole)), err
 	})
-	if err == nil {
-		h.say("the cluster is up")
+	if err != nil {
+		return err
 	}
-	return err
+	h.say("the cluster is up")
+	return h.checkZonesAreHeeded()
 }
 
 // late reports whether the other hosts have already started the warm-up, as they have after a power cut.

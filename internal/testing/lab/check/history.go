@@ -45,12 +45,12 @@ type process struct {
 
 // lease is a grant and all that its worker was told about it.
 type lease struct {
-	process *process
-	shard   uint32
-	how     record.End // 0 if it had not ended when its process did
-	steady  bool       // its shard was not granted after the epoch
-	token   uint64
-	cursor  source.Position
+	process       *process
+	shard, worker uint32
+	how           record.End // 0 if it had not ended when its process did
+	steady        bool       // its shard was not granted after the epoch
+	token         uint64
+	cursor        source.Position
 
 	// The answers cover the numbers from next up to answered. Those below confirmed were said to be
 	// stored, and those from refused on, if it is not 0, were said not to be.
@@ -141,7 +141,7 @@ func (h *history) loadProcess(p *process) error {
 					g.Token, name(g.Shard), g.Next, g.Cursor)
 			}
 			l := lease{
-				process: p, shard: stream.Shard, token: g.Token, cursor: stream.Position,
+				process: p, shard: stream.Shard, worker: g.Worker, token: g.Token, cursor: stream.Position,
 				next: g.Next, confirmed: g.Next, answered: g.Next, granted: at,
 			}
 			if g.Held {

@@ -24,6 +24,8 @@ type tally struct {
 	grantsBefore, grantsAfter                 int64 // the epoch
 	healthyLost, staleWrites                  int64
 	allHeld, lastConfirmed                    record.Time
+	moved, mostMoves                          int // shards, and grants of one, in the timed part
+	loads                                     loads
 
 	wait, hot, healthy, takeover record.Histogram
 	seconds                      []second
@@ -39,6 +41,7 @@ type second struct {
 func newTally(h *history) *tally {
 	return &tally{
 		history:  h,
+		loads:    loads{},
 		seconds:  make([]second, (h.Scenario.Duration.Duration+time.Second-1)/time.Second),
 		answered: make([]uint64, max(h.end.Sub(h.timed), h.Scenario.Duration.Duration)/gapStep/64+1),
 	}
@@ -54,7 +57,7 @@ func (t *tally) second(at record.Time) *second {
 
 // ownership counts what became of one shard's leases.
 func (t *tally) ownership(leases []*lease) {
-	first := t.end
+	first, moves := t.end, 0
 	for _, l := range leases {
 		first = min(first, l.granted)
 		if l.granted < t.epoch {
@@ -64,6 +67,7 @@ func (t *tally) ownership(leases []*lease) {
 		}
 		if s := t.second(l.granted); s != nil {
 			s.grants++
+			moves++
 		}
 		until := min(l.succeeded, t.fate(l))
 		if l.granted < until {
@@ -71,7 +75,7 @@ func (t *tally) ownership(leases []*lease) {
 			t.changeHeld(until, -1)
 		}
 	}
-	t.allHeld = max(t.allHeld, first)
+	t.allHeld, t.moved, t.mostMoves = max(t.allHeld, first), t.moved+min(moves, 1), max(t.mostMoves, moves)
 }
 
 func (t *tally) changeHeld(at record.Time, by int64) {
@@ -178,6 +182,7 @@ func (t *tally) answers(p *process) error {
 	type place struct {
 		source.Stream
 		reads []read
+		load  leaseLoad
 	}
 	hits, places := t.hits[p.Machine], make([]*place, len(p.leases))
 	err := record.Scan(p.Path, record.Visitor{Answer: func(at record.Time, a record.Answer) {
@@ -189,7 +194,7 @@ func (t *tally) answers(p *process) error {
 		}
 		l, st := &p.leases[a.Lease], places[a.Lease]
 		if st == nil {
-			st = &place{t.source.Stream(l.shard), t.reads[l.shard]}
+			st = &place{t.source.Stream(l.shard), t.reads[l.shard], t.loadOf(l)}
 			st.Position, places[a.Lease] = l.cursor, st
 		}
 		if step := at.Sub(t.timed) / gapStep; at >= t.timed && int(step/64) < len(t.answered) {
@@ -197,8 +202,10 @@ func (t *tally) answers(p *process) error {
 		}
 		t.checkFresh(st.reads, a.First+a.Events-1, at)
 		for range a.Events {
-			if at > l.succeeded && t.source.Timed(st.Due) {
-				t.byCursor++
+			if t.source.Timed(st.Due) {
+				if st.load.add(st.Due - t.Scenario.Warmup.Duration); at > l.succeeded {
+					t.byCursor++
+				}
 			}
 			t.confirm(&st.Stream, min(at, l.succeeded), l, hits)
 			t.source.Advance(&st.Stream)
@@ -220,6 +227,8 @@ func (t *tally) merge(o *tally) {
 	t.healthyLost += o.healthyLost
 	t.staleWrites += o.staleWrites
 	t.allHeld, t.lastConfirmed = max(t.allHeld, o.allHeld), max(t.lastConfirmed, o.lastConfirmed)
+	t.moved, t.mostMoves = t.moved+o.moved, max(t.mostMoves, o.mostMoves)
+	t.loads.merge(o.loads)
 	t.wait.Merge(&o.wait)
 	t.hot.Merge(&o.hot)
 	t.healthy.Merge(&o.healthy)
@@ -257,7 +266,9 @@ func (t *tally) fill(r *report.Report, back *readBack) {
 	r.TailLag, r.FeedLag = waits(&t.durations[record.TailLag]), waits(&t.durations[record.FeedLag])
 	r.GroupLag, r.ErasureS = waits(&t.durations[record.GroupLag]), t.durations[record.Erasure].Max.Round(time.Millisecond).Seconds()
 	r.PrefixFeed = waits(&t.durations[record.PrefixFeed])
-	r.Growth.WaitP99Times = t.waitGrowth()
+	whole := int(t.Scenario.Duration.Seconds())
+	r.First, r.Last = t.stretch(0, whole/6), t.stretch(whole-whole/6, whole)
+	r.Growth.WaitP99Times = r.Last.Wait.P99 / max(r.First.Wait.P99, millis(time.Microsecond))
 	r.LongestGapMs = millis(t.longestGap())
 	r.HealthyLeasesLost, r.StaleWritesRefused, r.TokensChanged = t.healthyLost, t.staleWrites, t.grantsAfter
 	if !t.partial { // the pool also counts the grants that no worker lived to hear of
@@ -292,15 +303,17 @@ func (t *tally) fill(r *report.Report, back *readBack) {
 	}
 	// Confirmations after the timed part do not count here, or an overloaded service would seem to keep up.
 	r.ConfirmedPerS = math.Round(float64(during) / t.Scenario.Duration.Seconds())
+	t.fillBalance(r)
 }
 
-func (t *tally) waitGrowth() float64 {
-	var first, last record.Histogram
-	for i := range len(t.seconds) / 6 {
-		first.Merge(&t.seconds[i].waits)
-		last.Merge(&t.seconds[len(t.seconds)-1-i].waits)
+// stretch covers the seconds from one up to another. What the processes used in them is not in the records.
+func (t *tally) stretch(from, to int) report.Stretch {
+	var wait, lag record.Histogram
+	for i := from; i < to; i++ {
+		wait.Merge(&t.seconds[i].waits)
+		lag.Merge(t.lagsIn(time.Duration(i) * time.Second))
 	}
-	return float64(last.Quantile(0.99)) / float64(max(first.Quantile(0.99), 1))
+	return report.Stretch{Seconds: to - from, Wait: waits(&wait), ReadLag: waits(&lag)}
 }
 
 func waits(h *record.Histogram) report.Waits {

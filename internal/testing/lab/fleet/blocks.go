@@ -38,7 +38,7 @@ func runBlocks(ctx context.Context, p *process) {
 			}
 			defer disconnect(client)
 			for again := true; again; {
-				err := client.WorkBlocks(ctx, source.Pool, func(b *driftproof.Block) error { return m.hold(ctx, b) })
+				err := client.WorkBlocks(ctx, source.Pool, func(b *driftproof.Block) error { return m.hold(ctx, uint32(i), b) })
 				again = retry(ctx, "work on the pool's blocks", err)
 			}
 		})
@@ -65,7 +65,7 @@ type heldBlock struct {
 	items []driftproof.Item
 }
 
-func (m *blockMachine) hold(ctx context.Context, b *driftproof.Block) error {
+func (m *blockMachine) hold(ctx context.Context, worker uint32, b *driftproof.Block) error {
 	h := &heldBlock{blockMachine: m, Block: b, answered: make(chan struct{})}
 	h.setBusy(true)
 	defer h.setBusy(false)
@@ -79,7 +79,7 @@ func (m *blockMachine) hold(ctx context.Context, b *driftproof.Block) error {
 	close(h.answered)
 	for _, st := range partition.Streams {
 		h.leases = append(h.leases, m.record.Grant(granted,
-			record.Grant{Shard: st.Shard, Token: uint64(b.Token()), Next: st.N + 1, Cursor: st.AppendCursor(nil), Held: held}))
+			record.Grant{Shard: st.Shard, Worker: worker, Token: uint64(b.Token()), Next: st.N + 1, Cursor: st.AppendCursor(nil), Held: held}))
 	}
 	m.held.Add(int64(b.Len()))
 	defer m.held.Add(-int64(b.Len()))

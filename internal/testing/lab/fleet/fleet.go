@@ -37,6 +37,8 @@ type Config struct {
 	Dial, DialDatagrams func(ctx context.Context, addr string) (net.Conn, error)
 	TLS                 *tls.Config
 	Key                 string
+	// ReadsEnv lets the clients take their defaults, such as their zone, from an environment that the lab has set.
+	ReadsEnv bool
 }
 
 const (
@@ -99,7 +101,7 @@ func (p *process) connect(ctx context.Context, cfg driftproof.Config) *driftproo
 	if cfg.Addrs == nil {
 		cfg.Addrs = p.Addrs
 	}
-	cfg.Dialer, cfg.TLS, cfg.Key, cfg.IgnoreEnv = p.Dial, p.TLS, p.Key, true
+	cfg.Dialer, cfg.TLS, cfg.Key, cfg.IgnoreEnv = p.Dial, p.TLS, p.Key, !p.ReadsEnv
 	cfg.DatagramDialer = p.DialDatagrams
 	for {
 		client, err := driftproof.Dial(ctx, cfg)

@@ -16,6 +16,7 @@ type Lease uint32
 // Grant is a lease as a worker got it.
 type Grant struct {
 	Shard       uint32 // its index in the pool
+	Worker      uint32 // its index in the fleet
 	Token, Next uint64
 	Cursor      []byte
 	Held        bool // Held() was true just before the entry's time

@@ -41,7 +41,7 @@ const (
 	colNext
 	colGranted
 	colEnded
-	colFlags // held at the grant, the count of Held entries, and the End
+	colFlags // held at the grant, the count of Held entries, the End, and the worker
 	colCursor
 	colAnswers
 	colOutcome
@@ -55,6 +55,8 @@ const (
 
 const (
 	grantStep = 100 * time.Microsecond
+	// workerShift leaves colFlags a byte for the End.
+	workerShift = 11
 	// misnumbered stands for Stored with a number other than the lease's next.
 	misnumbered = int64(outcomes)
 )
@@ -195,7 +197,7 @@ func (p *packer) putLease(l *packedLease) {
 	p.putDelta(colGranted, &p.previous.granted, int64(l.grant.at.Add(grantStep-1))/int64(grantStep))
 	p.put(colNext, int64(g.Next))
 	p.putBytes(colCursor, g.Cursor)
-	flags := int64(l.end.value)<<3 | int64(len(l.held))<<1
+	flags := int64(g.Worker)<<workerShift | int64(l.end.value)<<3 | int64(len(l.held))<<1
 	if g.Held {
 		flags |= 1
 	}
@@ -320,7 +322,7 @@ func (u *unpacker) lease(l Lease, v *Visitor) {
 	flags := u.get(colFlags)
 	g := Grant{
 		Shard: uint32(u.getDelta(colShard, &u.previous.shard)), Token: uint64(u.getDelta(colToken, &u.previous.token)),
-		Next: uint64(u.get(colNext)), Cursor: u.take(colCursor, u.get(colCursor)), Held: flags&1 != 0,
+		Next: uint64(u.get(colNext)), Cursor: u.take(colCursor, u.get(colCursor)), Held: flags&1 != 0, Worker: uint32(flags >> workerShift),
 	}
 	if at := Time(u.getDelta(colGranted, &u.previous.granted)) * Time(grantStep); v.Grant != nil {
 		v.Grant(at, g)

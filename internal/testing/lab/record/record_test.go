@@ -27,7 +27,7 @@ func TestRoundTrip(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.Grant(2000, Grant{Shard: 1, Token: 2, Next: 1})
-	l := w.Grant(3000, Grant{Shard: 7, Token: 1 << 50, Next: 9, Cursor: []byte("c"), Held: true})
+	l := w.Grant(3000, Grant{Shard: 7, Worker: 39999, Token: 1 << 50, Next: 9, Cursor: []byte("c"), Held: true})
 	w.Answer(3001, Answer{Lease: l, First: 9, Events: 3})
 	w.Answer(2000, Answer{Lease: l, Outcome: NotStored, Events: 1})
 	w.Held(9000, l, 8123)
@@ -53,7 +53,7 @@ func TestRoundTrip(t *testing.T) {
 		Note:   func(at Time, n Note) { add(at, n.Violation) },
 	}
 	want := []string{
-		"[2000 {1 2 1 [] false}]", "[3000 {7 1125899906842624 9 [99] true}]", "[4000 {1 0 9 3}]", "[4000 {1 1 0 1}]",
+		"[2000 {1 0 2 1 [] false}]", "[3000 {7 39999 1125899906842624 9 [99] true}]", "[4000 {1 0 9 3}]", "[4000 {1 1 0 1}]",
 		"[9000 1 8123]", "[9000 1 3]", "[9000 v]",
 	}
 	if err := Scan(s.Path, visitor); err != nil || !reflect.DeepEqual(got, want) {

@@ -95,7 +95,9 @@ func (s *scanner) entry(kind byte, v *Visitor) {
 		}
 	case kind == kindGrant:
 		s.leases++
-		g := Grant{Shard: uint32(s.number()), Token: s.number(), Next: s.number(), Held: s.number() == 1, Cursor: s.tail()}
+		g := Grant{Shard: uint32(s.number()), Token: s.number(), Next: s.number()}
+		flags := s.number()
+		g.Worker, g.Held, g.Cursor = uint32(flags>>1), flags&1 != 0, s.tail()
 		if s.err == nil && v.Grant != nil {
 			v.Grant(s.at, g)
 		}

@@ -109,11 +109,11 @@ func (w *Writer) commit(tail []byte) {
 
 // Grant records a new lease. Call it before anything is appended under that lease.
 func (w *Writer) Grant(at Time, g Grant) Lease {
-	var held uint64
+	flags := uint64(g.Worker) << 1
 	if g.Held {
-		held = 1
+		flags |= 1
 	}
-	w.begin(kindGrant, at, uint64(g.Shard), g.Token, g.Next, held, uint64(len(g.Cursor)))
+	w.begin(kindGrant, at, uint64(g.Shard), g.Token, g.Next, flags, uint64(len(g.Cursor)))
 	lease := w.leases
 	w.leases++
 	w.commit(g.Cursor)

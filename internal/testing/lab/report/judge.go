@@ -11,7 +11,7 @@ const Tmpfs = "tmpfs"
 // Expect adds to Missed if a field is not within its bounds, either of which may be nil.
 func (r *Report) Expect(field string, low, high *float64) {
 	value := r.Numbers()[field]
-	group, _, _ := strings.Cut(field, ".")
+	group, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(field, "first."), "last."), ".")
 	timed := (strings.HasSuffix(group, "_ms") || strings.HasSuffix(group, "_s") || group == "rebuild" || group == "overload") && !strings.HasSuffix(field, ".count")
 	switch {
 	case timed && r.Setup.Filesystem == Tmpfs:

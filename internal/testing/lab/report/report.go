@@ -42,6 +42,11 @@ type Report struct {
 
 	Setup  Setup  `json:"setup"`
 	Server Server `json:"server"`
+	CPU    CPU    `json:"cpu_us_per_event"`
+
+	First   Stretch `json:"first"`
+	Last    Stretch `json:"last"`
+	Balance Balance `json:"balance"`
 
 	Nodes    []Node   `json:"nodes"`
 	Growth   Growth   `json:"growth"`
@@ -97,6 +102,8 @@ type Setup struct {
 	Hosts       int     `json:"hosts"`
 
 	StorageNodes int `json:"storage_nodes"`
+	// StealPercent is the share of the hosts' cores' time in which they were ready, and the hypervisor ran something else.
+	StealPercent float64 `json:"steal_percent"`
 }
 
 // Server is what the service used, and what the fleet used beside it.
@@ -114,6 +121,40 @@ type Server struct {
 	GatewayCores         float64 `json:"gateway_cores"`
 	CPUMicrosPerEvent    float64 `json:"cpu_us_per_event"`
 	WrittenBytesPerEvent float64 `json:"written_bytes_per_event"`
+
+	CrossZoneBytesPerEvent float64 `json:"cross_zone_bytes_per_event"`
+	PacketsPerEvent        float64 `json:"packets_per_event"`
+}
+
+// CPU is the microseconds that all processes of a kind spent for each confirmed event.
+type CPU struct {
+	Servers  float64 `json:"servers"`
+	Leader   float64 `json:"leader"` // part of Servers
+	Storage  float64 `json:"storage"`
+	Gateways float64 `json:"gateways"`
+	Fleet    float64 `json:"fleet"` // the machines
+	Readers  float64 `json:"readers"`
+}
+
+// Stretch is the first or the last sixth of the timed part, and the events that were confirmed or read in it.
+type Stretch struct {
+	Seconds       int     `json:"seconds"`
+	ConfirmedPerS float64 `json:"confirmed_per_s"`
+	Wait          Waits   `json:"wait_ms"`
+	ReadLag       Waits   `json:"read_lag_ms"` // of feeds and groups
+	CPU           CPU     `json:"cpu_us_per_event"`
+	StealPercent  float64 `json:"steal_percent"`
+}
+
+// Balance says how evenly the workers were loaded once the pool had had time to settle, and how many shards moved.
+type Balance struct {
+	// BusiestTimesMean leaves out the workers on which one shard alone has over 1.5 times the mean load.
+	// BesideHotTimesMean is the most that one of those carried beside that shard.
+	BusiestTimesMean   float64 `json:"busiest_times_mean"`
+	BesideHotTimesMean float64 `json:"beside_hot_times_mean"`
+	// MovedPercent of the shards were granted anew in the timed part, and none more often than MostMoves.
+	MovedPercent float64 `json:"moved_percent"`
+	MostMoves    int     `json:"most_moves"`
 }
 
 // Node is a server, storage node or gateway at the start of the timed part, and after its end.
@@ -169,6 +210,9 @@ type Second struct {
 	Leader    uint64   `json:"leader"`      // at its end; 0: none known
 	RSSMiB    float64  `json:"rss_mib"`
 	Faults    []string `json:"faults"` // in force at some moment of it
+
+	StealPercent     float64 `json:"steal_percent"`      // of the worst host
+	BusiestTimesMean float64 `json:"busiest_times_mean"` // as in Balance, over the five seconds that it is among
 }
 
 // Fault is one fault as it happened, in seconds of the timed part.

@@ -38,6 +38,15 @@ func (r *Report) WriteText(w io.Writer) error {
 	return out.Flush()
 }
 
+// Line has the figures by which runs are compared.
+func (r *Report) Line() string {
+	return fmt.Sprintf("p50 %s, p99 %s, max %s ms; servers %s, gateways %s, fleet %s µs an event; steal %s%%",
+		number(r.Wait.P50), number(r.Wait.P99), number(r.Wait.Max), number(r.CPU.Servers), number(r.CPU.Gateways), number(r.CPU.Fleet), number(r.Setup.StealPercent))
+}
+
+// shortestStretchS keeps the first and last sixth of a short run out of the summary.
+const shortestStretchS = 20
+
 // summary returns labels and values. It leaves out waits that nothing measured.
 func (r *Report) summary() (rows [][2]string) {
 	add := func(label, format string, values ...float64) {
@@ -99,12 +108,28 @@ func (r *Report) summary() (rows [][2]string) {
 	}
 	add("cores", "leader %s, all nodes %s, fleet %s, of %s", r.Server.LeaderCores, r.Server.AllCores, r.Server.FleetCores, float64(r.Setup.Cores))
 	add("an event", "%s µs of the nodes' CPU, %s bytes written to their disks", r.Server.CPUMicrosPerEvent, r.Server.WrittenBytesPerEvent)
+	add("CPU for an event", "servers %s (leader %s), storage %s, gateways %s, fleet %s, readers %s µs",
+		r.CPU.Servers, r.CPU.Leader, r.CPU.Storage, r.CPU.Gateways, r.CPU.Fleet, r.CPU.Readers)
+	add("network", "%s packets for an event, and %s bytes between zones", r.Server.PacketsPerEvent, r.Server.CrossZoneBytesPerEvent)
+	if r.First.Seconds >= shortestStretchS {
+		for i, s := range []Stretch{r.First, r.Last} {
+			add(fmt.Sprintf("%s %d s", []string{"first", "last"}[i], s.Seconds),
+				"%s a second, p50 %s, p99 %s ms, read lag p99 %s ms; servers %s, gateways %s µs an event; steal %s%%",
+				s.ConfirmedPerS, s.Wait.P50, s.Wait.P99, s.ReadLag.P99, s.CPU.Servers, s.CPU.Gateways, s.StealPercent)
+		}
+	}
+	if b := r.Balance; b.BusiestTimesMean > 0 {
+		add("balance", "the busiest worker had %s times the mean load, and a hot shard's had %s times it besides", b.BusiestTimesMean, b.BesideHotTimesMean)
+	}
+	if b := r.Balance; b.MostMoves > 0 {
+		add("moves", "%s%% of the shards, and one at most %s times", b.MovedPercent, float64(b.MostMoves))
+	}
 	if r.Setup.StorageNodes > 0 {
 		add("sets", "%s nodes used %s cores; %s events compared in every copy", float64(r.Setup.StorageNodes), r.Server.StorageCores, float64(r.EventsCompared))
 	}
 	add("space", "%s MiB in the largest node, %s bytes on disk for an event", r.Server.MaxRSSMiB, r.Server.DiskBytesPerEvent)
 	add("setup", "%s connections, %s gateways, %s ms a sync", float64(r.Setup.Connections), float64(r.Setup.Gateways), r.Setup.SyncMsP50)
-	rows[len(rows)-1][1] += " on " + r.Setup.Filesystem
+	rows[len(rows)-1][1] += " on " + r.Setup.Filesystem + ", steal " + number(r.Setup.StealPercent) + "%"
 	add("checked", "%s events read back, %s reads, %s probe calls", float64(r.EventsChecked), float64(r.ReadsChecked), float64(r.ProbeOperations))
 	return rows
 }

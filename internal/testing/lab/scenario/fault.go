@@ -25,7 +25,7 @@ type Fault struct {
 
 	// Each of the rest belongs to some actions only: see the table of actions.
 	FreezeClock bool     `toml:"freeze_clock,omitempty"`
-	From        string   `toml:"from,omitempty"` // "servers", "clients", or "all", the default
+	From        string   `toml:"from,omitempty"` // "servers", "clients", "zones", or "all", the default
 	OneWay      bool     `toml:"one_way,omitempty"`
 	Delay       Duration `toml:"delay,omitempty"`
 	Age         Duration `toml:"age,omitempty"`
@@ -34,6 +34,8 @@ type Fault struct {
 	By          Duration `toml:"by,omitempty"`
 	Clock       string   `toml:"clock,omitempty"` // "both", or "wall", the default
 	Rate        float64  `toml:"rate,omitempty"`
+	UDP         UDP      `toml:"udp,inline,omitempty"`
+	Share       float64  `toml:"share,omitempty"`
 }
 
 // Action is what a fault does.
@@ -56,6 +58,8 @@ const (
 	ClockStep   Action = "clock_step"
 	ClockDrift  Action = "clock_drift"
 	ClockFreeze Action = "clock_freeze"
+	BadUDP      Action = "bad_udp"
+	TakeCores   Action = "take_cores"
 
 	AddServer     Action = "add_server"
 	RemoveServer  Action = "remove_server"
@@ -68,7 +72,7 @@ const (
 )
 
 var (
-	anyProcess = []TargetKind{Leader, Follower, Followers, Servers, StorageNode, Set, Gateway, Gateways, Machines, HotOwner}
+	anyProcess = []TargetKind{Leader, Follower, Followers, Servers, StorageNode, Set, Gateway, Gateways, Machines, HotOwner, Zone}
 	anyDisk    = []TargetKind{Leader, Follower, Followers, Servers, StorageNode, Set}
 	oneServer  = []TargetKind{Leader, Follower}
 )
@@ -94,6 +98,8 @@ var actions = map[Action]struct {
 	ClockStep:     {targets: anyProcess, needs: []string{"by"}, allows: []string{"clock"}},
 	ClockDrift:    {targets: anyProcess, needs: []string{"rate"}},
 	ClockFreeze:   {targets: anyProcess},
+	BadUDP:        {targets: []TargetKind{Machines, HotOwner}, needs: []string{"udp"}},
+	TakeCores:     {targets: []TargetKind{""}, needs: []string{"share"}},
 	AddServer:     {targets: []TargetKind{""}},
 	RemoveServer:  {targets: oneServer, final: true},
 	ReplaceServer: {targets: oneServer, final: true},
@@ -132,7 +138,7 @@ func (f *Fault) validate() error {
 	case slices.Contains(action.targets, f.Target.Kind):
 	case f.Target.Kind == "":
 		return fmt.Errorf("%s needs a target: one of %s", f.Do, list(action.targets))
-	case f.Do == AddServer:
+	case action.targets[0] == "":
 		return fmt.Errorf("%s takes no target", f.Do)
 	default:
 		return fmt.Errorf("%s cannot have the target %q: use one of %s", f.Do, f.Target, list(action.targets))
@@ -140,7 +146,7 @@ func (f *Fault) validate() error {
 	given := map[string]bool{
 		"freeze_clock": f.FreezeClock, "from": f.From != "", "one_way": f.OneWay, "delay": f.Delay.Duration != 0,
 		"age": f.Age.Duration != 0, "reboot": f.Reboot, "by": f.By.Duration != 0, "clock": f.Clock != "", "rate": f.Rate != 0,
-		"file": f.File != "",
+		"file": f.File != "", "udp": f.UDP != UDP{}, "share": f.Share != 0,
 	}
 	for _, key := range slices.Sorted(maps.Keys(given)) {
 		needed := slices.Contains(action.needs, key)
@@ -151,10 +157,14 @@ func (f *Fault) validate() error {
 			return fmt.Errorf("the key %s does not go with %s", key, f.Do)
 		}
 	}
-	sides, clocks, files := []string{"all", "servers", "clients"}, []string{"wall", "both"}, []string{"log", "snapshot", "run"}
+	sides, clocks, files := []string{"all", "servers", "clients", "zones"}, []string{"wall", "both"}, []string{"log", "snapshot", "run"}
 	switch {
 	case f.From != "" && !slices.Contains(sides, f.From):
 		return unknown("from", f.From, sides)
+	case f.From == "zones" && f.Target.Kind != Zone:
+		return errors.New(`from = "zones" needs the target zone`)
+	case !(f.Share >= 0 && f.Share < 1):
+		return fmt.Errorf("share is %v: it must be above 0 and below 1, such as 0.25 for a quarter of the cores", f.Share)
 	case f.Clock != "" && !slices.Contains(clocks, f.Clock):
 		return unknown("clock", f.Clock, clocks)
 	case f.File != "" && !slices.Contains(files, f.File):
@@ -170,7 +180,7 @@ func (f *Fault) validate() error {
 	case !(f.Rate > -1 && f.Rate <= 1000):
 		return fmt.Errorf("rate is %v: it must be above -1 (use clock_freeze to stop a clock) and at most 1000", f.Rate)
 	}
-	return nil
+	return f.UDP.validate("udp")
 }
 
 // TargetKind is a way to choose whom a fault hits.
@@ -189,6 +199,7 @@ const (
 	Machines    TargetKind = "machines"
 	HotOwner    TargetKind = "hot-owner"
 	Shards      TargetKind = "shards"
+	Zone        TargetKind = "zone"
 )
 
 // Target says whom a fault hits, such as "leader" or "machines:10%".
@@ -225,7 +236,7 @@ func (t *Target) UnmarshalText(text []byte) error {
 	kind, amount, counted := strings.Cut(string(text), ":")
 	*t = Target{Kind: TargetKind(kind)}
 	switch t.Kind {
-	case "", Leader, Follower, Followers, Servers, StorageNode, Set, Gateway, HotOwner:
+	case "", Leader, Follower, Followers, Servers, StorageNode, Set, Gateway, HotOwner, Zone:
 		if !counted {
 			return nil
 		}
@@ -238,6 +249,6 @@ func (t *Target) UnmarshalText(text []byte) error {
 	}
 	return unknown("target", string(text), []string{
 		"leader", "follower", "followers", "servers", "storage", "set", "gateway", "gateways:N", "gateways:N%",
-		"machines:N", "machines:N%", "hot-owner", "shards:N", "shards:N%",
+		"machines:N", "machines:N%", "hot-owner", "shards:N", "shards:N%", "zone",
 	})
 }

@@ -97,8 +97,9 @@ func decode(data []byte, withLines bool) (*Scenario, error) {
 // shorthands are the keys that an override may name without their table.
 var shorthands = map[string]string{
 	"servers": "cluster", "gateways": "cluster", "storage_sets": "cluster",
+	"zones": "cluster", "zone_round_trip": "cluster", "sync_delay": "cluster", "gateway_cores": "cluster",
 	"machines": "fleet", "workers": "fleet", "share_connection": "fleet", "shards": "fleet", "lease": "fleet",
-	"clock_offset": "fleet", "clock_drift": "fleet", "partitions": "fleet",
+	"clock_offset": "fleet", "clock_drift": "fleet", "partitions": "fleet", "udp": "fleet",
 	"rate": "traffic", "zipf": "traffic", "hot": "traffic", "hot_moves_every": "traffic", "group": "traffic",
 	"payload": "traffic", "incompressible": "traffic", "preload": "traffic",
 }

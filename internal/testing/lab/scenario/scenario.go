@@ -37,6 +37,13 @@ type Cluster struct {
 	SetSize     int `toml:"set_size"`
 	// DrainServers leaves all events to those sets.
 	DrainServers bool `toml:"drain_servers"`
+	// Zones, if set, is how many the processes are spread over. ZoneRoundTrip lies between any two.
+	Zones         int      `toml:"zones,omitempty"`
+	ZoneRoundTrip Duration `toml:"zone_round_trip,omitempty"`
+	// SyncDelay is added to every sync of every node.
+	SyncDelay Duration `toml:"sync_delay,omitempty"`
+	// GatewayCores, if set, is how many cores the gateways of a host share. All other processes keep off those.
+	GatewayCores int `toml:"gateway_cores,omitempty"`
 }
 
 // NodesPerSet returns the size of a storage set.
@@ -87,6 +94,8 @@ type Fleet struct {
 	ClockDrift      float64  `toml:"clock_drift"`
 	// Partitions, if set, is the number of blocks. The workers then hold those, and not single shards.
 	Partitions int `toml:"partitions,omitempty"`
+	// UDP holds for all machines, from their start.
+	UDP UDP `toml:"udp,inline,omitempty"`
 }
 
 // Traffic is the load. Rates are in events a second, and Rate includes Hot.

@@ -61,6 +61,15 @@ func TestErrorsNameTheMistake(t *testing.T) {
 		fault + "do = 'wipe'\ntarget = 'gateway'":  `wipe cannot have the target "gateway"`,
 		fault + "do = 'slow_net'\ntarget='leader'": "needs the key delay",
 
+		"[cluster]\nzone_round_trip = '2ms'":                                "needs cluster.zones",
+		"[cluster]\nzones = 9":                                              "cluster.zones is 9",
+		"[cluster]\ngateway_cores = 2":                                      "needs cluster.gateways",
+		fault + "do = 'kill'\ntarget = 'zone'":                              "needs cluster.zones",
+		fault + "do = 'take_cores'\nshare = 25":                             "such as 0.25",
+		fault + "do = 'bad_udp'\ntarget = 'machines:1'":                     "needs the key udp",
+		fault + "do = 'bad_udp'\ntarget = 'machines:1'\nudp = { loss = 5 }": "udp.loss is 5",
+		fault + "do = 'partition'\ntarget = 'leader'\nfrom = 'zones'":       "needs the target zone",
+
 		fault + "do = 'kill'\ntarget = 'machines:3'":                "more than fleet.machines",
 		fault + "do = 'kill'\ntarget = 'machines:101%'":             "machines:101%",
 		fault + "do = 'kill'\ntarget = 'leader'\nreboot = true":     "reboot does not go with kill",

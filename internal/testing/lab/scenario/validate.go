@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/sys/fault"
 	"github.com/driftproof/driftproof/internal/testing/lab/report"
 )
 
@@ -27,6 +28,11 @@ func (s *Scenario) validate() error {
 		within("cluster.servers", s.Cluster.Servers, 1, 7),
 		within("cluster.gateways", s.Gateways(), 0, 1000),
 		within("cluster.storage_sets", s.Cluster.StorageSets, 0, 16),
+		within("cluster.zones", s.Cluster.Zones, 0, fault.MaxZones),
+		within("cluster.zone_round_trip", s.Cluster.ZoneRoundTrip.Duration, 0, 10*time.Second),
+		within("cluster.sync_delay", s.Cluster.SyncDelay.Duration, 0, 10*time.Second),
+		within("cluster.gateway_cores", s.Cluster.GatewayCores, 0, 1024),
+		fleet.UDP.validate("fleet.udp"),
 		within("fleet.machines", fleet.Machines, 1, 100_000),
 		within("fleet.workers", fleet.Workers, max(fleet.Machines, 1), maxCount),
 		within("fleet.shards", fleet.Shards, len(traffic.Hot)+1, maxCount),
@@ -51,6 +57,12 @@ func (s *Scenario) validate() error {
 	}
 	if s.Cluster.DrainServers && s.Cluster.StorageSets == 0 {
 		errs = append(errs, errors.New("cluster.drain_servers needs cluster.storage_sets above 0"))
+	}
+	if s.Cluster.ZoneRoundTrip.Duration > 0 && s.Cluster.Zones == 0 {
+		errs = append(errs, errors.New("cluster.zone_round_trip needs cluster.zones"))
+	}
+	if s.Cluster.GatewayCores > 0 && s.Gateways() == 0 {
+		errs = append(errs, errors.New("cluster.gateway_cores needs cluster.gateways above 0"))
 	}
 	var hot float64
 	for _, rate := range traffic.Hot {
@@ -140,6 +152,8 @@ func (s *Scenario) validateTarget(t Target) error {
 		return fmt.Errorf("the target %q is more than cluster.gateways", t)
 	case (t.Kind == StorageNode || t.Kind == Set) && s.Cluster.StorageSets == 0:
 		return fmt.Errorf("the target %q needs cluster.storage_sets above 0", t)
+	case t.Kind == Zone && s.Cluster.Zones < 2:
+		return fmt.Errorf("the target %q needs cluster.zones above 1", t)
 	case t.Kind == Gateway && s.Gateways() == 0:
 		return fmt.Errorf("the target %q needs cluster.gateways above 0", t)
 	case (t.Kind == Follower || t.Kind == Followers) && s.Cluster.Servers == 1:
