@@ -158,7 +158,7 @@ func (c memberReplaceCmd) Run(a *app) error {
 	return nil
 }
 
-// isWholeServer reports whether a server votes and has copied the events. A leader of an earlier release lets it vote first.
+// isWholeServer reports whether a server votes and has copied the events.
 // While it is still joining a set, it may have yet to find that it cannot reach the archive.
 func isWholeServer(status driftproof.Status, id uint64) bool {
 	votes := slices.ContainsFunc(status.Members, func(m driftproof.MemberStatus) bool {
@@ -179,11 +179,8 @@ func replacesDead(status driftproof.Status, old, id uint64) bool {
 			return m.ID == id && !m.Learner && slices.Contains(roles, m.Role)
 		})
 	}
-	return status.ClusterVersion >= votesAfterCopySince && is(old, "unreachable") && is(id, "follower", "leader")
+	return is(old, "unreachable") && is(id, "follower", "leader")
 }
-
-// From this cluster version on, no leader lets a server vote before it has copied the events.
-const votesAfterCopySince = 4
 
 type memberVouchCmd struct {
 	memberID

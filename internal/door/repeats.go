@@ -22,8 +22,6 @@ func (d *Door) compare(ctx context.Context, key *pb.Key, b *Batch) (wire.Status,
 		}
 	case len(b.Items) == 0:
 		return wire.Stored, nil // it only sets the cursor, which a later save has replaced
-	case d.cfg.Net.Versions().Current() < wire.FingerprintsSince:
-		return wire.Repeated, nil
 	default:
 		question.Save = &pb.ComparedSave{Number: b.Save, Sum: b.sum, PoolIndex: uint32(b.Items[0].Shard)}
 	}

@@ -8,7 +8,7 @@ import (
 // sign names the sender's key in a request. A renewal goes without the binding, since its session's secret shows who sent it.
 func (d *Door) sign(req *pb.Request, key *pb.Key) {
 	req.KeyId = key.GetId()
-	if logged := wire.Lane(req) != 0; req.GetRenew() == nil && (!logged || d.upstream.AppliedVersion() >= 4) {
+	if req.GetRenew() == nil {
 		req.KeyBinding = uint64(wire.BindingOf(key))
 	}
 }

@@ -14,16 +14,6 @@ func (d *Door) refuseUnknown(req *pb.Request) []byte {
 		return nil
 	}
 	v := d.cfg.Net.Versions().Current()
-	if r := req.GetRenew(); r != nil && v < 4 {
-		r.Flushing = false // this door may be the last to hear of the version, and a refusal would end the session
-	}
-	if v < 4 && req.GetSeek().GetSinceUnixMs() > d.cfg.Clock.Wall().UnixMilli() { // an earlier release would begin at once
-		return wire.Failure(pb.Code_CODE_REFUSED, "the cluster is at version %d, which cannot move a group to a time that is still to come: "+
-			"wait for that time, or upgrade the cluster", v)
-	}
-	if v < 4 && (req.GetAcquire().GetFurther() || len(req.GetRelease().GetPlacesBehind()) > 0) { // likewise
-		return wire.Failure(pb.Code_CODE_UNAVAILABLE, "as far as this door knows, the cluster is at version %d, which gives a session one place in a queue", v)
-	}
 	if what := wire.Unknown(req, v); what != "" {
 		return wire.Failure(pb.Code_CODE_INVALID, "the cluster is at version %d, which has no %s: correct the request, or upgrade the cluster", v, what)
 	}

@@ -167,6 +167,7 @@ func (c Founding) writeServer(f *folder) error {
 	if err != nil {
 		return err
 	}
+	machine.BeginAt(f.program.Newest)
 	snapshot := machine.BeginSnapshot()
 	return consensus.Found(f.fs, c.Members, index, func(w io.Writer) (err error) {
 		var chunk []byte

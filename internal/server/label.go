@@ -77,7 +77,7 @@ func (f *folder) isRestored() bool {
 	return strings.HasPrefix(l.release, restoredMark)
 }
 
-// checkLabel requires that the folder has our label and no other, and a version that the program supports.
+// checkLabel requires that the folder has our label and no other, and no version above the program's newest.
 func (f *folder) checkLabel(names []string) error {
 	found, owner, err := f.findLabel(names)
 	switch what := "the data folder " + f.dir; {
@@ -89,7 +89,7 @@ func (f *folder) checkLabel(names []string) error {
 		return &version.TooNew{What: what, Version: found.version, Needs: strings.TrimPrefix(found.release, restoredMark), Runs: f.program}
 	default:
 		f.label.version = found.version
-		return f.program.CheckNotPast(what, max(found.version, version.First))
+		return nil
 	}
 }
 
@@ -117,7 +117,7 @@ func (f *folder) writeLabel(v uint8) error {
 	return errors.Join(err, f.fs.SyncDir("..")) // claim may have made the folder
 }
 
-// track labels a folder that is empty or from an earlier release, which from then on refuses it. It returns
+// track labels a folder that is empty or from before version.First, whose releases from then on refuse it. It returns
 // the tracker that keeps the label up to date.
 func (f *folder) track() (*version.Tracker, error) {
 	if f.label.version < version.First {

@@ -30,7 +30,7 @@ func TestALabelThatAKilledProcessMadeOutlivesAPowerCut(t *testing.T) {
 	}
 }
 
-func TestAFolderOpensOnlyUnderAProgramThatSupportsItsVersion(t *testing.T) {
+func TestAFolderOpensUnderEveryProgramThatKnowsItsVersion(t *testing.T) {
 	program := func(release string, newest uint8) version.Program {
 		return version.Program{Release: release, Oldest: max(newest-1, version.First), Newest: newest}
 	}
@@ -39,9 +39,22 @@ func TestAFolderOpensOnlyUnderAProgramThatSupportsItsVersion(t *testing.T) {
 	if err := Found("data", founding); err != nil {
 		t.Fatal(err)
 	}
-	for newest, want := range map[uint8]string{3: "run release v2.0.1-rc.1, or another that supports version 4", 4: "<nil>", 5: "<nil>", 6: "one version at a time"} {
+	for newest, want := range map[uint8]string{3: "run release v2.0.1-rc.1, or another that supports version 4", 4: "<nil>", 5: "<nil>", 6: "<nil>"} {
 		if _, err := openFolder("data", fs, "test", 1, program("other", newest)); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("a program for versions up to %d gave %v", newest, err)
+		}
+	}
+}
+
+func TestANodeOpensTheEmptyFolderThatItLabelled(t *testing.T) {
+	fs, program := disk.NewMem(rand.New(rand.NewPCG(1, 0))), version.Program{Release: "later", Oldest: 8, Newest: 9}
+	for range 2 {
+		f, err := openFolder("data", fs, "test", 1, program)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if tracker, err := f.track(); err != nil || tracker.Known() != version.First || tracker.Current() != program.Oldest {
+			t.Fatalf("the tracker is %+v (%v)", tracker, err)
 		}
 	}
 }

@@ -70,7 +70,7 @@ func TestAKilledClusterOfVersion2GoesOn(t *testing.T) {
 			// Only the rules of version 3 allow this role.
 			_, _, err := admin.CreateKey(c.ctx, driftproof.Key{Name: "monitor", Role: driftproof.RoleMonitor})
 			c.check(err)
-			if status, err := admin.Status(c.ctx); err != nil || status.ClusterVersion != version.First || len(status.Programs) != len(c.disks) {
+			if status, err := admin.Status(c.ctx); err != nil || status.ClusterVersion != version.Oldest || len(status.Programs) != len(c.disks) {
 				t.Errorf("the status is %+v (%v)", status, err)
 			}
 		})

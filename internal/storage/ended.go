@@ -6,9 +6,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
-// lostRangesSince is the first version of the cluster at which a remote node tells a range's Index, and LostThrough.
-const lostRangesSince = 4
-
 // Ended is what a search back through a set's history for a token's range has found.
 type Ended struct {
 	wire.Range

@@ -187,18 +187,15 @@ func garbledUnless(ok bool) error {
 func (remoteSet) Await(context.Context, At) error { return nil }
 
 func (h remoteSet) Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error {
-	fingerprints := h.client.Net.Versions().Current() >= wire.FingerprintsSince
 	for from < end {
 		r, err := h.call(ctx, typeRead, at, &pb.HistoryCall{Shard: uint32(id), From: uint64(from), End: uint64(end), Index: lastAppend,
-			Fingerprints: fingerprints}, nil, nil)
+			Fingerprints: true}, nil, nil)
 		if err != nil || len(r.Rest) == 0 {
 			return err
 		}
 		for len(r.Rest) > 0 {
 			e := parseEvent(r)
-			if fingerprints {
-				e.Batch = parseFingerprint(r)
-			}
+			e.Batch = parseFingerprint(r)
 			if r.Bad || e.Seq != from {
 				return garbledUnless(false)
 			}
@@ -216,9 +213,7 @@ func (h remoteSet) Ended(ctx context.Context, at At, id wire.ShardID, token wire
 		return last, err
 	}
 	last.Range = wire.Range{Shard: wire.ShardID(r.Next()), Token: wire.Token(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next()), Saves: r.Next()}
-	if len(r.Rest) > 0 { // from lostRangesSince
-		last.Index, last.LostThrough = r.Next(), r.Next()
-	}
+	last.Index, last.LostThrough = r.Next(), r.Next()
 	return last, garbledUnless(!r.Bad)
 }
 

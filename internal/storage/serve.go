@@ -130,10 +130,7 @@ func (c *historyCall) short(ctx context.Context, t wire.Type) error {
 		return err
 	case typeEnded:
 		r, err := c.Ended(ctx, c.at, id, wire.Token(a.GetToken()))
-		c.result = varint.Append(nil, uint64(r.Shard), uint64(r.Token), uint64(r.First), uint64(r.End), r.Saves)
-		if c.node.cfg.Net.Versions().Current() >= lostRangesSince {
-			c.result = varint.Append(c.result, r.Index, r.LostThrough)
-		}
+		c.result = varint.Append(nil, uint64(r.Shard), uint64(r.Token), uint64(r.First), uint64(r.End), r.Saves, r.Index, r.LostThrough)
 		return err
 	case typeCursor:
 		cursor, found, err := c.Cursor(ctx, c.at, a.GetIndex(), id, wire.Seq(a.GetFrom()), wire.Seq(a.GetEnd()))

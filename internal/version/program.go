@@ -5,16 +5,18 @@ import "fmt"
 // A cluster has one version, which is committed in its log. It decides the formats that the nodes speak and write,
 // and the rules by which the log is applied. docs/architecture.md says how to add one.
 const (
-	// First is the version that a cluster of an earlier release takes by itself. Every later one is the operator's choice.
+	// First is the first version that was committed as such. A node that knows nothing of its cluster reports it.
 	First = 3
 	// V4 is the version of release 038032ff.
 	V4 = 4
 	// V5 guards whatever a program of version 4 does not understand: rules of apply, messages and files.
 	V5 = 5
+
 	// Newest is the highest version that this program supports.
 	Newest = V5
-	// Oldest is the lowest version at which this program takes part in a cluster. It opens data of any earlier one.
-	Oldest = First
+	// Oldest is the lowest version at which this program serves. It opens data of any earlier one, and its
+	// leader then commits this version before the doors serve.
+	Oldest = Newest - 1
 )
 
 // Program is a release, and the versions of a cluster that it supports.
@@ -45,11 +47,19 @@ func (e *TooNew) Error() string {
 		e.What, e.Version, e.Runs.Release, e.Runs.Newest, needs, e.Version)
 }
 
-// CheckNotPast fails if the program no longer supports a version. what is whatever has that version.
-func (p Program) CheckNotPast(what string, v uint8) error {
-	if v >= p.Oldest {
+// CheckBeside fails unless two programs can work together in a cluster that is known to have reached version v.
+// Each would speak its own oldest version in place of an earlier one, so they must then have the same.
+func (p Program) CheckBeside(other Program, v uint8) error {
+	if v > other.Newest {
+		return &TooNew{What: "the cluster", Version: v, Needs: p.Release, Runs: other}
+	}
+	if p.Oldest < other.Oldest {
+		p, other = other, p
+	}
+	if v >= p.Oldest || p.Oldest == other.Oldest {
 		return nil
 	}
-	return fmt.Errorf("%s is at version %d, and release %s supports none below %d: upgrade one version at a time, and end each step with `driftproof upgrade finish`",
-		what, v, p.Release, p.Oldest)
+	return fmt.Errorf("the cluster is at version %d, and release %s runs beside release %s only from version %d on: "+
+		"either roll every node to a release whose newest version is %[4]d and run `driftproof upgrade finish`, "+
+		"or stop every node and start them all on release %[2]s", v, p.Release, other.Release, p.Oldest)
 }

@@ -13,7 +13,7 @@ type Tracker struct {
 	// Program is what the node runs.
 	Program Program
 
-	current  atomic.Uint32
+	known    atomic.Uint32
 	outdated context.Context
 	stop     context.CancelCauseFunc
 
@@ -23,20 +23,24 @@ type Tracker struct {
 
 // NewTracker starts at the given version. keep, unless it is nil, must make a higher one durable. It returns
 // before Current reports that version, and so before the node writes anything in its formats.
-func NewTracker(p Program, current uint8, keep func(uint8) error) *Tracker {
+func NewTracker(p Program, known uint8, keep func(uint8) error) *Tracker {
 	t := &Tracker{Program: p, keep: keep}
-	t.current.Store(uint32(current))
+	t.known.Store(uint32(known))
 	t.outdated, t.stop = context.WithCancelCause(context.Background())
 	return t
 }
 
 // Current returns the version whose formats the node may speak and write. It never goes down.
-func (t *Tracker) Current() uint8 { return uint8(t.current.Load()) }
+func (t *Tracker) Current() uint8 { return max(t.Known(), t.Program.Oldest) }
+
+// Known returns the version that the node may tell others the cluster has reached. It is below Current only
+// on an empty folder, or on one whose cluster has yet to commit the program's oldest version.
+func (t *Tracker) Known() uint8 { return uint8(t.known.Load()) }
 
 // Learn notes that the cluster has reached a version, which the named release supports. If this program does not,
 // the error is a *TooNew, and Outdated ends.
 func (t *Tracker) Learn(v uint8, release string) error {
-	if v <= t.Current() {
+	if v <= t.Known() {
 		return nil
 	}
 	if v > t.Program.Newest {
@@ -46,7 +50,7 @@ func (t *Tracker) Learn(v uint8, release string) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if v <= t.Current() {
+	if v <= t.Known() {
 		return nil
 	}
 	if t.keep != nil {
@@ -54,7 +58,7 @@ func (t *Tracker) Learn(v uint8, release string) error {
 			return fmt.Errorf("recording the cluster's version %d: %w", v, err)
 		}
 	}
-	t.current.Store(uint32(v))
+	t.known.Store(uint32(v))
 	return nil
 }
 

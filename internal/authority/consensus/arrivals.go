@@ -11,8 +11,6 @@ const (
 	pieceGap     = 10 * time.Second
 	// An entry that has had to start again this often is getting nowhere.
 	mostRestarts = 3
-	// ArrivalsSince is the cluster version from which followers tell their leader of the pieces, and it tells the doors.
-	ArrivalsSince = 4
 )
 
 // Arriving says that a large message from a server has got further, and how many of its bytes have come.

@@ -153,7 +153,7 @@ func (n *Node) runLocked(input func(now clock.Instant)) bool {
 
 func (n *Node) tick(struct{}) {
 	n.run(func(now clock.Instant) {
-		n.core.upgrading = n.config.Net.Versions().Current() < retiredSince
+		n.core.upgrading = n.config.Net.Versions().Known() < retiredSince
 		n.core.Tick(now)
 		n.updateRemotes()
 		n.arm(now)

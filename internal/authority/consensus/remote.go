@@ -104,9 +104,7 @@ func (n *Node) noteArrival(from uint64, r *remote) {
 		return
 	}
 	r.watch.in.moved()
-	if kind := Kind(arriving); kind != KindAppend || n.config.Net.Versions().Current() >= ArrivalsSince {
-		n.core.Arriving(from, kind, arriving>>8)
-	}
+	n.core.Arriving(from, Kind(arriving), arriving>>8)
 }
 
 func (r *remote) redialStalledBulk() {

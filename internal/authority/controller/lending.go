@@ -15,7 +15,7 @@ import (
 // stale reads. See storage/borrowed.go.
 func (c *Controller) lendLedgers() {
 	s := c.server.Raft()
-	if s.Leader != 0 || !s.Sure || c.server.Version() < 4 {
+	if s.Leader != 0 || !s.Sure || c.server.Version() < uint32(c.cfg.Net.Versions().Program.Oldest) {
 		return
 	}
 	views, _ := c.viewSets(s)

@@ -41,7 +41,8 @@ func votersOf(s *RaftView) (voters []*pb.SetMember) {
 
 // reconcile is one round of the leader's work: it commits what sets.Decide makes of the latest reports.
 func (c *Controller) reconcile(s *RaftView) {
-	erasure := c.server.Erasure() // first, so that the views have every set that it concerns
+	c.commitKnownVersion(s)
+	erasure := c.server.Erasure() // before the views, so that they have every set that it concerns
 	views, err := c.viewSets(s)
 	if err == nil {
 		c.Nodes.keepOnly(views)
@@ -67,7 +68,6 @@ func (c *Controller) reconcile(s *RaftView) {
 		}
 	}
 	c.managed.Store(&managed)
-	c.commitKnownVersion(s)
 	c.judgeNodes(views)
 	health := judgeSets(views, votersOf(s), reports)
 	if health.isNewsAfter(c.health.Swap(health)) {

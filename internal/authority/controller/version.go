@@ -14,11 +14,11 @@ import (
 
 // See journal/rolling-upgrades.md.
 
-// commitKnownVersion has a leader commit a version that it knows of and its state lacks. A new cluster gets its
-// version in this way, and so does one that has lost the end of its log.
+// commitKnownVersion has a leader commit a version that it knows of and its state lacks. Data from before the program's
+// oldest version is raised in this way, and so is a cluster that has lost the end of its log.
 func (c *Controller) commitKnownVersion(s *RaftView) {
 	versions := c.cfg.Net.Versions()
-	if v := uint32(versions.Current()); v > max(c.server.Version(), version.First) {
+	if v := uint32(versions.Current()); s.Leading && v > c.server.Version() {
 		known := &pb.ClusterVersion{Version: v, Release: versions.Program.Release}
 		_ = c.server.Submit(s.Ctx, s, &pb.Request{Body: &pb.Request_SetVersion{SetVersion: known}}) // or else the next round does
 	}

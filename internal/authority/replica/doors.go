@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/outlier"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -138,10 +137,10 @@ func (r *Replica) announce() {
 	r.doors.mu.Lock()
 	defer r.doors.mu.Unlock()
 	s := r.raft.Load()
-	t := &pb.Topology{Term: s.Term, Leading: s.Leading, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.diskFull(),
+	t := &pb.Topology{Term: s.Term, Leading: s.Leading && r.checkVersion() == nil, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.diskFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(),
 		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all(), Version: r.clusterVersion()}
-	if s.Leading {
+	if t.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
 		if !slices.ContainsFunc(t.Gateways, func(addr string) bool { return !slices.Contains(t.SlowDoors, addr) }) {
 			t.Gateways = nil // clients leave a slow gateway only for another, and go to the servers if none is listed
@@ -169,7 +168,7 @@ func (d *doors) dropSilent() {
 
 // tellOfCarrying runs at each beat.
 func (r *Replica) tellOfCarrying() {
-	carrying := r.raft.Load().Leading && r.cfg.Net.Versions().Current() >= consensus.ArrivalsSince && r.node.Carrying()
+	carrying := r.raft.Load().Leading && r.node.Carrying()
 	if r.doors.carrying.Store(carrying); !carrying {
 		return
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -64,6 +65,9 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 	var resp *pb.Response
 	err := a.settleKey(req)
+	if err == nil && (req.GetRead() != nil || req.GetFeed() != nil) {
+		err = a.checkVersion()
+	}
 	a.key = req.GetKeyId()
 	call := a.readers.Call(a.ctx, door, req)
 	switch {
@@ -122,7 +126,7 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		}
 		return &pb.Response{}, a.changeMembers(req.GetStamp(), body.Member)
 	}
-	if err := a.barrier(a.ctx); err != nil {
+	if err := cmp.Or(a.barrier(a.ctx), a.checkVersion()); err != nil {
 		return nil, err
 	}
 	switch body := req.GetBody().(type) {

@@ -29,9 +29,17 @@ func (r *Replica) noteVersion(v uint8, release string) error {
 	return nil
 }
 
+// checkVersion fails while the state is of a version at which this program does not serve. A leader ends that at once.
+func (r *Replica) checkVersion() error {
+	if v, oldest := r.version.Load(), r.versions().Program.Oldest; v != 0 && v < uint32(oldest) {
+		return r.unavailable(fmt.Sprintf("has data of version %d, and serves once a leader has committed version %d: see `driftproof status`", v, oldest))
+	}
+	return nil
+}
+
 // clusterVersion is the highest version that this server knows the cluster to have reached.
 func (r *Replica) clusterVersion() *pb.ClusterVersion {
-	return &pb.ClusterVersion{Version: uint32(r.versions().Current()), Release: r.versions().Program.Release}
+	return &pb.ClusterVersion{Version: uint32(r.versions().Known()), Release: r.versions().Program.Release}
 }
 
 func (r *Replica) commitVersion(ctx context.Context, s *controller.RaftView, v *pb.ClusterVersion) error {

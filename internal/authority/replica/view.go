@@ -22,6 +22,8 @@ func (r *Replica) view(f func(*state.Machine) error) (uint64, error) {
 func (r *Replica) viewAs(s *controller.RaftView, f func(*state.Machine) error) (uint64, error) {
 	if s.Leading && r.leader.appliedTerm.Load() < s.Term {
 		return 0, r.unavailable("has just become the leader, and is still applying the log")
+	} else if err := r.checkVersion(); s.Leading && err != nil {
+		return 0, err
 	}
 	return r.viewReplayed(f)
 }

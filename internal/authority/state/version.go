@@ -10,6 +10,9 @@ import (
 // Version returns the cluster's version. A program must apply nothing more to a machine whose version it does not support.
 func (m *Machine) Version() uint8 { return m.version }
 
+// BeginAt gives the first state of a new or restored cluster its version, so that its log has no entry under earlier rules.
+func (m *Machine) BeginAt(v uint8) { m.version = max(m.version, v) }
+
 // parse reads an entry and its commands. A malformed one has neither a kind nor commands. The error is for one
 // that has anything which the cluster's version does not know.
 func (m *Machine) parse(entry []byte) (wire.Entry, []*pb.Request, error) {

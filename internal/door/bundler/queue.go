@@ -145,7 +145,7 @@ func (q *queue) open() *bundle {
 	n := len(q.free) - 1
 	b := q.free[n]
 	q.free, q.unused = slices.Delete(q.free, n, n+1), min(q.unused, n)
-	b.opened, b.clearFor, b.screened = q.clock.Now(), q.bundler.unscreenedErasure(), nil
+	b.opened, b.clearFor, b.screened = q.clock.Now(), 0, nil
 	q.filling = append(q.filling, b)
 	return b
 }

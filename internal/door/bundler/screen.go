@@ -13,23 +13,10 @@ import (
 // could put erased events on disk again. Nothing bounds how long a proxy holds one. So once the cluster has had an erasure, a door
 // has a server screen each bundle's heads first, and answers such appends without storing them.
 
-// screeningVersion is the first whose servers screen.
-const screeningVersion = 4
-
-func (s *Bundler) screens() bool { return s.cfg.Net.Versions().Current() >= screeningVersion }
-
-// unscreenedErasure returns the latest erasure while the servers cannot screen, or else 0.
-func (s *Bundler) unscreenedErasure() uint64 {
-	if s.screens() {
-		return 0
-	}
-	return s.layout.Load().erasure
-}
-
 // screenIfDue needs the pipeline's lock.
 func (s *storing) screenIfDue(b *bundle) {
 	erasure := s.bundler.layout.Load().erasure
-	if b.asking || b.clearFor == erasure || !s.bundler.screens() {
+	if b.asking || b.clearFor == erasure {
 		return
 	}
 	b.asking = true

@@ -12,9 +12,6 @@ import (
 
 func TestALateAppendOfErasedEventsIsAnsweredAndNotStored(t *testing.T) {
 	s, servers := start(t)
-	if err := s.cfg.Net.Versions().Learn(screeningVersion, ""); err != nil {
-		t.Fatal(err)
-	}
 	s.OnTopology(&pb.Topology{Term: 2, Layout: &pb.Layout{Erasure: 7, Sets: []*pb.Layout_Set{{}}}})
 	answers := make(chan []byte, 1)
 	from := NewSender(func(acks []wire.Ack, statuses []byte) { answers <- bytes.Clone(statuses[:len(acks)]) })

@@ -70,9 +70,8 @@ type Upstream struct {
 	// carryingUntil is the beat at which the leader's last TypeCarrying stops counting.
 	carryingUntil atomic.Int64
 	blocked       atomic.Pointer[wire.Blocked]
-	// appliedVersion is the highest that a leader's state has had, and barredKeys are those of the latest leader.
-	appliedVersion atomic.Uint32
-	barredKeys     atomic.Pointer[[]uint64]
+	// barredKeys are those of the latest leader.
+	barredKeys atomic.Pointer[[]uint64]
 
 	mu      priority.Mutex
 	links   []*link
@@ -164,7 +163,6 @@ func (u *Upstream) onTopology(l *link, t *pb.Topology) {
 	l.topology = t
 	switch {
 	case t.GetLeading() && t.GetTerm() >= u.term:
-		u.appliedVersion.Store(max(u.appliedVersion.Load(), t.GetAppliedVersion()))
 		u.barredKeys.Store(&t.BarredKeys)
 		if u.leader != l || u.term != t.GetTerm() {
 			u.leader, u.sentTo, u.term = l, l, t.GetTerm()

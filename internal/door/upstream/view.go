@@ -75,9 +75,6 @@ func (u *Upstream) DoorToSpare() string {
 	return ""
 }
 
-// AppliedVersion returns the version whose commands the leader takes, or 0 if no leader has told it.
-func (u *Upstream) AppliedVersion() uint32 { return u.appliedVersion.Load() }
-
 // Barred reports whether a leader has said that a key will never be good again.
 func (u *Upstream) Barred(key uint64) (barred bool) {
 	if ids := u.barredKeys.Load(); ids != nil {

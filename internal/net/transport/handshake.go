@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -62,19 +61,14 @@ func (n *Network) agree(h hello) error {
 			return err
 		}
 	}
-	v := own.Current()
-	err := cmp.Or(own.Program.CheckNotPast("the cluster", v), h.program.CheckNotPast("the cluster", v))
-	if v > h.program.Newest {
-		err = &version.TooNew{What: "the cluster", Version: v, Needs: own.Program.Release, Runs: h.program}
-	}
-	if err != nil {
+	if err := own.Program.CheckBeside(h.program, own.Known()); err != nil {
 		return pb.Errorf(pb.Code_CODE_UNSUPPORTED_VERSION, "cannot work with %v: %v", h.from, err)
 	}
 	return nil
 }
 
 func (n *Network) sayHello(conn net.Conn, svc Service, to uint64) error {
-	h := hello{svc, to, n.process, security.Identity{Cluster: n.config.Cluster, Server: n.config.Self}, n.Versions().Current(), n.Versions().Program}
+	h := hello{svc, to, n.process, security.Identity{Cluster: n.config.Cluster, Server: n.config.Self}, n.Versions().Known(), n.Versions().Program}
 	_, err := conn.Write(wire.AppendFrame(nil, typeHello, h.encode()))
 	return err
 }

@@ -27,7 +27,10 @@ func TestHandshakesPassOnTheVersionAndStopAnOutdatedNode(t *testing.T) {
 		"the caller learns":             {from: end{c, 3, 4, false}, to: end{b, 4, 4, false}},
 		"the caller is outdated":        {from: end{a, 3, 3, true}, to: end{b, 4, 4, false}, refusal: "run release B"},
 		"the callee is outdated":        {from: end{b, 4, 4, false}, to: end{a, 3, 3, true}, refusal: "run release B"},
-		"a version was skipped":         {from: end{c, 3, 3, false}, to: end{a, 3, 3, false}, refusal: "one version at a time"},
+		"a version was skipped":         {from: end{c, 3, 3, false}, to: end{a, 3, 3, false}, refusal: "stop every node and start them all on release C"},
+		"an upgrade was not finished":   {from: end{c, 3, 3, false}, to: end{b, 3, 3, false}, refusal: "run `driftproof upgrade finish`"},
+		"both have old data, or none":   {from: end{c, 3, 3, false}, to: end{c, 3, 3, false}},
+		"the earlier release is empty":  {from: end{b, 3, 4, false}, to: end{c, 4, 4, false}},
 		"a gateway is not believed":     {from: end{b, 4, 4, false}, to: end{a, 3, 3, false}, gateway: true, refusal: "run release B"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -50,8 +53,8 @@ func TestHandshakesPassOnTheVersionAndStopAnOutdatedNode(t *testing.T) {
 				t.Errorf("the handshake gave %v", err)
 			}
 			for tracker, e := range map[*version.Tracker]end{from: test.from, to: test.to} {
-				if _, stopped := errors.AsType[*version.TooNew](context.Cause(tracker.Outdated())); stopped != e.stops || tracker.Current() != e.want {
-					t.Errorf("%+v now knows version %d, and stopped: %v", e, tracker.Current(), stopped)
+				if _, stopped := errors.AsType[*version.TooNew](context.Cause(tracker.Outdated())); stopped != e.stops || tracker.Known() != e.want {
+					t.Errorf("%+v now knows version %d, and stopped: %v", e, tracker.Known(), stopped)
 				}
 			}
 		})

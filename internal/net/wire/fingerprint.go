@@ -11,8 +11,6 @@ type Fingerprint struct {
 	Sum uint32
 }
 
-// FingerprintsSince is the first version of a cluster whose events have fingerprints.
-const FingerprintsSince = 4
 
 // plainSum stands in where a sum would add nothing, since equal sums take no room in a run.
 const plainSum = 1

@@ -14,7 +14,7 @@ import (
 // internal/testing/operations runs two that differ in their formats.
 var (
 	thisRelease = version.Program{Release: "v1.0", Oldest: version.Oldest, Newest: version.Newest}
-	nextRelease = version.Program{Release: "v2.0", Oldest: version.Oldest, Newest: version.Newest + 1}
+	nextRelease = version.Program{Release: "v2.0", Oldest: version.Newest, Newest: version.Newest + 1}
 )
 
 // chooseProgram returns what the node's next process runs. It needs world.mu.
