@@ -54,7 +54,6 @@ type Client struct {
 	hooks  hookQueue
 	// session is the default one, or nil.
 	session *Session
-	lines   lines
 
 	side       *dial.Side   // for the payloads of large pages
 	earlyPages atomic.Int32 // of all feeds; see maxEarlyPages
@@ -85,7 +84,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, public(err)
 	}
-	c.side, c.lines.byName = dial.NewSide(c.finder), map[string]*line{}
+	c.side = dial.NewSide(c.finder)
 	c.closing, c.beginClosing = context.WithCancel(context.Background())
 	c.driver = driver.New(driver.Config{Clock: clk, Finder: c.finder, DialDatagrams: config.datagramDialer(), Logger: config.Logger}, host{c})
 	c.core = c.driver.Core

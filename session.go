@@ -36,7 +36,6 @@ type Session struct {
 
 	writable wake.GuardedSignal
 	watched  map[*Lease]struct{} // the leases whose State someone waits on
-	spares   []*spare            // of the default session
 }
 
 // NewSession opens a session on the client's connection, waiting out an outage until ctx ends.
@@ -88,8 +87,7 @@ func (s *Session) awaitOpen(ctx context.Context) error {
 // Acquire queues for a shard, first come first served, and returns once it is granted. If this
 // session holds the shard already, that is after it is released. The context bounds only the wait.
 //
-// Each call has its own place in the queue. In a cluster whose upgrade is not finished, a session's second call for a
-// shard joins the queue only once the first one's lease has ended, unless it is made through Client.Acquire.
+// Each of a session's first 128 calls for a shard has its own place in the queue. Further ones join it as those are served.
 func (s *Session) Acquire(ctx context.Context, shard string) (*Lease, error) {
 	return only(s.AcquireAll(ctx, shard))
 }
@@ -117,13 +115,13 @@ func (s *Session) TryAcquire(ctx context.Context, shard string) (*Lease, error) 
 // once it has them all. On an error it keeps none. Each is granted by itself, so two workers that
 // want the same shards can each end up waiting for the other: give ctx a deadline, or use a pool.
 func (s *Session) AcquireAll(ctx context.Context, shards ...string) ([]*Lease, error) {
-	return s.acquireAll(ctx, shards, true, nil)
+	return s.acquireAll(ctx, shards, true)
 }
 
 // TryAcquireAll takes those of the shards that are free. It returns their leases in the same
 // order, with nil for each that is held. On an error it keeps none.
 func (s *Session) TryAcquireAll(ctx context.Context, shards ...string) ([]*Lease, error) {
-	return s.acquireAll(ctx, shards, false, nil)
+	return s.acquireAll(ctx, shards, false)
 }
 
 // acquisition gathers the answers to one call of acquireAll.
@@ -153,8 +151,7 @@ func (w wanted) answer(l *Lease, err error) {
 	}
 }
 
-// acquireAll calls placed, unless that is nil, when the service has taken a shard's request.
-func (s *Session) acquireAll(ctx context.Context, shards []string, wait bool, placed func()) ([]*Lease, error) {
+func (s *Session) acquireAll(ctx context.Context, shards []string, wait bool) ([]*Lease, error) {
 	if err := checkShards(shards); err != nil || len(shards) == 0 {
 		return nil, err
 	}
@@ -166,7 +163,6 @@ func (s *Session) acquireAll(ctx context.Context, shards []string, wait bool, pl
 	s.client.lock()
 	for i, shard := range shards {
 		wants[i] = s.core.Acquire(shard, wait, wanted{a, i})
-		wants[i].Placed = placed
 	}
 	s.client.unlock()
 
@@ -258,18 +254,10 @@ func (s *Session) changePool(ctx context.Context, pool string, change joinFunc) 
 func (s *Session) Close(ctx context.Context) error {
 	s.client.lock()
 	s.core.Close()
-	spares := s.spares
-	s.spares = nil
-	for _, x := range spares {
-		x.core.Close()
-	}
 	s.client.unlock()
 	err := await(ctx, s.done)
 	if err != nil {
 		s.abandon()
-	}
-	for _, x := range spares {
-		err = cmp.Or(err, x.Close(ctx))
 	}
 	return err
 }

@@ -32,18 +32,3 @@ func TestUnknownFieldsAndForgedVersionsNeverReachTheLog(t *testing.T) {
 		t.Error("the leader was sent an entry")
 	}
 }
-
-// A refusal for good would end the session of a client that has heard of the version before this door.
-func TestADoorThatIsBehindTurnsBackWhatNeedsSeveralPlaces(t *testing.T) {
-	r := newRig(t)
-	r.lead(r.servers[0], 1)
-	c := r.greet()
-	for _, req := range []*pb.Request{
-		{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Further: true}}},
-		{Body: &pb.Request_Release{Release: &pb.ReleaseRequest{PlacesBehind: []uint32{1}}}},
-	} {
-		if c.ask(req); c.reply().GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
-			t.Errorf("%v was not turned back", req)
-		}
-	}
-}

@@ -29,15 +29,15 @@ func loseBundlesBeforeTheUpgradeEnds(t *testing.T) *oldCluster {
 	return c
 }
 
-// Before version 4 no gap can be left, and a trim would delete the streams' sealed events too.
+// A trim would delete the streams' sealed events too.
 func TestALossDuringAnUpgradeCostsNoEarlierEvent(t *testing.T) {
-	loseBundlesBeforeTheUpgradeEnds(t).upgradeAndAcceptGaps()
+	loseBundlesBeforeTheUpgradeEnds(t).acceptGapsOnly()
 }
 
 func TestALossDuringAnUpgradeCanBeAcceptedWhileAMachineIsGone(t *testing.T) {
 	c := loseBundlesBeforeTheUpgradeEnds(t)
 	admin, gone := c.client.Admin(), uint64(local.FirstStorageID+2)
-	c.wantLossRefused("upgrade finish")
+	c.findLoss()
 	c.check(c.servers[len(c.servers)-1].Stop())
 	c.until("the upgrade is refused for a node that stays", func() bool {
 		err := admin.RaiseVersion(c.ctx, version.Newest)
@@ -53,13 +53,12 @@ func TestALossDuringAnUpgradeCanBeAcceptedWhileAMachineIsGone(t *testing.T) {
 	c.servers[len(c.servers)-1] = fresh
 	_, err = admin.ReplaceStorageNode(c.ctx, gone, driftproof.StorageNode{ID: gone + 1, PeerAddr: c.StoragePeers[2]})
 	c.check(err)
-	c.upgradeAndAcceptGaps()
+	c.until("the upgrade is finished", func() bool { return admin.RaiseVersion(c.ctx, version.Newest) == nil })
+	c.acceptGapsOnly()
 	c.awaitHealth()
 }
 
-func (c *oldCluster) upgradeAndAcceptGaps() {
-	c.wantLossRefused("upgrade finish")
-	c.until("the upgrade is finished", func() bool { return c.client.Admin().RaiseVersion(c.ctx, version.Newest) == nil })
+func (c *oldCluster) acceptGapsOnly() {
 	for shard := range c.acceptGaps() {
 		first := c.Streams[shard].First
 		for e, err := range c.client.Read(c.ctx, shard, driftproof.ReadOptions{}) {

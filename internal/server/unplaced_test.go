@@ -10,7 +10,6 @@ import (
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
-	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -56,8 +55,8 @@ func (c *oldCluster) backUp() bool {
 	}) == nil
 }
 
-// Before version 4 the state keeps no verdict of a sealed window.
-func TestBundlesThatHaveNoVerdictOutlastAnAcceptedLoss(t *testing.T) {
+// Before version 4 the state kept no verdict of a sealed window, so no window may be sealed until the cluster has that version.
+func TestBundlesOfAnEarlierReleaseMakeALostRunAgain(t *testing.T) {
 	t.Parallel()
 	c := openKeptCluster(t, "testdata/v2/cluster.zip", 0)
 	away := c.disks[len(c.Doors)]
@@ -73,13 +72,8 @@ func TestBundlesThatHaveNoVerdictOutlastAnAcceptedLoss(t *testing.T) {
 		c.disks[i] = c.newDisk()
 	}
 	c.check(c.startAll())
-	c.upgradeAndAcceptGaps()
-	c.awaitHealth()
-	if aside := c.eventsInBundles(away, catalog.AbandonedDir); aside != held || held == 0 {
-		t.Errorf("of %d events in bundles, %d were set aside", held, aside)
+	if loss := c.findLoss(); loss.Streams+loss.Missing > 0 || held == 0 {
+		t.Fatalf("with %d events in bundles, the loss is %+v", held, loss)
 	}
-	c.check(c.client.Admin().Erase(c.ctx))
-	if aside := c.eventsInBundles(away, catalog.AbandonedDir); aside > 0 {
-		t.Errorf("an erasure has left %d events", aside)
-	}
+	c.wantWhole()
 }

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -46,20 +45,12 @@ func TestARunThatIsDamagedInAnotherPlaceOnEachNodeIsMended(t *testing.T) {
 
 func TestABlockThatIsDamagedOnEveryNodeCostsOnlyItsOwnEvents(t *testing.T) {
 	t.Parallel()
-	for _, version := range []uint8{unreadSince - 1, unreadSince} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { testBlockDamagedEverywhere(t, version) })
-	}
-}
-
-func testBlockDamagedEverywhere(t *testing.T, version uint8) {
-	t.Parallel()
 	nodes, r := damagedEverywhere(t, true)
 	n := nodes[0]
-	must(t, n.net.Versions().Learn(version, ""))
 	held, unread := map[run.Span]bool{}, map[run.Span]bool{}
 	must(t, n.remote.Survey(t.Context(), 0, At{}, func(h Holding) {
 		for _, span := range h.Spans {
-			held[span] = held[span] || h.Extent == r.Extent && (h.Object != CopyUnread || version < unreadSince) // as an earlier release takes them
+			held[span] = held[span] || h.Extent == r.Extent && h.Object != CopyUnread
 			unread[span] = unread[span] || h.Object == CopyUnread
 		}
 	}))
@@ -71,7 +62,7 @@ func testBlockDamagedEverywhere(t *testing.T, version uint8) {
 		s := spans.Span()
 		_, err := spans.Events()
 		bare := run.Span{Shard: s.Shard, First: s.First, End: s.End}
-		if listed := held[bare]; listed != (err == nil) || unread[bare] != (!listed && version >= unreadSince) {
+		if listed := held[bare]; listed != (err == nil) || unread[bare] == listed {
 			t.Fatalf("the survey has %+v: %v, and reading it gives %v", s, listed, err)
 		} else if !listed {
 			lost[s.Shard] = s.End

@@ -26,7 +26,7 @@ func (s *set) stateOfObject(ctx context.Context, r catalog.Run, archived catalog
 	if r.Archived {
 		return s.objectState(ctx, s.archiver.Reach(ctx, r))
 	}
-	if a, ok := archived.Next(r.After); ok && a.Extent == r.Extent && (a.Supersedes(r.Info) || a.Info != r.Info && s.knowsUnread()) {
+	if a, ok := archived.Next(r.After); ok && a.Extent == r.Extent && (a.Supersedes(r.Info) || a.Info != r.Info) {
 		return s.objectState(ctx, s.archiver.Find(ctx, a.Info))
 	}
 	return NotArchived, nil

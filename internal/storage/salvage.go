@@ -64,13 +64,6 @@ const CopyUnread ObjectState = 17
 // CopyUnusable says that a node's own copy of a run is damaged, and that it cannot be mended or given gaps. Such a Holding is Listed.
 const CopyUnusable ObjectState = 18
 
-// unreadSince is the first version of the cluster at which no asker takes the Spans of CopyUnread for held.
-const unreadSince = 4
-
-func (s *set) knowsUnread() bool {
-	return s.cfg.Net != nil && s.cfg.Net.Versions().Current() >= unreadSince
-}
-
 const (
 	// spansAtOnce keeps a Holding well within a frame.
 	spansAtOnce = 16 << 10
@@ -242,7 +235,7 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 		return err
 	}
 	// A whole copy that cannot take a lost object's place is as good as a damaged one: its events can be saved from it.
-	damaged := !r.Archived && (s.anySuspect(catalog.Runs{r}) || s.knowsUnread() && (h.Object == ObjectMissing || h.Object == ObjectDamaged))
+	damaged := !r.Archived && (s.anySuspect(catalog.Runs{r}) || h.Object == ObjectMissing || h.Object == ObjectDamaged)
 	if damaged {
 		h.Sum, h.Object = ^r.Sum, CopyDamaged // so that it does not pass for the other nodes' copies
 	}
@@ -271,9 +264,7 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 		return err
 	}
 	if yield(h); damaged {
-		if !s.knowsUnread() {
-			return nil
-		} else if lost.Sum, lost.Object = h.Sum, CopyUnread; len(lost.Spans) == 0 {
+		if lost.Sum, lost.Object = h.Sum, CopyUnread; len(lost.Spans) == 0 {
 			yield(lost)
 		}
 	}

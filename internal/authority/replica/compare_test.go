@@ -14,7 +14,7 @@ import (
 )
 
 func TestARepeatThatCannotBeComparedIsNotConfirmed(t *testing.T) {
-	r := startAlone(t)
+	r := startOld(t)
 	// The space of events 1 and 2 has been reclaimed, and the bundles are gone.
 	r.bent.Store(&bentHistory{beforeRead: func(_ context.Context, from wire.Seq) error {
 		if from < 3 {
@@ -148,7 +148,7 @@ func TestAComparisonEndsWhenItsCallerGivesUp(t *testing.T) {
 
 // Accepting a loss trims a stream, and leaves of its lost events only a mark with the last number.
 func TestARepeatOfEventsThatWereGivenUpIsAnsweredTrimmed(t *testing.T) {
-	r := startAlone(t)
+	r := startOld(t) // whose events have no fingerprints, as marks have none
 	l := r.acquire("a")
 	r.append(l, 1, "lost")
 	r.append(l, 2, "") // as a mark reads

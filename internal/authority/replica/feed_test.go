@@ -175,7 +175,7 @@ func TestAFeedsLagFallsStepByStepAndIsZeroOnlyOnceItHasCaughtUp(t *testing.T) {
 func TestAFeedRefusesForeignPositions(t *testing.T) {
 	r := startAlone(t)
 	coded := func(cluster string, after uint64) []byte {
-		const afterAt = 74 // in a position's bytes
+		const afterAt = 71 // in a position's bytes
 		p := r.call(feed(&pb.FeedRequest{})).GetFeed().GetPosition()
 		p = p[:len(p)-crc32.Size]
 		binary.LittleEndian.PutUint64(p[afterAt:], after)

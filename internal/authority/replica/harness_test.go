@@ -20,6 +20,7 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/sys/turns"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // rig is one replica behind its own door, on a disk and a clock that the test can bend.
@@ -109,6 +110,19 @@ func start(t *testing.T, size uint64, keys ...*pb.Key) *rig {
 
 // startAmong is start. Unless server 1 is a founder, its disk has the others' state from before it was added.
 func startAmong(t *testing.T, size uint64, founder bool, keys ...*pb.Key) *rig {
+	return startAs(t, version.This(), version.Newest, size, founder, keys...)
+}
+
+// startOld runs a lone server whose log is of version 3, as b4c77bc wrote it, until raise. It has no keys, since that version cannot log their bindings.
+func startOld(t *testing.T) *rig {
+	return startAs(t, version.Program{Oldest: version.First, Newest: version.Newest}, version.First, 1, true).serving("")
+}
+
+func (r *rig) raise() {
+	must(0, r.commitVersion(r.ctx, r.raft.Load(), &pb.ClusterVersion{Version: version.Newest}))
+}
+
+func startAs(t *testing.T, program version.Program, at uint8, size uint64, founder bool, keys ...*pb.Key) *rig {
 	t.Parallel()
 	members := []*pb.Member{{Id: 1, PeerAddr: "self"}}
 	for id := uint64(2); id <= size; id++ {
@@ -122,13 +136,15 @@ func startAmong(t *testing.T, size uint64, founder bool, keys ...*pb.Key) *rig {
 	t.Cleanup(cancel)
 	r := &rig{t: t, ctx: ctx}
 	fs := lowDisk{disk.Dir(t.TempDir()), &r.low}
-	snapshot := state.New(&pb.Genesis{DriftPpm: 100_000, Keys: keys}).BeginSnapshot()
+	machine := state.New(&pb.Genesis{DriftPpm: 100_000, Keys: keys})
+	machine.BeginAt(at)
+	snapshot := machine.BeginSnapshot()
 	must(0, consensus.Found(fs, founders, state.Origin, func(w io.Writer) (err error) {
 		_, err = (&Replica{ctx: ctx}).stream(snapshot, w)
 		return err
 	}))
 	clk, logger := steppedClock{ahead: &r.wallAhead}, slog.New(slog.DiscardHandler)
-	network := transport.New(transport.Config{Cluster: "test", Self: 1, SelfAddr: "self"})
+	network := transport.New(transport.Config{Cluster: "test", Self: 1, SelfAddr: "self", Versions: version.NewTracker(program, at, nil)})
 	t.Cleanup(network.Close)
 	r.Replica = must(Start(Config{Cluster: "test", ID: 1, Seeds: members, FS: fs, Witness: disk.Dir(t.TempDir()), Net: network, Clock: clk, Logger: logger,
 		wrap: func(h storage.Host) storage.Host { return bentHost{h, r} }}))
@@ -138,10 +154,11 @@ func startAmong(t *testing.T, size uint64, founder bool, keys ...*pb.Key) *rig {
 	return r
 }
 
-func startAlone(t *testing.T) *rig {
-	r := start(t, 1, rootKey)
+func startAlone(t *testing.T) *rig { return start(t, 1, rootKey).serving("root") }
+
+func (r *rig) serving(secret string) *rig {
 	r.until("it serves", func() bool { return r.door.Ready() == nil })
-	r.root = must(r.door.Authenticate(r.ctx, "root"))
+	r.root = must(r.door.Authenticate(r.ctx, secret))
 	return r
 }
 

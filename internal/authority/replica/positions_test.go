@@ -23,7 +23,6 @@ func TestAPositionOfAnotherHistoryIsRefused(t *testing.T) {
 			t.Run("rig", func(t *testing.T) {
 				r := startAlone(t)
 				r.wallAhead.Add(int64(events) << 40)
-				r.raiseTo4()
 				l, req := r.acquire("a"), new(pb.FeedRequest)
 				r.fill(l, 1, events, 1)
 				if position == nil {
@@ -51,11 +50,11 @@ func TestAnEarlierPositionOfAnotherHistoryIsRefused(t *testing.T) {
 	var position []byte
 	t.Run("the lost history", func(t *testing.T) { // it waits for the rig, which runs in parallel
 		t.Run("rig", func(t *testing.T) {
-			r, req := startAlone(t), new(pb.FeedRequest)
+			r, req := startOld(t), new(pb.FeedRequest)
 			r.fill(r.acquire("a"), 1, 400, 1)
 			r.catchUp(req)
 			position = req.GetPosition()
-			r.raiseTo4()
+			r.raise()
 			r.catchUp(req) // in its own history it stays good
 		})
 	})
@@ -63,7 +62,6 @@ func TestAnEarlierPositionOfAnotherHistoryIsRefused(t *testing.T) {
 		t.Run(fmt.Sprint(upgraded), func(t *testing.T) {
 			r := startAlone(t)
 			if upgraded {
-				r.raiseTo4()
 				r.fill(r.acquire("a"), 1, 1000, 1)
 			}
 			if _, err := r.door.Call(r.ctx, r.root, feed(&pb.FeedRequest{Position: position})); pb.CodeOf(err) != pb.Code_CODE_WRONG_CLUSTER {
@@ -75,7 +73,6 @@ func TestAnEarlierPositionOfAnotherHistoryIsRefused(t *testing.T) {
 
 func TestAPrefixWithAStarIsNotOneWithout(t *testing.T) {
 	r := startAlone(t)
-	r.raiseTo4()
 	req := &pb.FeedRequest{Prefix: "scans*"}
 	r.catchUp(req)
 	r.catchUp(req)
@@ -90,12 +87,12 @@ func TestAGroupIsNotCreatedAgainWithAnotherReach(t *testing.T) {
 		older, refused bool
 	}{{"scans", "scans*", false, true}, {"scans*", "scans", false, true}, {"scans", "scans*", true, true}, {"scans*", "scans", true, false}, {"scans/", "scans/*", false, false}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			r := startAlone(t)
+			r := startOld(t)
 			if !c.older {
-				r.raiseTo4()
+				r.raise()
 			}
 			must(0, r.putGroup(c.first))
-			r.raiseTo4()
+			r.raise()
 			if err := r.putGroup(c.second); (pb.CodeOf(err) == pb.Code_CODE_ALREADY_EXISTS) != c.refused {
 				t.Errorf("got %v", err)
 			}

@@ -12,13 +12,13 @@ import (
 )
 
 func TestAReadFromATimeStopsScanningTheEventsFromBeforeTheUpgrade(t *testing.T) {
-	r := startAlone(t)
+	r := startOld(t)
 	l := r.acquire("a")
 	r.fill(l, 1, 1000, 1)
 	r.wallAhead.Add(int64(time.Hour))
 	r.append(l, 1001, "wanted")
 	since := r.call(&pb.Request{Body: &pb.Request_Read{Read: &pb.ReadRequest{Shard: "a", Last: 1}}}).GetRead().GetEvents()[0].GetTimeUnixMs()
-	r.raiseTo4()
+	r.raise()
 	var fromTheStart atomic.Bool
 	r.bent.Store(&bentHistory{beforeRead: func(_ context.Context, from wire.Seq) error {
 		fromTheStart.CompareAndSwap(false, from == 1)

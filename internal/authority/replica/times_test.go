@@ -11,29 +11,19 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// inBothVersions runs a test in a cluster whose state notes the time labels, in one whose state does not, and in one that
-// begins to at the test's word. That one may also wait until the leader has surveyed the earlier labels.
+// inBothVersions runs a test in a cluster whose state notes the time labels, and in one that begins to at the test's word.
+// That one may also wait until the leader has surveyed the earlier labels.
 func inBothVersions(t *testing.T, test func(r *rig, upgrade func())) {
-	for _, name := range []string{"version 3", "version 4", "upgraded", "surveyed"} {
+	for name, start := range map[string]func(*testing.T) *rig{"new": startAlone, "upgraded": startOld, "surveyed": startOld} {
 		t.Run(name, func(t *testing.T) {
-			r := startAlone(t)
-			if name == "version 4" {
-				r.raiseTo4()
-			}
+			r := start(t)
 			test(r, func() {
-				if name == "upgraded" || name == "surveyed" {
-					r.raiseTo4()
-				}
-				if name == "surveyed" {
+				if r.raise(); name == "surveyed" {
 					r.awaitSurvey()
 				}
 			})
 		})
 	}
-}
-
-func (r *rig) raiseTo4() {
-	must(0, r.commitVersion(r.ctx, r.raft.Load(), &pb.ClusterVersion{Version: 4}))
 }
 
 func (r *rig) awaitSurvey() {
@@ -60,12 +50,9 @@ func (r *rig) seekTo(unixMilli int64) *pb.Request {
 	return r.stamped(&pb.Request{Body: &pb.Request_Seek{Seek: &pb.SeekRequest{Name: "g", To: &pb.SeekRequest_SinceUnixMs{SinceUnixMs: unixMilli}}}})
 }
 
-// seekGroup moves the group to a time, through a door whose clock is so far ahead that it refuses none. It returns the request for the first page.
+// seekGroup moves the group to a time. It returns the request for the first page.
 func (r *rig) seekGroup(unixMilli int64) *pb.FeedRequest {
-	const year = int64(365 * 24 * time.Hour)
-	r.wallAhead.Add(year)
 	r.call(r.seekTo(unixMilli))
-	r.wallAhead.Add(-year)
 	return &pb.FeedRequest{Group: "g", Position: r.share().GetCursor()}
 }
 
@@ -123,7 +110,6 @@ func TestAStartFromATimeSkipsNothingWhateverTheClockDid(t *testing.T) {
 
 func TestAClockStepDuringWhichNothingWasStoredMovesNoGroup(t *testing.T) {
 	r := startAlone(t)
-	r.raiseTo4()
 	must(0, r.putGroup("a"))
 	l := r.acquire("a")
 	r.append(l, 1, "early")
@@ -206,7 +192,7 @@ func TestAGroupIsToldOfAFreedEventFromBeforeTheClockSteppedBack(t *testing.T) {
 }
 
 func TestAGroupIsToldOfMoreFreedEventsThanAPageCanName(t *testing.T) {
-	r := startAlone(t)
+	r := startOld(t) // where nothing shows that an event was late enough
 	must(0, r.putGroup("s/"))
 	kept, since := r.acquire("s/kept"), r.cfg.Clock.Wall().UnixMilli()
 	var streams []string
@@ -235,19 +221,6 @@ func TestAGroupIsToldOfMoreFreedEventsThanAPageCanName(t *testing.T) {
 		r.wallAhead.Add(int64(2 * time.Hour))
 		r.fill(kept, 2, 1, 10)
 	}
-}
-
-// A server of the release before would take such a time for the present.
-func TestATimeThatIsStillToComeIsRefusedDuringAnUpgrade(t *testing.T) {
-	r := startAlone(t)
-	must(0, r.putGroup("a"))
-	soon := r.cfg.Clock.Wall().Add(time.Hour).UnixMilli()
-	if _, err := r.try(r.root, r.seekTo(soon)); pb.CodeOf(err) != pb.Code_CODE_REFUSED || r.share().GetCursor() != nil {
-		t.Fatalf("the seek gave %v", err)
-	}
-	r.call(r.seekTo(r.cfg.Clock.Wall().Add(-time.Hour).UnixMilli()))
-	r.raiseTo4()
-	r.until("the door takes it", func() bool { _, err := r.try(r.root, r.seekTo(soon)); return err == nil })
 }
 
 func TestAReadersClockDoesNotSayThatAGroupsTimeHasCome(t *testing.T) {

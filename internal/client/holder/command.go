@@ -110,7 +110,6 @@ func (s *Session) sendCommand() {
 	s.counter++
 	s.command = s.call(s.request(cmd), func(u *pb.SessionUpdate) bool {
 		cmd.answered, cmd.version = true, u.GetVersion()
-		s.severalPlaces = s.severalPlaces || u.GetSeveralPlaces()
 		s.update(u)
 		return false
 	})
@@ -164,10 +163,6 @@ func (s *Session) finishCommand() {
 	cmd := s.commands[0]
 	s.commands = slices.Delete(s.commands, 0, 1)
 	switch {
-	case cmd.kind == acquireOrWait || cmd.kind == acquireOrFail:
-		for _, w := range cmd.wants {
-			s.placed(w)
-		}
 	case cmd.kind == release:
 		for _, l := range cmd.releases {
 			l.released()

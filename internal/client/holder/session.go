@@ -33,14 +33,12 @@ type Session struct {
 	validity   validity
 	extensions uint64
 
-	leases map[wire.ShardID]*Lease // those that are not lost, and whose release is not yet queued
-	claims map[string]*claim
-	// severalPlaces says that the cluster lets the session stand in one queue more than once.
-	severalPlaces bool
-	pools         []string
-	recalls       []recall // until the first renewal after their leases end
-	pending       int      // appends with no outcome yet
-	blockedIn     []*flow  // those that owe it a Writable
+	leases    map[wire.ShardID]*Lease // those that are not lost, and whose release is not yet queued
+	claims    map[string]*claim
+	pools     []string
+	recalls   []recall // until the first renewal after their leases end
+	pending   int      // appends with no outcome yet
+	blockedIn []*flow  // those that owe it a Writable
 
 	commands     []*command // only the first has a counter and is sent
 	counter      uint64

@@ -123,10 +123,10 @@ func TestAGrantThatCrossesAWithdrawalIsReleased(t *testing.T) {
 	want.Cancel()
 	again := h.session.Acquire("a", true, nil)
 	h.reply(take(h, (*pb.Request).GetRelease), 0, h.change(pb.Change_KIND_GRANTED, "a", 1))
+	h.reply(take(h, (*pb.Request).GetAcquire), 0)
 	release := take(h, (*pb.Request).GetRelease)
 	h.want("given back unseen", h.count(Granted) == 0 && release.GetRelease().Leases[0].Token == 1)
-	h.reply(release, 0)
-	h.reply(take(h, (*pb.Request).GetAcquire), 0, h.change(pb.Change_KIND_GRANTED, "a", 2))
+	h.reply(release, 0, h.change(pb.Change_KIND_GRANTED, "a", 2))
 	last := h.events[len(h.events)-1]
 	h.want("the later want gets its own grant", last.Want == again && last.Lease.Token == 2)
 }

@@ -12,8 +12,6 @@ type Want struct {
 	// Owner is the host's to use.
 	Owner any
 	Shard string
-	// Placed, unless it is nil, is called once the want stands in the service's queue. It has the rules of a Host's methods.
-	Placed func()
 
 	session *Session
 	wait    bool
@@ -22,11 +20,10 @@ type Want struct {
 }
 
 // maxPlaces bounds a session's places in one queue. Further wants join the queue as places become free.
-const maxPlaces = 64
+const maxPlaces = 128
 
 // A claim is a session's business with one name. The service grants a session's places in their order, so a change
-// that names the shard is not ambiguous. A cluster of an earlier version gives a session one place, and is then asked
-// only once the last request or lease is done with.
+// that names the shard is not ambiguous.
 type claim struct {
 	asked       []*Want
 	lease       *Lease
@@ -57,14 +54,6 @@ func (s *Session) Acquire(shard string, wait bool, owner any) *Want {
 func (s *Session) Claims(shard string) bool {
 	cl := s.claims[shard]
 	return cl != nil && (cl.lease != nil || slices.ContainsFunc(cl.asked, func(w *Want) bool { return !w.cancelled }))
-}
-
-// placed follows the command that asked for the want.
-func (s *Session) placed(w *Want) {
-	if w.Placed != nil && !w.cancelled && s.isAsked(w) {
-		w.Placed()
-	}
-	s.askNext(w.Shard) // the reply may be the first to offer several places
 }
 
 func (s *Session) isAsked(w *Want) bool {
@@ -99,7 +88,7 @@ func (s *Session) askNext(shard string) {
 		return
 	}
 	idle := func() bool { return len(cl.asked) == 0 && cl.lease == nil && cl.withdrawals == 0 }
-	for len(cl.behind) > 0 && (idle() || cl.behind[0].wait && s.severalPlaces && len(cl.asked) < maxPlaces) {
+	for len(cl.behind) > 0 && (idle() || cl.behind[0].wait && len(cl.asked) < maxPlaces) {
 		w := cl.behind[0]
 		cl.asked, cl.behind = append(cl.asked, w), slices.DeleteFunc(cl.behind[1:], func(other *Want) bool {
 			if !other.wait {

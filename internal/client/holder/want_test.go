@@ -9,7 +9,6 @@ import (
 
 // queue has the session take so many places in one queue, each with a command of its own.
 func (h *harness) queue(n int) (wants []*Want) {
-	h.session.severalPlaces = true
 	for i := range n {
 		wants = append(wants, h.session.Acquire("a", true, nil))
 		r := take(h, (*pb.Request).GetAcquire)

@@ -11,7 +11,6 @@ type Fingerprint struct {
 	Sum uint32
 }
 
-
 // plainSum stands in where a sum would add nothing, since equal sums take no room in a run.
 const plainSum = 1
 
