@@ -42,7 +42,8 @@ const (
 	// The events asked for were deleted. Error.first is the first one kept.
 	// To an append: its token stored those numbers, but what they held can no longer be compared with it.
 	Code_CODE_TRIMMED Code = 9
-	// The caller belongs to another cluster, such as the one that this one was restored from.
+	// The caller belongs to another cluster, such as the one that this one was restored from. Or its mark or position
+	// comes from a part of the log that a recovery has lost. To a read, Error.first is then the first number that was lost, or 0 if that is unknown.
 	Code_CODE_WRONG_CLUSTER Code = 10
 	// The peer speaks a version that this node cannot read.
 	Code_CODE_UNSUPPORTED_VERSION Code = 11
@@ -485,10 +486,12 @@ func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
 }
 
 type Error struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=driftproof.v1.Code" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	First         uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=driftproof.v1.Code" json:"code,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	First   uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	// With CODE_UNAVAILABLE: the cluster is well, and will take the request after about this long.
+	RetryAfterMs  uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +543,13 @@ func (x *Error) GetMessage() string {
 func (x *Error) GetFirst() uint64 {
 	if x != nil {
 		return x.First
+	}
+	return 0
+}
+
+func (x *Error) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
 	}
 	return 0
 }
@@ -1386,6 +1396,8 @@ type SessionUpdate struct {
 	HoldMs uint32 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	// Acquire: the cluster knows further and places_behind.
 	SeveralPlaces bool `protobuf:"varint,5,opt,name=several_places,json=severalPlaces,proto3" json:"several_places,omitempty"`
+	// Open: the epoch in which the session's leases are granted, for Settle.
+	Epoch         uint64 `protobuf:"fixed64,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1453,6 +1465,13 @@ func (x *SessionUpdate) GetSeveralPlaces() bool {
 		return x.SeveralPlaces
 	}
 	return false
+}
+
+func (x *SessionUpdate) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // AppendRequest is an atomic batch. Under one token a number is bound to its batch for good, so
@@ -1944,8 +1963,10 @@ func (x *BatchFailure) GetSetStopped() bool {
 
 // SettleRequest asks what was stored under tokens.
 type SettleRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leases        []*LeaseRef            `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Leases []*LeaseRef            `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	// For each lease, its session's epoch, even if that is 0. A grant that a recovery has lost is then never taken for a later one.
+	Epochs        []uint64 `protobuf:"fixed64,2,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1983,6 +2004,13 @@ func (*SettleRequest) Descriptor() ([]byte, []int) {
 func (x *SettleRequest) GetLeases() []*LeaseRef {
 	if x != nil {
 		return x.Leases
+	}
+	return nil
+}
+
+func (x *SettleRequest) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
 	}
 	return nil
 }
@@ -3308,7 +3336,10 @@ type ReadRequest struct {
 	// If there is nothing to return, wait this long for an event.
 	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// Answer from what the server has, even with no quorum. Recent appends may be missing.
-	Stale         bool `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
+	// With from: the mark of the page that had the event before it. If a recovery has lost any event below `from` since
+	// then, the read fails with CODE_WRONG_CLUSTER. Without a mark it would skip the events that have taken those numbers.
+	Mark          string `protobuf:"bytes,8,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3392,13 +3423,22 @@ func (x *ReadRequest) GetStale() bool {
 	return false
 }
 
+func (x *ReadRequest) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
 type ReadResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// Where the next page starts.
 	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	// One past the stream's last event. A page may end inside a batch, but `end` is never inside one.
-	End           uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	End uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Names the epoch and the log index that the page comes from. Keep it with the next number to read.
+	Mark          string `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3452,6 +3492,13 @@ func (x *ReadResponse) GetEnd() uint64 {
 		return x.End
 	}
 	return 0
+}
+
+func (x *ReadResponse) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
 }
 
 type FeedRequest struct {
@@ -5085,7 +5132,9 @@ type ClusterStatus struct {
 	// The cluster's version, which decides the formats that its nodes speak and write.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// What each server, storage node and gateway that answered is running.
-	Programs      []*NodeProgram `protobuf:"bytes,31,rep,name=programs,proto3" json:"programs,omitempty"`
+	Programs []*NodeProgram `protobuf:"bytes,31,rep,name=programs,proto3" json:"programs,omitempty"`
+	// Names the cluster's first epoch, for the header Driftproof-Founding. It is empty while the door knows of none.
+	Founding      string `protobuf:"bytes,40,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5230,6 +5279,13 @@ func (x *ClusterStatus) GetPrograms() []*NodeProgram {
 		return x.Programs
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetFounding() string {
+	if x != nil {
+		return x.Founding
+	}
+	return ""
 }
 
 // NodeProgram says which release a node runs.
@@ -5639,11 +5695,12 @@ var File_driftproof_v1_driftproof_proto protoreflect.FileDescriptor
 
 const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
-	"\x1edriftproof/v1/driftproof.proto\x12\rdriftproof.v1\"`\n" +
+	"\x1edriftproof/v1/driftproof.proto\x12\rdriftproof.v1\"\x86\x01\n" +
 	"\x05Error\x12'\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x13.driftproof.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x04R\x05first\"\x06\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12$\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\x06\n" +
 	"\x04Done\"9\n" +
 	"\aSession\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\x06R\x06secret\x12\x16\n" +
@@ -5716,13 +5773,14 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fKIND_REVOKED\x10\x03\x12\r\n" +
 	"\tKIND_BUSY\x10\x04\x12\x10\n" +
 	"\fKIND_REFUSED\x10\x05\x12\x12\n" +
-	"\x0eKIND_WITHDRAWN\x10\x06\"\xcc\x01\n" +
+	"\x0eKIND_WITHDRAWN\x10\x06\"\xe2\x01\n" +
 	"\rSessionUpdate\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\achanges\x18\x03 \x03(\v2\x15.driftproof.v1.ChangeR\achanges\x12\x17\n" +
 	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x12%\n" +
-	"\x0eseveral_places\x18\x05 \x01(\bR\rseveralPlaces\"\x85\x02\n" +
+	"\x0eseveral_places\x18\x05 \x01(\bR\rseveralPlaces\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x06R\x05epoch\"\x85\x02\n" +
 	"\rAppendRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x1e\n" +
 	"\bshard_id\x18\x02 \x01(\rH\x00R\ashardId\x88\x01\x01\x12\x14\n" +
@@ -5761,9 +5819,10 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\x05error\x12\x1f\n" +
 	"\vset_stopped\x18\x03 \x01(\bR\n" +
-	"setStopped\"@\n" +
+	"setStopped\"X\n" +
 	"\rSettleRequest\x12/\n" +
-	"\x06leases\x18\x01 \x03(\v2\x17.driftproof.v1.LeaseRefR\x06leases\"J\n" +
+	"\x06leases\x18\x01 \x03(\v2\x17.driftproof.v1.LeaseRefR\x06leases\x12\x16\n" +
+	"\x06epochs\x18\x02 \x03(\x06R\x06epochs\"J\n" +
 	"\n" +
 	"Settlement\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x10\n" +
@@ -5868,7 +5927,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12 \n" +
 	"\ftime_unix_ms\x18\x03 \x01(\x03R\n" +
 	"timeUnixMs\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xb4\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xc8\x01\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -5876,11 +5935,13 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x14\n" +
-	"\x05stale\x18\a \x01(\bR\x05stale\"b\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale\x12\x12\n" +
+	"\x04mark\x18\b \x01(\tR\x04mark\"v\n" +
 	"\fReadResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.driftproof.v1.EventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"\x8f\x02\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x12\n" +
+	"\x04mark\x18\x04 \x01(\tR\x04mark\"\x8f\x02\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x19\n" +
@@ -6025,7 +6086,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fsealed_bytes\x18\t \x01(\x04R\vsealedBytes\x12#\n" +
 	"\rsealed_events\x18\n" +
 	" \x01(\x04R\fsealedEvents\x12\x18\n" +
-	"\aversion\x18\v \x01(\tR\aversion\"\x8a\x04\n" +
+	"\aversion\x18\v \x01(\tR\aversion\"\xa6\x04\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x18\n" +
@@ -6043,7 +6104,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x04sets\x18\r \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\x12\x12\n" +
 	"\x04slow\x18\x0e \x03(\tR\x04slow\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x126\n" +
-	"\bprograms\x18\x1f \x03(\v2\x1a.driftproof.v1.NodeProgramR\bprograms\"b\n" +
+	"\bprograms\x18\x1f \x03(\v2\x1a.driftproof.v1.NodeProgramR\bprograms\x12\x1a\n" +
+	"\bfounding\x18( \x01(\tR\bfounding\"b\n" +
 	"\vNodeProgram\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12%\n" +

@@ -20,7 +20,8 @@ func readJSON(out []byte, page *pb.ReadResponse) []byte {
 	out = appendEvents(append(out, `{"events":`...), page.GetEvents())
 	out = strconv.AppendUint(append(out, `,"next":"`...), page.GetNext(), 10)
 	out = strconv.AppendUint(append(out, `","end":"`...), page.GetEnd(), 10)
-	return append(out, `"}`...)
+	mark, _ := json.Marshal(page.GetMark()) // a string never fails
+	return append(append(append(out, `","mark":`...), mark...), '}')
 }
 
 func feedJSON(out []byte, page *pb.FeedResponse) []byte {
