@@ -237,7 +237,7 @@ func (a Admin) CreateKey(ctx context.Context, k Key) (key Key, secret string, er
 	if !ok {
 		return Key{}, "", invalid(fmt.Errorf("a role is read, write or admin, not %q", k.Role))
 	}
-	secret, hash := security.NewKey()
+	secret, hash := security.NewKey(a.client.Cluster())
 	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_CreateKey{CreateKey: &pb.Key{
 		Name: k.Name, Role: role, Prefix: k.Prefix, Hash: hash,
 	}}})

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/driftproof/driftproof/internal/client/dial"
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
@@ -51,8 +52,8 @@ type Config struct {
 	// Turn it on for a cluster that runs with --insecure on a network that is encrypted in some other
 	// way. See journal/client-trust.md.
 	AllowCleartextKey bool
-	// Cluster is the id that the cluster must have. The default is $DRIFTPROOF_EXPECT_CLUSTER, or else
-	// that of the cluster to which most of Addrs belong.
+	// Cluster is the id that the cluster must have. The default is $DRIFTPROOF_EXPECT_CLUSTER, or else the one
+	// that Key was made for, or else that of the cluster to which most of Addrs belong.
 	Cluster string
 	// IgnoreEnv takes no default from the environment. It is off so that one environment serves workers
 	// and commands alike. Turn it on in a program that starts a cluster of its own, or talks to several.
@@ -160,6 +161,7 @@ func (c Config) withDefaults() (Config, error) {
 	if !utf8.ValidString(c.Key) || !utf8.ValidString(c.Cluster) {
 		return c, invalid(fmt.Errorf("the key or the cluster id is not valid UTF-8"))
 	}
+	c.Cluster = cmp.Or(c.Cluster, security.ClusterOfKey(c.Key))
 	c.Lease = cmp.Or(c.Lease, DefaultLease)
 	if c.Worker == "" {
 		host, _ := os.Hostname() // the process id alone still makes a label

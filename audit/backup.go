@@ -122,6 +122,11 @@ func (c *cluster) restore(file string) (err error) {
 	if err != nil {
 		return err
 	}
+	env, err := os.ReadFile(n.path("setup", "admin.env"))
+	if err != nil {
+		return err
+	}
+	_, n.restoredID, _ = strings.Cut(strings.TrimSpace(string(env)), "DRIFTPROOF_EXPECT_CLUSTER=")
 	must(os.Rename(n.path("setup", "data"), n.path("data")))
 	if intoSet {
 		if err := n.fetchEvents(file); err != nil {
@@ -140,7 +145,7 @@ func (c *cluster) restore(file string) (err error) {
 	if err := finish(n.client("prepare", "admin", "prepare")); err != nil { // an earlier release's backup has no blocks or group
 		return err
 	}
-	_, err = n.driftproof("status", "--key-file", c.path("setup", "admin.key"))
+	_, err = n.driftproof("status", "--key-file", c.path("setup", "admin.key"), "--expect-cluster", n.restoredID)
 	n.rec.probe("restored-keys", err != nil && strings.Contains(err.Error(), "revoked"), "the old admin key, which was not kept, got %v", err)
 	start(n.workers...)
 	n.calmDown(20)

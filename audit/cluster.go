@@ -43,6 +43,8 @@ type cluster struct {
 	// setupMu guards the set-up folder, and lastID is the highest id that it has given out.
 	setupMu sync.Mutex
 	lastID  int
+	// restoredID is the id of a cluster that a restore made, which the clients of kept keys must name.
+	restoredID string
 	// nodeFlags go to every server and storage node.
 	nodeFlags []string
 	// spoiled says that a disk was tampered with, or members changed, since all copies were last compared.
@@ -114,7 +116,8 @@ func finish(argv []string) error {
 // client returns the command line of one of this program's own subcommands.
 func (c *cluster) client(name, key string, args ...string) []string {
 	return slices.Concat([]string{c.self}, args, []string{"--name", name, "--addr", strings.Join(c.doors, ","),
-		"--ca", c.path("setup", "ca.pem"), "--key-file", c.path("setup", key+".key"), "--out", c.records, "--binary", c.binary, "--backup=" + c.rec.backup})
+		"--ca", c.path("setup", "ca.pem"), "--key-file", c.path("setup", key+".key"), "--out", c.records, "--binary", c.binary, "--backup=" + c.rec.backup,
+		"--cluster=" + c.restoredID})
 }
 
 // plan gives each node a loopback address of its own, which this process's id keeps apart from other runs'.

@@ -63,6 +63,7 @@ type Target struct {
 	Addr    []string `required:"" env:"DRIFTPROOF_ADDR" help:"Doors, as host:port."`
 	CA      string   `required:"" env:"DRIFTPROOF_CA" help:"The cluster's ca.pem."`
 	KeyFile string   `required:"" env:"DRIFTPROOF_KEY_FILE" help:"A file that holds the API key."`
+	Cluster string   `env:"DRIFTPROOF_EXPECT_CLUSTER" help:"The cluster's id, if the key was made for another, as one that a restore kept was."`
 	Out     string   `required:"" help:"The folder in which to leave a record file."`
 	Name    string   `required:"" help:"This process's name in the record, without spaces."`
 	Binary  string   `default:"driftproof" help:"The driftproof program."`
@@ -91,13 +92,14 @@ func (t *Target) configure() error {
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(pem)
-	t.config = driftproof.Config{Addrs: t.Addr, Key: strings.TrimSpace(string(key)), TLS: &tls.Config{RootCAs: roots}, Worker: t.Name}
+	t.config = driftproof.Config{Addrs: t.Addr, Key: strings.TrimSpace(string(key)), TLS: &tls.Config{RootCAs: roots}, Worker: t.Name, Cluster: t.Cluster}
 	return nil
 }
 
 // env points the driftproof program at the cluster.
 func (t *Target) env() []string {
-	return append(os.Environ(), "DRIFTPROOF_ADDR="+strings.Join(t.Addr, ","), "DRIFTPROOF_CA="+t.CA, "DRIFTPROOF_KEY_FILE="+t.KeyFile)
+	return append(os.Environ(), "DRIFTPROOF_ADDR="+strings.Join(t.Addr, ","), "DRIFTPROOF_CA="+t.CA, "DRIFTPROOF_KEY_FILE="+t.KeyFile,
+		"DRIFTPROOF_EXPECT_CLUSTER="+t.Cluster)
 }
 
 // dial tries until it is connected or ctx ends.

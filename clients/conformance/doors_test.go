@@ -194,4 +194,9 @@ func keysAreSentOverTLS(w *world) {
 	reader := w.driver(longLease, "DRIFTPROOF_KEY="+secret)
 	w.equal("a reader's read", reader.do(command{Op: "read", Shard: "dock"}).Events, "[a]")
 	reader.start(command{Op: "acquire", Shard: "yard"}).fails("denied")
+
+	// A cluster with no keys takes no key, whether that names its own cluster or not.
+	keyless := []string{"DRIFTPROOF_ADDR=" + driftprooftest.New(w.T, single).Leader(), "DRIFTPROOF_EXPECT_CLUSTER=", "DRIFTPROOF_CA="}
+	w.driver(longLease, keyless...).start(command{Op: "acquire", Shard: "dock"}).fails("wrong_cluster")
+	w.driver(longLease, append(keyless, "DRIFTPROOF_KEY=dp_old")...).start(command{Op: "acquire", Shard: "dock"}).fails("unauthenticated")
 }

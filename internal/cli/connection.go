@@ -17,6 +17,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/client/dial"
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -29,7 +30,7 @@ type connection struct {
 	// AllowCleartextKey is off for the reason that driftproof.Config gives. It is not the nodes' --insecure,
 	// and ExpectCluster is not their --cluster, so that a client's environment never changes a node.
 	AllowCleartextKey bool          `env:"DRIFTPROOF_ALLOW_CLEARTEXT_KEY" help:"Send the key beyond loopback without TLS. Whoever sees the traffic then has it."`
-	ExpectCluster     string        `env:"DRIFTPROOF_EXPECT_CLUSTER" placeholder:"ID" help:"Talk only to the cluster with this id."`
+	ExpectCluster     string        `env:"DRIFTPROOF_EXPECT_CLUSTER" placeholder:"ID" help:"Talk only to the cluster with this id. The default is the one that the key was made for."`
 	Timeout           time.Duration `env:"DRIFTPROOF_TIMEOUT" default:"10s" help:"Give up when the cluster does not answer for this long."`
 	NoDiscovery       bool          `help:"Use only the given addresses, as one must through a tunnel or load balancer."`
 }
@@ -55,6 +56,7 @@ func (c connection) config() (config driftproof.Config, err error) {
 	if c.KeyFile != "" {
 		config.Key, err = dial.ReadKey(c.KeyFile)
 	}
+	config.Cluster = cmp.Or(config.Cluster, security.ClusterOfKey(config.Key)) // for the requests that go over HTTP
 	return config, err
 }
 

@@ -51,9 +51,13 @@ func (c initCmd) Run(a *app) error {
 	if err := errors.Join(c.check(), badDrift); err != nil {
 		return err
 	}
-	secret, hash := security.NewKey()
-	id, err := c.write(a, secret, nodeConfig{Drift: c.Drift, AdminKeyHash: hex.EncodeToString(hash)})
+	founders, err := membership(c.members())
 	if err != nil {
+		return err
+	}
+	id := security.NewClusterID(founders)
+	secret, hash := security.NewKey(id)
+	if err := c.write(a, id, secret, nodeConfig{Drift: c.Drift, AdminKeyHash: hex.EncodeToString(hash)}); err != nil {
 		return err
 	}
 	a.out.printf(`Made cluster %s in %s. Copy each node's folder to its machine, as /etc/driftproof. Then:
@@ -97,29 +101,29 @@ func (c setupFlags) members() (members []memberSpec) {
 	return members
 }
 
-// write fills the folder, and returns the new cluster's id. Each server's config starts as server.
-func (c setupFlags) write(a *app, adminSecret string, server nodeConfig) (cluster string, err error) {
-	m := nodeMaker{issueFlags: c.issueFlags, dir: c.Dir, now: a.clock.Wall(), shared: nodeConfig{Cluster: security.NewClusterID()}}
+// write fills the folder. Each server's config starts as server.
+func (c setupFlags) write(a *app, cluster, adminSecret string, server nodeConfig) (err error) {
+	m := nodeMaker{issueFlags: c.issueFlags, dir: c.Dir, now: a.clock.Wall(), shared: nodeConfig{Cluster: cluster}}
 	for _, member := range c.members() {
 		m.shared.Member = append(m.shared.Member, member.String())
 	}
 	if m.ca, err = security.NewAuthority(c.Dir, m.shared.Cluster, m.now); err != nil {
-		return "", err
+		return err
 	}
 	for i, door := range c.Server {
 		if _, err := m.server(uint64(i+1), door, server); err != nil {
-			return "", err
+			return err
 		}
 	}
 	if _, err := m.storage(uint64(len(c.Server)+1), c.storageNodes()); err != nil {
-		return "", err
+		return err
 	}
 	for i, door := range c.Gateway {
 		if _, err := m.gateway(uint64(i+1), door); err != nil {
-			return "", err
+			return err
 		}
 	}
-	return m.shared.Cluster, c.writeAdminFiles(m.shared.Cluster, adminSecret, c.members())
+	return c.writeAdminFiles(cluster, adminSecret, c.members())
 }
 
 func (c setupFlags) check() error {

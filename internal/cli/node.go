@@ -213,6 +213,10 @@ func (c foundCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
+	if !security.MayFound(c.Cluster, members) {
+		return fmt.Errorf("cluster %s cannot be founded by these members: its id is for the servers that `driftproof init` was given, or comes from `restore`. "+
+			"Use the list that `init` wrote, or run `init` again. A server that joins later, or that lost its disk, only runs `driftproof server`", c.Cluster)
+	}
 	if err = server.Found(c.Dir, server.Founding{Cluster: c.Cluster, ID: c.ID, Members: members, Genesis: genesis}); err == nil {
 		a.out.printf("Founded server %d of cluster %s in %s.\n", c.ID, c.Cluster, c.Dir)
 	}

@@ -255,10 +255,11 @@ func (c restoreCmd) renew(a *app, b *backup.Backup, beside backup.Notes) error {
 }
 
 func (c restoreCmd) forDev(a *app, b *backup.Backup) error {
-	if err := c.replaceAdminKey(a, b); err != nil {
+	id := security.NewClusterID(nil)
+	if err := c.replaceAdminKey(a, id, b); err != nil {
 		return err
 	}
-	cluster, err := local.Open(local.Config{Dir: c.Dir, Port: c.Port, DefaultPort: defaultPort, StorageSets: c.StorageSets, Backup: b})
+	cluster, err := local.Open(local.Config{ID: id, Dir: c.Dir, Port: c.Port, DefaultPort: defaultPort, StorageSets: c.StorageSets, Backup: b})
 	if err != nil {
 		return err
 	}
@@ -267,10 +268,10 @@ func (c restoreCmd) forDev(a *app, b *backup.Backup) error {
 }
 
 func (c restoreCmd) bare(a *app, b *backup.Backup) error {
-	if err := c.replaceAdminKey(a, b); err != nil {
+	id := security.NewClusterID(nil)
+	if err := c.replaceAdminKey(a, id, b); err != nil {
 		return err
 	}
-	id := security.NewClusterID()
 	if err := c.foundAll(id, c.Member, &pb.Genesis{}, b); err != nil {
 		return err
 	}
@@ -280,10 +281,9 @@ func (c restoreCmd) bare(a *app, b *backup.Backup) error {
 }
 
 func (c restoreCmd) secured(a *app, b *backup.Backup) error {
-	setup := c.setup()
-	secret, hash := security.NewKey()
-	id, err := setup.write(a, secret, nodeConfig{})
-	if err != nil {
+	setup, id := c.setup(), security.NewClusterID(nil)
+	secret, hash := security.NewKey(id)
+	if err := setup.write(a, id, secret, nodeConfig{}); err != nil {
 		return err
 	}
 	key := security.FirstKey(hash)

@@ -51,15 +51,17 @@ func showKeys(a *app, keys []*pb.Key, kept []uint64) {
 	a.out.table(rows)
 	if len(kept) == 0 {
 		a.out.printf("A backup cannot tell which keys were revoked after it was taken. To keep some, restore with --keep-keys ID,ID.\n")
+	} else {
+		a.out.printf("A key names the cluster that it was made for. Give each client of a kept key the new id, in DRIFTPROOF_EXPECT_CLUSTER.\n")
 	}
 }
 
 // replaceAdminKey makes an admin key if the restore has revoked the last one.
-func (c restoreCmd) replaceAdminKey(a *app, b *backup.Backup) error {
+func (c restoreCmd) replaceAdminKey(a *app, cluster string, b *backup.Backup) error {
 	if b.State.HasAdmin() {
 		return nil
 	}
-	secret, hash := security.NewKey()
+	secret, hash := security.NewKey(cluster)
 	if err := b.State.RestoreKey(security.FirstKey(hash)); err != nil {
 		return err
 	}

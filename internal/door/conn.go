@@ -132,7 +132,8 @@ func refusalFor(err error) *pb.Error {
 // WrongCluster is the refusal for a client that expects another cluster.
 func WrongCluster(own, expected string) error {
 	return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER,
-		"this is cluster %s, and the client expects %q: either this address has a new owner, or that cluster was replaced or restored from a backup", own, expected)
+		"this is cluster %s, and the client expects %q: either this address has a new owner, or that cluster was replaced or restored from a backup. "+
+			"A client expects the cluster that DRIFTPROOF_EXPECT_CLUSTER names, or else the one that its key was made for", own, expected)
 }
 
 func (c *conn) handshake() error {

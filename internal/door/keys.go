@@ -35,7 +35,7 @@ type knownKey struct {
 	until int64
 }
 
-// Authenticate returns the key that has this secret. A cluster with no keys accepts any, unless NeedsKeys.
+// Authenticate returns the key that has this secret. A cluster with no keys accepts only the empty one, and with NeedsKeys not even that.
 func (d *Door) Authenticate(ctx context.Context, secret string) (*pb.Key, error) {
 	return d.keys.find(ctx, secret, false)
 }
@@ -97,6 +97,9 @@ func (k *keys) ask(ctx context.Context, hash [sha256.Size]byte) (*pb.Key, error)
 	}
 	if key := resp.GetKey(); key.GetId() != 0 {
 		key.Hash = hash[:] // for wire.BindingOf
+	} else if hash != sha256.Sum256(nil) { // whoever has a key means a cluster that has keys
+		return nil, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "cluster %s has no keys, so the one given is of another cluster: "+
+			"check the address, or give no key", d.cfg.Cluster)
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

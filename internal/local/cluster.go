@@ -28,6 +28,8 @@ import (
 // as they were, and SetSize, Drift and Secure are not used.
 type Config struct {
 	Dir string
+	// ID is that of a new cluster, which by default gets a generated one.
+	ID string
 	// Servers is 3 by default.
 	Servers, Gateways int
 	// StorageSets is how many sets of storage nodes to make, and SetSize is 3 by default. Without a Backup, the caller adds them to the cluster.
@@ -115,7 +117,7 @@ func (c *Cluster) open() error {
 	c.ID, c.Key, c.port = r.ID, r.Key, r.Port
 	var genesis pb.Genesis
 	if !resumed && c.config.Secure {
-		secret, hash := security.NewKey()
+		secret, hash := security.NewKey(c.ID)
 		c.Key, r.Key, genesis.Keys = secret, secret, []*pb.Key{security.FirstKey(hash)}
 		if _, err := security.NewAuthority(c.tlsDir(""), c.ID, clock.System{}.Wall()); err != nil {
 			return err
@@ -157,9 +159,14 @@ func (c *Cluster) recall() (r record, resumed bool, err error) {
 	config, path := c.config, filepath.Join(c.config.Dir, recordFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		servers := cmp.Or(config.Servers, 3)
+		var founders []*pb.Member
+		for i := range min(servers, maxNodes) {
+			founders = append(founders, &pb.Member{Id: uint64(i + 1)})
+		}
 		return record{
-			Version: recordVersion, ID: security.NewClusterID(),
-			Servers: cmp.Or(config.Servers, 3), Port: cmp.Or(config.Port, config.DefaultPort),
+			Version: recordVersion, ID: cmp.Or(config.ID, security.NewClusterID(founders)),
+			Servers: servers, Port: cmp.Or(config.Port, config.DefaultPort),
 			StorageSets: config.StorageSets, SetSize: cmp.Or(config.SetSize, 3),
 		}, false, nil
 	}

@@ -21,7 +21,7 @@ var slips = map[string]func(*server.Founding){
 	"another admin key": func(f *server.Founding) { f.Genesis.Keys = nil },
 }
 
-var adminKey, adminKeyHash = security.NewKey()
+var adminKey, adminKeyHash = security.NewKey("")
 
 // startFounders founds every server with a key, and the first one with a slip too.
 func startFounders(t *testing.T, slip func(*server.Founding)) *historyCluster {

@@ -26,7 +26,10 @@ export interface ClientOptions {
    * the traffic then has the key. Turn it on for a network that is encrypted in another way. See journal/client-trust.md.
    */
   allowCleartextKey?: boolean | undefined;
-  /** The cluster's id. The default is $DRIFTPROOF_EXPECT_CLUSTER, or else that to which most of `addrs` belong. */
+  /**
+   * The cluster's id. The default is $DRIFTPROOF_EXPECT_CLUSTER, or else the one that the key was made for, or else
+   * that to which most of `addrs` belong.
+   */
   cluster?: string | undefined;
   /** Where the defaults come from. Give `{}` to take none from `process.env`. */
   env?: Readonly<Record<string, string | undefined>> | undefined;
@@ -72,7 +75,8 @@ export class Settings {
     this.#caFile = options.caFile || env("CA");
     this.tls = this.#caFile !== "" || (options.tls ?? isOn("TLS"));
     this.#allowCleartextKey = options.allowCleartextKey ?? isOn("ALLOW_CLEARTEXT_KEY");
-    this.cluster = options.cluster || env("EXPECT_CLUSTER");
+    const madeFor = /^dp_[A-Z2-7]{26}_([A-Za-z0-9_-]+)$/.exec(this.#key)?.[1] ?? "";
+    this.cluster = options.cluster || env("EXPECT_CLUSTER") || madeFor;
     this.discover = options.discover ?? true;
     this.leaseMs = checkInteger("leaseMs", options.leaseMs ?? 10_000, 1000, 3_600_000);
     this.worker = options.worker ?? `${hostname()}:${process.pid}`;

@@ -26,7 +26,7 @@ func (c Credentials) Create() error {
 	if _, err := security.NewAuthority(string(c), "driftlab", time.Now()); err != nil {
 		return err
 	}
-	secret, _ := security.NewKey()
+	secret, _ := security.NewKey("") // it serves many runs, and each has an id of its own
 	return security.WriteFile(filepath.Join(string(c), adminKeyFile), []byte(secret+"\n"))
 }
 

@@ -81,7 +81,7 @@ func (w *world) found(id string, servers, gateways int, from *restoring) *cluste
 	c, genesis := &cluster{w: w, id: id}, new(pb.Genesis)
 	if c.secure(); w.setup.Keys {
 		var hash []byte
-		c.key, hash = security.NewKey()
+		c.key, hash = security.NewKey(id)
 		key := security.FirstKey(hash)
 		key.Name += "-" + id
 		genesis.Keys = append(genesis.Keys, key)

@@ -340,7 +340,7 @@ func TestBackupAndRestoreOfASecuredCluster(t *testing.T) {
 	for i := range 3 {
 		doors = append(doors, fmt.Sprintf("127.0.0.1:%d", port+i))
 	}
-	succeeds(t, command(nil, "restore", file, dir, "--server", strings.Join(doors, ","), "--data-dir", filepath.Join(dir, "data"), "--keep-keys", "2"))
+	made := succeeds(t, command(nil, "restore", file, dir, "--server", strings.Join(doors, ","), "--data-dir", filepath.Join(dir, "data"), "--keep-keys", "2"))
 	for i := range doors {
 		config := filepath.Join(dir, fmt.Sprintf("server-%d", i+1), "driftproof.toml")
 		fails(t, command(nil, "found", "--config", config))
@@ -350,14 +350,17 @@ func TestBackupAndRestoreOfASecuredCluster(t *testing.T) {
 	asAdmin := []string{"DRIFTPROOF_ADDR=" + doors[0], "DRIFTPROOF_CA=" + ca, "DRIFTPROOF_KEY_FILE=" + filepath.Join(dir, "admin.key")}
 	check(t, contains(succeeds(t, command(asAdmin, "status", "--wait", "--timeout", "1m")), "healthy"))
 	succeeds(t, command(asAdmin, "verify"))
-	client := dial(t, driftproof.Config{Addrs: doors, TLS: trust(t, ca), Key: writer})
+	fails(t, command([]string{asAdmin[0], asAdmin[1], "DRIFTPROOF_KEY=" + writer}, "read", "s"), "the one that its key was made for")
+	_, id, _ := strings.Cut(made, "Made cluster ")
+	id, _, _ = strings.Cut(id, " ")
+	client := dial(t, driftproof.Config{Addrs: doors, TLS: trust(t, ca), Key: writer, Cluster: id})
 	put(t, client, "s", 1)
 	if info := readAll(t, client, "s"); info.Next != 12 {
 		t.Errorf("the stream is %+v", info)
 	}
 	fails(t, command(asAdmin[:2], "read", "s"), "needs an API key")
 	for _, key := range []string{old.Key, leaked} {
-		fails(t, command([]string{asAdmin[0], asAdmin[1], "DRIFTPROOF_KEY=" + key}, "read", "s"), "revoked")
+		fails(t, command([]string{asAdmin[0], asAdmin[1], "DRIFTPROOF_KEY=" + key}, "read", "s", "--expect-cluster", id), "revoked")
 	}
 }
 

@@ -202,7 +202,8 @@ func (c cluster) healthy() (status driftproof.Status) {
 }
 
 func (c cluster) env() []string {
-	return []string{"DRIFTPROOF_ADDR=" + strings.Join(c.Addrs(), ","), "DRIFTPROOF_KEY=" + c.Key, "DRIFTPROOF_CA=" + c.CAFile, "DRIFTPROOF_TIMEOUT=1m"}
+	return []string{"DRIFTPROOF_ADDR=" + strings.Join(c.Addrs(), ","), "DRIFTPROOF_KEY=" + c.Key, "DRIFTPROOF_CA=" + c.CAFile, "DRIFTPROOF_TIMEOUT=1m",
+		"DRIFTPROOF_EXPECT_CLUSTER=" + c.ID}
 }
 
 func (c cluster) command(args ...string) *exec.Cmd { return command(c.env(), args...) }

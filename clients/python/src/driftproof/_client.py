@@ -32,8 +32,8 @@ class Client:
         tls: Turns on TLS with the system's CAs, as does $DRIFTPROOF_TLS.
         allow_cleartext_key: Lets the key leave loopback without TLS. It is off because whoever sees the traffic then
             has the key. Turn it on for a network that is encrypted in another way. See journal/client-trust.md.
-        cluster: The id that the cluster must have, by default $DRIFTPROOF_EXPECT_CLUSTER, or else that of the
-            cluster to which most of `addrs` belong.
+        cluster: The id that the cluster must have, by default $DRIFTPROOF_EXPECT_CLUSTER, or else the one that
+            the key was made for, or else that of the cluster to which most of `addrs` belong.
         use_env: False takes no default from the environment.
         discover: False keeps the client on `addrs`, as it must behind a load balancer or a tunnel.
         lease: The seconds for which a session lasts without a renewal, from 1 to 3600.

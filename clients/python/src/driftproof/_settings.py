@@ -13,6 +13,7 @@ from ._errors import InvalidError
 
 _BOOT_CLOCK = getattr(time, "CLOCK_BOOTTIME", None)
 _INVISIBLE = re.compile("[\x00-\x1f\x7f-\x9f\ud800-\udfff\ufeff]")
+_KEY_WITH_CLUSTER = re.compile(r"dp_[A-Z2-7]{26}_([A-Za-z0-9_-]+)")
 _ADDRESS = re.compile(r"(\[[0-9A-Za-z:.%]+\]|[\w.-]+):\d{1,5}")
 _SYSTEM_CA_FILES = (
     "/etc/ssl/certs/ca-certificates.crt",
@@ -94,13 +95,15 @@ class Access:
             if not key:
                 raise InvalidError(f"DRIFTPROOF_KEY_FILE names {key_file!r}, which is empty")
         ca_file = ca_file or env.get("DRIFTPROOF_CA", "")
+        key = key or env.get("DRIFTPROOF_KEY", "")
+        made_for = _KEY_WITH_CLUSTER.fullmatch(key)
         access = cls(
             list(dict.fromkeys(a.strip() for a in (addrs.split(",") if isinstance(addrs, str) else addrs))),
-            key or env.get("DRIFTPROOF_KEY", ""),
+            key,
             ca_file,
             tls or bool(ca_file) or _switch(env, "DRIFTPROOF_TLS"),
             allow_cleartext_key or _switch(env, "DRIFTPROOF_ALLOW_CLEARTEXT_KEY"),
-            cluster or env.get("DRIFTPROOF_EXPECT_CLUSTER", ""),
+            cluster or env.get("DRIFTPROOF_EXPECT_CLUSTER") or (made_for[1] if made_for else ""),
         )
         if not re.fullmatch("[!-~]*", access.key + access.cluster):
             raise InvalidError("the key or the cluster id holds a space, or a character that is not printable ASCII")

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/local"
+)
+
+func TestOnlyTheServersThatInitWasGivenCanFoundItsCluster(t *testing.T) {
+	s := newShell(t)
+	data := filepath.Join(s.dir, "data")
+	s.ok("init", "h", "--server", "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402", "--data-dir", data)
+	found := func(members int) *command {
+		args := []string{"found", "--config", "h/server-1/driftproof.toml"}
+		for id := members; id > 0; id-- { // neither the order nor the addresses matter
+			args = append(args, "--member", fmt.Sprintf("%d=127.0.0.1:%d,127.0.0.1:%d", id, 7550+id, 7500+id))
+		}
+		return s.pipe("", args...)
+	}
+	found(1).exits(1, "cannot be founded by these members")
+	found(5).exits(1, "cannot be founded by these members")
+	if _, err := os.Stat(data); err == nil {
+		t.Error("a refused founding made a data folder")
+	}
+	found(3).exits(0, "Founded server 1")
+}
+
+func TestAClusterWithNoKeysRefusesAnyKey(t *testing.T) {
+	s, own := newCluster(t, 1)
+	stranger := must(local.Open(local.Config{Dir: t.TempDir(), Servers: 1}))
+	defer stranger.Close()
+	s.equal(stranger.Start(t.Context()), nil)
+	secret := strings.TrimSpace(s.ok("key", "create", "root", "--role", "admin"))
+	s.equal(strings.HasSuffix(secret, "_"+own.ID), true)
+
+	astray := s.with("DRIFTPROOF_ADDR=" + stranger.Addrs()[0])
+	astray.healthy()
+	keyed := astray.with("DRIFTPROOF_KEY=" + secret)
+	keyed.pipe("x\n", "append", "s").exits(1, "the one that its key was made for")
+	keyed.pipe("", "backup", "file").exits(1, "the one that its key was made for")
+	keyed.pipe("x\n", "append", "s", "--expect-cluster", stranger.ID).exits(1, "has no keys")
+	astray.with("DRIFTPROOF_KEY=dp_"+strings.Repeat("A", 26)).pipe("x\n", "append", "s").exits(1, "has no keys")
+
+	// The key settles which of two clusters is meant.
+	keyed.with("DRIFTPROOF_ADDR="+stranger.Addrs()[0]+","+own.Addrs()[0]).pipe("x\n", "append", "s").exits(0, "1")
+	s.equal(astray.ok("read", "s"), "")
+}
