@@ -5,6 +5,7 @@ package main
 import (
 	"log"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -39,7 +40,7 @@ func (p *process) start() {
 		log.Fatal(err)
 	}
 	defer output.Close()
-	cmd := command(append(os.Environ(), "DRIFTPROOF_CLOCK="+p.clock), p.argv[0], p.argv[1:]...)
+	cmd := command(append(os.Environ(), "DRIFTPROOF_CLOCK="+p.clock, "XDG_STATE_HOME="+filepath.Join(filepath.Dir(p.clock), "..", "state")), p.argv[0], p.argv[1:]...)
 	cmd.Stdout, cmd.Stderr = output, output
 	if err := cmd.Start(); err != nil {
 		log.Fatal(err)

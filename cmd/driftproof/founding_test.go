@@ -49,3 +49,29 @@ func TestAClusterWithNoKeysRefusesAnyKey(t *testing.T) {
 	keyed.with("DRIFTPROOF_ADDR="+stranger.Addrs()[0]+","+own.Addrs()[0]).pipe("x\n", "append", "s").exits(0, "1")
 	s.equal(astray.ok("read", "s"), "")
 }
+
+func TestFoundingAgainLeavesTheFolderEmpty(t *testing.T) {
+	s := newShell(t)
+	addrs := freeAddrs(t, 2)
+	s = s.with("DRIFTPROOF_CLUSTER=test", "DRIFTPROOF_ID=1", "DRIFTPROOF_MEMBER=1="+addrs[1]+","+addrs[0], "DRIFTPROOF_ADDR="+addrs[0])
+	s.ok("found", "--dir", "data")
+	server := s.start("server", "--dir", "data", "--witness-dir", "witness")
+	s.healthy()
+	s.equal(server.Stop(), nil)
+	s.equal(os.RemoveAll(filepath.Join(s.dir, "data")), nil)
+
+	s.pipe("", "found", "--dir", "data").exits(0, "is not founded again")
+	if _, err := os.Stat(filepath.Join(s.dir, "data")); err == nil {
+		t.Error("it made a data folder")
+	}
+	s.pipe("", "found", "--dir", "unrelated").exits(0, "Founded server 1")
+
+	// The server does not rely on `found` having seen its record.
+	s.pipe("", "found", "--dir", "data", "--record-dir", "elsewhere").exits(0, "Founded server 1")
+	s.start("server", "--dir", "data", "--witness-dir", "witness-after-a-reboot")
+	eventually(t, "the status to say so", func() bool {
+		status := s.pipe("", "status")
+		<-status.Done()
+		return strings.Contains(status.stdout.String(), "though this server has run before")
+	})
+}

@@ -1,5 +1,5 @@
 # Makes and founds the volume of server @ID@, once. This is not an init container of the
-# StatefulSet, because a volume that is lost later must come back empty, not founded.
+# StatefulSet, because volumes that are lost later must come back empty, not founded.
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata:

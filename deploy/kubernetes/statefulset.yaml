@@ -64,6 +64,7 @@ spec:
             - name: SERVER
               valueFrom:
                 fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" }
+            - { name: DRIFTPROOF_RECORD_DIR, value: /var/lib/driftproof-record }
           # AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, for an archive in S3.
           envFrom:
             - secretRef: { name: driftproof-archive, optional: true }
@@ -89,6 +90,7 @@ spec:
           securityContext: { readOnlyRootFilesystem: true, allowPrivilegeEscalation: false }
           volumeMounts:
             - { name: data, mountPath: /var/lib/driftproof }
+            - { name: record, mountPath: /var/lib/driftproof-record }
             - { name: witness, mountPath: /run/driftproof }
             - { name: server-1, mountPath: /etc/driftproof/server-1, readOnly: true }
             - { name: server-2, mountPath: /etc/driftproof/server-2, readOnly: true }
@@ -110,3 +112,10 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: { storage: 100Gi }
+    # This reveals a data volume that is old, or founded again. Never restore it from a snapshot.
+    - metadata:
+        name: record
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 1Gi }

@@ -94,6 +94,7 @@ type serverCmd struct {
 	nodeFlags
 	folderFlags
 	archiveFlags
+	recordFlag
 	shape      RunShape
 	Listen     string `env:"DRIFTPROOF_LISTEN" placeholder:"ADDR" help:"Where to listen for clients, if not on this member's door address."`
 	PeerListen string `env:"DRIFTPROOF_PEER_LISTEN" placeholder:"ADDR" help:"Where to listen for nodes, if not on this member's peer address."`
@@ -120,7 +121,11 @@ func (c serverCmd) Run(a *app) error {
 		return err
 	}
 	history.FanIn = c.shape.FanIn
-	s, err := server.Start(server.Config{Storage: history, Limits: replica.Limits{WindowBytes: c.shape.WindowBytes}, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
+	record, err := c.recordFlag.open(c.Cluster, c.folderFlags, node.Logger)
+	if err != nil {
+		return err
+	}
+	s, err := server.Start(server.Config{Record: record, Storage: history, Limits: replica.Limits{WindowBytes: c.shape.WindowBytes}, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
 	if err != nil {
 		return err
 	}
@@ -190,13 +195,14 @@ type foundCmd struct {
 	clusterFlags
 	folderFlags
 	driftFlag
+	recordFlag
 	AdminKeyHash string `placeholder:"HEX" help:"The SHA-256 of the first admin key. Without one, the cluster lets every client in."`
 	// TLSCert only shows that a config file is for a secured cluster.
 	TLSCert string `name:"tls-cert" hidden:""`
 }
 
 func (foundCmd) Help() string {
-	return `Run it once on each of a new cluster's servers, with the same members and settings. Never run it again: a server that is added later, or that lost its disk, just starts on an empty folder.
+	return `Run it once on each of a new cluster's servers, with the same members and settings. A server that is added later, or that lost its disk, just starts on an empty folder. If this machine's record shows that the server has run, the command founds nothing, and succeeds.
 
 Examples:
 
@@ -216,6 +222,12 @@ func (c foundCmd) Run(a *app) error {
 	if !security.MayFound(c.Cluster, members) {
 		return fmt.Errorf("cluster %s cannot be founded by these members: its id is for the servers that `driftproof init` was given, or comes from `restore`. "+
 			"Use the list that `init` wrote, or run `init` again. A server that joins later, or that lost its disk, only runs `driftproof server`", c.Cluster)
+	}
+	// A server that is founded again though it has a record, as when this command cannot see that, knows that it has lost writes.
+	if record, err := c.folder(c.Cluster, c.folderFlags); err == nil && server.HasRun(record) {
+		a.out.printf("Server %d of cluster %s has run on this machine, so it is not founded again. Start it with `driftproof server`: on an empty folder, it copies everything from the others.\n"+
+			"For a new cluster, choose a new id. To use this one again, and with it the old cluster's numbers and tokens, delete %s.\n", c.ID, c.Cluster, record)
+		return nil
 	}
 	if err = server.Found(c.Dir, server.Founding{Cluster: c.Cluster, ID: c.ID, Members: members, Genesis: genesis}); err == nil {
 		a.out.printf("Founded server %d of cluster %s in %s.\n", c.ID, c.Cluster, c.Dir)

@@ -205,25 +205,12 @@ func (c restoreCmd) check() (err error) {
 	return err
 }
 
-// restoresDir is where this user's restores are recorded, or "" if the user has no home.
-func restoresDir() string {
-	dir := os.Getenv("XDG_STATE_HOME")
-	if dir == "" {
-		home, err := os.UserHomeDir()
-		if err != nil {
-			return ""
-		}
-		dir = filepath.Join(home, ".local", "state")
-	}
-	return filepath.Join(dir, "driftproof", "restores")
-}
-
 func (c restoreCmd) renew(a *app, b *backup.Backup, beside backup.Notes) error {
 	last, err := beside.LastRestore(a.ctx)
 	if err != nil {
 		return err
 	}
-	dir := restoresDir()
+	dir := stateDir("restores")
 	var family backup.Family
 	if dir != "" {
 		if family, err = b.Family(disk.Dir(dir)); err != nil {
@@ -235,7 +222,7 @@ func (c restoreCmd) renew(a *app, b *backup.Backup, beside backup.Notes) error {
 		return err
 	}
 	record := backup.NewRecord(a.clock, floor)
-	noted, kept := beside.NoteRestore(a.ctx, record), errors.New("the user has no home")
+	noted, kept := beside.NoteRestore(a.ctx, record), errNoHome
 	if dir != "" {
 		kept = family.Add(record)
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -112,7 +113,7 @@ func (n *Node) Start(ctx context.Context) error {
 	}
 	args := n.Command()
 	cmd := exec.Command(args[0], args[1:]...)
-	cmd.Env = slices.Concat(inheritedEnv(), []string{childEnv + "=1"}, n.Env)
+	cmd.Env = slices.Concat(inheritedEnv(), []string{childEnv + "=1", "DRIFTPROOF_RECORD_DIR=" + filepath.Join(n.cluster.config.Dir, "records")}, n.Env)
 	cmd.Stdout, cmd.Stderr = log, log
 	if _, err := cmd.StdinPipe(); err != nil { // for ExitWithParent; cmd keeps it open
 		return err

@@ -74,9 +74,16 @@ func (r running) Err() error { return context.Cause(r.outdated) }
 
 var clusterID = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
 
-func checkCluster(id string, members []*pb.Member) error {
+func checkClusterID(id string) error {
 	if !clusterID.MatchString(id) {
 		return fmt.Errorf("the cluster id %q must be 1 to 64 letters, digits, hyphens or underscores", id)
+	}
+	return nil
+}
+
+func checkCluster(id string, members []*pb.Member) error {
+	if err := checkClusterID(id); err != nil {
+		return err
 	}
 	if len(members) == 0 {
 		return errors.New("no members are given: name each server with --member")

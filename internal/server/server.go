@@ -24,7 +24,9 @@ type Config struct {
 	Storage    storage.Options
 	// FS and Witness, if set, take the place of Dir and WitnessDir. The caller gives them to one server at a time.
 	FS, Witness disk.FS
-	Limits      replica.Limits
+	// Record is the server's RecordFolder. With nil it keeps none.
+	Record disk.FS
+	Limits replica.Limits
 }
 
 // Server is a running member of a cluster.
@@ -99,7 +101,7 @@ func Start(c Config) (_ *Server, err error) {
 	}
 	network := c.network(self, versions)
 	undo.addFunc(network.Close)
-	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: files, Witness: witness,
+	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: files, Witness: witness, Record: c.Record,
 		Net: network, Clock: c.Clock, Logger: c.Logger, Storage: c.Storage, Limits: c.Limits})
 	if err != nil {
 		return nil, err

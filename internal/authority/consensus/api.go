@@ -103,7 +103,9 @@ type Config struct {
 	FS disk.FS
 	// Witness is a folder in memory that outlives the process but not the machine.
 	Witness disk.FS
-	Net     *transport.Network
+	// Record is a lasting folder on another disk than FS, or nil for none. See record.go.
+	Record disk.FS
+	Net    *transport.Network
 	// Blobs copies snapshots.
 	Blobs  *blob.Exchange
 	Clock  clock.Clock

@@ -11,7 +11,7 @@ import (
 // An old disk brings back an old list of members, whose other servers may know no better. So a recovery
 // hears not only the voters of the freshest log, but every server that could have joined since:
 //
-//   - those in this server's config;
+//   - those in this server's record (record.go) and its config;
 //   - those that a voter's report names, which are the ones that the voter would wait for;
 //   - those that have lately sent this server anything.
 //
@@ -49,7 +49,7 @@ func (c *Core) candidates() []*pb.Member {
 			strangers = append(strangers, p.member)
 		}
 	}
-	return union(c.seeds, strangers)
+	return union(union(c.record.members.GetMembers(), c.seeds), strangers)
 }
 
 func (c *Core) speaks(id uint64) bool { return c.time.since(c.peer(id).heardAt) < strangerFor }

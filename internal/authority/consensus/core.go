@@ -61,6 +61,7 @@ type Core struct {
 	recovery recovery
 	repair   repair
 	founders founders
+	record   record
 	reads    reads
 	barrier  barrier
 	// commitBefore is the leader's commit index one round of chores ago.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // Disk does a Core's jobs on the log and the witness. Its methods are synchronous, and different
@@ -16,6 +17,7 @@ import (
 type Disk struct {
 	log     *wal.Log
 	witness *witness
+	record  disk.FS
 	written []wal.Entry // Write's buffer
 	applied []Entry     // Apply's buffer
 }
@@ -64,6 +66,9 @@ func (d *Disk) Write(w *Write) error {
 		if err := d.log.WriteReceipt(); err != nil {
 			return d.check(err)
 		}
+	}
+	if w.members != nil {
+		w.recordErr = writeRecord(d.record, w.members)
 	}
 	return d.witness.record(describe(d.log))
 }

@@ -148,7 +148,7 @@ func (e *election) turn(c *Core) time.Duration {
 }
 
 func (c *Core) mayCampaign() bool {
-	return c.sure() && !c.writer.stuck(c) && !c.handover.retiring && !c.handover.progress.gaveUpWithin(c, abstainFor) &&
+	return c.sure() && !c.founders.contested(c) && !c.writer.stuck(c) && !c.handover.retiring && !c.handover.progress.gaveUpWithin(c, abstainFor) &&
 		slices.ContainsFunc(c.members.GetMembers(), func(m *pb.Member) bool { return m.Id == c.id && !m.Learner })
 }
 

@@ -127,6 +127,15 @@ func (f *founders) judge(c *Core, id uint64) {
 	if other.differs != before && other.differs != "" {
 		c.logger.Error("ignoring a server that was founded differently", "server", id, "with", other.differs, "remedy", other.remedy(c, id))
 	}
+	if c.leading() && f.contested(c) {
+		c.adoptTerm(c.state.Term + 1)
+	}
+}
+
+// contested reports whether this server is the only voter, and has met one that was founded differently. It has then
+// heard from no other founder, so it is likely the odd one, and its users count on a majority that does not exist.
+func (f *founders) contested(c *Core) bool {
+	return len(c.conf.Voters) == 1 && slices.ContainsFunc(f.ids(), func(id uint64) bool { return f.others[id].differs != "" })
 }
 
 // compare says how another server's founding differs. That may not be known until both have applied the same entry.
@@ -193,6 +202,9 @@ func (f *founders) problem(c *Core) (problem string) {
 		if other := f.others[id]; other.isNews(c) {
 			problem = cmp.Or(problem, fmt.Sprintf("it ignores server %d, which was founded with %s: %s", id, other.differs, other.remedy(c, id)))
 		}
+	}
+	if f.contested(c) {
+		return cmp.Or(problem, "it has met a server that was founded differently") + ". As the only voter, it does not lead until that server is back on an empty folder, or this one restarts"
 	}
 	return problem
 }

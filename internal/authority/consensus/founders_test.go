@@ -19,3 +19,23 @@ func TestRemedyKeepsTheFounderThatLedAlone(t *testing.T) {
 		to.expectProblem("keep the folder of server 1,")
 	}
 }
+
+func TestLoneFounderStopsLeadingOnceItMeetsAnother(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	alone, other := w.servers[1], w.newServer()
+	w.configure(alone, other)
+	w.must(Found(other.fs, w.seeds, 1, other.save))
+	greet := func() {
+		other.start()
+		hello := other.core.charter().hello(alone.id)
+		hello.From, hello.Members = other.id, []*pb.Member{member(other.id)}
+		alone.core.Step(hello, alone.now())
+		other.kill()
+	}
+	greet()
+	w.expectNoLeader(2 * reportOddFor)
+	alone.expectProblem("founded differently")
+	other.wipe()
+	greet()
+	w.until("it leads again", func() bool { return w.leader() == alone })
+}

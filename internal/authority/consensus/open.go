@@ -51,6 +51,7 @@ type CoreConfig struct {
 	ID          uint64
 	Seeds       []*pb.Member
 	FS, Witness disk.FS
+	Record      disk.FS
 	// Nonce is a random number, new for each start and not zero.
 	Nonce    uint64
 	Proposer Proposer
@@ -76,12 +77,13 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, w.file.Close())
 	}
-	d := &Disk{log: l, witness: w}
+	d := &Disk{log: l, witness: w, record: cfg.Record}
 	c := newCore(cfg)
 	if err = c.recover(l); err == nil {
 		c.trust.doubt, err = w.checkDisk(c, record, l)
 	}
 	if err == nil {
+		c.record.open(c, cfg.Record, l.Mark())
 		c.keepIncarnations, c.keepLead = w.keepIncarnations, w.keepLead
 		c.incarnations, err = w.openIncarnations(c.id, c.nonce, l.Mark(), c.writer.savedRoster)
 	}

@@ -92,7 +92,7 @@ func (c *Core) problem() string {
 	case c.behind():
 		return "it has not caught up with what is committed"
 	}
-	return ""
+	return c.record.problem()
 }
 
 func (r *repair) problem(c *Core) string {

@@ -61,7 +61,8 @@ type server struct {
 	w           *world
 	id          uint64
 	fs, witness *disk.Mem
-	core        *Core // nil while it is down
+	record      disk.FS // nil for none
+	core        *Core   // nil while it is down
 	disk        *Disk
 	err         error
 
@@ -378,7 +379,7 @@ func (s *server) start() {
 	s.applied, s.settled, s.digest, s.err, s.reads, s.lastRead = 0, 0, 0, nil, map[uint64]uint64{}, ReadResult{}
 	var err error
 	s.core, s.disk, err = Open(CoreConfig{
-		ID: s.id, Seeds: w.seeds, FS: s.fs, Witness: s.witness, Nonce: w.rand.Uint64() | 1,
+		ID: s.id, Seeds: w.seeds, FS: s.fs, Witness: s.witness, Record: s.record, Nonce: w.rand.Uint64() | 1,
 		Proposer: s, Limits: w.limits, Logger: logger.With("server", s.id),
 	})
 	if errors.Is(err, syscall.EIO) && s.syncFails {

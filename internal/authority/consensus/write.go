@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/pb"
 )
 
 const (
@@ -31,6 +32,9 @@ type Write struct {
 	entries                []*raftpb.Entry
 	// read holds one entry to read from the log, or none. The Disk empties it if that cannot be done.
 	read []*raftpb.Entry
+	// members, if set, go in the record, and the Disk fills in whether that failed.
+	members   *pb.Membership
+	recordErr error
 	// The Disk fills in damage if inspect asks for it, and after install the snapshot's index.
 	inspect   bool
 	damage    []wal.Damage
@@ -126,6 +130,9 @@ func (w *writer) start(c *Core) {
 	job := w.next
 	job.state, job.last = c.state, c.log.last().index
 	job.witnessed, job.inspect = c.trust.trusted || job.trusts, len(c.repair.damage) > 0
+	if job.save && job.witnessed {
+		job.members = c.record.due(c)
+	}
 	job.alone = len(c.conf.Voters) == 1
 	job.state.Extra, job.roster = w.codedExtra(c), c.incarnations.Roster
 	w.next, w.current, w.startedAt, w.retryAt = Write{}, &job, c.time.age, notDue
@@ -158,6 +165,7 @@ func (c *Core) Written(job *Write, err error) {
 	if job.save {
 		w.saved, w.savedRoster = job.state, job.roster
 	}
+	c.record.written(c, job)
 	if job.installed != 0 {
 		c.snapshot.installed(c, job.installed)
 	}

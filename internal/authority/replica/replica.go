@@ -37,6 +37,7 @@ type Config struct {
 	// Seeds stand in for the membership until the log tells it.
 	Seeds       []*pb.Member
 	FS, Witness disk.FS
+	Record      disk.FS
 	Net         *transport.Network
 	Clock       clock.Clock
 	Logger      *slog.Logger
@@ -138,7 +139,7 @@ func Start(cfg Config) (*Replica, error) {
 		Logger: cfg.Logger, WindowBytes: cfg.Limits.WindowBytes, Wrap: cfg.wrap}, controlled{r})
 	r.readers = query.New(query.Config{Cluster: cfg.Cluster, ID: cfg.ID, Clock: cfg.Clock, Cores: cfg.Limits.Cores}, readable{r}, r.controller.Nodes)
 	r.checkDisk()
-	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness,
+	r.node, err = consensus.Start(consensus.Config{ID: cfg.ID, Seeds: cfg.Seeds, FS: cfg.FS, Witness: cfg.Witness, Record: cfg.Record,
 		Net: cfg.Net, Blobs: r.blobs, Clock: cfg.Clock, Logger: cfg.Logger, App: app{r}, Limits: cfg.Limits.Log,
 		WantSnapshot: func() { r.space.freeLog.Store(true) }})
 	if err != nil {

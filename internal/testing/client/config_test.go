@@ -50,14 +50,16 @@ func TestTheZeroConfigTakesTheCommandsEnvironment(t *testing.T) {
 }
 
 func TestAKeyIsNotSentInClearBeyondLoopback(t *testing.T) {
-	_, cluster := start(t, oneServer)
+	ctx, cluster := start(t, oneServer)
+	_, secret, err := cluster.Client().Admin().CreateKey(ctx, driftproof.Key{Name: "root", Role: driftproof.RoleAdmin})
+	check(t, err)
 	dials := 0
-	config := driftproof.Config{Addrs: []string{"door.invalid:7400"}, Key: "secret", NoDiscovery: true, IgnoreEnv: true,
+	config := driftproof.Config{Addrs: []string{"door.invalid:7400"}, Key: secret, NoDiscovery: true, IgnoreEnv: true,
 		Dialer: func(ctx context.Context, _ string) (net.Conn, error) {
 			dials++
 			return new(net.Dialer).DialContext(ctx, "tcp", cluster.Servers()[0])
 		}}
-	err := dialAndClose(t, config)
+	err = dialAndClose(t, config)
 	if !errors.Is(err, driftproof.ErrInvalid) || !strings.Contains(err.Error(), "DRIFTPROOF_CA") || dials > 0 {
 		t.Fatalf("got %v after %d connections", err, dials)
 	}

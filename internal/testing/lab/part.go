@@ -166,7 +166,7 @@ func (h *host) layOutAcross(part *Part) error {
 	for i, m := range members {
 		p := h.add(serverRole, i, part.Servers[i])
 		p.door, p.peer, p.dir = m.DoorAddr, m.PeerAddr, filepath.Join(h.data(), cluster, p.name)
-		p.args = append([]string{"server", "--id", strconv.Itoa(i + 1), "--dir", p.dir, "--witness-dir", h.witness(p.name),
+		p.args = append([]string{"server", "--id", strconv.Itoa(i + 1), "--dir", p.dir, "--witness-dir", h.witness(p.name), "--record-dir", p.dir + ".members",
 			"--listen", addr(listen, i), "--peer-listen", addr(listen, peerPorts+i)}, common(members[:max(i+1, len(founders))])...)
 		if p.here() && p.member && !h.late() {
 			if err := foundOnce(p.dir, func(dir string) error {

@@ -57,6 +57,7 @@ type node struct {
 	id            uint64 // 0 for a gateway
 	set           *set   // nil unless it is a storage node
 	data, witness *drive
+	record        *drive // a server's, which is never harmed
 	oldCopies     []*drive
 	issued        sync.Once // its certificate
 
@@ -119,7 +120,7 @@ func (w *world) found(id string, servers, gateways int, from *restoring) *cluste
 func (c *cluster) newServer() *node {
 	c.lastID++
 	h := c.w.newHost(fmt.Sprintf("%s%d", c.id, c.lastID))
-	n := &node{host: h, c: c, id: c.lastID, data: newDrive(h.dice), witness: newDrive(h.dice)}
+	n := &node{host: h, c: c, id: c.lastID, data: newDrive(h.dice), witness: newDrive(h.dice), record: newDrive(h.dice)}
 	c.w.locked(func() {
 		h.learning = slices.ContainsFunc(c.nodes, func(o *node) bool { return o.process != nil })
 		c.nodes = append(c.nodes, n)
@@ -182,7 +183,7 @@ func (n *node) start(p *process, data, witness mount) (stop func() error, failed
 	if n.isStorage() {
 		return supervise(server.StartStorage(server.StorageConfig{Node: common, ID: n.id, PeerAddr: n.addr(peerPort), Dir: n.name, FS: data, Storage: store}))
 	}
-	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness, Storage: store,
+	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness, Record: mount{p: p, drive: n.record}, Storage: store,
 		Limits: replica.Limits{WindowBytes: s.WindowBytes, SnapshotBytes: s.SnapshotBytes, Cores: s.Cores,
 			Log: consensus.Limits{TailBytes: 8 << 10, ApplyBytes: s.ApplyBytes, KeepBytes: uint64(s.SnapshotBytes), SegmentBytes: 64 << 10}}}
 	return supervise(server.Start(config))
@@ -256,6 +257,9 @@ func (n *node) kill(power bool) {
 	}
 	n.process.kill(power)
 	n.stop, n.doom = nil, nil
+	if n.record != nil {
+		n.record.Restart()
+	}
 	switch {
 	case n.id == 0:
 	case power:

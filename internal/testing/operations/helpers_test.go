@@ -173,7 +173,7 @@ func trust(t *testing.T, caFile string) *tls.Config {
 }
 
 func (c cluster) config() driftproof.Config {
-	return driftproof.Config{Addrs: c.Addrs(), Key: c.Key, TLS: trust(c.t, c.CAFile), Logger: slog.New(slog.DiscardHandler)}
+	return driftproof.Config{Addrs: c.Addrs(), Cluster: c.ID, Key: c.Key, TLS: trust(c.t, c.CAFile), Logger: slog.New(slog.DiscardHandler)}
 }
 
 func dial(t *testing.T, config driftproof.Config) (client *driftproof.Client) {

@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+// After a reboot there is no witness, and an old data folder brings back an old list of members, which may need nobody who
+// knows better. A folder that was founded a second time brings back the founders. So a server keeps the latest members in
+// a record, on another disk, from when it is first sure. It writes that before it acknowledges anything under them.
+//
+//	version u8, CRC-32C of the rest u32, a pb.Membership
+const (
+	recordName    = "members"
+	recordVersion = 1
+	recordHeader  = 5
+	// recordRetry is the pause after a write of the record has failed. The server goes on meanwhile.
+	recordRetry = 10 * time.Second
+)
+
+type record struct {
+	kept bool
+	// members are those on the disk, or nil.
+	members  *pb.Membership
+	failure  error
+	failedAt time.Duration
+}
+
+// HasRun reports whether a record's folder shows that its server has been a working member.
+func HasRun(folder disk.FS) bool {
+	members, err := readRecord(folder)
+	return members != nil || errors.Is(err, wire.ErrGarbled)
+}
+
+// readRecord returns nil if there is none.
+func readRecord(folder disk.FS) (*pb.Membership, error) {
+	b, err := disk.ReadFile(folder, recordName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return parseRecord(b)
+}
+
+func parseRecord(b []byte) (*pb.Membership, error) {
+	if len(b) < recordHeader || b[0] != recordVersion || le.Uint32(b[1:]) != crc32.Checksum(b[recordHeader:], castagnoli) {
+		return nil, wire.ErrGarbled
+	}
+	return parseMembership(b[recordHeader:])
+}
+
+func writeRecord(folder disk.FS, members *pb.Membership) error {
+	if err := folder.MkdirAll("."); err != nil {
+		return err
+	}
+	b := wire.AppendMessage([]byte{recordVersion, 0, 0, 0, 0}, members)
+	le.PutUint32(b[1:], crc32.Checksum(b[recordHeader:], castagnoli))
+	return disk.Replace(folder, recordName, func(w io.Writer) error {
+		_, err := w.Write(b)
+		return err
+	})
+}
+
+// open reads the record, and notes in the Core what it proves that a disk in doubt has lost.
+func (r *record) open(c *Core, folder disk.FS, mark wal.Mark) {
+	if r.kept = folder != nil; !r.kept {
+		return
+	}
+	var err error
+	if r.members, err = readRecord(folder); err != nil {
+		c.logger.Warn("cannot read the record of the members, so only the config's list guards against an old disk", "err", err)
+	}
+	c.noteAddresses(r.members.GetMembers())
+	index := r.members.GetIndex()
+	switch {
+	case c.trust.doubt == "" || r.members == nil:
+		return
+	case c.state.Lost:
+	case mark.Run == 0:
+		c.state.Lost, c.trust.doubt = true, "it has only been founded, though this server has run before"
+	case index > c.log.last().index:
+		c.state.Lost, c.trust.doubt = true, "it is from before a change of members"
+	}
+	if index > max(c.state.FloorIndex, c.log.last().index) {
+		c.state.FloorIndex, c.trust.floorTerm = index, 0
+	}
+}
+
+// due returns the members that the next write of a sure server must record, or nil.
+func (r *record) due(c *Core) *pb.Membership {
+	if !r.kept || r.members == c.members || r.failure != nil && c.time.since(r.failedAt) < recordRetry {
+		return nil
+	}
+	return c.members
+}
+
+func (r *record) written(c *Core, job *Write) {
+	switch {
+	case job.members == nil:
+	case job.recordErr == nil:
+		r.members, r.failure = job.members, nil
+	default:
+		r.failure, r.failedAt = job.recordErr, c.time.age
+		c.logger.Error("cannot write the record of the members", "err", r.failure)
+	}
+}
+
+func (r *record) problem() string {
+	if r.failure == nil {
+		return ""
+	}
+	return fmt.Sprintf("it cannot write its record of the members, which guards against an old disk: %v", r.failure)
+}

@@ -1,0 +1,128 @@
+package consensus
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+// recordingWorld is newWorld with a record for each founder.
+func recordingWorld(t *testing.T, size int) *world {
+	w := foundWorld(t, size, 1)
+	each(w.all(), (*server).kill, func(s *server) { s.record = disk.NewMem(w.rand) }, (*server).start)
+	w.settle()
+	return w
+}
+
+func TestOldDiskWaitsForTheMembersInItsRecord(t *testing.T) {
+	w := recordingWorld(t, 1)
+	first, old := w.servers[1], w.images()
+	later := []*server{w.enlist(), w.enlist()}
+	w.blackout()
+	w.configure(first) // nobody has brought its config up to date
+	each([]*server{first}, old, (*server).start)
+	w.expectNoLeader(3 * time.Second)
+	first.expectProblem("from before a change of members")
+	first.expectProblem("waits for server 2 and server 3")
+	each(later, (*server).start)
+	w.settle()
+}
+
+// The last member's own log is all that there is, and no server that it waits for could say so.
+func TestOldDiskKnowsThatItLacksTheChangeInItsRecord(t *testing.T) {
+	w := recordingWorld(t, 2)
+	w.run(100 * ms)
+	stays, leaves, old := w.leader(), w.followers()[0], w.images()
+	leaves.kill()
+	leaves.record = nil
+	leaves.start()
+	w.settle()
+	w.must(w.remove(leaves.id))
+	w.run(100 * ms)
+	w.blackout()
+	each(w.all(), old, (*server).start)
+	w.expectNoLeader(3 * time.Second)
+	stays.expectProblem("was committed, and the freshest log")
+}
+
+func (s *server) foundAgain() {
+	s.wipe()
+	s.digest = 0
+	s.w.must(Found(s.fs, s.w.seeds, 1, s.save))
+}
+
+func TestServersThatAreFoundedAgainDoNotPassForTheCluster(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		w := recordingWorld(t, size)
+		w.blackout()
+		each(w.all(), (*server).foundAgain, (*server).start)
+		w.expectNoLeader(3 * time.Second)
+		w.servers[1].expectProblem("though this server has run before")
+	}
+}
+
+func TestOneServerThatIsFoundedAgainCatchesUp(t *testing.T) {
+	w := recordingWorld(t, 3)
+	w.blackout()
+	w.servers[1].foundAgain()
+	each(w.all(), (*server).start)
+	w.settle()
+}
+
+// A founding that never came to anything, as for a wrong address, can be repeated.
+func TestFounderThatNeverVotedHasNoRecord(t *testing.T) {
+	w := foundWorld(t, 3, 1)
+	each(w.all(), (*server).kill)
+	s := w.servers[1]
+	s.record = disk.NewMem(w.rand)
+	s.start()
+	w.run(time.Second)
+	if HasRun(s.record) {
+		t.Error("it has a record")
+	}
+}
+
+type unwritable struct {
+	disk.FS
+	err error
+}
+
+func (u *unwritable) Create(name string) (disk.File, error) {
+	if u.err != nil {
+		return nil, u.err
+	}
+	return u.FS.Create(name)
+}
+
+func TestServerGoesOnAndSaysSoWhileItCannotWriteItsRecord(t *testing.T) {
+	w := foundWorld(t, 1, 1)
+	s, folder := w.servers[1], &unwritable{disk.NewMem(w.rand), syscall.ENOSPC}
+	s.kill()
+	s.record = folder
+	s.start()
+	w.until("it commits", func() bool { return w.committed > 100 })
+	s.expectProblem("cannot write its record")
+	folder.err = nil
+	w.run(recordRetry)
+	w.settle()
+	if !HasRun(folder) {
+		t.Error("it has no record")
+	}
+}
+
+func FuzzRecord(f *testing.F) {
+	folder := disk.Dir(f.TempDir())
+	if err := writeRecord(folder, &pb.Membership{Index: 7, Members: []*pb.Member{member(1)}}); err != nil {
+		f.Fatal(err)
+	}
+	b, _ := disk.ReadFile(folder, recordName)
+	f.Add(b)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if m, err := parseRecord(b); err == nil && len(votersOf(m.Members)) == 0 {
+			t.Error("a record has no voter")
+		}
+	})
+}
