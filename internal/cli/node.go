@@ -95,6 +95,7 @@ type serverCmd struct {
 	folderFlags
 	archiveFlags
 	recordFlag
+	outageKeysFlag
 	shape      RunShape
 	Listen     string `env:"DRIFTPROOF_LISTEN" placeholder:"ADDR" help:"Where to listen for clients, if not on this member's door address."`
 	PeerListen string `env:"DRIFTPROOF_PEER_LISTEN" placeholder:"ADDR" help:"Where to listen for nodes, if not on this member's peer address."`
@@ -121,11 +122,16 @@ func (c serverCmd) Run(a *app) error {
 		return err
 	}
 	history.FanIn = c.shape.FanIn
+	outageKeys, err := c.outageKeys()
+	if err != nil {
+		return err
+	}
 	record, err := c.recordFlag.open(c.Cluster, c.folderFlags, node.Logger)
 	if err != nil {
 		return err
 	}
-	s, err := server.Start(server.Config{Record: record, Storage: history, Limits: replica.Limits{WindowBytes: c.shape.WindowBytes}, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
+	s, err := server.Start(server.Config{Record: record, OutageKeys: outageKeys,
+		Storage: history, Limits: replica.Limits{WindowBytes: c.shape.WindowBytes}, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
 	if err != nil {
 		return err
 	}

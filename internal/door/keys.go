@@ -72,6 +72,22 @@ func (d *Door) AuthenticateAfresh(ctx context.Context, secret string) (*pb.Key, 
 	return d.keys.ask(ctx, sha256.Sum256([]byte(secret)))
 }
 
+// AuthenticateAdmin is AuthenticateAfresh for what only an admin may see. A server with no majority knows a key well
+// enough to show it the metrics, but for this it must have confirmed the key, or have been told to trust it.
+func (d *Door) AuthenticateAdmin(ctx context.Context, secret string) (*pb.Key, error) {
+	key, err := d.AuthenticateAfresh(ctx, secret)
+	if err != nil || key.GetId() == 0 || key.GetRole() != pb.Role_ROLE_ADMIN || key.GetPrefix() != "" {
+		return key, err
+	}
+	req := &pb.Request{Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.Done{}}}
+	d.sign(req, key)
+	resp, err := d.await(ctx, func(reply upstream.Reply) { d.upstream.Queries.Add(req, reply) })
+	if refusal := resp.GetVerdict().GetRefusal(); refusal != nil {
+		return nil, refusal
+	}
+	return key, err
+}
+
 // Remembers reports whether a secret was good when the door last checked it, and has not been barred since.
 // That proves nothing: the key may have been revoked while the door heard no server.
 func (d *Door) Remembers(secret string) bool {

@@ -6,9 +6,11 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/replica"
 	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -25,9 +27,13 @@ type Config struct {
 	// FS and Witness, if set, take the place of Dir and WitnessDir. The caller gives them to one server at a time.
 	FS, Witness disk.FS
 	// Record is the server's RecordFolder. With nil it keeps none.
-	Record disk.FS
-	Limits replica.Limits
+	Record     disk.FS
+	Limits     replica.Limits
+	OutageKeys replica.OutageKeys
 }
+
+// loneFounderWait is for an id that a user chose, which does not say who the founders are. Others that list the server dial it ten times a second.
+const loneFounderWait = time.Second
 
 // Server is a running member of a cluster.
 type Server struct {
@@ -99,10 +105,13 @@ func Start(c Config) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if !security.IsGenerated(c.Cluster) {
+		c.Limits.Log.LoneFounderWait = loneFounderWait
+	}
 	network := c.network(self, versions)
 	undo.addFunc(network.Close)
 	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: files, Witness: witness, Record: c.Record,
-		Net: network, Clock: c.Clock, Logger: c.Logger, Storage: c.Storage, Limits: c.Limits})
+		Net: network, Clock: c.Clock, Logger: c.Logger, Storage: c.Storage, Limits: c.Limits, OutageKeys: c.OutageKeys})
 	if err != nil {
 		return nil, err
 	}

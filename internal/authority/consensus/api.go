@@ -127,4 +127,6 @@ type Limits struct {
 	SegmentBytes int64
 	// ApplyBytes is how much log is applied in one step (default 4 MiB).
 	ApplyBytes uint64
+	// LoneFounderWait is how long a cluster's only founder listens for others before it first leads (default none).
+	LoneFounderWait time.Duration
 }

@@ -107,6 +107,8 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 		// An old disk may date from before the cluster grew, and would need nobody for its recovery.
 		// A leader gets time to say otherwise.
 		c.recovery.askedAt = silenceLimit
+	} else if cfg.Limits.LoneFounderWait > 0 {
+		c.recovery.askedAt = cfg.Limits.LoneFounderWait
 	}
 	return c, d, nil
 }

@@ -97,7 +97,7 @@ func (r *Replica) hasEveryRevoke(v consensus.View) bool {
 var noSecret = sha256.Sum256(nil)
 
 // authenticate answers from the present state if it can. With no leader a member accepts the keys that it knows, so that
-// status, vouching and stale reads work then, and refuses only those that it knows to be revoked. A state with no keys
+// it can show its health then, and refuses only those that it knows to be revoked. The rest takes confirmKey. A state with no keys
 // may date from before the first key was made, so it must not treat a caller who shows a key as anonymous.
 func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 	hash := req.GetAuthenticate().GetHash()

@@ -69,6 +69,9 @@ func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 		err = a.checkVersion()
 	}
 	a.key = req.GetKeyId()
+	if err == nil && req.GetRead().GetStale() {
+		err = a.confirmKey(pb.Code_CODE_UNAVAILABLE)
+	}
 	call := a.readers.Call(a.ctx, door, req)
 	switch {
 	case err != nil:

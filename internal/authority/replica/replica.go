@@ -43,6 +43,7 @@ type Config struct {
 	Logger      *slog.Logger
 	Storage     storage.Options
 	Limits      Limits
+	OutageKeys  OutageKeys
 
 	wrap func(storage.Host) storage.Host // lets a test come between the replica and its storage nodes
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -49,11 +50,11 @@ func (a asked) vouch(incarnation uint64) error {
 	return a.node.Vouch()
 }
 
-// checkKey says whether the key is an admin's by this server's state, which needs no leader.
+// checkKey says whether the key is an admin's by this server's state, which for an outage key needs no leader.
 func (a asked) checkKey() (*pb.Response, error) {
-	v := new(pb.KeyVerdict)
+	v, unconfirmed := new(pb.KeyVerdict), a.confirmKey(pb.Code_CODE_REFUSED)
 	index, err := a.view(func(m *state.Machine) error {
-		if err := m.Authorize(a.key, pb.Role_ROLE_ADMIN, ""); err != nil {
+		if err := cmp.Or(m.Authorize(a.key, pb.Role_ROLE_ADMIN, ""), unconfirmed); err != nil {
 			v.Refusal = pb.Failure(err).GetError()
 		}
 		return nil

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -64,6 +65,11 @@ func roleName(r pb.Role) string { return strings.ToLower(strings.TrimPrefix(r.St
 
 // isRoot says whether a key may do everything.
 func isRoot(k *pb.Key) bool { return k.GetRole() == pb.Role_ROLE_ADMIN && k.GetPrefix() == "" }
+
+// OldestAdmin returns the id of the oldest key that may do everything, unless the cluster needs no keys.
+func (kr *keyring) OldestAdmin() (id uint64, needsKeys bool) {
+	return uint64(slices.IndexFunc(kr.keys, isRoot) + 1), kr.needsKeys()
+}
 
 func withoutHash(k *pb.Key) *pb.Key {
 	return &pb.Key{Id: k.GetId(), Name: k.GetName(), Role: k.GetRole(), Prefix: k.GetPrefix()}

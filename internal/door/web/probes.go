@@ -17,7 +17,7 @@ func (c Config) serveProbes(mux *http.ServeMux, ready func() error) {
 		_, _ = w.Write([]byte("ready\n"))
 	})
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		mux.Handle("GET /debug/pprof/"+path, whileValid(c.Door.AuthenticateAfresh, c.Clock, adminOnly(handler)))
+		mux.Handle("GET /debug/pprof/"+path, whileValid(c.Door.AuthenticateAdmin, c.Clock, adminOnly(handler)))
 	}
 }
 
