@@ -32,4 +32,4 @@ A server that has lost writes, and is cut off from the majority, gives no status
 ## Test
 
 `TestARemovedServerThatHasMetAMemberHonoursNoKey` in `internal/server`, and `TestServerThatWasRemovedWhileAwayLearnsItForGood` and
-`TestServerThatHasLostWritesIsOutdatedUnlessNobodyKnowsBetter` in `internal/authority/consensus`. The trial `record/removed-server-honours-a-revoked-key` shows the case that remains.
+`TestServerThatHasLostWritesIsOutdatedUnlessNobodyKnowsBetter` in `internal/authority/consensus`.
