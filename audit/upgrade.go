@@ -65,7 +65,7 @@ func (r *runCmd) upgrade(c *cluster) error {
 	err := c.awaitHealth()
 	c.rec.probe("upgrade", err == nil, "%v", err)
 	said, _ := c.driftproof("status", "--no-discovery")
-	c.rec.probe("upgrade", strings.Contains(said, "Cluster version 3"), "the status says: %s", said)
+	c.rec.probe("upgrade", strings.Contains(said, "Cluster version 4"), "the status says: %s", said)
 	c.awaitRepair()
 	c.findLoss()
 	return err

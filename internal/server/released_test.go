@@ -2,18 +2,16 @@ package server_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
-// wantGroupToResume requires that the group of testdata/v2 delivers exactly the events after its saved position.
+// wantGroupToResume requires that the kept group delivers exactly the events after its saved position.
 func (c *oldCluster) wantGroupToResume() {
 	next, left := map[string]driftproof.Seq{}, 0
 	for shard, s := range c.Streams {
@@ -75,19 +73,4 @@ func TestAKilledClusterOfVersion2GoesOn(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestANewClusterCommitsTheNewestVersionByItself(t *testing.T) {
-	t.Parallel()
-	c := openKeptCluster(t, "testdata/v2/cluster.zip", 0) // only for its addresses
-	c.program, c.disks = version.Program{Release: "next", Oldest: version.Newest, Newest: version.Newest + 1}, c.disks[:len(c.Doors)]
-	for i := range c.disks {
-		c.disks[i], c.witnesses[i] = c.newDisk(), c.newDisk()
-		c.check(server.Found("", server.Founding{Cluster: c.Cluster, ID: uint64(i + 1), Members: c.members(), FS: c.disks[i], Program: c.program}))
-	}
-	c.check(c.startAll())
-	admin := c.door(0, "").Admin()
-	c.until("the log has the version, so that the earlier one is refused", func() bool {
-		return errors.Is(admin.RaiseVersion(c.ctx, version.Newest), driftproof.ErrInvalid)
-	})
 }

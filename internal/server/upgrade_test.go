@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -28,21 +27,22 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/testing/remains"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
-// oldCluster is the cluster of testdata/v1 or testdata/v2, on disks in memory.
+// oldCluster is one of the clusters in testdata, on disks in memory.
 type oldCluster struct {
 	historyCluster
 	kept fs.FS
 	// Its manifest.
-	Cluster, Admin, Reader     string
-	Peers, Doors, StoragePeers []string
-	Position                   []byte
-	Streams                    map[string]*oldStream
+	Cluster, Admin, Reader, Revoked string
+	Peers, Doors, StoragePeers      []string
+	FanIn                           int
+	Position                        []byte
+	SharePositions                  [][]byte
+	Streams                         map[string]*oldStream
 
 	random           *rand.Rand
 	sockets          movedPorts
@@ -73,13 +73,11 @@ func (m movedPorts) Listen(addr *net.TCPAddr) (net.Listener, error) {
 }
 
 func openOldCluster(t *testing.T, seed uint64) *oldCluster {
-	c := openKeptCluster(t, "testdata/v1/cluster.zip", seed)
-	c.bucket = c.load("archive")
-	return c
+	return openKeptCluster(t, "testdata/v1/cluster.zip", seed)
 }
 
 func openKeptCluster(t *testing.T, file string, seed uint64) *oldCluster {
-	c := &oldCluster{historyCluster: historyCluster{t: t}, random: rand.New(rand.NewPCG(seed, 1))}
+	c := &oldCluster{historyCluster: historyCluster{t: t}, FanIn: 3, random: rand.New(rand.NewPCG(seed, 1))}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(context.Background(), 2*time.Minute)
 	packed, err := zip.OpenReader(file)
@@ -103,7 +101,15 @@ func openKeptCluster(t *testing.T, file string, seed uint64) *oldCluster {
 	for i := range c.StoragePeers {
 		c.disks = append(c.disks, c.load(fmt.Sprint("storage-", local.FirstStorageID+i)))
 	}
+	if c.has("archive") {
+		c.bucket = c.load("archive")
+	}
 	return c
+}
+
+func (c *oldCluster) has(name string) bool {
+	_, err := fs.Stat(c.kept, name)
+	return err == nil
 }
 
 func (c *oldCluster) read(name string) []byte {
@@ -140,7 +146,7 @@ func (c *oldCluster) members() (members []*pb.Member) {
 
 func (c *oldCluster) startAll() (failure error) {
 	node := server.Node{Cluster: c.Cluster, Members: c.members(), Sockets: c.sockets, Program: c.program}
-	options := storage.Options{FanIn: 3}
+	options := storage.Options{FanIn: c.FanIn}
 	if c.bucket != nil {
 		options.Bucket = archive.Folder{FS: c.bucket, Dir: c.Cluster}
 	}
@@ -345,28 +351,6 @@ func TestACrashAtAnyStepOfTheUpgradeLosesNothing(t *testing.T) {
 			c.wantWhole()
 		})
 	}
-}
-
-func TestABackupOfVersion1IsRestored(t *testing.T) {
-	t.Parallel()
-	c := openOldCluster(t, 0)
-	b, err := backup.Open(c.ctx, bytes.NewReader(c.read("backup")))
-	c.check(err)
-	_, err = b.Renew(c.ctx, clock.System{}, backup.Record{}, 1<<52)
-	c.check(err)
-	c.Cluster, c.Position, c.bucket = "restored", nil, c.newDisk()
-	for i := range c.disks {
-		c.disks[i], c.witnesses[i] = c.newDisk(), c.newDisk()
-		c.check(server.Found("", server.Founding{Cluster: c.Cluster, ID: uint64(i + 1), Members: c.members(), Backup: b, FS: c.disks[i]}))
-	}
-	for _, s := range c.Streams {
-		s.Next = s.InBackup
-	}
-	c.check(c.startAll())
-	c.client = c.door(0, c.Admin)
-	c.wantEvents(c.client)
-	c.wantSettings(c.client)
-	c.wantAgreement()
 }
 
 // The one disk that is left has a log that ends inside a merged run, and a snapshot that lies in that run too.

@@ -93,11 +93,14 @@ func main() {
 
 func (m *maker) run(args ...string) {
 	cmd := exec.Command(m.program, append(args, "--addr", strings.Join(m.c.Addrs(), ","))...)
-	cmd.Env, cmd.Stderr = []string{"DRIFTPROOF_KEY=" + m.Admin}, os.Stderr
-	check(cmd.Run())
+	var said strings.Builder
+	cmd.Env, cmd.Stderr = []string{"DRIFTPROOF_KEY=" + m.Admin}, &said
+	if err := cmd.Run(); err != nil {
+		panic(fmt.Sprint(args, err, said.String()))
+	}
 }
 
-// begin makes the keys, the pool, the rule, the group, the leases and the set.
+// begin makes the keys, the pool, the rule, the leases and the set.
 func (m *maker) begin() {
 	ctx := m.ctx
 	check(m.c.Start(ctx))
@@ -112,7 +115,6 @@ func (m *maker) begin() {
 	check(admin.RevokeKey(ctx, revoked.ID))
 	check(admin.PutPool(ctx, driftproof.Pool{Name: "pool", Shards: 2}))
 	check(admin.PutRetention(ctx, driftproof.Retention{Name: "pool/", IsPrefix: true, MaxAge: 1000 * time.Hour}))
-	check(admin.PutGroup(ctx, driftproof.Group{Name: "group", Shares: 1}))
 	leases := make(chan *driftproof.Lease)
 	go m.client.Work(ctx, "pool", func(l *driftproof.Lease) error { leases <- l; select {} })
 	m.held = []*driftproof.Lease{<-leases, <-leases}
@@ -186,6 +188,7 @@ func (m *maker) savePositions() {
 	for _, s := range m.Streams {
 		s.Fed, left = s.Next, left+int(s.Next-s.First)
 	}
+	check(m.client.Admin().PutGroup(m.ctx, driftproof.Group{Name: "group", Shares: 1})) // after the trims, which it would report
 	consuming, stop := context.WithCancel(m.ctx)
 	_ = m.client.Consume(consuming, "group", func(share *driftproof.Share) error {
 		for page, err := range share.Pages(driftproof.PageOptions{}) {
@@ -195,6 +198,9 @@ func (m *maker) savePositions() {
 		}
 		return nil
 	})
+	if left != 0 {
+		panic("the group has not caught up")
+	}
 }
 
 // raise rolls the nodes to the next program, and finishes the upgrade. No snapshot follows.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/local"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// earlierRelease is the commit of the release from which the upgrade is rolling.
-	earlierRelease = "b4c77bc"
+	earlierRelease = "038032ff"
 	// nextRelease is the name that the tests give to a build of this checkout.
 	nextRelease = "v9.9.9"
 	checkout    = "../../.."
@@ -38,8 +39,8 @@ func buildRelease(t *testing.T, source, name string) string {
 	return program
 }
 
-// startWithProgram starts a secure cluster that the program itself has founded.
-func startWithProgram(t *testing.T, program string, config local.Config) cluster {
+// startWithProgram starts a secure cluster that the program itself has founded. args are for its servers and storage nodes.
+func startWithProgram(t *testing.T, program string, config local.Config, args ...string) cluster {
 	config.Program = program
 	c := open(t, config)
 	found := []string{"found", "--cluster", c.ID, "--admin-key-hash", fmt.Sprintf("%x", sha256.Sum256([]byte(c.Key)))}
@@ -49,6 +50,9 @@ func startWithProgram(t *testing.T, program string, config local.Config) cluster
 	for _, n := range c.Servers {
 		check(t, os.RemoveAll(n.Dir))
 		succeeds(t, exec.Command(program, append(found, "--id", fmt.Sprint(n.ID), "--dir", n.Dir)...))
+	}
+	for _, n := range slices.Concat(c.Servers, c.Storage) {
+		n.Args = args
 	}
 	check(t, c.Start(deadline(t)))
 	c.healthy()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -34,9 +35,63 @@ func upgradeSteps(t *testing.T) (eachNode, atEnd []string) {
 // rollout is a cluster under load that is being upgraded.
 type rollout struct {
 	cluster
-	work   *load
-	admin  driftproof.Admin
-	stages []string
+	// earlier and next are the two releases' programs.
+	earlier, next string
+	archive       string
+	work          *load
+	attached      *earlierClients
+	admin         driftproof.Admin
+	stages        []string
+	rounds        int // of operate
+}
+
+// run prepares a command of one of the releases.
+func (r *rollout) run(program string, args ...string) *exec.Cmd {
+	cmd := exec.Command(program, args...)
+	cmd.Env = r.env()
+	return cmd
+}
+
+// operate runs most kinds of command. What each leaves in the log and the state must suit every node, so it must
+// come before compare. A key that one release has made must also work in the other's hands.
+func (r *rollout) operate(program, other string) {
+	r.rounds++
+	name := fmt.Sprint("round", r.rounds)
+	do := func(line string) string {
+		r.t.Helper()
+		return succeeds(r.t, r.run(program, strings.Fields(strings.ReplaceAll(line, "NAME", name))...))
+	}
+	for _, line := range []string{"pool create NAME --shards 4", "pool pause NAME", "pool resume NAME", "group create NAME-group --prefix earlier/ --shares 2",
+		"group peek NAME-group --share 0", "retention set NAME/ --prefix --max-age 1d", "set drain 1", "set resume 1", "shards", "run NAME-lock /bin/true", "pool retire NAME"} {
+		do(line)
+	}
+	secret, err := r.run(program, "key", "create", name, "--role", "write").Output()
+	check(r.t, err)
+	appending := r.run(other, "append", name+"-stream")
+	appending.Env, appending.Stdin = append(appending.Env, "DRIFTPROOF_KEY="+strings.TrimSpace(string(secret))), strings.NewReader("one\ntwo\n")
+	succeeds(r.t, appending)
+	do("trim NAME-stream --before 2")
+	r.fillArchive(program)
+	r.settle("operate")
+}
+
+// fillArchive takes backups, each of which ends a run, until every set has put another merged run in the archive.
+func (r *rollout) fillArchive(program string) {
+	count := func(pattern string) int {
+		names, _ := filepath.Glob(filepath.Join(r.archive, r.ID, pattern)) // the pattern is valid
+		return len(names)
+	}
+	own, other := count("0*.run"), count("set1-*.run")
+	for range 17 {
+		r.work.advance(1)
+		succeeds(r.t, r.run(program, "backup", "--to", filepath.Join(r.archive, "..", "backups")))
+	}
+	eventually(r.t, func() error {
+		if count("0*.run") == own || count("set1-*.run") == other {
+			return errors.New("a set has archived no further run")
+		}
+		return nil
+	})
 }
 
 // follow runs the manual's commands, for a node that is to run a program. An empty one is the earlier release.
@@ -62,6 +117,7 @@ func (r *rollout) follow(steps []string, n *local.Node, program string) (output 
 func (r *rollout) settle(stage string) {
 	r.healthy()
 	r.work.advance(200)
+	r.attached.advance()
 	r.stages = append(r.stages, fmt.Sprintf("%s: %d ms", stage, time.Duration(r.work.longest.Swap(0)).Milliseconds()))
 }
 
@@ -73,6 +129,15 @@ func (r *rollout) kill(n *local.Node) {
 }
 
 func (r *rollout) leader() *local.Node { return r.Servers[r.healthy().Leader-1] }
+
+func (r *rollout) leadFrom(n *local.Node) {
+	eventually(r.t, func() error {
+		if r.leader() == n {
+			return nil
+		}
+		return errors.Join(fmt.Errorf("%s does not lead", n.Name), r.command("member", "transfer", fmt.Sprint(n.ID)).Run())
+	})
+}
 
 // compare has every server save a snapshot, which an erasure does, and requires that all states are the same bytes.
 func (r *rollout) compare(stateFormat byte) {
@@ -113,7 +178,7 @@ func (r *rollout) refusesOldRelease(n *local.Node, what string, emptied bool) {
 		r.t.Fatalf("%s goes on running the earlier release", n.Name)
 	}
 	log, err := os.ReadFile(n.LogFile)
-	check(r.t, errors.Join(err, contains(string(log), what+" is at version 4", "run release "+nextRelease)))
+	check(r.t, errors.Join(err, contains(string(log), what+" is at version 5", "run release "+nextRelease)))
 	if n.Err() == nil || regexp.MustCompile("garbled|damaged").Match(log) {
 		r.t.Fatalf("%s ended with %v:\n%s", n.Name, n.Err(), log)
 	}
@@ -122,12 +187,15 @@ func (r *rollout) refusesOldRelease(n *local.Node, what string, emptied bool) {
 	r.settle("refuse " + n.Name)
 }
 
-// A lost lease or a wrong number fails the load. With -v the test prints the longest wait of an append in each stage.
+// A lost lease or a wrong number fails the load, or the earlier release's clients.
+// With -v the test prints the longest wait of an append in each stage.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
 	earlier, next := buildEarlierRelease(t), buildNextRelease(t)
 	eachNode, atEnd := upgradeSteps(t)
-	r := &rollout{cluster: startWithProgram(t, earlier, local.Config{Servers: 3, StorageSets: 1, Gateways: 2, Secure: true})}
+	r := &rollout{earlier: earlier, next: next, archive: filepath.Join(t.TempDir(), "archive")}
+	check(t, os.Mkdir(r.archive, 0o700))
+	r.cluster = startWithProgram(t, earlier, local.Config{Servers: 3, StorageSets: 1, Gateways: 2, Secure: true}, "--archive", r.archive, "--archive-after", "1s")
 	r.admin = r.client().Admin()
 	var nodes []driftproof.StorageNode
 	for _, n := range r.Storage {
@@ -136,12 +204,14 @@ func TestRollingUpgrade(t *testing.T) {
 	_, err := r.admin.AddSet(deadline(t), nodes...)
 	check(t, err)
 	r.work = r.load(40, "a", "b", "c", "d", "e", "f", "g", "h")
+	r.attached = r.attachEarlierClients()
 	r.settle("start")
+	r.operate(earlier, next)
 
 	all := r.Nodes()
 	for i, n := range all {
 		if i > 0 {
-			fails(t, r.command("upgrade", "finish"), "stays at version 3", strings.NewReplacer("server-", "server ", "storage-", "storage node ",
+			fails(t, r.command("upgrade", "finish"), "stays at version 4", strings.NewReplacer("server-", "server ", "storage-", "storage node ",
 				"gateway-1", "gateway "+n.Door, "gateway-2", "gateway "+n.Door).Replace(n.Name)+" runs release")
 		}
 		r.follow(eachNode, n, next)
@@ -149,7 +219,13 @@ func TestRollingUpgrade(t *testing.T) {
 		r.kill(r.leader())
 		r.kill(n)
 		if i == 1 { // the servers differ, and each release reads what the other wrote
-			r.compare(3)
+			r.leadFrom(all[0])
+			r.operate(next, earlier)
+			r.compare(4)
+			r.leadFrom(all[2])
+			r.operate(next, earlier)
+			r.compare(4)
+			r.leadFrom(all[0])
 			r.refill(all[2])
 			r.follow(eachNode, all[0], "")
 			r.settle("downgrade " + all[0].Name)
@@ -158,7 +234,9 @@ func TestRollingUpgrade(t *testing.T) {
 			r.settle("upgrade " + all[0].Name)
 		}
 	}
-	r.compare(3)
+	r.operate(earlier, next)
+	r.compare(4)
+	succeeds(t, r.run(earlier, "restore", "--check", filepath.Join(r.archive, "..", "backups")))
 	for _, n := range []*local.Node{r.leader(), r.Storage[0], r.Gateways[0]} { // it is still not too late
 		r.follow(eachNode, n, "")
 		r.settle("downgrade " + n.Name)
@@ -170,17 +248,19 @@ func TestRollingUpgrade(t *testing.T) {
 	check(t, r.Storage[1].Start(deadline(t)))
 	r.settle("kill " + r.Storage[1].Name)
 
-	check(t, contains(r.follow(atEnd, nil, ""), "Cluster version 3. Every node supports a higher one", "Release "+nextRelease+", for versions up to 4: server 1",
-		"storage node 103", "gateway "+r.Gateways[1].Door, "now at version 4"))
+	check(t, contains(r.follow(atEnd, nil, ""), "Cluster version 4. Every node supports a higher one", "Release "+nextRelease+", for versions up to 5: server 1",
+		"storage node 103", "gateway "+r.Gateways[1].Door, "now at version 5"))
 	r.kill(r.leader())
-	check(t, contains(succeeds(t, r.command("upgrade", "finish")), "already at version 4"))
-	if err := r.admin.RaiseVersion(deadline(t), 3); !errors.Is(err, driftproof.ErrInvalid) {
+	check(t, contains(succeeds(t, r.command("upgrade", "finish")), "already at version 5"))
+	if err := r.admin.RaiseVersion(deadline(t), 4); !errors.Is(err, driftproof.ErrInvalid) {
 		t.Errorf("lowering the version gave %v", err)
 	}
-	r.compare(4)
+	r.operate(next, earlier)
+	r.compare(5)
+	succeeds(t, r.run(next, "restore", "--check", filepath.Join(r.archive, "..", "backups")))
 	r.refill(r.Servers[0])
 	for _, n := range []*local.Node{r.Servers[1], r.Storage[2]} {
-		eventually(t, func() error { return contains(only(t, n.Dir, "driftproof.*"), "driftproof.v4") })
+		eventually(t, func() error { return contains(only(t, n.Dir, "driftproof.*"), "driftproof.v5") })
 		r.refusesOldRelease(n, "the data folder "+n.Dir, false)
 		r.refusesOldRelease(n, "the cluster", true)
 	}
