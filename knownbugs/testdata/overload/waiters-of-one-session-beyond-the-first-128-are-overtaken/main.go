@@ -1,4 +1,4 @@
-// 70 calls of one session wait for a shard, and then one of another session does. In the control there are 60.
+// 140 calls of one session wait for a shard, and then one of another session does. In the control there are 120.
 package main
 
 import (
@@ -9,9 +9,9 @@ import (
 
 func main() {
 	startCluster(0)
-	client, earlier := dial(driftproof.Config{}), 70
+	client, earlier := dial(driftproof.Config{}), 140
 	if control {
-		earlier = 60
+		earlier = 120
 	}
 	session := func() *driftproof.Session { return must(client.NewSession(bg, driftproof.SessionConfig{})) }
 	held, shared, late := must(session().Acquire(bg, "s")), session(), session()
