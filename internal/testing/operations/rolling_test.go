@@ -57,9 +57,9 @@ func (r *rollout) run(program string, args ...string) *exec.Cmd {
 func (r *rollout) operate(program, other string) {
 	r.rounds++
 	name := fmt.Sprint("round", r.rounds)
-	do := func(line string) string {
+	do := func(line string) {
 		r.t.Helper()
-		return succeeds(r.t, r.run(program, strings.Fields(strings.ReplaceAll(line, "NAME", name))...))
+		succeeds(r.t, r.run(program, strings.Fields(strings.ReplaceAll(line, "NAME", name))...))
 	}
 	for _, line := range []string{"pool create NAME --shards 4", "pool pause NAME", "pool resume NAME", "group create NAME-group --prefix earlier/ --shares 2",
 		"group peek NAME-group --share 0", "retention set NAME/ --prefix --max-age 1d", "set drain 1", "set resume 1", "shards", "run NAME-lock /bin/true", "pool retire NAME"} {
