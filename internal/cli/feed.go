@@ -24,7 +24,7 @@ type feedCmd struct {
 	PositionFile string `placeholder:"FILE" help:"Resume from the position in this file, and keep it up to date."`
 	Share        int    `placeholder:"K" help:"Take only this share of the streams, counting from 0."`
 	Shares       int    `placeholder:"N" help:"How many shares there are."`
-	BlockSplit   bool   `help:"Split the streams among the shares as the first release did. Its positions need this, and then so do all shares of that feed."`
+	BlockSplit   bool   `help:"Split the streams among the shares in blocks of 4,096. Like --shares, it must be the same for all shares. With no --shares, resume such a share's position as the whole feed."`
 	SkipTrimmed  bool   `help:"Go on, with a warning, past events that were deleted before the feed reached them."`
 	Progress     bool   `help:"Report the lag on standard error each second."`
 	format

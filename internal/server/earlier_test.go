@@ -214,3 +214,50 @@ func (c *oldCluster) post(server int, method, request string) []byte {
 	c.check(err)
 	return answer
 }
+
+// drain returns the events that a feed gives, and its last position.
+func (c *oldCluster) drain(options driftproof.FeedOptions) (events int, position []byte, _ error) {
+	for page, err := range c.client.Feed(c.ctx, options) {
+		if err != nil {
+			return 0, nil, err
+		}
+		events, position = events+len(page.Events), page.Position
+	}
+	return events, position, nil
+}
+
+func TestSharesThatAreSplitInDifferentWaysAreNotMixed(t *testing.T) {
+	eachKept(t, []string{"v1/cluster"}, func(c *oldCluster) {
+		c.check(c.startAll())
+		c.wantWhole()
+		_, even, err := c.drain(driftproof.FeedOptions{Shares: 2})
+		c.check(err)
+		_, inBlocks, err := c.drain(driftproof.FeedOptions{Shares: 2, Share: 1, BlockSplit: true})
+		c.check(err)
+		for i, step := range []struct {
+			options driftproof.FeedOptions
+			refusal string
+		}{
+			{driftproof.FeedOptions{Position: c.Position, Shares: 2}, "start new shares"},
+			{driftproof.FeedOptions{Position: c.Position, Shares: 2, BlockSplit: true}, "start new shares"},
+			{driftproof.FeedOptions{Position: even, Shares: 2}, "<nil>"},
+			{driftproof.FeedOptions{Position: even, Shares: 2, BlockSplit: true}, "splits the streams evenly"},
+			{driftproof.FeedOptions{Position: even, BlockSplit: true}, "is for share 0 of 2"},
+			{driftproof.FeedOptions{Position: inBlocks, Shares: 2, Share: 1}, "give every share"},
+			{driftproof.FeedOptions{Position: inBlocks, Shares: 2, Share: 1, BlockSplit: true}, "<nil>"},
+			{driftproof.FeedOptions{Position: inBlocks}, "is for share 1 of 2"},
+		} {
+			if _, _, err := c.drain(step.options); !strings.Contains(fmt.Sprint(err), step.refusal) {
+				c.t.Errorf("step %d gave %v", i, err)
+			}
+		}
+
+		lease, err := c.client.Acquire(c.ctx, "new") // which is in the other block's share
+		c.check(err)
+		_, err = lease.Append(nil, nil)
+		c.check(err)
+		if events, _, err := c.drain(driftproof.FeedOptions{Position: inBlocks, BlockSplit: true}); events != 1 || err != nil {
+			c.t.Errorf("as the whole feed, a share's position gave %d events (%v)", events, err)
+		}
+	})
+}

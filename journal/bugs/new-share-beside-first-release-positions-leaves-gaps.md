@@ -11,18 +11,26 @@ Of 16 streams, 8 were in neither of two shares.
 ## Cause
 
 That release split streams among shares in another way. A feed keeps nothing in the cluster, so the request of a new
-share does not say which other shares belong with it.
+share does not say which other shares belong with it. The old share was refused until it was given the option, but the new
+one sends the same request as the first share of any new feed, and took the even split.
 
 ## Fix
 
-There is none beyond the refusal that exists. A share with such a position is refused until it is given the option, and
-the message says to give it to every share. The new share sends the same request as the first share of any new feed, so
-it cannot be refused.
+We first wrote that none was possible, since the new share cannot be refused. But the old one can be, for good. A position keeps the log index
+at which its feed began, and the state knows where the first release's log ended, so this also finds positions that later releases have rewritten.
+Such a feed must move to new shares once. So that this loses nothing, an old share's position can be resumed as the whole feed.
+
+| Option | Why not |
+| --- | --- |
+| Remove the option altogether | It is also the cheap way to read a pool of millions in shares, and `driftlab` reads its steady state that way. One who chooses it for a new feed must give all shares the same value, as with their number |
+| Let the old share go on, but only without `--follow` | A feed that a timer runs would leave the same gaps |
+| Switch each old share to the even split at one log index | A stream would change its reader in the middle of a run, and a share that starts from the oldest event would still differ below that index |
+| Give the old share the streams of both splits | No gap, but two readers would then get the same stream for ever |
 
 ## Cost
 
-None.
+One upgrade step for feeds that began under 59b2783 and have several shares. If it is taken only after the upgrade, each event of the catch-up comes once for each old share.
 
 ## Test
 
-The expected failure `leads/new-share-beside-a-position-of-the-first-release-leaves-gaps`.
+`TestSharesThatAreSplitInDifferentWaysAreNotMixed` in `server`, on the cluster that 59b2783 wrote.

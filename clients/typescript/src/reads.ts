@@ -47,7 +47,7 @@ export interface FeedOptions extends Abortable {
   fromNow?: boolean | undefined;
   /** Take part `index`, from 0, of the streams, which are split into `of` parts. */
   share?: { index: number; of: number } | undefined;
-  /** Shares whose positions have format version 1 need this, and then all of the feed's shares must have it. */
+  /** Split the streams in blocks of 4,096. Like `share.of`, it must be the same for all of the feed's shares. */
   blockSplit?: boolean | undefined;
   /** Wait for new events once the feed has caught up. */
   follow?: boolean | undefined;

@@ -187,7 +187,10 @@ func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
 	switch split := f.at.Share; {
 	case sought && f.group != nil:
 	case len(req.GetPosition()) > 0:
-		if f.at, err = parsePosition(f.cfg.Cluster, req); err == nil && split.Of > 1 && f.at.Share != split {
+		if f.at, err = parsePosition(f.cfg.Cluster, req); err == nil {
+			err = f.checkSplit(req)
+		}
+		if err == nil && split.Of > 1 && f.at.Share != split {
 			err = pb.Errorf(pb.Code_CODE_INVALID, "the position comes from a feed that splits its streams in another way, and would skip events: "+
 				"a consumer group's positions are good only for that group, and it takes no others")
 		} else if err == nil && f.at.Lineage == 0 && f.lineage.Sum(f.at.highest()) != 0 { // its log had an earlier version there than this one

@@ -136,16 +136,12 @@ func parsePosition(cluster string, req *pb.FeedRequest) (position, error) {
 	case p.Prefix != want.Prefix:
 		return p, pb.Errorf(pb.Code_CODE_INVALID,
 			"the feed's position is for another prefix than %q, and would skip events: give the prefix that it was saved with, or start a new feed", req.GetPrefix())
+	case p.Share.InBlocks && want.Share.InBlocks && want.Share.Of == 1: // see checkSplit
+		p.Share = want.Share
 	case p.Share.Number != want.Share.Number || p.Share.Of != want.Share.Of:
 		return p, pb.Errorf(pb.Code_CODE_INVALID,
 			"the feed's position is for share %d of %d, and would skip events of share %d of %d: give the share that it was saved with, or start a new feed",
 			p.Share.Number, p.Share.Of, want.Share.Number, want.Share.Of)
-	case p.Share.Of > 1 && p.Share.InBlocks && !want.Share.InBlocks:
-		return p, pb.Errorf(pb.Code_CODE_INVALID, "the feed's position splits the streams in blocks, as the first release did, so together with a share "+
-			"that started later it would skip streams: give every share of this feed the option --block-split (BlockSplit, block_split)")
-	case p.Share.Of > 1 && !p.Share.InBlocks && want.Share.InBlocks:
-		return p, pb.Errorf(pb.Code_CODE_INVALID, "the feed's position splits the streams evenly, so together with shares that are split in blocks "+
-			"it would skip streams: start this share again with no position")
 	}
 	return p, nil
 }

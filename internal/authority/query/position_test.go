@@ -60,28 +60,6 @@ func TestAPositionOfVersion2KeepsItsPlace(t *testing.T) {
 	}
 }
 
-func TestSharesThatAreSplitInDifferentWaysAreNotMixed(t *testing.T) {
-	even := newPosition("test", &pb.FeedRequest{Parts: 2})
-	even.At.After = 1
-	old := must(hex.DecodeString(version1Inside))
-	for _, c := range []struct {
-		req     *pb.FeedRequest
-		refused bool
-	}{
-		{&pb.FeedRequest{Parts: 2, Position: old}, true},
-		{&pb.FeedRequest{Parts: 2, Position: even.encode(), BlockSplit: true}, true},
-		{&pb.FeedRequest{Parts: 2, Position: even.encode()}, false},
-		{&pb.FeedRequest{Position: old}, false}, // one share has no split
-	} {
-		if _, err := parsePosition("test", c.req); (err != nil) != c.refused {
-			t.Errorf("%v: %v", c.req, err)
-		}
-	}
-	if !newPosition("test", &pb.FeedRequest{Parts: 2, BlockSplit: true}).Share.InBlocks {
-		t.Error("a new share does not join the split in blocks")
-	}
-}
-
 // What is accepted must survive being written and read again.
 func FuzzPosition(f *testing.F) {
 	two := newPosition("test", nil)
