@@ -436,7 +436,7 @@ const (
 	MemberRequest_ACTION_ADD                 MemberRequest_Action = 1
 	MemberRequest_ACTION_REMOVE              MemberRequest_Action = 2
 	MemberRequest_ACTION_TRANSFER_LEADERSHIP MemberRequest_Action = 3
-	// The operator vouches that the member's disk holds everything that it ever acknowledged.
+	// The operator lets the cluster do without whatever the member's disk has lost. That begins a new epoch.
 	MemberRequest_ACTION_VOUCH MemberRequest_Action = 4
 )
 
@@ -4771,6 +4771,7 @@ type MemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Action        MemberRequest_Action   `protobuf:"varint,1,opt,name=action,proto3,enum=driftproof.v1.MemberRequest_Action" json:"action,omitempty"`
 	Member        *Member                `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	Vouch         *VouchOptions          `protobuf:"bytes,3,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4819,6 +4820,94 @@ func (x *MemberRequest) GetMember() *Member {
 	return nil
 }
 
+func (x *MemberRequest) GetVouch() *VouchOptions {
+	if x != nil {
+		return x.Vouch
+	}
+	return nil
+}
+
+// VouchOptions say what a recovery may take over from a log that has perhaps lost its end.
+type VouchOptions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys that stay valid, besides the caller's. All others are revoked, as they may have been in the lost part.
+	KeepKeys    []uint64 `protobuf:"varint,1,rep,packed,name=keep_keys,json=keepKeys,proto3" json:"keep_keys,omitempty"`
+	KeepAllKeys bool     `protobuf:"varint,2,opt,name=keep_all_keys,json=keepAllKeys,proto3" json:"keep_all_keys,omitempty"`
+	// Without this, the retention rules are removed, as they may have been in the lost part.
+	KeepRetention bool `protobuf:"varint,3,opt,name=keep_retention,json=keepRetention,proto3" json:"keep_retention,omitempty"`
+	// No session is opened until a lease of this length has run out. The default is the longest that the servers know of.
+	LongestLeaseMs *uint32 `protobuf:"varint,4,opt,name=longest_lease_ms,json=longestLeaseMs,proto3,oneof" json:"longest_lease_ms,omitempty"`
+	// Every later token is above this one, whatever the servers' clocks say.
+	Above         uint64 `protobuf:"varint,5,opt,name=above,proto3" json:"above,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchOptions) Reset() {
+	*x = VouchOptions{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchOptions) ProtoMessage() {}
+
+func (x *VouchOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchOptions.ProtoReflect.Descriptor instead.
+func (*VouchOptions) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *VouchOptions) GetKeepKeys() []uint64 {
+	if x != nil {
+		return x.KeepKeys
+	}
+	return nil
+}
+
+func (x *VouchOptions) GetKeepAllKeys() bool {
+	if x != nil {
+		return x.KeepAllKeys
+	}
+	return false
+}
+
+func (x *VouchOptions) GetKeepRetention() bool {
+	if x != nil {
+		return x.KeepRetention
+	}
+	return false
+}
+
+func (x *VouchOptions) GetLongestLeaseMs() uint32 {
+	if x != nil && x.LongestLeaseMs != nil {
+		return *x.LongestLeaseMs
+	}
+	return 0
+}
+
+func (x *VouchOptions) GetAbove() uint64 {
+	if x != nil {
+		return x.Above
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by a client that only wants to know the doors. No storage node is then asked, and the answer has no
@@ -4830,7 +4919,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4842,7 +4931,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4855,7 +4944,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StatusRequest) GetDoorsOnly() bool {
@@ -4873,7 +4962,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4885,7 +4974,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4898,7 +4987,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -4918,7 +5007,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4930,7 +5019,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4943,7 +5032,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -5003,7 +5092,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5015,7 +5104,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5028,7 +5117,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -5141,7 +5230,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5153,7 +5242,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5166,7 +5255,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -5302,7 +5391,7 @@ type NodeProgram struct {
 
 func (x *NodeProgram) Reset() {
 	*x = NodeProgram{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5403,7 @@ func (x *NodeProgram) String() string {
 func (*NodeProgram) ProtoMessage() {}
 
 func (x *NodeProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5327,7 +5416,7 @@ func (x *NodeProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgram.ProtoReflect.Descriptor instead.
 func (*NodeProgram) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *NodeProgram) GetNode() string {
@@ -5361,7 +5450,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5373,7 +5462,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5386,7 +5475,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -5405,7 +5494,7 @@ type EraseRequest struct {
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5417,7 +5506,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5430,7 +5519,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
 }
 
 type GetErasureRequest struct {
@@ -5441,7 +5530,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5453,7 +5542,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5466,7 +5555,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
 }
 
 // Erasure is the progress of the latest erasure.
@@ -5484,7 +5573,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +5585,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +5598,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Erasure) GetIndex() uint64 {
@@ -5543,7 +5632,7 @@ type SkipRequest_Event struct {
 
 func (x *SkipRequest_Event) Reset() {
 	*x = SkipRequest_Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5555,7 +5644,7 @@ func (x *SkipRequest_Event) String() string {
 func (*SkipRequest_Event) ProtoMessage() {}
 
 func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5596,7 +5685,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5608,7 +5697,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5621,7 +5710,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -5649,7 +5738,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5661,7 +5750,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5674,7 +5763,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -6043,17 +6132,25 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\x12\x1b\n" +
 	"\tdoor_addr\x18\x03 \x01(\tR\bdoorAddr\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\bR\alearner\"\xf2\x01\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\xa5\x02\n" +
 	"\rMemberRequest\x12;\n" +
 	"\x06action\x18\x01 \x01(\x0e2#.driftproof.v1.MemberRequest.ActionR\x06action\x12-\n" +
-	"\x06member\x18\x02 \x01(\v2\x15.driftproof.v1.MemberR\x06member\"u\n" +
+	"\x06member\x18\x02 \x01(\v2\x15.driftproof.v1.MemberR\x06member\x121\n" +
+	"\x05vouch\x18\x03 \x01(\v2\x1b.driftproof.v1.VouchOptionsR\x05vouch\"u\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"ACTION_ADD\x10\x01\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x02\x12\x1e\n" +
 	"\x1aACTION_TRANSFER_LEADERSHIP\x10\x03\x12\x10\n" +
-	"\fACTION_VOUCH\x10\x04\".\n" +
+	"\fACTION_VOUCH\x10\x04\"\xd0\x01\n" +
+	"\fVouchOptions\x12\x1b\n" +
+	"\tkeep_keys\x18\x01 \x03(\x04R\bkeepKeys\x12\"\n" +
+	"\rkeep_all_keys\x18\x02 \x01(\bR\vkeepAllKeys\x12%\n" +
+	"\x0ekeep_retention\x18\x03 \x01(\bR\rkeepRetention\x12-\n" +
+	"\x10longest_lease_ms\x18\x04 \x01(\rH\x00R\x0elongestLeaseMs\x88\x01\x01\x12\x14\n" +
+	"\x05above\x18\x05 \x01(\x04R\x05aboveB\x13\n" +
+	"\x11_longest_lease_ms\".\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
 	"doors_only\x18\x01 \x01(\bR\tdoorsOnly\"\x11\n" +
@@ -6203,7 +6300,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(PoolState)(0),                    // 1: driftproof.v1.PoolState
@@ -6273,19 +6370,20 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*ChangeSetsRequest)(nil),         // 65: driftproof.v1.ChangeSetsRequest
 	(*Member)(nil),                    // 66: driftproof.v1.Member
 	(*MemberRequest)(nil),             // 67: driftproof.v1.MemberRequest
-	(*StatusRequest)(nil),             // 68: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 69: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 70: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 71: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 72: driftproof.v1.ClusterStatus
-	(*NodeProgram)(nil),               // 73: driftproof.v1.NodeProgram
-	(*RaiseVersionRequest)(nil),       // 74: driftproof.v1.RaiseVersionRequest
-	(*EraseRequest)(nil),              // 75: driftproof.v1.EraseRequest
-	(*GetErasureRequest)(nil),         // 76: driftproof.v1.GetErasureRequest
-	(*Erasure)(nil),                   // 77: driftproof.v1.Erasure
-	(*SkipRequest_Event)(nil),         // 78: driftproof.v1.SkipRequest.Event
-	(*ActivityResponse_HotShard)(nil), // 79: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 80: driftproof.v1.ActivityResponse.OddClock
+	(*VouchOptions)(nil),              // 68: driftproof.v1.VouchOptions
+	(*StatusRequest)(nil),             // 69: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 70: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 71: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 72: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 73: driftproof.v1.ClusterStatus
+	(*NodeProgram)(nil),               // 74: driftproof.v1.NodeProgram
+	(*RaiseVersionRequest)(nil),       // 75: driftproof.v1.RaiseVersionRequest
+	(*EraseRequest)(nil),              // 76: driftproof.v1.EraseRequest
+	(*GetErasureRequest)(nil),         // 77: driftproof.v1.GetErasureRequest
+	(*Erasure)(nil),                   // 78: driftproof.v1.Erasure
+	(*SkipRequest_Event)(nil),         // 79: driftproof.v1.SkipRequest.Event
+	(*ActivityResponse_HotShard)(nil), // 80: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 81: driftproof.v1.ActivityResponse.OddClock
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -6314,7 +6412,7 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	1,  // 23: driftproof.v1.SetPoolStateRequest.state:type_name -> driftproof.v1.PoolState
 	8,  // 24: driftproof.v1.SeekRequest.start:type_name -> driftproof.v1.Done
 	8,  // 25: driftproof.v1.SeekRequest.now:type_name -> driftproof.v1.Done
-	78, // 26: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
+	79, // 26: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
 	4,  // 27: driftproof.v1.SkipRequest.trimmed:type_name -> driftproof.v1.SkipRequest.Trimmed
 	37, // 28: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
 	1,  // 29: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
@@ -6335,84 +6433,85 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	60, // 44: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
 	6,  // 45: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
 	66, // 46: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	79, // 47: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	80, // 48: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	43, // 49: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
-	66, // 50: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	71, // 51: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	62, // 52: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	73, // 53: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
-	10, // 54: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	11, // 55: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	12, // 56: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	13, // 57: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	15, // 58: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	16, // 59: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	17, // 60: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	20, // 61: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	24, // 62: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	24, // 63: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	27, // 64: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	46, // 65: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	46, // 66: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	48, // 67: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	31, // 68: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	33, // 69: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	42, // 70: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	68, // 71: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	69, // 72: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	35, // 73: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	37, // 74: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	39, // 75: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	40, // 76: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
-	41, // 77: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
-	30, // 78: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	52, // 79: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	53, // 80: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	54, // 81: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	75, // 82: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	76, // 83: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	63, // 84: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	65, // 85: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	74, // 86: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
-	19, // 87: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	19, // 88: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	8,  // 89: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	19, // 90: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	19, // 91: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	19, // 92: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	19, // 93: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	22, // 94: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	25, // 95: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	25, // 96: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	29, // 97: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	47, // 98: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	47, // 99: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	50, // 100: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	32, // 101: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	34, // 102: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	44, // 103: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	72, // 104: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	70, // 105: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	36, // 106: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	44, // 107: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	44, // 108: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	8,  // 109: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
-	8,  // 110: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
-	8,  // 111: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	32, // 112: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	8,  // 113: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	55, // 114: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	77, // 115: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	77, // 116: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	64, // 117: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	62, // 118: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	8,  // 119: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
-	87, // [87:120] is the sub-list for method output_type
-	54, // [54:87] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	68, // 47: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
+	80, // 48: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	81, // 49: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	43, // 50: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
+	66, // 51: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	72, // 52: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	62, // 53: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
+	74, // 54: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
+	10, // 55: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	11, // 56: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	12, // 57: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	13, // 58: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	15, // 59: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	16, // 60: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	17, // 61: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	20, // 62: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	24, // 63: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	24, // 64: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	27, // 65: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	46, // 66: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	46, // 67: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	48, // 68: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	31, // 69: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	33, // 70: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	42, // 71: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	69, // 72: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	70, // 73: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	35, // 74: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	37, // 75: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	39, // 76: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	40, // 77: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
+	41, // 78: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
+	30, // 79: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	52, // 80: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	53, // 81: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	54, // 82: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	76, // 83: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	77, // 84: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	63, // 85: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	65, // 86: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	75, // 87: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
+	19, // 88: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	19, // 89: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	8,  // 90: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	19, // 91: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	19, // 92: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	19, // 93: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	19, // 94: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	22, // 95: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	25, // 96: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	25, // 97: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	29, // 98: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	47, // 99: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	47, // 100: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	50, // 101: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	32, // 102: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	34, // 103: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	44, // 104: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	73, // 105: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	71, // 106: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	36, // 107: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	44, // 108: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	44, // 109: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	8,  // 110: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
+	8,  // 111: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
+	8,  // 112: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	32, // 113: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	8,  // 114: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	55, // 115: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	78, // 116: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	78, // 117: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	64, // 118: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	62, // 119: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	8,  // 120: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
+	88, // [88:121] is the sub-list for method output_type
+	55, // [55:88] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -6435,13 +6534,14 @@ func file_driftproof_v1_driftproof_proto_init() {
 		(*SkipRequest_Trimmed_)(nil),
 	}
 	file_driftproof_v1_driftproof_proto_msgTypes[58].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[61].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   74,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -308,6 +308,8 @@ type Request struct {
 	//	*Request_SetSteps
 	//	*Request_SetVersion
 	//	*Request_LabelSurvey
+	//	*Request_BeginEpoch
+	//	*Request_Halt
 	//	*Request_Changes
 	//	*Request_Settle
 	//	*Request_Describe
@@ -699,6 +701,24 @@ func (x *Request) GetLabelSurvey() *LabelSurvey {
 	return nil
 }
 
+func (x *Request) GetBeginEpoch() *History {
+	if x != nil {
+		if x, ok := x.Body.(*Request_BeginEpoch); ok {
+			return x.BeginEpoch
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetHalt() *Halt {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Halt); ok {
+			return x.Halt
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetChanges() *ChangesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Changes); ok {
@@ -1025,6 +1045,14 @@ type Request_LabelSurvey struct {
 	LabelSurvey *LabelSurvey `protobuf:"bytes,230,opt,name=label_survey,json=labelSurvey,proto3,oneof"` // no body
 }
 
+type Request_BeginEpoch struct {
+	BeginEpoch *History `protobuf:"bytes,240,opt,name=begin_epoch,json=beginEpoch,proto3,oneof"` // no body
+}
+
+type Request_Halt struct {
+	Halt *Halt `protobuf:"bytes,241,opt,name=halt,proto3,oneof"` // no body
+}
+
 type Request_Changes struct {
 	// Queries.
 	Changes *ChangesRequest `protobuf:"bytes,30,opt,name=changes,proto3,oneof"` // update
@@ -1175,6 +1203,10 @@ func (*Request_SetSteps) isRequest_Body() {}
 func (*Request_SetVersion) isRequest_Body() {}
 
 func (*Request_LabelSurvey) isRequest_Body() {}
+
+func (*Request_BeginEpoch) isRequest_Body() {}
+
+func (*Request_Halt) isRequest_Body() {}
 
 func (*Request_Changes) isRequest_Body() {}
 
@@ -1946,7 +1978,9 @@ type KeyVerdict struct {
 	// The last log entry in that state.
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// Left out if the key is an admin's.
-	Refusal       *Error `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal *Error `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The token floor and the longest lease that the server remembers, for a vouch.
+	Remembered    *Recovery `protobuf:"bytes,240,opt,name=remembered,proto3" json:"remembered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1991,6 +2025,13 @@ func (x *KeyVerdict) GetIndex() uint64 {
 func (x *KeyVerdict) GetRefusal() *Error {
 	if x != nil {
 		return x.Refusal
+	}
+	return nil
+}
+
+func (x *KeyVerdict) GetRemembered() *Recovery {
+	if x != nil {
+		return x.Remembered
 	}
 	return nil
 }
@@ -3255,7 +3296,7 @@ var File_driftproof_internal_protocol_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
-	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"3\n" +
+	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a\x1fdriftproof/internal/epoch.proto\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"3\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xe6\x01\n" +
@@ -3271,7 +3312,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\amove_to\x18\t \x01(\tR\x06moveTo\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x9a\x1b\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x8e\x1c\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3321,7 +3362,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tset_steps\x18Q \x01(\v2\x1d.driftproof.internal.SetStepsH\x00R\bsetSteps\x12G\n" +
 	"\vset_version\x18\xbe\x01 \x01(\v2#.driftproof.internal.ClusterVersionH\x00R\n" +
 	"setVersion\x12F\n" +
-	"\flabel_survey\x18\xe6\x01 \x01(\v2 .driftproof.internal.LabelSurveyH\x00R\vlabelSurvey\x129\n" +
+	"\flabel_survey\x18\xe6\x01 \x01(\v2 .driftproof.internal.LabelSurveyH\x00R\vlabelSurvey\x12@\n" +
+	"\vbegin_epoch\x18\xf0\x01 \x01(\v2\x1c.driftproof.internal.HistoryH\x00R\n" +
+	"beginEpoch\x120\n" +
+	"\x04halt\x18\xf1\x01 \x01(\v2\x19.driftproof.internal.HaltH\x00R\x04halt\x129\n" +
 	"\achanges\x18\x1e \x01(\v2\x1d.driftproof.v1.ChangesRequestH\x00R\achanges\x126\n" +
 	"\x06settle\x18\x1f \x01(\v2\x1c.driftproof.v1.SettleRequestH\x00R\x06settle\x12<\n" +
 	"\bdescribe\x18  \x01(\v2\x1e.driftproof.v1.DescribeRequestH\x00R\bdescribe\x12C\n" +
@@ -3396,11 +3440,14 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tResponses\x12;\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1d.driftproof.internal.ResponseR\tresponses\")\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"R\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\"\x92\x01\n" +
 	"\n" +
 	"KeyVerdict\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
-	"\arefusal\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\arefusal\"\x9c\x01\n" +
+	"\arefusal\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\arefusal\x12>\n" +
+	"\n" +
+	"remembered\x18\xf0\x01 \x01(\v2\x1d.driftproof.internal.RecoveryR\n" +
+	"remembered\"\x9c\x01\n" +
 	"\bTrimMany\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x16\n" +
 	"\x06before\x18\x02 \x03(\x04R\x06before\x12(\n" +
@@ -3559,41 +3606,44 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*SetRequest)(nil),            // 47: driftproof.internal.SetRequest
 	(*EraseRequest)(nil),          // 48: driftproof.v1.EraseRequest
 	(*SetSteps)(nil),              // 49: driftproof.internal.SetSteps
-	(*ChangesRequest)(nil),        // 50: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 51: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 52: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 53: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 54: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 55: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 56: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 57: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 58: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 59: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 60: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),     // 61: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),   // 62: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),     // 63: driftproof.v1.GetErasureRequest
-	(*ActivityRequest)(nil),       // 64: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 65: driftproof.v1.Done
-	(*CompareRequest)(nil),        // 66: driftproof.internal.CompareRequest
-	(*Error)(nil),                 // 67: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 68: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 69: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 70: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 71: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 72: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 73: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 74: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 75: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 76: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 77: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 78: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 79: driftproof.v1.StampResponse
-	(*StorageSet)(nil),            // 80: driftproof.v1.StorageSet
-	(*Erasure)(nil),               // 81: driftproof.v1.Erasure
-	(*NodeProgram)(nil),           // 82: driftproof.v1.NodeProgram
-	(*Member)(nil),                // 83: driftproof.v1.Member
-	(*Layout)(nil),                // 84: driftproof.internal.Layout
+	(*History)(nil),               // 50: driftproof.internal.History
+	(*Halt)(nil),                  // 51: driftproof.internal.Halt
+	(*ChangesRequest)(nil),        // 52: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 53: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 54: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 55: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 56: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 57: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 58: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 59: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 60: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 61: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 62: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),     // 63: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),   // 64: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),     // 65: driftproof.v1.GetErasureRequest
+	(*ActivityRequest)(nil),       // 66: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 67: driftproof.v1.Done
+	(*CompareRequest)(nil),        // 68: driftproof.internal.CompareRequest
+	(*Error)(nil),                 // 69: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 70: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 71: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 72: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 73: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 74: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 75: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 76: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 77: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 78: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 79: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 80: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 81: driftproof.v1.StampResponse
+	(*StorageSet)(nil),            // 82: driftproof.v1.StorageSet
+	(*Erasure)(nil),               // 83: driftproof.v1.Erasure
+	(*Recovery)(nil),              // 84: driftproof.internal.Recovery
+	(*NodeProgram)(nil),           // 85: driftproof.v1.NodeProgram
+	(*Member)(nil),                // 86: driftproof.v1.Member
+	(*Layout)(nil),                // 87: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	31, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
@@ -3622,68 +3672,71 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	49, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
 	15, // 24: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
 	13, // 25: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	50, // 26: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	51, // 27: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	52, // 28: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	53, // 29: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	54, // 30: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	55, // 31: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	56, // 32: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	57, // 33: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	58, // 34: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	59, // 35: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	60, // 36: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	61, // 37: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	62, // 38: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	63, // 39: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	22, // 40: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	64, // 41: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	16, // 42: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	6,  // 43: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	10, // 44: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	59, // 45: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	65, // 46: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	66, // 47: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	67, // 48: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	68, // 49: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	69, // 50: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	70, // 51: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	71, // 52: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	72, // 53: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	73, // 54: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	74, // 55: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	75, // 56: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	44, // 57: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	76, // 58: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	77, // 59: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	23, // 60: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	78, // 61: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	79, // 62: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	11, // 63: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	80, // 64: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	81, // 65: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	7,  // 66: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	5,  // 67: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	6,  // 68: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,  // 69: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,  // 70: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	67, // 71: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	30, // 72: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	18, // 73: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	24, // 74: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	23, // 75: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	44, // 76: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	82, // 77: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	83, // 78: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	84, // 79: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	15, // 80: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	83, // 81: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	28, // 82: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	50, // 26: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	51, // 27: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	52, // 28: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	53, // 29: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	54, // 30: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	55, // 31: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	56, // 32: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	57, // 33: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	58, // 34: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	59, // 35: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	60, // 36: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	61, // 37: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	62, // 38: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	63, // 39: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	64, // 40: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	65, // 41: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	22, // 42: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	66, // 43: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	16, // 44: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	6,  // 45: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	10, // 46: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	61, // 47: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	67, // 48: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	68, // 49: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	69, // 50: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	70, // 51: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	71, // 52: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	72, // 53: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	73, // 54: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	74, // 55: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	75, // 56: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	76, // 57: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	77, // 58: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	44, // 59: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	78, // 60: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	79, // 61: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	23, // 62: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	80, // 63: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	81, // 64: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	11, // 65: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	82, // 66: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	83, // 67: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	7,  // 68: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	5,  // 69: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	6,  // 70: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,  // 71: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,  // 72: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	69, // 73: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	84, // 74: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	30, // 75: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	18, // 76: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	24, // 77: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	23, // 78: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	44, // 79: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	85, // 80: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	86, // 81: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	87, // 82: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	15, // 83: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	86, // 84: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	28, // 85: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -3691,6 +3744,7 @@ func file_driftproof_internal_protocol_proto_init() {
 	if File_driftproof_internal_protocol_proto != nil {
 		return
 	}
+	file_driftproof_internal_epoch_proto_init()
 	file_driftproof_internal_sets_proto_init()
 	file_driftproof_v1_driftproof_proto_init()
 	file_driftproof_internal_protocol_proto_msgTypes[3].OneofWrappers = []any{
@@ -3720,6 +3774,8 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_SetSteps)(nil),
 		(*Request_SetVersion)(nil),
 		(*Request_LabelSurvey)(nil),
+		(*Request_BeginEpoch)(nil),
+		(*Request_Halt)(nil),
 		(*Request_Changes)(nil),
 		(*Request_Settle)(nil),
 		(*Request_Describe)(nil),

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/blob"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -42,6 +43,10 @@ type View struct {
 	Members []*pb.Member
 	// MembersIndex is the committed entry that set Members, or 0 while they are only the seeds.
 	MembersIndex uint64
+	// ServesFrom is the entry that begins the latest recovery's epoch, or 0. An earlier state may have what that ends.
+	ServesFrom uint64
+	// Left says that the other servers have left this one's history, so that nothing in it can be relied on.
+	Left bool
 }
 
 // Serving reports whether the server should be sent queries.
@@ -74,6 +79,8 @@ type Proposer interface {
 	// NeededAfter returns an index after which the log must keep every entry, even if a snapshot covers it.
 	// It is called inside the loop too.
 	NeededAfter() uint64
+	// BeginEpoch returns the EpochEntries entries with which a new leader begins the last epoch of a history. It is called inside the loop too.
+	BeginEpoch(*pb.History) [][]byte
 }
 
 // Applier is the half of the application that takes what is committed.
@@ -86,6 +93,8 @@ type Applier interface {
 	// Settled says how far the log is both committed and synced here. A leader applies past that, since
 	// a majority may have synced before it. It is called on the apply goroutine, before and between the others.
 	Settled(index uint64)
+	// Epochs returns those of the state. halt is empty unless the last is known to lack a commit. It is called on the apply goroutine, after the others.
+	Epochs() (chain epoch.Chain, halt string)
 }
 
 // App is the replicated application.

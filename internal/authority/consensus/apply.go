@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/epoch"
 )
 
 // Apply is a job for Disk.Apply. Then call Core.Applied.
@@ -16,8 +17,10 @@ type Apply struct {
 	// The Disk fills in the last index applied, or else the damage that stopped it.
 	through uint64
 	damage  []wal.Damage
-	// It also fills in the settings as of that index.
+	// It also fills in the settings and the epochs as of that index.
 	settings Settings
+	epochs   epoch.Chain
+	halt     string
 }
 
 // maxAhead is how much a leader applies that it has not synced itself. Past that, appends wait for its disk.
@@ -67,6 +70,7 @@ func (c *Core) Applied(job *Apply, err error) {
 	c.applier.applied, c.applier.busy = max(c.applier.applied, job.through), false
 	c.woken = true
 	c.founders.applied(c, job.settings)
+	c.history.applied(c, job.epochs, job.halt)
 	if err != nil {
 		c.fail(fmt.Errorf("applying the log after entry %d: %w", c.applier.applied, err))
 	} else if len(job.damage) > 0 {

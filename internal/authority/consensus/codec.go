@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/varint"
@@ -20,8 +21,11 @@ import (
 //	version u8, length of the body u32, CRC-32C of the body u32
 //	body: kind u8, flags u8, and as uvarints: Message.numbers, the roster, bytes of members, count of entries,
 //	      and each entry's term, type and bytes; then a pb.Membership; then the entries' data
+//
+// A message with a History has the next version, and that message after the roster, with its length first.
 const (
 	messageVersion = 3
+	historyVersion = 4
 	messageHeader  = 9
 	maxMessage     = 2 * wire.MaxFrame
 	connBuffer     = 64 << 10
@@ -61,6 +65,17 @@ func readRoster(c *varint.Reader) (r Roster) {
 	return r
 }
 
+func appendHistory(b []byte, h *pb.History) []byte {
+	coded := wire.AppendMessage(nil, h)
+	return append(varint.Append(b, uint64(len(coded))), coded...)
+}
+
+func readHistory(c *varint.Reader) *pb.History {
+	h := new(pb.History)
+	c.Bad = wire.ParseMessage(c.Bytes(c.Next()), h) != nil || c.Bad || len(h.Epochs) > epoch.MaxChain
+	return h
+}
+
 // encoder writes messages. The connection says who sends them.
 type encoder struct {
 	*bufio.Writer
@@ -82,6 +97,10 @@ func (e *encoder) encode(m *Message) {
 		b = binary.AppendUvarint(b, *n)
 	}
 	b = m.Roster.appendTo(b)
+	if m.History != nil {
+		b = appendHistory(b, m.History)
+		b[0] = historyVersion
+	}
 	var members []byte
 	if len(m.Members) > 0 {
 		members = wire.AppendMessage(nil, &pb.Membership{Members: m.Members})
@@ -135,8 +154,8 @@ func (d decoder) decode(arriving func(Kind, int)) (Message, error) {
 		return Message{}, err
 	}
 	version, size, sum := header[0], le.Uint32(header[1:]), le.Uint32(header[5:])
-	if version != messageVersion {
-		return Message{}, fmt.Errorf("%w %d in a peer's message: this program speaks %d", wire.ErrVersion, version, messageVersion)
+	if version != messageVersion && version != historyVersion {
+		return Message{}, fmt.Errorf("%w %d in a peer's message: this program speaks %d", wire.ErrVersion, version, historyVersion)
 	}
 	if size > maxMessage {
 		return Message{}, fmt.Errorf("%w: a peer's message claims %d bytes", wire.ErrGarbled, size)
@@ -149,11 +168,11 @@ func (d decoder) decode(arriving func(Kind, int)) (Message, error) {
 	if crc32.Checksum(body, castagnoli) != sum {
 		return Message{}, fmt.Errorf("%w: the checksum of a peer's message does not match", wire.ErrGarbled)
 	}
-	return parseMessage(body)
+	return parseMessage(version, body)
 }
 
 // parseMessage returns a message whose entries point into body.
-func parseMessage(body []byte) (m Message, err error) {
+func parseMessage(version byte, body []byte) (m Message, err error) {
 	malformed := func() (Message, error) {
 		return Message{}, fmt.Errorf("%w: a peer's message is malformed", wire.ErrGarbled)
 	}
@@ -168,7 +187,9 @@ func parseMessage(body []byte) (m Message, err error) {
 	for _, n := range m.numbers() {
 		*n = c.Next()
 	}
-	m.Roster = readRoster(&c)
+	if m.Roster = readRoster(&c); version == historyVersion {
+		m.History = readHistory(&c)
+	}
 	memberBytes, count := c.Next(), c.Next()
 	if count > uint64(len(c.Rest)/3) {
 		return malformed()

@@ -63,11 +63,15 @@ func FuzzMessage(f *testing.F) {
 	f.Add(encoded(f, fullMessage())[messageHeader:])
 	f.Add(encoded(f, Message{Kind: KindHeartbeat})[messageHeader:])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		m, err := parseMessage(body)
+		m, err := parseMessage(messageVersion, body)
+		if err != nil {
+			m, err = parseMessage(historyVersion, body)
+		}
 		if err != nil {
 			return
 		}
-		again, err := parseMessage(encoded(t, m)[messageHeader:])
+		coded := encoded(t, m)
+		again, err := parseMessage(coded[0], coded[messageHeader:])
 		if err != nil || again.Term != m.Term || len(again.Entries) != len(m.Entries) {
 			t.Fatalf("%+v came back as %+v: %v", m, again, err)
 		}

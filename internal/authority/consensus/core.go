@@ -46,24 +46,26 @@ type Core struct {
 	matched uint64
 	peers   map[uint64]*peer
 
-	time     timekeeper
-	writer   writer
-	applier  applier
-	lag      lag
-	catchUp  catchUp
-	snapshot snapshots
-	election election
-	churn    churn
-	handover handover
-	speed    speed
-	tenure   tenure
-	trust    trust
-	recovery recovery
-	repair   repair
-	founders founders
-	record   record
-	reads    reads
-	barrier  barrier
+	time      timekeeper
+	writer    writer
+	applier   applier
+	lag       lag
+	catchUp   catchUp
+	snapshot  snapshots
+	election  election
+	churn     churn
+	handover  handover
+	speed     speed
+	tenure    tenure
+	trust     trust
+	recovery  recovery
+	history   history
+	strangers strangers
+	repair    repair
+	founders  founders
+	record    record
+	reads     reads
+	barrier   barrier
 	// commitBefore is the leader's commit index one round of chores ago.
 	commitBefore uint64
 
@@ -96,7 +98,10 @@ const dummyID = 1 << 63
 
 // Step takes a message from another server. It ignores one that is meant for a third.
 func (c *Core) Step(m Message, now clock.Instant) {
-	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= dummyID || m.To != c.id || c.founders.ignores(c, &m) || !c.incarnations.recognize(c, &m) {
+	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= dummyID || m.To != c.id {
+		return
+	}
+	if c.founders.ignores(c, &m) || !c.history.admits(c, &m) || !c.incarnations.recognize(c, &m) {
 		return
 	}
 	c.speed.read(now)
@@ -123,6 +128,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 		c.peer(m.From).campaignedWith = m.position()
 		c.election.fromCandidate(c, &m)
 	case KindPreVoteReply, KindVoteReply:
+		c.history.noteVote(c, &m)
 		c.election.fromVoter(c, &m)
 	case KindTimeoutNow:
 		if m.From == c.leader && c.mayCampaign() {
@@ -200,7 +206,7 @@ func (c *Core) send(m Message) {
 		return
 	}
 	m.From, m.Unfit, m.Lost, m.Frozen = c.id, c.unfit(), c.state.Lost, c.time.frozen
-	m.Roster = c.incarnations.Roster
+	m.Roster, m.History = c.incarnations.Roster, c.history.History
 	if m.Kind != KindHeartbeat && m.Kind != KindReport {
 		m.Snapshot = c.snapshot.index
 	}
@@ -258,6 +264,9 @@ func (c *Core) drain() {
 			c.state.Term, c.state.Vote, c.state.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
 		}
 		if rd.SoftState != nil {
+			if rd.RaftState == raft.StateLeader && !c.leading() {
+				c.history.elected(c)
+			}
 			c.role, c.leader = rd.RaftState, rd.Lead
 		}
 		if !raft.IsEmptySnap(rd.Snapshot) {
@@ -317,6 +326,7 @@ func (c *Core) route(m *raftpb.Message) {
 // changed reacts to a new term, vote, role or leader, given the old ones.
 func (c *Core) changed(term uint64, role raft.StateType, leader uint64) {
 	if leader != c.leader && c.leader != 0 {
+		c.strangers = strangers{}
 		c.logger.Info("there is a new leader", "leader", c.leader, "term", c.state.Term)
 	}
 	if leader != c.leader || term != c.state.Term {

@@ -132,6 +132,7 @@ func (d *Disk) Apply(job *Apply, app Applier) (err error) {
 	} else if len(job.entries) > 0 {
 		job.through, err = d.apply(job.entries, app)
 	}
+	job.epochs, job.halt = app.Epochs()
 	if founded, ok := app.(Founded); ok {
 		job.settings = founded.Settings()
 	}

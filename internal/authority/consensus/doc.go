@@ -9,6 +9,7 @@
 // service needs when its servers fail:
 //
 //	trust.go, recovery.go, witness.go a server whose disk may have gone back neither votes nor counts
+//	vouch.go, history.go              an operator's word for a disk begins a new epoch
 //	incarnation.go                    of two machines that have run as one server, only the later counts
 //	repair.go                         damaged entries and snapshots are fetched from a peer
 //	election.go                       staggered elections, at once when the leader's connection closes

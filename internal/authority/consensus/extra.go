@@ -10,19 +10,21 @@ import (
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
-// Every write to the log carries the memberships and the roster, as wal.State.Extra:
+// Every write to the log carries the memberships, the roster and the history, as wal.State.Extra:
 //
-//	version u8, a roster as messages hold it, pb.Memberships
+//	version u8, a roster and a history as messages hold them, pb.Memberships
 //
-// Version 1 is pb.Memberships alone. No protobuf message begins with a byte below 8.
+// Version 2 has no history, and is written until there is one. Version 1 is pb.Memberships alone. No protobuf message
+// begins with a byte below 8.
 const (
-	extraVersion  = 2
+	extraVersion  = 3
 	firstProtoTag = 8
 )
 
 // extra is what was last coded.
 type extra struct {
 	roster      Roster
+	history     *pb.History
 	memberships *pb.Memberships
 	coded       string
 }
@@ -31,26 +33,35 @@ type extra struct {
 // and a server whose snapshot is damaged still knows whom to ask for another.
 func (w *writer) codedExtra(c *Core) string {
 	e := &w.extra
-	if !e.roster.equal(c.incarnations.Roster) || e.memberships.GetBase() != c.log.base.index || !slices.Equal(e.memberships.GetChanges(), c.log.memberships) {
+	if !e.roster.equal(c.incarnations.Roster) || e.history != c.history.History || e.memberships.GetBase() != c.log.base.index || !slices.Equal(e.memberships.GetChanges(), c.log.memberships) {
 		e.roster, e.memberships = c.incarnations.Roster, &pb.Memberships{Changes: slices.Clone(c.log.memberships), Base: c.log.base.index}
-		e.coded = string(wire.AppendMessage(e.roster.appendTo([]byte{extraVersion}), e.memberships))
+		b := e.roster.appendTo([]byte{extraVersion - 1})
+		if e.history = c.history.History; e.history != nil {
+			b = appendHistory(b, e.history)
+			b[0] = extraVersion
+		}
+		e.coded = string(wire.AppendMessage(b, e.memberships))
 	}
 	return e.coded
 }
 
-func parseExtra(coded string) (roster Roster, changes *pb.Memberships, _ error) {
+func parseExtra(coded string) (e extra, _ error) {
 	r := varint.Reader{Rest: []byte(coded)}
 	if coded != "" && coded[0] < firstProtoTag {
-		if version := r.Next(); version != extraVersion {
-			return roster, nil, fmt.Errorf("the log's state has format version %d, and this program reads up to %d: run the release that wrote it", version, extraVersion)
+		version := r.Next()
+		if version < 2 || version > extraVersion {
+			return e, fmt.Errorf("the log's state has format version %d, and this program reads up to %d: run the release that wrote it", version, extraVersion)
 		}
-		if roster = readRoster(&r); r.Bad {
-			return roster, nil, errors.New("the log's table of incarnations is malformed")
+		if e.roster = readRoster(&r); version == extraVersion {
+			e.history = readHistory(&r)
+		}
+		if r.Bad {
+			return e, errors.New("the log's table of incarnations or of epochs is malformed")
 		}
 	}
-	changes = new(pb.Memberships)
-	if err := wire.ParseMessage(r.Rest, changes); err != nil {
-		return roster, nil, fmt.Errorf("the log's changes of membership: %w", err)
+	e.memberships = new(pb.Memberships)
+	if err := wire.ParseMessage(r.Rest, e.memberships); err != nil {
+		return e, fmt.Errorf("the log's changes of membership: %w", err)
 	}
-	return roster, changes, nil
+	return e, nil
 }

@@ -3,8 +3,6 @@ package consensus
 import (
 	"cmp"
 	"slices"
-
-	"go.etcd.io/raft/v3"
 )
 
 // A witness shows that a disk is as its last run left it. It cannot show that no other machine has
@@ -171,25 +169,11 @@ func (l *incarnations) reviewSelf(c *Core) {
 	}
 	l.superseded = l.superseded || replaced
 	l.save(c)
-	if replaced && !c.trust.doubting() {
-		c.distrust()
+	if replaced && !c.trust.doubting() { // it does not stop, since the other may be long gone, and known only from a late message
+		c.logger.Warn("another process has run as this server, so this one does not vote until it has caught up: " +
+			"if that is a clone or a replacement with the same id, stop one of the two")
+		c.distrust(doubtReplaced)
 	}
 }
 
 const doubtReplaced = "another process has run as this server"
-
-// distrust makes a running server as unsure as one that has just started. It does not stop, since the
-// other incarnation may be long gone, and known only from a late message.
-func (c *Core) distrust() {
-	c.logger.Warn("another process has run as this server, so this one does not vote until it has caught up: " +
-		"if that is a clone or a replacement with the same id, stop one of the two")
-	c.trust, c.writer.next.trusts = trust{doubt: doubtReplaced}, false
-	if job := c.writer.current; job != nil {
-		job.trusts = false
-	}
-	c.nonce = c.rand.Uint64() | 1 // no earlier answer may make it sure
-	c.recovery = newRecovery()
-	if c.role != raft.StateFollower {
-		c.adoptTerm(c.state.Term + 1)
-	}
-}

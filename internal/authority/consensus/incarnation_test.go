@@ -224,13 +224,14 @@ func TestTheLogsStateOfEitherVersionIsRead(t *testing.T) {
 		released: {},
 		"\x02\x09\x01\x01\x02\x03\x04" + released: {9, []Incarnation{{1, 2, 3, 4}}},
 	} {
-		roster, changes, err := parseExtra(coded)
+		saved, err := parseExtra(coded)
+		roster, changes := saved.roster, saved.memberships
 		if err != nil || !roster.equal(want) || changes.Base != 5 || changes.Changes[0].Index != 7 {
 			t.Errorf("%q gave %v, %v, %v", coded, roster, changes, err)
 		}
 	}
-	for _, coded := range []string{"\x03\x00", "\x02\x09\x01\x01"} {
-		if _, _, err := parseExtra(coded); err == nil {
+	for _, coded := range []string{"\x04\x00", "\x03\x00", "\x02\x09\x01\x01"} {
+		if _, err := parseExtra(coded); err == nil {
 			t.Errorf("%q was accepted", coded)
 		}
 	}

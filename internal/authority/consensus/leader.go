@@ -45,6 +45,7 @@ func (c *Core) beginLeading() {
 	c.election.beatAt, c.commitBefore, c.woken = never, c.log.last().index, true
 	c.barrier = barrier{}
 	c.tenure.begin(c)
+	c.history.begin(c)
 }
 
 // endLeading tells the others, unless this was a handover. That saves them their wait for silence,

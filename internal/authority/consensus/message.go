@@ -62,6 +62,9 @@ const (
 	// KindProbe asks for a KindProbeReply with the same Round, which has Rating and Busy.
 	KindProbe
 	KindProbeReply
+	// KindRefusal answers a message of the epoch Beat, which the sender is not in. Reject says that the sender leads.
+	// It has the Echo and Round of a KindRecovery.
+	KindRefusal
 	endOfKinds
 )
 
@@ -82,6 +85,8 @@ type Message struct {
 
 	// Roster is the sender's. A connection carries it only when it has changed.
 	Roster Roster
+	// History is the sender's, or nil. A connection carries it only when it has changed.
+	History *pb.History
 	// Nonce is the sender's boot nonce while it is unsure, and zero once it is sure.
 	Nonce uint64
 	// Unfit says that the sender would make a poor leader.

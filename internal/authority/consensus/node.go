@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/wake"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // Node runs a Core. It is safe for concurrent use.
@@ -123,6 +124,11 @@ func (n *Node) runLocked(input func(now clock.Instant)) bool {
 	n.catchUp(now)
 	input(now)
 	out := n.core.Advance(now)
+	if n.core.history.History != nil { // only a vouch gets here before the cluster has the version
+		if err := n.config.Net.Versions().Learn(version.V5, n.config.Net.Versions().Program.Release); err != nil {
+			out = Output{Err: err}
+		}
+	}
 	n.shortenSleep(now)
 	for i := range out.Messages {
 		n.remote(out.Messages[i].To).send(&out.Messages[i])
@@ -326,12 +332,12 @@ func (n *Node) Transfer(ctx context.Context, id uint64) error {
 }
 
 // Vouch makes the server trust its disk on the operator's word. If the disk lacks entries that the
-// server once acknowledged, they may be lost and their numbers used again.
-func (n *Node) Vouch() error {
+// server once acknowledged, they may be lost and their numbers used again, in a new epoch.
+func (n *Node) Vouch(asked *pb.Recovery) error {
 	return n.awaitRetrying(n.ctx, func() (bool, error) {
 		switch c := n.core; {
 		case c.sure() || !c.writer.stuck(c) && !c.recovery.vouch.isLate(c):
-			return c.sure(), c.Vouch(n.config.Clock.Wall())
+			return c.sure(), c.Vouch(asked)
 		case c.trust.pending || c.recovery.vouch.given:
 			return false, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the vouch takes effect later: %s", c.problem())
 		default:

@@ -18,6 +18,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/blob"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -274,6 +275,10 @@ func (a *testApp) Apply(entries []Entry) {
 
 func (*testApp) Settled(uint64) {}
 
+func (*testApp) Epochs() (epoch.Chain, string) { return nil, "" }
+
+func (*testApp) BeginEpoch(*pb.History) [][]byte { return make([][]byte, EpochEntries) }
+
 func (a *testApp) Restore(index uint64, state io.Reader) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -383,7 +388,7 @@ func TestNodeVouch(t *testing.T) {
 	c.hosts[1].start()
 	a := c.hosts[0].app.Load()
 	c.until("it says what it waits for", func() bool { return strings.Contains(a.Status().Problem, "waits for server 3") })
-	c.must(a.Vouch())
+	c.must(a.Vouch(nil))
 	c.settle()
 }
 

@@ -154,11 +154,12 @@ func (c *Core) recover(l *wal.Log) error {
 	}
 	c.log.cold, c.writer.synced = last, last
 
-	roster, changes, err := parseExtra(c.writer.saved.Extra)
+	saved, err := parseExtra(c.writer.saved.Extra)
 	if err != nil {
 		return err
 	}
-	c.writer.savedRoster = roster
+	changes := saved.memberships
+	c.writer.savedRoster, c.writer.savedHistory, c.history.History = saved.roster, saved.history, saved.history
 	for _, m := range changes.Changes {
 		// If the log has since moved on to a snapshot, what it held before that may never have been committed.
 		if (m.Index > c.log.base.index || changes.Base == c.log.base.index) && m.Index <= last {

@@ -53,6 +53,13 @@ func newRecovery() recovery {
 	return recovery{askedAt: never, earlier: map[uint64]bool{}, vouch: vouch{ends: map[uint64]position{}, damaged: map[uint64]unreadable{}}}
 }
 
+// restart forgets what servers of an earlier epoch have reported.
+func (s *recovery) restart() {
+	s.reports, s.source, s.earlier = nil, 0, map[uint64]bool{}
+	clear(s.vouch.ends)
+	clear(s.vouch.damaged)
+}
+
 func (s *recovery) runs(c *Core) bool { return c.trust.doubting() && c.leader == 0 }
 
 func (s *recovery) tick(c *Core) {
@@ -193,6 +200,7 @@ func (s *recovery) decide(c *Core) {
 	if majority(best.Members, func(id uint64) bool { return id == c.id || s.reports[id].Matched == c.incarnations.Self }) {
 		s.synced = s.announced
 	}
+	reports := s.reports
 	s.reports, s.obstacle, s.obstacleAt = nil, "", c.time.age
 	const remedy = ": bring back the right disk, restore a backup, or vouch for the disks that went back and accept the loss"
 	switch {
@@ -208,6 +216,7 @@ func (s *recovery) decide(c *Core) {
 	case best.From != c.id && s.vouch.given: // it chooses the source, since it can do without a damaged log
 	case best.From != c.id:
 		s.beginCopy(c, cmp.Or(other, best.From))
+	case c.history.halted() != "" || c.strangers.ahead != 0: // the status says so
 	case missing != "":
 		s.obstacle = missing + remedy
 	case s.synced != s.announced:
@@ -215,6 +224,9 @@ func (s *recovery) decide(c *Core) {
 	case !syncedBefore:
 		s.beginRound(c)
 	default:
+		for _, r := range reports { // a merge does not depend on the order
+			c.history.mark(r.History.GetVouched())
+		}
 		c.trust.begin(c, "nobody leads, every voter has answered, and none has a fresher log")
 	}
 }

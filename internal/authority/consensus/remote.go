@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -155,6 +156,7 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 func (n *Node) receive(d decoder, from uint64, r *remote) error {
 	var batch []Message
 	var roster Roster
+	var history *pb.History
 	arriving := func(kind Kind, bytes int) { r.arriving.Store(uint64(bytes)<<8 | uint64(kind)) }
 	for {
 		m, err := d.decode(arriving)
@@ -165,7 +167,8 @@ func (n *Node) receive(d decoder, from uint64, r *remote) error {
 		if m.Roster.Self != 0 {
 			roster = m.Roster
 		}
-		m.From, m.Roster = from, roster
+		history = cmp.Or(m.History, history)
+		m.From, m.Roster, m.History = from, roster, history
 		if batch = append(batch, m); len(batch) < maxBatch && d.ready() {
 			continue
 		}
@@ -271,6 +274,7 @@ func (s *sender) connect(ctx context.Context, end context.CancelFunc) error {
 	n := s.node
 	n.mu.Lock()
 	self, to, hello := n.core.Member(n.config.ID), n.core.Member(s.to), n.core.charter().hello(s.to)
+	hello.History = n.core.history.History
 	n.mu.Unlock()
 	dial := n.config.Net.Dial
 	if s.service == transport.RaftBulk { // to catch up, a follower needs much more than the rate of appends
@@ -292,6 +296,7 @@ func (s *sender) connect(ctx context.Context, end context.CancelFunc) error {
 	e.encode(&hello)
 	var batch []Message
 	var told Roster
+	toldHistory := hello.History
 	for {
 		if err := e.Flush(); err != nil {
 			return err
@@ -310,6 +315,13 @@ func (s *sender) connect(ctx context.Context, end context.CancelFunc) error {
 					*roster = Roster{}
 				} else {
 					told = *roster
+				}
+				if m := &batch[i]; m.History == toldHistory {
+					m.History = nil
+				} else if m.History != nil {
+					toldHistory = m.History
+				} else {
+					continue // it is from before the hello's
 				}
 				e.encode(&batch[i])
 			} else if !errors.Is(err, errReplaced) {

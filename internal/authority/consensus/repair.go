@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -30,6 +31,8 @@ type repair struct {
 	// lacking holds the servers that have said, since there was last a leader, that they do not have
 	// the first damaged entry. The value is true for one that has lost writes, and so may have had it.
 	lacking map[uint64]bool
+	// vouched is what their word rests on, or nil.
+	vouched *pb.Recovery
 	// stranded is a damaged entry behind the snapshot that the application needs, and that a peer's log begins after, or zero.
 	stranded uint64
 	// kept is the entry before those to be dropped, or nil. It is read first, since it may be damaged too.
@@ -128,6 +131,7 @@ func (r *repair) dropOrphans(c *Core) {
 	d, _ := r.next(c)
 	keep := d.First - 1
 	c.logger.Warn("dropping damaged entries that were never committed", "first", keep+1, "last", c.log.last().index)
+	c.history.mark(r.vouched)
 	c.writer.unsync(keep)
 	c.log.truncate(keep)
 	if keep > c.log.base.index { // an entry that is written again becomes the last
@@ -144,6 +148,7 @@ func (r *repair) dropOrphans(c *Core) {
 func (r *repair) tick(c *Core) {
 	if c.leader != 0 {
 		clear(r.lacking)
+		r.vouched = nil
 	}
 	r.abstains = r.abstains && r.blocksApply(c) // a new snapshot may cover the damage
 	d, ok := r.next(c)
@@ -221,6 +226,6 @@ func (r *repair) takeSupply(c *Core, m *Message) {
 		})
 		r.asked, r.askAt = m.From-1, c.time.age+repairLimit // the same peer again, once this is written
 	case !same:
-		r.lacking[m.From] = m.Lost
+		r.lacking[m.From], r.vouched = m.Lost, epoch.Merge(r.vouched, m.History.GetVouched())
 	}
 }

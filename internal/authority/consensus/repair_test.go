@@ -135,7 +135,7 @@ func TestCommittedEntryIsNeverSkipped(t *testing.T) {
 	b.start()
 	c.cut = false
 	w.expectNoLeader(3 * time.Second)
-	if b.expectProblem("waits for a server that has them"); b.core.Vouch(time.Time{}) == nil {
+	if b.expectProblem("waits for a server that has them"); b.core.Vouch(nil) == nil {
 		t.Error("a vouch was taken for a damaged disk")
 	}
 	a.start()

@@ -15,6 +15,7 @@ import (
 func (c *Core) View() View {
 	return View{
 		Term: c.state.Term, Leader: c.leader, Leading: c.leading(), Sure: c.sure(),
+		ServesFrom: c.history.servesFrom(), Left: c.strangers.ahead != 0,
 		Behind: c.behind() || c.stalled(),
 		Slow:   c.speed.rating.Slow, Lagging: c.time.age < c.lag.until || c.speed.rating.Slow,
 		Members: c.knownMembers(), MembersIndex: c.members.GetIndex(),
@@ -28,7 +29,7 @@ func (c *Core) publishView() {
 	c.lag.measure(c.appliedAndSynced(), c.state.Commit, c.time.age)
 	c.catchUp.measure(c.applier.applied)
 	v, old := c.View(), c.view
-	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure ||
+	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure || v.ServesFrom != old.ServesFrom || v.Left != old.Left ||
 		v.Lagging != old.Lagging || v.Slow != old.Slow || v.Behind != old.Behind || !slices.Equal(v.Members, old.Members) {
 		c.view = v
 		c.proposer.Changed(v)
@@ -65,6 +66,8 @@ func (c *Core) problem() string {
 		return "it has stopped: " + c.out.Err.Error()
 	case c.founders.problem(c) != "":
 		return c.founders.problem(c)
+	case c.strangers.ahead != 0:
+		return c.strangers.problem()
 	case c.writer.full != nil:
 		return "its disk is full: it writes again as soon as there is space"
 	case c.writer.stuck(c):
@@ -123,6 +126,8 @@ func (t *trust) problem(c *Core) string {
 		return fmt.Sprintf("and waits to catch up with an entry that server %d commits without it", c.leader)
 	case s.vouch.problem(c) != "":
 		return s.vouch.problem(c)
+	case c.history.halted() != "" && !s.vouch.given:
+		return "since " + c.history.halted()
 	case s.source != 0:
 		return fmt.Sprintf("and with no leader is copying the freshest log from server %d", s.source)
 	case s.obstacle != "" && c.time.since(s.obstacleAt) < time.Second:

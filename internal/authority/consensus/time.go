@@ -86,6 +86,7 @@ func (c *Core) pass(d time.Duration) {
 	}
 	c.handover.progress.tick(c)
 	c.speed.tick(c)
+	c.history.tick(c)
 	c.recovery.tick(c)
 	c.repair.tick(c)
 	if c.time.since(c.time.upkeepAt) >= upkeepEvery {

@@ -1,6 +1,9 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // trust says whether a server may rely on its disk.
 //
@@ -14,7 +17,7 @@ import "go.etcd.io/raft/v3/raftpb"
 //  2. It holds a committed entry that the leader proposed after hearing its nonce. A majority took
 //     that entry without it, and so no earlier run's vote or acknowledgement can matter any more.
 //  3. Nobody leads, and it holds a log as fresh as any member's (recovery.go).
-//  4. An operator vouches, and it holds a log as fresh as any that it has heard of (vouch.go).
+//  4. An operator vouches, and it holds a log as fresh as any that it has heard of (vouch.go). That leads to a new epoch (history.go).
 //
 // In all but the first case it then votes only in later terms. That floor is synced, with the
 // entries, before the witness is written and before the server counts. Those cases also retire any
@@ -49,6 +52,19 @@ func (t *trust) finish(c *Core) {
 	c.incarnations.save(c)
 	c.election.lostAt, c.election.attempts = c.time.age, 0
 	c.election.campaignAt = c.time.age + c.election.turn(c)
+}
+
+// distrust makes a running server as unsure as one that has just started.
+func (c *Core) distrust(doubt string) {
+	c.trust, c.writer.next.trusts = trust{doubt: doubt}, false
+	if job := c.writer.current; job != nil {
+		job.trusts = false
+	}
+	c.nonce = c.rand.Uint64() | 1 // no earlier answer may make it sure
+	c.recovery = newRecovery()
+	if c.role != raft.StateFollower {
+		c.adoptTerm(c.state.Term + 1)
+	}
 }
 
 // discount is the leader's half of rule 2. It changes an unsure member's reply so that it still

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -240,7 +239,7 @@ func TestVouchStandsInForALostMember(t *testing.T) {
 	w.settle()
 }
 
-func TestServerStopsWhenAWrongVouchLostItsEntries(t *testing.T) {
+func TestServerIsKeptOutWhenAWrongVouchLostItsEntries(t *testing.T) {
 	w := newWorld(t, 3, 13)
 	a, b, c := w.leader(), w.followers()[0], w.followers()[1]
 	c.cut = true
@@ -257,11 +256,9 @@ func TestServerStopsWhenAWrongVouchLostItsEntries(t *testing.T) {
 	b.vouch()
 	w.settle()
 	clear(w.history)
+	a.ownHistory = true
 	a.start()
-	w.until("the server that knows better stops", func() bool { clear(w.history); return a.err != nil })
-	if !strings.Contains(a.err.Error(), "lacks entries committed here") {
-		t.Error(a.err)
-	}
+	a.expectKeptOut()
 }
 
 func TestFloorOutlivesARestart(t *testing.T) {

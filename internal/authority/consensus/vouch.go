@@ -6,31 +6,21 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // vouchWait is how long the other servers have to report after a vouch.
 const vouchWait = 500 * time.Millisecond
 
-// termLeap is more terms than a history that is given up can have gone through.
-const termLeap = 1 << 20
-
-// Leapt reports whether a vouch, or a restore, may lie between the terms of two consecutive entries. The entry before a
-// vouch may be of a somewhat later term than the one from which the vouch leapt.
-func Leapt(from, to uint64) bool { return to < from || to-from >= termLeap/2 }
-
 // vouch lets a recovery end without the servers that do not answer, and in spite of lost writes. It gives up
 // nothing that another disk still has: the server first copies the freshest log that it has heard of.
 // Otherwise a majority of vouched servers could elect one of themselves, and overwrite that log.
-//
-// A server that is away may have a history that the vouch gives up, in terms that no disk here knows of. To Raft its log
-// would be the fresher one, and would replace the new history. So the term leaps, as the vouch takes effect.
 type vouch struct {
 	given            bool
 	givenAt, retryAt time.Duration
-	// wallTerm is the time of the vouch in microseconds. A higher term is always safe, and this one also passes
-	// the leap of an earlier vouch that these disks do not know of, within two seconds.
-	wallTerm uint64
+	// asked is what the operator wants of the epoch that follows.
+	asked *pb.Recovery
 	// ends has where each server's log ended in its latest report, of whatever round.
 	ends map[uint64]position
 	// damaged has the servers whose logs have been copied up to an entry that they cannot read.
@@ -57,15 +47,21 @@ func (v *vouch) givesUp(id uint64) bool {
 
 // Vouch takes the operator's word that the cluster may do without whatever this disk has lost.
 // The server is sure once no other is known to have a fresher log, and a write has finished.
-func (c *Core) Vouch(wall time.Time) error {
+func (c *Core) Vouch(asked *pb.Recovery) error {
+	if c.strangers.ahead != 0 {
+		return pb.Errorf(pb.Code_CODE_INVALID, "server %d cannot be vouched for, since %s", c.id, c.strangers.problem())
+	}
 	if c.repair.abstains {
 		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is damaged, which no word can mend (%s): start a server that has the data, "+
 			"or empty this one's folder, or restore a backup", c.id, c.problem())
 	}
 	if v := &c.recovery.vouch; c.trust.doubting() && !v.given {
 		v.given, v.givenAt, v.retryAt = true, c.time.age, c.time.age+vouchWait
-		v.wallTerm = uint64(max(wall.UnixMicro(), 0))
+		v.asked = &pb.Recovery{Vouches: []uint64{c.rand.Uint64()}}
 		clear(v.damaged) // it may have been repaired
+	}
+	if v := &c.recovery.vouch; c.trust.doubting() {
+		v.asked = epoch.Merge(v.asked, asked)
 	}
 	return nil
 }
@@ -78,14 +74,13 @@ func (v *vouch) tick(c *Core) {
 		v.given = false
 	case c.leader != 0: // which either admits this server, or steps down
 		v.retryAt = c.time.age + vouchWait
-	case c.time.age < v.retryAt || s.source != 0 || c.snapshot.busy || c.repair.abstains:
+	case c.time.age < v.retryAt || s.source != 0 || c.snapshot.busy || c.repair.abstains || c.strangers.ahead != 0:
 	case v.fresher(c) != 0:
 		if v.retryAt = c.time.age + 2*recoveryEvery; c.present(v.fresher(c)) {
 			s.beginCopy(c, v.fresher(c))
 		}
 	case !slices.ContainsFunc(s.unheard(c), func(id uint64) bool { _, reported := v.ends[id]; return !reported && c.present(id) }):
-		// If the clock is behind, two vouches from one disk must still not give two histories the same term.
-		c.adoptTerm(max(c.log.last().term+termLeap+v.wallTerm%termLeap, v.wallTerm))
+		c.history.mark(v.asked)
 		c.incarnations.enterByVouch(c)
 		c.trust.begin(c, "an operator vouched for it")
 	}

@@ -3,12 +3,11 @@ package consensus
 import (
 	"fmt"
 	"maps"
-	"strings"
 	"testing"
 	"time"
 )
 
-func TestServerStopsWhenItsSnapshotIsOfAHistoryThatWasGivenUp(t *testing.T) {
+func TestServerIsKeptOutWhenItsSnapshotIsOfAHistoryThatWasGivenUp(t *testing.T) {
 	w := newWorld(t, 3, 13)
 	a, b, c := w.leader(), w.followers()[0], w.followers()[1]
 	c.cut = true
@@ -31,10 +30,21 @@ func TestServerStopsWhenItsSnapshotIsOfAHistoryThatWasGivenUp(t *testing.T) {
 	b.vouch()
 	w.until("the others have a leader", func() bool { return w.leader() != nil })
 	clear(w.history)
+	a.ownHistory = true
 	a.start()
-	w.until("the server that knows better stops", func() bool { clear(w.history); return a.err != nil })
-	if !strings.Contains(a.err.Error(), "lacks entries committed here") || c.applied >= base {
-		t.Errorf("with a snapshot past entry %d, it gave %v when the others were at %d", base, a.err, c.applied)
+	if a.expectKeptOut(); c.applied >= base {
+		t.Errorf("its snapshot is past entry %d, and the others are at %d", base, c.applied)
+	}
+}
+
+// expectKeptOut waits until a server knows that its history was given up, and sees that it then follows nobody.
+func (s *server) expectKeptOut() {
+	s.w.t.Helper()
+	s.w.until("the server with the old history says so", func() bool { return s.core.View().Left })
+	applied := s.applied
+	s.w.run(time.Second)
+	if s.expectProblem("then empty it"); s.core.leader != 0 || s.applied != applied || !s.core.outdated() || s.core.Vouch(nil) == nil {
+		s.w.t.Fatalf("server %d takes part with a history that was given up", s.id)
 	}
 }
 
@@ -73,7 +83,7 @@ func TestVouchWaitsForAFresherLogThatHasFallenSilent(t *testing.T) {
 
 func (s *server) vouch() {
 	s.w.t.Helper()
-	s.w.must(s.core.Vouch(time.Time{}))
+	s.w.must(s.core.Vouch(nil))
 }
 
 // giveUpHistory has the world forget what was committed after an index.
@@ -92,14 +102,11 @@ func TestHistoryThatWasGivenUpNeverReplacesTheNewOne(t *testing.T) {
 			w.load = 0
 			w.run(100 * ms)
 			old, parted := w.images(), w.committed
-			var wall time.Time // wrong, unless it is needed
 			if w.load = 1; name == "that began with a vouch too" {
-				wall = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 				w.blackout()
-				each(w.all()[1:], (*server).start, func(s *server) { w.must(s.core.Vouch(wall)) })
+				each(w.all()[1:], (*server).start, (*server).vouch)
 				w.settle()
 				w.servers[1].start()
-				wall = wall.Add(time.Minute)
 			}
 			for range 8 {
 				w.settle()
@@ -113,7 +120,7 @@ func TestHistoryThatWasGivenUpNeverReplacesTheNewOne(t *testing.T) {
 			each(kept, (*server).losePower, old)
 			w.run(10 * ms)
 			w.giveUpHistory(parted)
-			each(kept, (*server).start, func(s *server) { w.must(s.core.Vouch(wall)) })
+			each(kept, (*server).start, (*server).vouch)
 			w.settle()
 
 			if name == "after a power cut" {
@@ -122,10 +129,7 @@ func TestHistoryThatWasGivenUpNeverReplacesTheNewOne(t *testing.T) {
 			}
 			away.ownHistory = true
 			away.start()
-			w.until("the server with the old history stops", func() bool { return away.err != nil })
-			if !strings.Contains(away.err.Error(), "lacks entries committed here") {
-				t.Error(away.err)
-			}
+			away.expectKeptOut()
 			w.settle()
 			each(kept, func(s *server) { w.must(s.err) })
 		})
@@ -150,32 +154,4 @@ func TestVouchDoesNotDropCommitsBehindADamagedEntry(t *testing.T) {
 	w.giveUpHistory(damaged - 1)
 	each(stale, (*server).kill, (*server).start, (*server).vouch)
 	w.settle()
-}
-
-// Two histories with one term would pass for the same, and their servers would silently differ.
-func TestTwoVouchesFromOneDiskGiveDifferentTerms(t *testing.T) {
-	for name, step := range map[string]time.Duration{"with right clocks": 10 * time.Second, "with clocks that have gone back": -time.Hour} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, 3, 19)
-			w.load = 0
-			wall := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-			vouch := func() uint64 {
-				wall = wall.Add(step)
-				each(w.all()[:2], (*server).start, func(s *server) { w.must(s.core.Vouch(wall)) })
-				w.settle()
-				defer w.blackout()
-				return w.leader().core.log.last().term
-			}
-			w.blackout()
-			vouch()
-			old, parted := w.images(), w.committed
-			second := vouch()
-			each(w.all()[:2], old)
-			w.giveUpHistory(parted)
-			// A history goes through far fewer terms than this between two vouches.
-			if ahead := int64(vouch() - second); ahead < 1000 && (step > 0 || ahead > -1000) {
-				t.Errorf("the last history's term is %d above that of the one that it gave up", ahead)
-			}
-		})
-	}
 }

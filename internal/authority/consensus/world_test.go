@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -82,6 +83,8 @@ type server struct {
 	settled                   uint64
 	digest                    uint32
 	wanted                    int
+	epochs                    epoch.Chain // what the application says of them
+	halt                      string
 	reads                     map[uint64]uint64 // by round: what was committed when it was last joined
 	lastRead                  ReadResult
 	firstNeeded               uint64 // 0 if the application reads nothing from the log
@@ -186,7 +189,7 @@ func (w *world) settle() {
 		leader := w.leader()
 		return leader != nil && leader.core.established() && !slices.ContainsFunc(leader.core.members.Members, func(m *pb.Member) bool {
 			s := w.servers[m.Id]
-			return s.core != nil && (s.applied <= before && w.load > 0 || s.applied < before || s.core.problem() != "" || m.Learner)
+			return s.core != nil && !s.ownHistory && (s.applied <= before && w.load > 0 || s.applied < before || s.core.problem() != "" || m.Learner)
 		})
 	})
 }
@@ -453,6 +456,12 @@ func (s *server) Propose(uint64, clock.Instant) (entries [][]byte) {
 	}
 	return entries
 }
+
+func (s *server) BeginEpoch(h *pb.History) [][]byte {
+	return [][]byte{[]byte("version"), fmt.Append(nil, "epoch ", chainOf(h).ID())}
+}
+
+func (s *server) Epochs() (epoch.Chain, string) { return s.epochs, s.halt }
 
 func (s *server) NeededAfter() uint64 { return s.firstNeeded - 1 }
 

@@ -42,8 +42,9 @@ type Write struct {
 
 	// The rest is the Core's.
 	trusts    bool
-	roster    Roster // as in state
-	last      uint64 // how much of the present log is synced once this is done
+	roster    Roster      // as in state
+	history   *pb.History // as in state
+	last      uint64      // how much of the present log is synced once this is done
 	responses []*raftpb.Message
 }
 
@@ -57,6 +58,7 @@ type writer struct {
 	stuckAt            time.Duration // when a write last ended that had been stuck
 	saved              wal.State
 	savedRoster        Roster
+	savedHistory       *pb.History
 	synced             uint64 // the log is on disk as it is in memory through this index
 	extra              extra
 }
@@ -104,6 +106,14 @@ func (w *writer) sendAfter(m *raftpb.Message) {
 	}
 }
 
+// dropReplies forgets the messages to other servers that wait for a write.
+func (w *writer) dropReplies(self uint64) {
+	toOther := func(m *raftpb.Message) bool { return m.GetTo() != self }
+	if w.next.responses = slices.DeleteFunc(w.next.responses, toOther); w.current != nil {
+		w.current.responses = slices.DeleteFunc(w.current.responses, toOther)
+	}
+}
+
 func (w *writer) start(c *Core) {
 	if w.current != nil {
 		if c.time.age >= w.retryAt {
@@ -116,7 +126,7 @@ func (w *writer) start(c *Core) {
 		next := &w.next
 		// A new commit index alone is not worth a write. It goes with the next.
 		next.save = len(next.entries) > 0 || next.trusts || next.reset != position{} || w.voteUnsynced(c) || c.state.Lost != w.saved.Lost ||
-			!slices.Equal(c.incarnations.Known, w.savedRoster.Known)
+			!slices.Equal(c.incarnations.Known, w.savedRoster.Known) || c.history.History != w.savedHistory
 		if next.save || next.install != nil || next.discard != nil || next.compact != 0 || len(next.repairs) > 0 || len(next.read) > 0 {
 			break
 		}
@@ -134,7 +144,7 @@ func (w *writer) start(c *Core) {
 		job.members = c.record.due(c)
 	}
 	job.alone = len(c.conf.Voters) == 1
-	job.state.Extra, job.roster = w.codedExtra(c), c.incarnations.Roster
+	job.state.Extra, job.roster, job.history = w.codedExtra(c), c.incarnations.Roster, c.history.History
 	w.next, w.current, w.startedAt, w.retryAt = Write{}, &job, c.time.age, notDue
 	c.out.Write = &job
 }
@@ -163,7 +173,7 @@ func (c *Core) Written(job *Write, err error) {
 	}
 	w.current, w.full, w.synced = nil, nil, job.last
 	if job.save {
-		w.saved, w.savedRoster = job.state, job.roster
+		w.saved, w.savedRoster, w.savedHistory = job.state, job.roster, job.history
 	}
 	c.record.written(c, job)
 	if job.installed != 0 {

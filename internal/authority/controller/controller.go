@@ -50,6 +50,8 @@ type Server interface {
 	Version() uint32
 	// Submit commits a command, if the server still leads in the view's term. After an error it may still commit.
 	Submit(context.Context, *RaftView, *pb.Request) error
+	// NoteSeen takes a commit that a node has seen. A leader whose log lacks it halts the cluster. It does not block.
+	NoteSeen(who string, seen *pb.LogMark)
 	// Announce tells the doors how things stand.
 	Announce()
 }

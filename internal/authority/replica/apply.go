@@ -57,7 +57,7 @@ func (r *Replica) proposed(e consensus.Entry) bool { return e.Term == r.leader.l
 // applyBatch applies the batch's entries, which are the first of those that wait. It reports whether a ledger grew.
 func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool) {
 	r.mu.Lock()
-	r.machine.NoteTerm(entries[0].Index, entries[0].Term, consensus.Leapt) // a term begins with an entry that is a batch by itself
+	r.machine.NoteTerm(entries[0].Index, entries[0].Term) // a term begins with an entry that is a batch by itself
 	outcomes, err := r.batch.Apply(r.noteStored)
 	if err != nil {
 		r.mu.Unlock()
@@ -73,6 +73,9 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		}
 		r.sample.keep(i)
 		r.readers.Watchers.OnEntry(r.machine, out)
+		if out.Epoch {
+			r.noteEpochs()
+		}
 		if out.Verify {
 			r.beginVerification()
 		}
@@ -134,6 +137,7 @@ func (a app) Restore(index uint64, snapshot io.Reader) error {
 	}
 	a.mu.Lock()
 	a.machine, a.index = machine, index
+	a.noteEpochs()
 	a.barredKeys.Store(&barredKeys{ids: machine.BarredKeys()})
 	a.lastTrim.Store(machine.LastTrim())
 	a.layout.Store(machine.Layout())

@@ -72,7 +72,11 @@ func (a app) Propose(term uint64, now clock.Instant) [][]byte {
 		return nil
 	}
 	l.lanes.ShortestLease = time.Duration(l.shortestLease.Load())
-	return l.lanes.Next(now, l.dealing.Load())
+	next := l.lanes.Next(now, l.dealing.Load())
+	if first := a.firstEpoch(term); first != nil {
+		return append(first, next...)
+	}
+	return next
 }
 
 // enqueue takes an entry that was meant for the leader of a term. If the replica is not that, it

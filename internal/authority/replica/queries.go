@@ -125,7 +125,7 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		return &pb.Response{}, a.raiseVersion(req.GetStamp(), body.RaiseVersion.GetVersion())
 	case *pb.Request_Member:
 		if wire.IsVouch(req) {
-			return &pb.Response{}, a.vouch(req.GetStamp())
+			return &pb.Response{}, a.vouch(req.GetStamp(), body.Member.GetVouch())
 		}
 		return &pb.Response{}, a.changeMembers(req.GetStamp(), body.Member)
 	}

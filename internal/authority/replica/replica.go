@@ -99,6 +99,7 @@ type Replica struct {
 	barredKeys        atomic.Pointer[barredKeys] // the machine's
 	verifying         atomic.Pointer[verification]
 	founding          founding
+	epochs            epochs
 	snapshots         snapshots
 	space             space
 	leader            leader

@@ -25,7 +25,15 @@ func (r *Replica) viewAs(s *controller.RaftView, f func(*state.Machine) error) (
 	} else if err := r.checkVersion(); s.Leading && err != nil {
 		return 0, err
 	}
-	return r.viewReplayed(f)
+	if s.Left {
+		return 0, r.unavailable("holds a history that the other servers have left: see `driftproof status`")
+	}
+	return r.viewReplayed(func(m *state.Machine) error {
+		if s.Leader != 0 && r.index < s.ServesFrom {
+			return r.unavailable("has yet to apply the recovery that the cluster has begun")
+		}
+		return f(m)
+	})
 }
 
 // viewReplayed is view for figures about this server, which should not vanish at each election.

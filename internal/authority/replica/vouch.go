@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -19,7 +21,7 @@ const keyCheckTimeout = time.Second
 // vouch has the server trust its disk. That disk may be empty or old, and there is seldom a leader
 // then, so the key is judged by whichever member that answers has applied the most. The operator's word
 // is about the disk that this process started on, so a vouch that was meant for an earlier one is refused.
-func (a asked) vouch(incarnation uint64) error {
+func (a asked) vouch(incarnation uint64, options *pb.VouchOptions) error {
 	if incarnation != a.incarnation {
 		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d has restarted since the vouch was given: check its disk, and vouch again", a.cfg.ID)
 	}
@@ -47,7 +49,20 @@ func (a asked) vouch(incarnation uint64) error {
 	case best.GetRefusal() != nil:
 		return best.GetRefusal()
 	}
-	return a.node.Vouch()
+	return a.node.Vouch(a.recoveryFor(options, append(checks, own.GetVerdict())))
+}
+
+// recoveryFor returns what a vouch asks of the next epoch, given what the servers remember.
+func (a asked) recoveryFor(options *pb.VouchOptions, verdicts []*pb.KeyVerdict) *pb.Recovery {
+	r := &pb.Recovery{KeepKeys: append(options.GetKeepKeys(), a.key), KeepAllKeys: options.GetKeepAllKeys(), KeepRetention: options.GetKeepRetention()}
+	if options != nil {
+		r.LongestLeaseMs = options.LongestLeaseMs
+	}
+	for _, v := range verdicts {
+		r = epoch.Merge(r, v.GetRemembered())
+	}
+	r.TokenFloor = max(uint64(state.FloorAbove(wire.Token(r.GetTokenFloor()), backup.ClockToken(a.cfg.Clock.Wall()))), options.GetAbove())
+	return r
 }
 
 // checkKey says whether the key is an admin's by this server's state, which for an outage key needs no leader.

@@ -68,10 +68,10 @@ type logNotes struct {
 	// labelDue says that the last mark was of an entry with no label.
 	labelDue bool
 	lastGap  uint64
-	// lastVouch is the index at which the first leader after the latest vouch began, or 0.
+	// lastVouch is the index at which the first leader after the latest vouch of version 4 began, or 0. See leaps.go.
 	lastVouch uint64
-	// vouchFloor is above every token that a vouch may have lost, and below those of all later grants.
-	vouchFloor wire.Token
+	// recoveryFloor is above every token that a vouch may have lost, and below those of all later grants.
+	recoveryFloor wire.Token
 	// term is that of the last entry.
 	term uint64
 }
@@ -80,13 +80,12 @@ type logNotes struct {
 // accepted, or where the first leader after a vouch began. Before version 4 that may be any time.
 func (m *Machine) LastGap() uint64 { return cmp.Or(m.lastGap, m.index+1) }
 
-// NoteTerm takes the term of the entry that is about to be applied. leapt says whether a vouch may lie between two terms.
-func (m *Machine) NoteTerm(index, term uint64, leapt func(from, to uint64) bool) {
-	if m.notedFrom != 0 && leapt(m.term, term) {
-		if m.lastGap, m.lastVouch = index, index; term > m.term { // a restore begins with a low term, and has its own floor
-			m.vouchFloor = m.HighestToken() + tokenLeap
-		}
+// NoteTerm takes the term of the entry that is about to be applied.
+func (m *Machine) NoteTerm(index, term uint64) {
+	if m.notedFrom != 0 && term < m.term { // a restored cluster's terms begin again
+		m.lastGap = index
 	}
+	m.noteLeap(index, term)
 	m.term = term
 }
 
@@ -116,7 +115,7 @@ func (m *Machine) noteEntry(index uint64, e wire.Entry, out *Outcome) {
 }
 
 func (n *logNotes) appendNotes(b []byte) []byte {
-	b = varint.Append(b, n.notedFrom, n.lastGap, n.lastVouch, uint64(n.vouchFloor), n.term, uint64(one(n.labelDue)), uint64(len(n.lineage.marks)))
+	b = varint.Append(b, n.notedFrom, n.lastGap, n.lastVouch, uint64(n.recoveryFloor), n.term, uint64(one(n.labelDue)), uint64(len(n.lineage.marks)))
 	for _, mark := range n.lineage.marks {
 		b = varint.Append(b, mark.index, uint64(mark.sum))
 	}
@@ -125,7 +124,7 @@ func (n *logNotes) appendNotes(b []byte) []byte {
 
 func (m *Machine) readNotes(d *decoder) {
 	m.notedFrom, m.lastGap, m.lastVouch = d.upTo(m.index), d.upTo(m.index), d.upTo(m.index)
-	m.vouchFloor, m.term, m.labelDue = d.token(), d.upTo(math.MaxUint64), d.bool()
+	m.recoveryFloor, m.term, m.labelDue = d.token(), d.upTo(math.MaxUint64), d.bool()
 	for range d.upTo(maxMarks) {
 		m.lineage.marks = append(m.lineage.marks, logMark{d.upTo(m.index), uint32(d.upTo(math.MaxUint32))})
 	}

@@ -36,6 +36,8 @@ type Machine struct {
 	ruleBook
 	setTable
 	logNotes
+	epochBook
+	leaseWait
 	names  names
 	stamps stampBook
 	leases int // shards in a writable phase
@@ -99,6 +101,8 @@ type Outcome struct {
 	Barred bool
 	// Raised is the cluster's new version, or nil.
 	Raised *pb.ClusterVersion
+	// Epoch says that the result of Epochs or Halted changed.
+	Epoch bool
 	// Verify says that an operator wants the servers compared at this index.
 	Verify bool
 	// Cuts has the mark of each request for a run to end at this index.
@@ -130,9 +134,6 @@ const (
 	tokenLimit = 1 << 53
 	// tokenSpan is how many grants of one shard fit between two restores: 35 years of 1,000 a second.
 	tokenSpan = 1 << 40
-	// tokenLeap covers 18 hours of one grant a second that a vouch has lost, but only minutes of a busy lock. It must not take
-	// tokens ahead of the clock, on which a later restore relies.
-	tokenLeap = 1 << 16
 )
 
 // New returns the state of a cluster that was just founded. A drift bound above 50% is taken as 50%.
@@ -273,6 +274,12 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		return nil, nil
 	case *pb.Request_SetVersion:
 		m.setVersion(b.SetVersion)
+		return nil, nil
+	case *pb.Request_BeginEpoch:
+		m.beginEpoch(b.BeginEpoch)
+		return nil, nil
+	case *pb.Request_Halt:
+		m.haltFor(b.Halt)
 		return nil, nil
 	case *pb.Request_LabelSurvey:
 		return nil, m.takeSurvey(b.LabelSurvey)

@@ -16,7 +16,7 @@ import (
 func (m *Machine) TokenFloor() wire.Token { return m.floor }
 
 // grantsAbove returns a token that is lower than that of every grant from now on.
-func (m *Machine) grantsAbove() wire.Token { return max(m.floor, m.vouchFloor) }
+func (m *Machine) grantsAbove() wire.Token { return max(m.floor, m.recoveryFloor) }
 
 // TokenCeiling is above every token that this cluster has issued or will issue.
 func (m *Machine) TokenCeiling() wire.Token { return m.floor + tokenSpan }
@@ -39,11 +39,8 @@ func (m *Machine) Restored(floor wire.Token) error {
 	}
 	m.floor, m.archive, m.out = floor, nil, &Outcome{Quiet: true}
 	m.restoreSets()
-	for _, s := range m.sessions {
-		if s != nil && !s.ended {
-			m.endSession(s)
-		}
-	}
+	m.epochBook = epochBook{}
+	m.endSessions()
 	m.reindex()
 	m.finishEntry()
 	return nil

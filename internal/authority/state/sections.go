@@ -10,6 +10,7 @@ var sections = []struct {
 	read  func(*Machine, *decoder)
 }{
 	{version.V4, (*Machine).appendNotes, (*Machine).readNotes},
+	{version.V5, (*Machine).appendEpochs, (*Machine).readEpochs},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

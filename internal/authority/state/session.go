@@ -216,6 +216,11 @@ func (m *Machine) openSession(key uint64, r *pb.OpenSessionRequest) (*pb.Respons
 			return nil, err
 		}
 	}
+	if err := m.mayOpenSessions(); err != nil {
+		return nil, err
+	} else if m.has(epochs) {
+		m.longestLease = max(m.longestLease, lease)
+	}
 	s := newSession(m.takeSlot())
 	m.editSession(s)
 	s.secret, s.opened, s.key, s.worker, s.lease, s.renewed = secret, m.index, k.GetId(), r.GetWorker(), lease, m.clock.now
@@ -266,32 +271,6 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 		}
 	}
 	return m.update(s, r.GetHave(), m.holdMillis(s)), nil
-}
-
-// barIfAhead bars a session whose worker has had an answer from a part of the log that a vouch has lost. Such a worker
-// may hold leases that were never granted here, and its appends and requests would be out of order for ever.
-// The renewals of a worker that could not hear are answered and not counted, so they prove nothing. A counter does, since a
-// worker sends the next only once the last has succeeded.
-//
-// The worker may not get this answer, and may be counting from a renewal that was lost. So its shards wait for a whole lease.
-func (m *Machine) barIfAhead(s *session, have, heard, counter uint64) error {
-	ahead := have > s.log.version()-s.unsent || counter > s.counter+1 || heard > s.number && s.unacknowledgedFor < s.lease
-	if !ahead || s.opened > m.lastVouch {
-		m.noteCompared(s)
-		return nil
-	}
-	m.editSession(s)
-	s.barred, s.renewed = true, m.clock.now
-	m.out.Owners, m.out.Closed = true, append(m.out.Closed, s.secret)
-	return pb.Errorf(pb.Code_CODE_SESSION_ENDED, "a vouch has lost the latest part of the session, so it has ended, and its leases with it: open a new one")
-}
-
-// noteCompared lets a worker have all its session's changes, since it has none from a part of the log that was lost.
-func (m *Machine) noteCompared(s *session) {
-	if s.compared != m.lastVouch {
-		m.editSession(s)
-		s.compared, s.unsent = m.lastVouch, 0
-	}
 }
 
 // hears says whether a new renewal should count. A worker that can send but not receive is suspended

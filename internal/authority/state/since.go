@@ -24,6 +24,7 @@ const (
 	severalPlaces    applyRule = version.V4 // a session may stand in one queue more than once
 	boundedRefusals  applyRule = version.V4 // the refusals that a session or a key has not applied are limited
 	extendedRecalls  applyRule = version.V4 // a holder that is still flushing gets longer to answer a recall
+	epochs           applyRule = version.V5 // a vouch begins an epoch, where the terms and tokens leapt and sessions went on
 
 	// Of keys, prefixes and administrative commands.
 	wholePrefixes  applyRule = 3          // the prefix "scans" no longer covers "scans-hr/1"

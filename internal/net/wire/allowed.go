@@ -17,6 +17,8 @@ import (
 var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.CompareRequest.save":    4,
 	"driftproof.internal.CompareRequest.token":   4,
+	"driftproof.internal.Request.begin_epoch":    5,
+	"driftproof.internal.Request.halt":           5,
 	"driftproof.internal.Request.key_binding":    4,
 	"driftproof.internal.Request.label_survey":   4,
 	"driftproof.internal.Request.refuse_durably": 4,

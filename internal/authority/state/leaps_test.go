@@ -12,7 +12,7 @@ import (
 
 // vouch begins a term after a leap. A machine that is loaded from a snapshot must then do the same as this one.
 func (r *rig) vouch() {
-	r.m.NoteTerm(r.index+1, r.m.term+1, func(_, _ uint64) bool { return true })
+	r.m.NoteTerm(r.index+1, r.m.term+termLeap)
 	r.apply(wire.TickEntry(tickEvery))
 	r.twin = reload(r.tb, snapshotOf(r.m))
 }

@@ -1,0 +1,185 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// Raft takes entries with the same index and term to be equal, and the log with the later term to be the better one. After
+// a vouch neither is true, since a server that was away may hold a history that the vouch gave up. So each message names
+// its sender's epochs, and servers of different epochs do not talk (strangers.go). See models/epoch.pml.
+//
+//  1. A vouch marks its server, and any other that trusts its disk on that one's word.
+//  2. A leader that a marked vote has elected begins an epoch before it sends anything. The fork is the end of its log.
+//  3. A server that hears of a later epoch enters it, unless it has something that the epoch lacks. It never goes back.
+//  4. A marked server that hears a leader who did without its vouch becomes unsure again.
+
+// history is a server's epochs. It is saved with each write of the log.
+type history struct {
+	// History is replaced and never changed. It is nil until there is an epoch or a vouch, as in a cluster of version 4.
+	*pb.History
+	// votes are the marks on this server's votes in the term votesIn.
+	votes   *pb.Recovery
+	votesIn uint64
+	// due says that this server has just been elected, and has yet to propose the first entries of its epoch.
+	due bool
+	// halt says why the epoch haltedIn cannot go on.
+	halt     string
+	haltedIn uint64
+}
+
+func chainOf(h *pb.History) epoch.Chain { return h.GetEpochs() }
+
+func (h *history) chain() epoch.Chain { return h.GetEpochs() }
+
+func (h *history) set(chain epoch.Chain, begunWith, vouched *pb.Recovery) {
+	h.History = &pb.History{Epochs: chain, BegunWith: begunWith, Vouched: vouched}
+}
+
+// mark is rule 1.
+func (h *history) mark(vouched *pb.Recovery) {
+	if vouched != nil {
+		h.set(h.chain(), h.GetBegunWith(), epoch.Merge(h.GetVouched(), vouched))
+	}
+}
+
+// noteVote takes a reply to this server's campaign.
+func (h *history) noteVote(c *Core, m *Message) {
+	if m.Kind != KindVoteReply || m.Reject || m.Term != c.state.Term {
+		return
+	}
+	if h.votesIn != m.Term {
+		h.votes, h.votesIn = nil, m.Term
+	}
+	h.votes = epoch.Merge(h.votes, m.History.GetVouched())
+}
+
+// elected is rule 2. The log does not yet have the entry with which Raft begins the term. A leader also begins an epoch if
+// it has entered one whose first entry it lacks, since nothing can have been committed in that.
+func (h *history) elected(c *Core) {
+	recovery := h.GetVouched()
+	if h.votesIn == c.state.Term {
+		recovery = epoch.Merge(recovery, h.votes)
+	}
+	if last := h.chain().Last(); epoch.IsRecovery(last) && !c.log.includes(position{last.Index, last.Term}) {
+		recovery = epoch.Merge(epoch.Merge(recovery, h.GetBegunWith()), &pb.Recovery{Vouches: last.Vouches})
+	}
+	if recovery == nil {
+		return
+	}
+	fork := c.log.last().index
+	next := &pb.Epoch{Id: c.rand.Uint64() | 1, Fork: fork, Committed: c.state.Commit, Index: fork + 1 + EpochEntries, Term: c.state.Term, Vouches: recovery.Vouches}
+	h.set(h.chain().With(next), recovery, nil)
+	h.due = true
+	c.logger.Warn("beginning a new epoch after a vouch", "epoch", epoch.Name(next.Id), "fork", fork)
+}
+
+// EpochEntries is how many entries Proposer.BeginEpoch returns.
+const EpochEntries = 2
+
+// begin proposes the entries that elected has planned.
+func (h *history) begin(c *Core) {
+	if !h.due {
+		return
+	}
+	h.due = false
+	entries := make([]*raftpb.Entry, EpochEntries)
+	for i, data := range c.proposer.BeginEpoch(h.History) {
+		entries[i] = &raftpb.Entry{Data: data}
+	}
+	c.proposeEntries(entries...)
+}
+
+// admits reports whether a message is of this server's epoch, which it may first enter by rule 3.
+func (h *history) admits(c *Core, m *Message) bool {
+	if theirs := chainOf(m.History); theirs.ID() != h.chain().ID() {
+		later, descends := theirs.Since(h.chain().ID())
+		if !descends || slices.ContainsFunc(later, func(e *pb.Epoch) bool { return !c.fits(e) }) {
+			c.strangers.turnAway(c, m, descends)
+			return false
+		}
+		h.enter(c, m.History, later)
+	}
+	if m.Kind == KindReport && m.Echo == c.nonce { // an answer, and so no late message
+		c.strangers.forget(m.From)
+	}
+	if (m.Kind == KindAppend || m.Kind == KindHeartbeat) && m.Term >= c.state.Term && h.GetVouched() != nil { // rule 4
+		c.logger.Warn("the others have a leader without this server's vouch, so it catches up instead")
+		h.set(h.chain(), h.GetBegunWith(), nil)
+		c.state.Lost = true // the vouch has wiped out what the witness knew
+		c.distrust("it was vouched for while the others went on")
+	}
+	return true
+}
+
+// fits reports whether Raft can bring this log into a later epoch. Nothing that is committed here may have been given up,
+// and no entry may be in a term that the epoch uses too.
+func (c *Core) fits(e *pb.Epoch) bool {
+	last := c.log.last()
+	if c.state.Commit <= e.Fork && last.term < e.Term {
+		return true
+	}
+	// A cluster's first epoch is learned only once it is committed, and begins in the middle of a term.
+	return !epoch.IsRecovery(e) && (c.log.holds(position{e.Index, e.Term}) || last.index < e.Index && last.term == e.Term)
+}
+
+func (h *history) enter(c *Core, theirs *pb.History, later epoch.Chain) {
+	vouched := h.GetVouched()
+	if vouched != nil && !slices.ContainsFunc(vouched.Vouches, func(v uint64) bool {
+		return !slices.ContainsFunc(later, func(e *pb.Epoch) bool { return slices.Contains(e.Vouches, v) })
+	}) {
+		vouched = nil
+	}
+	h.set(theirs.Epochs, theirs.BegunWith, vouched)
+	c.strangers = strangers{}
+	if !slices.ContainsFunc(later, epoch.IsRecovery) {
+		return
+	}
+	c.logger.Info("entering a new epoch", "epoch", epoch.Name(later.ID()), "fork", later.Last().Fork)
+	// What this server has heard or promised in the history that it leaves must count for nothing here.
+	c.writer.dropReplies(c.id)
+	c.incarnations.Known = nil
+	c.recovery.restart()
+	c.repair.lacking, c.repair.vouched = map[uint64]bool{}, nil
+	if c.leader != 0 && c.state.Term >= later.Last().Term {
+		c.adoptTerm(c.state.Term + 1)
+	}
+	c.adoptTerm(later.Last().Term)
+}
+
+// applied takes the state's epochs. Only in this way does a server learn of a cluster's first.
+func (h *history) applied(c *Core, chain epoch.Chain, halt string) {
+	if later, _ := chain.Since(h.chain().ID()); len(later) > 0 {
+		h.set(chain, nil, h.GetVouched())
+	} else if h.GetBegunWith() != nil && chain.ID() == h.chain().ID() {
+		h.set(h.chain(), nil, h.GetVouched())
+	}
+	h.halt, h.haltedIn = halt, chain.ID()
+	h.tick(c)
+}
+
+// halted says why this server may not trust its disk without a vouch, or returns nothing.
+func (h *history) halted() string {
+	if h.haltedIn != h.chain().ID() || h.GetVouched() != nil {
+		return ""
+	}
+	return h.halt
+}
+
+func (h *history) tick(c *Core) {
+	if h.halted() != "" && !c.trust.doubting() {
+		c.distrust("the cluster has halted")
+	}
+}
+
+// servesFrom is the entry before which the state is not yet that of the present epoch.
+func (h *history) servesFrom() uint64 {
+	if last := h.chain().Last(); epoch.IsRecovery(last) {
+		return last.Index
+	}
+	return 0
+}

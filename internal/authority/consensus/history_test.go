@@ -1,0 +1,179 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// epochs returns the leader's, which every server that takes part must have too.
+func (w *world) epochs() epoch.Chain {
+	w.t.Helper()
+	chain := w.leader().core.history.chain()
+	for _, s := range w.all() {
+		if s.core != nil && !s.ownHistory && (s.core.history.chain().ID() != chain.ID() || s.core.history.GetVouched() != nil) {
+			w.t.Fatalf("server %d has the history %v, and the leader the epochs %v", s.id, s.core.history.History, chain)
+		}
+	}
+	return chain
+}
+
+// The histories have the same terms, and the later is no longer than the earlier, so Raft alone would take them for one.
+func TestTwoVouchesFromOneDiskGiveHistoriesThatNeverMix(t *testing.T) {
+	w := newWorld(t, 3, 19)
+	w.load = 0
+	w.run(100 * ms)
+	w.blackout()
+	old, parted := w.images(), w.committed
+	w.load = 1
+	first, second := []*server{w.servers[1], w.servers[3]}, w.all()[:2]
+	each(first, (*server).start, (*server).vouch)
+	w.settle()
+	given, term := w.epochs(), w.leader().core.state.Term
+	w.run(time.Second)
+	w.blackout()
+
+	each(second, old)
+	w.giveUpHistory(parted)
+	each(second, (*server).start, (*server).vouch)
+	w.settle()
+	if kept := w.epochs(); kept.Has(given.ID()) || kept.Last().Fork != parted || w.leader().core.state.Term != term {
+		t.Fatalf("after the epochs %v in term %d come %v", given, term, kept)
+	}
+	w.blackout()
+	w.servers[3].ownHistory = true
+	each(w.all(), (*server).start)
+	w.settle()
+	w.servers[3].expectKeptOut()
+
+	each(w.all()[2:], (*server).kill, (*server).wipe, (*server).start)
+	w.servers[3].ownHistory = false
+	w.settle()
+	if len(w.epochs()) != 1 {
+		t.Errorf("the epochs are %v", w.epochs())
+	}
+}
+
+func TestServerThatWasAwayEntersAnEpochThatLostNothingOfItsOwn(t *testing.T) {
+	w := newWorld(t, 3, 21)
+	w.blackout()
+	each(w.all()[:2], (*server).start)
+	w.must(w.servers[1].core.Vouch(&pb.Recovery{KeepKeys: []uint64{2}, TokenFloor: 9}))
+	w.must(w.servers[2].core.Vouch(&pb.Recovery{KeepKeys: []uint64{1}, KeepRetention: true}))
+	w.until("an epoch begins", func() bool { return w.leader() != nil })
+	if asked := w.leader().core.history.GetBegunWith(); len(asked.KeepKeys) != 2 || !asked.KeepRetention || asked.TokenFloor != 9 || len(asked.Vouches) != 2 {
+		t.Errorf("the epoch begins with %v", asked)
+	}
+	w.settle()
+	w.servers[3].start()
+	w.settle()
+	w.blackout()
+	each(w.all(), (*server).start)
+	if w.settle(); len(w.epochs()) != 1 {
+		t.Errorf("the epochs are %v", w.epochs())
+	}
+}
+
+// Two of five are vouched for. The others then recover by themselves, and elect a leader while those two are down.
+func TestRecoveryThatRestsOnAVouchBeginsAnEpoch(t *testing.T) {
+	w := newWorld(t, 5, 22)
+	old := w.images()
+	w.run(time.Second)
+	w.blackout()
+	vouched := w.all()[:2]
+	each(w.all()[:3], (*server).wipe)
+	each(w.all()[3:], old)
+	w.giveUpHistory(1)
+	w.route = func(from *server, m *Message) *server {
+		if m.Kind == KindPreVote && (from.id <= 2 || m.To <= 2) {
+			return nil
+		}
+		return w.servers[m.To]
+	}
+	each(w.all(), (*server).start)
+	w.expectNoLeader(time.Second)
+	each(vouched, (*server).vouch)
+	w.until("the vouches take effect", func() bool { return vouched[0].core.sure() && vouched[1].core.sure() })
+	w.route = func(from *server, m *Message) *server {
+		if (m.Kind == KindPreVote || m.Kind == KindVote) && (from.id <= 2 || m.To <= 2) {
+			return nil
+		}
+		return w.servers[m.To]
+	}
+	if w.settle(); len(w.epochs()) != 1 {
+		t.Errorf("the epochs are %v", w.epochs())
+	}
+}
+
+func TestVouchThatTheOthersDidWithoutBeginsNoEpoch(t *testing.T) {
+	w := newWorld(t, 3, 23)
+	old := w.images()
+	w.run(time.Second)
+	s := w.followers()[0]
+	s.cut = true
+	each([]*server{s}, (*server).losePower, old, (*server).start, (*server).vouch)
+	w.until("the vouch takes effect", s.core.sure)
+	s.cut = false
+	w.until("the server doubts its disk again", func() bool { return !s.core.sure() })
+	if w.settle(); len(w.epochs()) != 0 {
+		t.Errorf("the epochs are %v", w.epochs())
+	}
+}
+
+func TestLeaderThatLacksItsEpochsFirstEntryBeginsAnother(t *testing.T) {
+	w := newWorld(t, 3, 24)
+	w.blackout()
+	w.route = func(_ *server, m *Message) *server {
+		if m.Kind == KindAppend {
+			return nil
+		}
+		return w.servers[m.To]
+	}
+	each(w.all()[:2], (*server).start, (*server).vouch)
+	w.until("both have entered an epoch", func() bool { return w.servers[1].core.history.chain().ID()&w.servers[2].core.history.chain().ID() != 0 })
+	w.servers[3].start()
+	w.run(10 * ms)
+	first := w.leader()
+	each([]*server{first}, (*server).losePower, (*server).wipe, (*server).start)
+	w.route = nil
+	if w.settle(); len(w.epochs()) != 2 || len(w.epochs().Last().Vouches) != 2 {
+		t.Errorf("the epochs are %v", w.epochs())
+	}
+}
+
+func TestHaltedClusterWaitsForAVouch(t *testing.T) {
+	w := newWorld(t, 3, 25)
+	for _, s := range w.all() {
+		s.halt = "a node knows better"
+	}
+	w.run(100 * ms)
+	w.expectNoLeader(2 * time.Second)
+	each(w.all(), (*server).kill, (*server).start)
+	w.run(100 * ms)
+	w.expectNoLeader(2 * time.Second)
+	w.servers[1].expectProblem("a node knows better")
+	each(w.all()[:2], (*server).vouch)
+	if w.settle(); len(w.epochs()) != 1 {
+		t.Errorf("the epochs are %v", w.epochs())
+	}
+}
+
+// The first epoch is committed like any entry. A server that has gone past it without it is of another founding or history.
+func TestFirstEpochSpreadsWithoutAnElection(t *testing.T) {
+	w := newWorld(t, 3, 26)
+	leader, away := w.leader(), w.followers()[0]
+	away.kill()
+	w.run(100 * ms)
+	term, at := leader.core.state.Term, leader.applied
+	leader.epochs = epoch.Chain{{Id: 7, Fork: at - 1, Index: at, Term: term}}
+	w.run(100 * ms)
+	away.start()
+	if w.settle(); w.epochs().ID() != 7 || w.leader() != leader || leader.core.state.Term != term {
+		t.Errorf("the epochs are %v, in term %d", w.epochs(), w.leader().core.state.Term)
+	}
+	if other := (&pb.Epoch{Id: 8, Fork: at - 1, Index: at, Term: term + 1}); away.core.fits(other) {
+		t.Error("a log fits an epoch whose first entry it has passed")
+	}
+}

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+// epochs is what the replica keeps about the machine's epochs outside its lock.
+type epochs struct {
+	named atomic.Bool // the machine has one
+	// proposedIn is the latest term in which this server has proposed the first. It needs the leader's lock.
+	proposedIn uint64
+	checking   atomic.Bool // NoteSeen is at work
+}
+
+// noteEpochs follows each change of the machine's epochs. It needs r.mu.
+func (r *Replica) noteEpochs() { r.epochs.named.Store(r.machine.Epochs().ID() != 0) }
+
+// ownCommand returns an entry whose answer nobody waits for.
+func (r *Replica) ownCommand(req *pb.Request) []byte {
+	entry := wire.CommandsEntry(wire.KindCommands, 0, req)
+	wire.StampEntry(entry, ownLink, r.cfg.Clock.Wall().UnixMilli())
+	return entry
+}
+
+// firstEpoch returns the entry that gives the log its first epoch, if that is due. Apply ignores any but the first.
+func (r *Replica) firstEpoch(term uint64) [][]byte {
+	if e := &r.epochs; !e.named.Load() && e.proposedIn != term && r.version.Load() >= version.V5 {
+		e.proposedIn = term
+		first := &pb.History{Epochs: []*pb.Epoch{{Id: rand.Uint64() | 1}}}
+		return [][]byte{r.ownCommand(&pb.Request{Body: &pb.Request_BeginEpoch{BeginEpoch: first}})}
+	}
+	return nil
+}
+
+// BeginEpoch implements consensus.App. No earlier version has epochs, so a recovery raises the cluster's.
+func (a app) BeginEpoch(h *pb.History) [][]byte {
+	raise := &pb.ClusterVersion{Version: version.V5, Release: a.versions().Program.Release}
+	return [][]byte{
+		a.ownCommand(&pb.Request{Body: &pb.Request_SetVersion{SetVersion: raise}}),
+		a.ownCommand(&pb.Request{Body: &pb.Request_BeginEpoch{BeginEpoch: h}}),
+	}
+}
+
+// Epochs implements consensus.App.
+func (a app) Epochs() (_ epoch.Chain, halt string) {
+	m := a.machine // only this goroutine changes it
+	if m == nil {
+		return nil, ""
+	} else if m.Halted() != nil {
+		halt = state.HaltReason(m.Halted())
+	}
+	return m.Epochs(), halt
+}
+
+// NoteSeen takes a commit that another node has seen. If this server leads and its log lacks that, it halts the cluster. It
+// does not block, and may ignore the mark while it checks another, so the caller should say it again.
+func (r *Replica) NoteSeen(who string, seen *pb.LogMark) {
+	s := r.raft.Load()
+	lacks := func() (lacking bool) {
+		_, _ = r.viewAs(s, func(m *state.Machine) error {
+			lacking = m.Lacks(seen) && m.Halted() == nil
+			return nil
+		})
+		return lacking
+	}
+	if !s.Leading || !lacks() || !r.epochs.checking.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer r.epochs.checking.Store(false)
+		// The mark may be from a later leader, or from a server that has applied more than this one.
+		if r.barrier(s.Ctx) != nil || s.Ctx.Err() != nil || !lacks() {
+			return
+		}
+		halt := &pb.Halt{SeenBy: who, Seen: seen}
+		r.cfg.Logger.Error(state.HaltReason(halt), "entry", seen.GetIndex(), "epoch", epoch.Name(seen.GetEpoch()))
+		_ = r.submit(s.Ctx, s, &pb.Request{Body: &pb.Request_Halt{Halt: halt}}) // or else the next call does
+	}()
+}

@@ -1,0 +1,132 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// A recovery and a restore both go on from a log that may have lost its end. Neither can know what that end granted,
+// revoked or lifted, so both end every session and wait out the leases that workers may still believe in.
+
+// usualLease is the clients' default, which a lost session may have had even if the log knows of none so long.
+const usualLease = 10 * time.Second
+
+// leaseWait keeps new holders from overlapping those of a history that was left.
+type leaseWait struct {
+	// longestLease is that of any session since version 5, or since an operator last said what it is.
+	longestLease time.Duration
+	// opensAt is the service time before which no session is opened.
+	opensAt time.Duration
+}
+
+// LongestLease returns the longest lease that a worker is known to have had.
+func (m *Machine) LongestLease() time.Duration {
+	longest := m.longestLease
+	for _, s := range m.sessions { // for those from before version 5
+		if s != nil {
+			longest = max(longest, s.lease)
+		}
+	}
+	return longest
+}
+
+// OpensIn returns how much service time must pass before a session can be opened.
+func (m *Machine) OpensIn() time.Duration { return max(m.opensAt-m.clock.now, 0) }
+
+// AwaitLeases refuses sessions until a lease that was renewed just now would have ended. stated is the operator's word on
+// the longest lease, or nil to go by what is known.
+func (m *Machine) AwaitLeases(known time.Duration, stated *time.Duration) {
+	m.longestLease = min(max(known, m.LongestLease()), wire.MaxLease)
+	wait := max(m.longestLease, usualLease)
+	if stated != nil {
+		wait = min(*stated, wire.MaxLease)
+		m.longestLease = wait
+	}
+	if m.opensAt = 0; wait > 0 {
+		m.opensAt = m.deadline(&session{renewed: m.clock.now, lease: wait})
+	}
+}
+
+// DescribeWait says in words what OpensIn has returned.
+func DescribeWait(wait time.Duration) string {
+	return fmt.Sprintf("the cluster has been recovered or restored, and opens no session for another %v, until every earlier lease has run out",
+		(wait + time.Second - 1).Truncate(time.Second))
+}
+
+// mayOpenSessions says why no session can be opened yet.
+func (m *Machine) mayOpenSessions() error {
+	if m.halt != nil {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s", HaltReason(m.halt))
+	}
+	if wait := m.OpensIn(); wait > 0 {
+		return &pb.Error{Code: pb.Code_CODE_UNAVAILABLE, RetryAfterMs: uint32(wait.Milliseconds() + 1), Message: DescribeWait(wait)}
+	}
+	return m.setsRecovered()
+}
+
+// RecoveryFloor is below every token since the latest vouch, or 0.
+func (m *Machine) RecoveryFloor() wire.Token { return m.recoveryFloor }
+
+// unknownGrants is how often one shard is taken to have been granted in a lost history, if no clock tells: 12 days of 1,000 a second.
+const unknownGrants = 1 << 30
+
+// FloorAbove returns a floor that is above a known token, and above those that came after it and were lost. now is the time in
+// microseconds, which rises faster than any shard is granted. If it is not even above that token, the clock is behind, and
+// a margin must do. None is added otherwise, since a later restore relies on tokens not being ahead of the time.
+func FloorAbove(known, now wire.Token) wire.Token {
+	if now > known {
+		return now
+	}
+	return known + unknownGrants
+}
+
+func (m *Machine) raiseTokens(asked wire.Token) {
+	highest := m.HighestToken()
+	m.recoveryFloor = max(min(FloorAbove(highest, asked), tokenLimit-tokenSpan), highest)
+}
+
+func (m *Machine) beginRecovery(r *pb.Recovery) {
+	var stated *time.Duration
+	if r != nil && r.LongestLeaseMs != nil {
+		stated = new(time.Duration(r.GetLongestLeaseMs()) * time.Millisecond)
+	}
+	m.AwaitLeases(time.Duration(r.GetKnownLeaseMs())*time.Millisecond, stated)
+	m.endSessions()
+	// The floor is the time, so it is also above every stamp that was lost. No command from before can count any more.
+	issued := max(m.stamps.issued, uint64(m.recoveryFloor))
+	m.stamps = stampBook{issued: issued, forgotten: issued}
+	if !r.GetKeepAllKeys() {
+		m.keepOnlyKeys(r.GetKeepKeys())
+	}
+	if !r.GetKeepRetention() {
+		m.DropRules()
+	}
+	m.rulesVersion++
+	m.lastGap, m.out.Sets = m.index, true
+	m.cutAll()
+	m.recoverSets()
+}
+
+// keepOnlyKeys revokes the others, but never the last key that may do everything.
+func (m *Machine) keepOnlyKeys(kept []uint64) {
+	valid := m.ValidKeys()
+	if !slices.ContainsFunc(valid, func(k *pb.Key) bool { return isRoot(k) && slices.Contains(kept, k.GetId()) }) {
+		if i := slices.IndexFunc(valid, isRoot); i >= 0 {
+			kept = append(slices.Clone(kept), valid[i].GetId())
+		}
+	}
+	m.RevokeKeysExcept(slices.Sorted(slices.Values(kept)))
+	m.out.Barred = len(valid) > 0
+}
+
+func (m *Machine) endSessions() {
+	for _, s := range m.sessions {
+		if s != nil && !s.ended {
+			m.endSession(s)
+		}
+	}
+}
