@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/client/dial"
 	"github.com/driftproof/driftproof/internal/net/security"
+	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
@@ -136,7 +137,7 @@ func (c Config) datagramDialer() func(context.Context, string) (net.Conn, error)
 		return c.DatagramDialer
 	}
 	return func(ctx context.Context, addr string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "udp", addr)
+		return socket.TCP{}.DialContext(ctx, "udp", addr)
 	}
 }
 

@@ -112,7 +112,7 @@ func (n *Node) complete() error {
 		n.Clock = clock.System{}
 	}
 	if n.Sockets == nil {
-		n.Sockets = socket.TCP{}
+		n.Sockets = socket.TCP{Logger: n.Logger}
 	}
 	if n.Logger == nil {
 		n.Logger = slog.New(slog.DiscardHandler)

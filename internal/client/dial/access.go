@@ -60,7 +60,7 @@ func (a Access) connect(ctx context.Context, addr string) (raw, stream net.Conn,
 	if a.Dialer != nil {
 		raw, err = a.Dialer(ctx, addr)
 	} else {
-		raw, err = new(net.Dialer).DialContext(ctx, "tcp", addr)
+		raw, err = socket.TCP{}.DialContext(ctx, "tcp", addr)
 	}
 	if err != nil {
 		return nil, nil, dialError{err}

@@ -164,6 +164,10 @@ func (f *Finder) Obstacles() string {
 func (f *Finder) serverAddrs() []string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	return f.serverAddrsLocked()
+}
+
+func (f *Finder) serverAddrsLocked() []string {
 	if len(f.servers) > 0 {
 		return f.servers
 	}

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -101,6 +102,11 @@ func (f *Finder) Learn(w *pb.Welcome) Reason {
 		f.drawLots(doors)
 		f.losses.note(len(f.doors), len(doors), f.config.Clock.Now())
 		f.doors, f.servers = doors, w.Servers
+	}
+	if f.config.Dialer == nil { // a search that loses its time to a slow name server may cost a lease
+		for _, addr := range f.serverAddrsLocked() {
+			socket.Prepare(addr)
+		}
 	}
 	f.slow, f.spread = w.Slow, cmp.Or(time.Duration(w.SpreadMs)*time.Millisecond, evenOutOver)
 	f.flightSpread = wire.FlightSpread(w)

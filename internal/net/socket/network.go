@@ -2,6 +2,7 @@ package socket
 
 import (
 	"context"
+	"log/slog"
 	"net"
 )
 
@@ -28,11 +29,14 @@ type Receiver interface {
 type Peer interface{ Send(reply []byte) }
 
 // TCP is the machine's own network.
-type TCP struct{}
+type TCP struct {
+	// Logger hears of slow name servers. It may be nil.
+	Logger *slog.Logger
+}
 
-// DialContext implements Network.
-func (TCP) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, network, addr)
+// DialContext implements Network. It waits for a slow name server only if the name has never been looked up.
+func (t TCP) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
+	return machineNames.dial(ctx, network, addr, t.Logger)
 }
 
 // Listen implements Network.
