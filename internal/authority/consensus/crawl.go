@@ -41,12 +41,11 @@ func (w *crawl) overdue(c *Core) bool {
 
 func (w *crawl) lately(c *Core) bool { return w.gaveUp && c.time.since(w.gaveUpAt) < longestRest }
 
-// othersMayDoBetter counts even those that have crawled, if this leader has shown that not all links are slow.
-// It is false if they have had their chance, and could not even elect one of them.
-func (w *crawl) othersMayDoBetter(c *Core) bool {
-	if w.lately(c) && !w.replaced {
-		return false
+// tried reports whether another server has had its chance: it crawled too, or was not even elected when this one gave way.
+// Its crawl does not count if this leader has shown that not all links are slow.
+func (w *crawl) tried(c *Core, id uint64) bool {
+	if w.lately(c) {
+		return !w.replaced || c.peer(id).crawled
 	}
-	ownFault := w.quickIn == c.state.Term && !w.lately(c)
-	return c.othersAreMajority(func(id uint64) bool { return c.eligible(id) && (ownFault || !c.peer(id).crawled) })
+	return c.peer(id).crawled && w.quickIn != c.state.Term
 }

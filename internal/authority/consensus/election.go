@@ -140,7 +140,7 @@ func (e *election) timeout() time.Duration {
 func (e *election) turn(c *Core) time.Duration {
 	var ahead time.Duration
 	for _, m := range c.members.GetMembers() {
-		if !m.Learner && m.Id != c.id && m.Id != e.lastLeader && (m.Id < c.id || c.unfit()) {
+		if !m.Learner && m.Id != c.id && m.Id != e.lastLeader && (m.Id < c.id || c.unfit() || c.speed.rating.Slow) {
 			ahead++
 		}
 	}

@@ -51,9 +51,9 @@ func (a *applier) backlog(c *Core) uint64 {
 	return c.log.end(max(c.settled, a.applied)) - c.log.end(a.applied)
 }
 
-// unfit reports whether others should rather lead.
+// unfit reports whether the server would fail as a leader. One that is only slow or far would not.
 func (c *Core) unfit() bool {
-	return c.mustHandOver() || c.handover.retiring || c.speed.rating.Slow || c.handover.progress.gaveUpWithin(c, discreditFor) ||
+	return c.mustHandOver() || c.handover.retiring || c.handover.progress.gaveUpWithin(c, discreditFor) ||
 		c.time.since(c.writer.stuckAt) < time.Second || c.applier.backlog(c) > unfitBacklog
 }
 
@@ -109,14 +109,16 @@ func (n *Node) GiveWay(better []uint64, because string) {
 	n.run(func(clock.Instant) { n.core.GiveWay(better, because) })
 }
 
-// successor returns the eligible voter with the longest log, or zero.
+// successor returns the eligible voter with the longest log, or zero. A slow one is the last resort.
 func (c *Core) successor() uint64 { return c.successorAmong(c.otherVoters()) }
 
 func (c *Core) successorAmong(voters []uint64) (best uint64) {
 	var longest uint64
+	bestIsSlow := true
 	for _, id := range voters {
-		if match := c.match(id); c.eligible(id) && match > longest {
-			best, longest = id, match
+		match, slow := c.match(id), c.peer(id).speed.ours.Slow
+		if c.eligible(id) && match > 0 && (bestIsSlow && !slow || slow == bestIsSlow && match > longest) {
+			best, longest, bestIsSlow = id, match, slow
 		}
 	}
 	return best

@@ -89,7 +89,7 @@ type Message struct {
 	History *pb.History
 	// Nonce is the sender's boot nonce while it is unsure, and zero once it is sure.
 	Nonce uint64
-	// Unfit says that the sender would make a poor leader.
+	// Unfit says that the sender would fail as a leader.
 	Unfit bool
 	// Lost says that the sender knows that its disk has lost writes.
 	Lost bool

@@ -59,24 +59,27 @@ func (p *progress) tick(c *Core) {
 	} else if p.carrying(c) {
 		p.movedAt = c.time.age
 	}
-	switch {
-	case c.time.since(p.gaveUpAt) < p.rest:
-	case c.time.since(p.movedAt) >= giveUpAfter && c.othersAreMajority(c.eligible): // those whose own disks are the trouble say that they are unfit
-		p.giveUp(c, "its entries do not reach the others, although they answer its heartbeats")
-	case p.carrying(c) && p.crawl.overdue(c) && p.crawl.othersMayDoBetter(c):
-		p.crawl.gaveUp, p.crawl.gaveUpAt, p.crawl.replaced = true, c.time.age, false
-		p.giveUp(c, "its entries reach the others very slowly: check its network")
+	if c.time.since(p.gaveUpAt) >= p.rest && p.overdue(c) && p.othersMayDoBetter(c) {
+		p.giveUp(c)
 	}
 }
 
-func (p *progress) giveUp(c *Core, because string) {
-	p.gaveUp, p.gaveUpAt, p.rest = true, c.time.age, min(max(2*p.rest, discreditFor), longestRest)
-	c.stepDown(because)
+// overdue allows an entry that is arriving the time to do so.
+func (p *progress) overdue(c *Core) bool {
+	return c.time.since(p.movedAt) >= giveUpAfter || p.carrying(c) && p.crawl.overdue(c)
 }
 
-// othersAreMajority reports whether the voters that pass a test make a majority without this server.
-func (c *Core) othersAreMajority(pass func(id uint64) bool) bool {
-	return majority(c.members.GetMembers(), func(id uint64) bool { return id != c.id && pass(id) })
+// othersMayDoBetter asks for a majority without this server. Those whose own disks are the trouble say that they are unfit.
+func (p *progress) othersMayDoBetter(c *Core) bool {
+	return majority(c.members.GetMembers(), func(id uint64) bool { return c.eligible(id) && (!p.carrying(c) || !p.crawl.tried(c, id)) })
+}
+
+func (p *progress) giveUp(c *Core) {
+	if p.carrying(c) {
+		p.crawl.gaveUp, p.crawl.gaveUpAt, p.crawl.replaced = true, c.time.age, false
+	}
+	p.gaveUp, p.gaveUpAt, p.rest = true, c.time.age, min(max(2*p.rest, discreditFor), longestRest)
+	c.stepDown("its entries do not reach the others in time, although they answer its heartbeats: check its network")
 }
 
 // takePieces takes a reply to a heartbeat. An entry that is arriving at a voter brings the next commit nearer, if that voter lacks it.

@@ -39,6 +39,47 @@ func TestALeaderWhoseEntriesAreLostGivesWay(t *testing.T) {
 	}
 }
 
+func TestFarServersHelpToReplaceAStalledLeader(t *testing.T) {
+	for name, fault := range map[string]func(w *world, bad *server){
+		"loses entries": func(w *world, bad *server) {
+			w.loseEntries(func(s *server) bool { return s == bad })
+			w.run(giveUpAfter + time.Second)
+		},
+		"crawls": func(w *world, bad *server) {
+			if took, _ := w.carry(3<<20, crawling(bad)); took > 5*time.Second {
+				w.t.Errorf("the entry took %v", took)
+			}
+		},
+	} {
+		for _, size := range []int{3, 5} {
+			t.Run(fmt.Sprint(name, size), func(t *testing.T) {
+				t.Parallel()
+				w := newLightWorld(t, size)
+				bad, far := w.leader(), w.followers()[:size/2]
+				for _, s := range far {
+					s.delay = 15 * ms
+				}
+				w.until("distance makes a server slow", func() bool { return far[0].core.View().Slow })
+				w.run(time.Second)
+				if fault(w, bad); w.leader() == nil || w.leader() == bad || w.now-w.committedAt > 100*ms {
+					t.Fatalf("the leader was not replaced, and the last commit was at %v", w.committedAt)
+				}
+			})
+		}
+	}
+}
+
+func TestAFarServerTakesOverIfNoOtherCan(t *testing.T) {
+	t.Parallel()
+	w := newLightWorld(t, 3)
+	leader, far := w.leader(), w.followers()[0]
+	far.delay = 15 * ms
+	w.run(4 * time.Second)
+	if w.expectSlow(far); leader.core.successor() != w.followers()[1].id || leader.core.successorAmong([]uint64{far.id}) != far.id {
+		t.Error("the far server is not the last resort")
+	}
+}
+
 func TestLeadersDoNotTakeTurnsQuicklyWhenAllLoseEntries(t *testing.T) {
 	t.Parallel()
 	w := newLightWorld(t, 3)

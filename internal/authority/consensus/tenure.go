@@ -58,7 +58,7 @@ func (t *tenure) nextRest(c *Core) time.Duration {
 func (c *Core) quickerSuccessor() (best uint64) {
 	for _, id := range c.otherVoters() {
 		p := &c.peer(id).speed
-		if c.eligible(id) && p.theirs.Slow && !p.busy && !p.ours.Late && (best == 0 || p.mean < c.peer(best).speed.mean) {
+		if c.eligible(id) && p.theirs.Slow && !p.busy && p.ours == (Rating{}) && (best == 0 || p.mean < c.peer(best).speed.mean) {
 			best = id
 		}
 	}
