@@ -61,6 +61,7 @@ type driver struct {
 	*network
 	world *world
 	in    io.Writer
+	log   string // the file
 
 	mu        sync.Mutex
 	replies   []chan reply // by id, from 1
@@ -73,6 +74,7 @@ func (w *world) driver(lease time.Duration, env ...string) *driver {
 	log, err := os.Create(filepath.Join(w.TempDir(), "log"))
 	w.must(err)
 	defer log.Close()
+	d.log = log.Name()
 	cmd := exec.Command(w.program[0], w.program[1:]...)
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DRIFTPROOF_") })
 	cmd.Env = append(cmd.Env, fmt.Sprint("DRIVER_LEASE_MS=", lease.Milliseconds()), "DRIFTPROOF_ADDR="+strings.Join(d.addrs, ","),

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"io"
 	"net"
 	"net/netip"
 	"slices"
@@ -25,6 +26,7 @@ type network struct {
 	delay atomic.Int64 // of each read from a door
 	lag   atomic.Int64 // of every byte from a door, however many reads are on their way
 	rate  atomic.Int64 // in bytes a second, for each way of each connection
+	mtu   atomic.Int64 // if not 0, a longer read is lost, and so is all that follows it on its connection
 	// hangUp, if not 0, is how long a new connection is ignored before it is closed.
 	hangUp atomic.Int64
 
@@ -125,6 +127,11 @@ func (n *network) carry(door int, way direction, from, to net.Conn) {
 	buffer := make([]byte, 64<<10)
 	for {
 		size, err := from.Read(buffer)
+		if mtu := n.mtu.Load(); mtu > 0 && int64(size) > mtu {
+			_ = from.SetReadDeadline(time.Now().Add(12 * time.Second)) // as TCP gives up in the end
+			_, _ = io.Copy(io.Discard, from)
+			return
+		}
 		if rate := n.rate.Load(); rate > 0 {
 			time.Sleep(time.Duration(size) * time.Second / time.Duration(rate))
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -108,6 +109,30 @@ func aWorkerWithOnlyUDPIsDealtNothing(w *world) {
 		taken := w.shardsOf(healthy)
 		return !slices.ContainsFunc(slices.Collect(maps.Keys(orphans)), func(shard string) bool { return !taken[shard] })
 	})
+}
+
+func aWorkerWhoseLargePacketsAreLostGivesWay(w *world) {
+	const shards = 2
+	w.pool(shards, 1)
+	work := command{Op: "work", Pool: "scans", Items: math.MaxInt32, Size: 2000}
+	narrow := w.driver(shortLease)
+	narrow.start(work)
+	narrow.awaitProgress(shards)
+	narrow.mtu.Store(1400)
+	w.await("the narrow worker has lost its shards", func() bool { return len(w.shardsOf(narrow)) == 0 })
+	for began := time.Now(); time.Since(began) < time.Second; time.Sleep(50 * time.Millisecond) {
+		w.equal("shards that it was dealt again", len(w.shardsOf(narrow)), 0)
+	}
+	w.await("its log names the cause", func() bool {
+		text, err := os.ReadFile(narrow.log)
+		w.must(err)
+		return strings.Contains(string(text), "check the network's MTU")
+	})
+
+	before := len(narrow.confirmations())
+	narrow.mtu.Store(0)
+	narrow.reset()
+	w.await("it stores again", func() bool { return len(narrow.confirmations()) > before })
 }
 
 // shardsOf returns the shards that the service has given to a driver. A worker's name ends with its process id.

@@ -45,6 +45,7 @@ var rules = []struct {
 	{"AStuckHandlerGivesUpItsShard", single, aStuckHandlerGivesUpItsShard},
 	{"AWorkerThatFailsSlowlyLosesItsShards", single, aWorkerThatFailsSlowlyLosesItsShards},
 	{"AWorkerWithOnlyUDPIsDealtNothing", single, aWorkerWithOnlyUDPIsDealtNothing},
+	{"AWorkerWhoseLargePacketsAreLostGivesWay", single, aWorkerWhoseLargePacketsAreLostGivesWay},
 	{"ASlowClockStopsInTime", single, aSlowClockStopsInTime},
 	{"AFastClockKeepsItsLease", single, aFastClockKeepsItsLease},
 	{"ACursorIsSavedWithNoEvent", single, aCursorIsSavedWithNoEvent},

@@ -8,6 +8,7 @@ import math
 import os
 import re
 import shutil
+import socket
 import tempfile
 import threading
 import time
@@ -16,6 +17,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
+from unittest import mock
 
 import driftproof
 
@@ -86,6 +88,22 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
 
     async def data(self, shard: str) -> list[bytes]:
         return [event.data async for event in self.client.read(shard)]
+
+    async def test_a_door_is_dialled_at_its_last_address_while_its_name_server_is_silent(self) -> None:
+        addr, silence = os.environ["DRIFTPROOF_ADDR"].split(",")[0].replace("127.0.0.1", "localhost"), threading.Event()
+        self.addCleanup(silence.set)
+        watch, names = self.client._doors.watch, self.client._doors._directory.names
+        await asyncio.wrap_future(names._look_up(addr))
+
+        def hang(*_: object, **__: object) -> None:
+            silence.wait()
+            raise socket.gaierror
+
+        with mock.patch("socket.getaddrinfo", hang):
+            self.assertIn("127.0.0.1]", await names.target(addr))
+            door = watch.open(addr)
+            self.assertNotEqual((await door.probe()).name, "DEAD", door.obstacle)
+            door.leave()
 
     async def test_the_manual(self) -> None:
         manual = (Path(__file__).parents[3] / "docs/python.md").read_text()

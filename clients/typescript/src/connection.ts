@@ -13,6 +13,7 @@ import type { Socket } from "node:net";
 import { type Client, createClient } from "@connectrpc/connect";
 import { createGrpcTransport } from "@connectrpc/connect-node";
 import { Driftproof } from "./gen/driftproof/v1/driftproof_pb.js";
+import { names } from "./names.js";
 import type { Settings } from "./settings.js";
 import { contextTrusting } from "./trust.js";
 
@@ -43,6 +44,7 @@ export class Connection {
       get secureContext() {
         return settings.tls ? contextTrusting(settings.ca()) : undefined;
       },
+      lookup: names.lookup,
       maxSessionMemory: 256,
       settings: { initialWindowSize: RECEIVE_WINDOW },
     };

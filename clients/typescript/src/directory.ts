@@ -1,4 +1,5 @@
 import type { ClusterStatus } from "./gen/driftproof/v1/driftproof_pb.js";
+import { names } from "./names.js";
 import type { Settings } from "./settings.js";
 
 export const CLUSTER_HEADER = "driftproof-cluster";
@@ -34,6 +35,7 @@ export class Directory {
     const usable = (addr: string) => addrs.includes(addr) || (discover && !this.settings.objection(addr));
     this.gateways = status.gateways.filter(usable);
     this.#servers = serversOf(status).filter(usable);
+    for (const addr of this.#servers) names.prepare(addr);
   }
 
   /** Lists the servers, or what may be servers, and a few other doors. */

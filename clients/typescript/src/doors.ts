@@ -14,6 +14,8 @@ export const POLL_MS = 3000;
 export class Doors {
   readonly directory: Directory;
   readonly watch: Watch;
+  /** A session was given up, and no large request has been answered since. */
+  narrow = false;
 
   constructor(settings: Settings) {
     this.directory = new Directory(settings);

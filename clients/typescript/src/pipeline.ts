@@ -6,6 +6,7 @@ import { type Doors, FIRST_PAUSE_MS, LONGEST_PAUSE_MS } from "./doors.js";
 import { DriftproofError, fromService, isTemporary, NoAnswerError } from "./errors.js";
 import { type AppendManyResponse, Code, type Session } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Append, Batch, Outbox } from "./outbox.js";
+import { Path, wideProbe } from "./path.js";
 import type { Term } from "./term.js";
 import { Condition, jitter, onAbort, pause } from "./waiting.js";
 import type { Watch } from "./watch.js";
@@ -41,6 +42,8 @@ export interface Outcomes {
 export class Pipeline {
   readonly writable = new Condition();
   readonly window = new Window();
+  readonly path: Path;
+  readonly #doors: Doors;
   readonly #sendable = new Condition();
   readonly #watch: Watch;
   readonly #term: Term;
@@ -59,6 +62,8 @@ export class Pipeline {
   #waitingSince = 0;
 
   constructor(doors: Doors, term: Term, set: number, outcomes: Outcomes) {
+    this.path = new Path(doors.directory);
+    this.#doors = doors;
     this.#watch = doors.watch;
     this.#term = term;
     this.#set = set;
@@ -97,6 +102,7 @@ export class Pipeline {
   /** Sends no more for a lease that has moved or ended. Settling decides what an ended one has pending. */
   remove(outbox: Outbox): void {
     if (!this.#active.delete(outbox)) return;
+    if (this.#active.size === 0) this.path.worked(); // nothing waits for it
     this.#ready.delete(outbox);
     this.#resting.delete(outbox);
     this.window.count(outbox, -outbox.size);
@@ -109,6 +115,11 @@ export class Pipeline {
       const door = await this.#watch.door(signal);
       if (this.#ready.size === 0 || this.#term.remaining() === 0) continue; // that may have taken long
       try {
+        if (this.path.inDoubt) {
+          await this.#doors.ask(door, wideProbe, { signal, traffic: "appends" });
+          this.path.worked();
+          continue;
+        }
         await door.ask((service, options) => this.#stream(door, session, service, options), {
           signal,
           traffic: "appends",
@@ -116,6 +127,7 @@ export class Pipeline {
       } catch (error) {
         if (!(error instanceof NoAnswerError)) throw error;
         this.#watch.failed(door, `appends to set ${this.#set}`, this.#waitingSince);
+        if (!this.#stalled) this.path.failed(this.#waitingSince);
       }
       this.#stalled = false;
       for (const outbox of this.#active) {
@@ -169,6 +181,7 @@ export class Pipeline {
     try {
       for await (const reply of service.appendStream(requests(), { headers: options.headers ?? {}, signal })) {
         door.answers++;
+        this.path.worked();
         this.#answer(flights.shift() ?? [], reply);
         ended?.(true);
         beginWait();

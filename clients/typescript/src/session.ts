@@ -7,6 +7,7 @@ import { closed, DriftproofError, messageOf, NoAnswerError, SessionEndedError } 
 import type { Session as Id, SessionUpdate } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Grant } from "./grant.js";
 import { Holdings } from "./holdings.js";
+import { ADVICE, wideProbe } from "./path.js";
 import type { Pipeline } from "./pipeline.js";
 import type { Settings } from "./settings.js";
 import { type Sending, Term } from "./term.js";
@@ -21,6 +22,7 @@ export class Session {
   error: DriftproofError | undefined;
   readonly #doors: Doors;
   readonly #settings: Settings;
+  readonly #pipelines: Pipeline[] = [];
   readonly #stop = sharedController();
   /** Cuts short the wait for the next renewal. */
   #renewNow = new AbortController();
@@ -87,6 +89,11 @@ export class Session {
   }
 
   async #open(): Promise<void> {
+    if (this.#doors.narrow) {
+      // Or else the worker would be dealt shards whose events it could not store.
+      await this.#doors.call(wideProbe, { signal: this.#stop.signal, traffic: "appends" });
+      this.#doors.narrow = false;
+    }
     const { leaseMs, worker } = this.#settings;
     const secret = randomBytes(8).readBigUInt64LE() | 1n;
     const sent = this.term.sending();
@@ -102,6 +109,7 @@ export class Session {
 
   /** Only a grant makes a pipeline, so the session has its id by then. */
   #run(pipeline: Pipeline): void {
+    this.#pipelines.push(pipeline);
     if (this.#id) this.#start(pipeline.run(this.#id, this.#stop.signal));
   }
 
@@ -162,6 +170,10 @@ export class Session {
     if (this.#have < update.version) return;
     this.term.confirm(sent, Math.min(update.holdMs, this.#settings.leaseMs));
     this.holdings.resume();
+    if (this.#pipelines.filter(({ path }) => path.renewed()).length > 0) {
+      this.#doors.narrow = true;
+      throw new SessionEndedError(`the session was given up, since ${ADVICE}`);
+    }
   }
 
   async #watch(session: Id): Promise<void> {

@@ -76,9 +76,12 @@ func (f *Finder) shakeHands(ctx context.Context, addr string, raw, stream net.Co
 	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), dialled: dialled}
 
 	stop := context.AfterFunc(ctx, c.Close)
-	err := c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader)
+	wide := f.inDoubt()
+	err := c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader, wide)
 	if !stop() {
-		err = context.Cause(ctx)
+		if err = context.Cause(ctx); wide && c.welcome != nil {
+			err = errNarrow
+		}
 	}
 	if err == nil {
 		return c, nil
@@ -90,7 +93,7 @@ func (f *Finder) shakeHands(ctx context.Context, addr string, raw, stream net.Co
 	return nil, err
 }
 
-func (c *Conn) greet(hello *pb.Hello, needLeader bool) error {
+func (c *Conn) greet(hello *pb.Hello, needLeader, wide bool) error {
 	c.Out.SendMessage(wire.TypeHello, hello)
 	for {
 		t, body, err := c.Next()
@@ -100,15 +103,17 @@ func (c *Conn) greet(hello *pb.Hello, needLeader bool) error {
 		case t == wire.TypeWelcome:
 			first := c.welcome == nil
 			c.welcome = &pb.Welcome{}
-			if err := wire.ParseMessage(body, c.welcome); err != nil || !needLeader {
+			if err := wire.ParseMessage(body, c.welcome); err != nil || !needLeader && !wide {
 				return err
 			}
-			if first {
+			if first && wide {
+				c.Out.Send(wire.TypeProbe, appendWideProbe)
+			} else if first {
 				c.Probe()
 			}
 		case t != wire.TypeProbed || c.welcome == nil:
 			return fmt.Errorf("%w: the greeting was answered by a frame of type %d", wire.ErrGarbled, t)
-		case wire.ParseProbed(body).HasLeader:
+		case wire.ParseProbed(body).HasLeader || !needLeader:
 			return nil
 		default:
 			return errNoLeader

@@ -44,7 +44,7 @@ func isObstacle(err error) bool {
 	op, ok := errors.AsType[*net.OpError](err)
 	alerted := ok && op.Op == "remote error" // by the door's side of TLS
 	return unverified || notTLS || alerted || refusesKey(err) || isForeign(err) ||
-		errors.Is(err, ErrCleartextKey) || errors.Is(err, wire.ErrVersion) || errors.Is(err, wire.ErrGarbled)
+		errors.Is(err, errNarrow) || errors.Is(err, ErrCleartextKey) || errors.Is(err, wire.ErrVersion) || errors.Is(err, wire.ErrGarbled)
 }
 
 // most reports whether more than half of the addresses have failed in one way.

@@ -73,6 +73,7 @@ type Finder struct {
 	spread         time.Duration            // likewise
 	flightSpread   time.Duration            // likewise
 	losses         losses
+	doubt          doubt
 	obstacles      failures
 	warnedAt       map[string]clock.Instant // when each address's obstacle was logged
 }
@@ -139,6 +140,7 @@ func (f *Finder) Adopt(c *Conn) Reason {
 	why := f.Learn(c.welcome)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.doubt.moved(f.config.Clock.Now())
 	if f.drawn, f.spared = "", c.welcome.Spared; why == Uneven {
 		return ""
 	}
@@ -204,6 +206,7 @@ func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, e
 		s.refusable = true
 		f.gate.lost(clk.Now())
 	case Silent:
+		f.noteSilence()
 	case CutOff:
 		// Most often the whole service is down. A fleet must not then keep it busy with handshakes.
 		s.needLeader, s.slow, s.longestGap, jitter = true, true, outageGap, 100*time.Millisecond

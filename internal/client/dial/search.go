@@ -139,6 +139,8 @@ func (s search) try(ctx context.Context, addr string, results chan<- attempt) {
 	}
 	_, unreached := errors.AsType[dialError](err)
 	switch {
+	case errors.Is(err, errNarrow):
+		err = fmt.Errorf("%w within %v: %w", errNoAnswer, s.timeout, err)
 	case err != nil && patient.Err() != nil:
 		err = fmt.Errorf("%w within %v", errNoAnswer, s.timeout)
 	case !unreached && !errors.Is(err, errNoTurn):

@@ -5,6 +5,7 @@ import random
 from collections.abc import Iterable
 
 from ._errors import InvalidError
+from ._names import Names
 from ._settings import Access
 from .v1 import driftproof_pb2 as pb
 
@@ -21,6 +22,7 @@ class Directory:
         self.access, self.discover, self.cluster = access, discover, access.cluster
         self.gateways: set[str] = set()
         self.strangers: set[str] = set()  # the addresses at which another cluster last answered
+        self.names = Names()
         self._servers: set[str] = set()
         self._ca = access.read_ca()
 
@@ -43,6 +45,8 @@ class Directory:
             return {a for a in addrs if a in self.access.addrs or (self.discover and not self.access.objection(a))}
 
         self.gateways, self._servers = usable(status.gateways), usable(m.member.door_addr for m in status.members)
+        for addr in self._servers:
+            self.names.prepare(addr)
 
     def vigil(self) -> tuple[list[str], list[str]]:
         """List the servers, or what may be servers, and a few other doors."""

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import enum
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from typing import Any
 
 import grpc
@@ -18,6 +18,8 @@ from .v1 import driftproof_pb2 as pb
 
 SERVICE = "/driftproof.v1.Driftproof/"
 _HEALTH_CHECK, _SERVING = "/grpc.health.v1.Health/Check", b"\x08\x01"
+# Field 2047, which no message has, with 9 KiB. That fills at least one packet, even where frames are jumbo.
+_WIDE_PROBE = b"\xfa\x7f\x80\x48" + bytes(9 << 10)
 _OPTIONS = [
     ("grpc.use_local_subchannel_pool", 1),  # or the two channels of a door would share one connection
     ("grpc.enable_http_proxy", 0),
@@ -33,6 +35,10 @@ _OPTIONS = [
 
 class NoAnswerError(Exception):
     """One copy of a request got no verdict. It may have taken effect, and is safe to send again."""
+
+
+class _TryAgainError(NoAnswerError):
+    """The door itself has said so."""
 
 
 class Health(enum.Enum):
@@ -65,18 +71,24 @@ class Door:
         self.left = asyncio.Event()
         self._directory, self._closing = directory, closing
         self._calls: dict[Any, bool] = {}  # those under way, and whether each may finish after the door is left
-        target, tls, ca = f"dns:///{addr}", directory.access.tls, directory.read_ca()
-        self._control, self._bulk = (
-            grpc.aio.secure_channel(target, grpc.ssl_channel_credentials(ca), _OPTIONS)
-            if tls
-            else grpc.aio.insecure_channel(target, _OPTIONS)
-            for _ in range(2)
-        )
+        self._channels: dict[bool, Any] = {}  # by whether it is for events
+
+    async def _channel(self, bulk: bool) -> Any:
+        directory = self._directory
+        target = "" if bulk in self._channels else await directory.names.target(self.addr)
+        self._check_open()
+        if bulk not in self._channels:
+            options = [*_OPTIONS, ("grpc.default_authority", self.addr)]  # which the certificate must name
+            self._channels[bulk] = (
+                grpc.aio.secure_channel(target, grpc.ssl_channel_credentials(directory.read_ca()), options)
+                if directory.access.tls
+                else grpc.aio.insecure_channel(target, options)
+            )
+        return self._channels[bulk]
 
     async def ask(self, method: str, request: bytes, *, bulk: bool = False, outlast: float | None = None) -> bytes:
         """Send one copy of a request. It ends when the door is left, or with `outlast` after so many seconds."""
-        self._check_open()
-        channel = self._bulk if bulk else self._control
+        channel = await self._channel(bulk)
         call = channel.unary_unary(method)(request, timeout=outlast, metadata=self._directory.metadata)
         self._calls[call] = outlast is not None
         try:
@@ -99,10 +111,15 @@ class Door:
         except DriftproofError:
             return Health.WELL  # no door is better, and the program's own calls report the refusal
 
-    @contextlib.contextmanager
-    def append_stream(self) -> Iterator["AppendStream"]:
-        self._check_open()
-        call = self._bulk.stream_stream(SERVICE + "AppendStream")(metadata=self._directory.metadata)
+    async def probe_wide(self) -> None:
+        """Return once the connection for events has carried a large request, which the door answers by itself."""
+        with contextlib.suppress(DriftproofError, _TryAgainError):  # a refusal is an answer too
+            await self.ask(SERVICE + "AppendMany", _WIDE_PROBE, bulk=True)
+
+    @contextlib.asynccontextmanager
+    async def append_stream(self) -> AsyncIterator["AppendStream"]:
+        channel = await self._channel(bulk=True)
+        call = channel.stream_stream(SERVICE + "AppendStream")(metadata=self._directory.metadata)
         self._calls[call] = False
         try:
             yield AppendStream(self, call)
@@ -139,7 +156,7 @@ class Door:
                 return NoAnswerError(str(refusal))
         elif refusal is None:
             directory.strangers.discard(self.addr)
-        return refusal or NoAnswerError(error.details())
+        return refusal or (_TryAgainError if "driftproof-code" in headers else NoAnswerError)(error.details())
 
     def _forget(self, call: Any) -> None:
         call.cancel()
@@ -156,8 +173,8 @@ class Door:
 
     def _close_if_done(self) -> None:
         if self.left.is_set() and not self._calls:
-            self._closing.start(self._control.close())
-            self._closing.start(self._bulk.close())
+            for channel in self._channels.values():
+                self._closing.start(channel.close())
 
 
 class AppendStream:

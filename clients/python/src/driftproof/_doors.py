@@ -28,6 +28,7 @@ class Doors:
     def __init__(self, access: Access, discover: bool, lease: float) -> None:
         self._directory, self._tasks = Directory(access, discover), Tasks()
         self.watch = Watch(self._directory, lease)
+        self.narrow = False  # a session was given up, and no large request has been answered since
 
     @property
     def cluster(self) -> str:
@@ -57,6 +58,20 @@ class Doors:
                 return reply.FromString(await self.ask(door, name, request, wait_ms))
             await asyncio.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, LONGEST_PAUSE)
+
+    async def await_wide_path(self) -> None:
+        """Keep a worker from being dealt shards whose events it could not store."""
+        while self.narrow:
+            door, began = await self.watch.door(), now()
+            try:
+                with self.watch.expecting(door):
+                    await door.probe_wide()
+                self.narrow = False
+            except NoAnswerError:
+                self.watch.failed(door, "wide probe", began)
+                await asyncio.sleep(LONGEST_PAUSE)
+            else:
+                self.watch.succeeded(door, "wide probe")
 
     async def connect(self, patience: float) -> None:
         try:

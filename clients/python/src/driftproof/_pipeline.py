@@ -9,6 +9,7 @@ from ._door import AppendStream, Door, NoAnswerError
 from ._doors import FIRST_PAUSE, LONGEST_PAUSE, Doors
 from ._errors import DriftproofError, LostError, exception_for
 from ._outbox import Batch, Outbox
+from ._path import Path
 from ._tasks import Signal, now, wait_up_to
 from ._term import Term
 from ._window import Window
@@ -37,11 +38,12 @@ class Pipeline:
         self,
         doors: Doors,
         term: Term,
+        path: Path,
         storage_set: int,
         failed: Callable[[Outbox, DriftproofError], None],
         moved: Callable[[Outbox, int], None],
     ) -> None:
-        self.writable, self.window = Signal(), Window()
+        self.writable, self.window, self.path = Signal(), Window(), path
         self._watch, self._term, self._failed, self._moved = doors.watch, term, failed, moved
         self._set, self._kind = storage_set, f"appends to set {storage_set}"
         self._active: set[Outbox] = set()  # those with appends pending
@@ -92,12 +94,15 @@ class Pipeline:
     async def run(self, session: pb.Session) -> None:
         while True:
             while not self._ready:
+                self.path.worked()  # nothing waits for it
                 await self._sendable.wait()
             door = await self._watch.door()
             try:
                 await self._stream(door, session)
             except NoAnswerError:
                 self._watch.failed(door, self._kind, self._waiting_since)
+                if not self._stalled:
+                    self.path.failed(self._waiting_since)
             self._flights.clear()
             self._stalled = False
             for outbox in self._active:
@@ -109,7 +114,11 @@ class Pipeline:
 
     async def _stream(self, door: Door, session: pb.Session) -> None:
         self._waiting_since = now()
-        with door.append_stream() as stream:
+        if self.path.in_doubt:
+            with self._watch.expecting(door):
+                await door.probe_wide()
+            self.path.worked()
+        async with door.append_stream() as stream:
             writer = asyncio.create_task(self._write(stream, session))
             try:
                 await self._read(door, stream)
@@ -155,6 +164,7 @@ class Pipeline:
                 self._waiting_since = now()
             with self._watch.expecting(door):
                 reply = await stream.receive()
+            self.path.worked()
             flight = self._flights.popleft()
             if reply.stored + len(reply.failures) != len(flight):
                 raise NoAnswerError("a reply does not match its request")

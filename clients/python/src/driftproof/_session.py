@@ -26,6 +26,7 @@ from ._errors import (
 )
 from ._lease import Lease
 from ._outbox import Outbox
+from ._path import ADVICE, Path
 from ._pipeline import ConfirmedIsGoneError, Pipeline
 from ._recalls import Recalls
 from ._settling import MAX_SHARDS_PER_CALL, Settling
@@ -132,6 +133,7 @@ class Session:
         return task
 
     async def _open(self) -> None:
+        await self._doors.await_wide_path()
         settings, sent = self._settings, self.term.sending()
         request = pb.OpenSessionRequest(
             secret=secrets.randbits(64) | 1, lease_ms=round(settings.lease * 1000), worker=settings.worker
@@ -145,7 +147,8 @@ class Session:
 
     def pipeline_for(self, storage_set: int) -> Pipeline:
         if not (pipeline := self._pipelines.get(storage_set)):
-            pipeline = Pipeline(self._doors, self.term, storage_set, self._append_failed, self._moved)
+            path = Path(self._settings.lease)
+            pipeline = Pipeline(self._doors, self.term, path, storage_set, self._append_failed, self._moved)
             self._pipelines[storage_set] = pipeline
             self._start(pipeline.run(self._id))
         return pipeline
@@ -201,6 +204,9 @@ class Session:
             self.term.confirm(sent, min(update.hold_ms / 1000, lease))
             for pipeline in self._pipelines.values():
                 pipeline.resume()
+                if pipeline.path.renewed():
+                    self._doors.narrow = True
+                    raise SessionEndedError(f"the session was given up, since {ADVICE}")
 
     async def _watch(self) -> None:
         while True:
