@@ -20,10 +20,25 @@ A replayed tick sends no probe.
 We first stamped such a probe with the time at which it left. The leader then stayed in two of three runs. Our explanation is
 that a tick is replayed when a message has just come, so the probe finds the leader awake.
 
+**That was half of it.** The trial still failed beside other work. We guessed that slower peers had raised the threshold, and
+logged every period of six runs on a busy machine. The peers took 1 ms as before. But in a third of the periods the leader seemed to
+answer in 0 to 2 ms, and each such period counted against its being slow. A round waits for eight entries, entries come only while
+the leader runs, and the probe left at the next tick. So it often found the leader still awake, and at this load a period has
+only one or two probes.
+
+A round now waits up to 50 ms more once it has its entries, in steps of the golden ratio. Under load, rounds are as frequent as before.
+
+| On a busy machine | Runs | Seconds from the throttling to the handover |
+| --- | --- | --- |
+| Before | 12 | 2.6 to 16.5, and over 5 in five runs |
+| With the wait | 8 | 2.4 to 3.5 |
+
+Averaging over several periods would also have hidden the lucky probes, but one long pause would then make a sound server slow.
+
 ## Cost
 
 None.
 
 ## Test
 
-`TestASkippedTickSendsNoProbe`.
+`TestASkippedTickSendsNoProbe` and `TestALeaderThatRunsInBurstsHandsOver`. Without the wait, the second fails in each of its ten phases.

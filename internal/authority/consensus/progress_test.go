@@ -129,7 +129,7 @@ func TestASkippedTickSendsNoProbe(t *testing.T) {
 				return false
 			}
 			round := s.round
-			s.logEnd, s.probedAt = a.core.log.last().index+1, s.elapsed-probeEvery // one is due
+			s.dueAt = s.elapsed // one is due
 			if a.catchUp(a.armedAt.Add(TickEvery)); s.round != round {
 				t.Error("a probe was sent, with a time that is past")
 			}

@@ -12,7 +12,7 @@ import (
 // with each other and on its own clock, and tells each what it found. When all are slow, none stands out.
 // See journal/slow-servers.md.
 const (
-	// A round of probes waits for both of these, so an idle cluster sends almost none.
+	// A round of probes waits for so many entries, so an idle cluster sends almost none. A busy one sends a round in each probeEvery.
 	probeEvery   = 50 * time.Millisecond
 	probeEntries = 8
 	// A probe counts as lost after this long. Until then no other follows it.
@@ -60,8 +60,8 @@ type speed struct {
 
 	round, logEnd uint64
 	probedAt      time.Duration
+	dueAt         time.Duration // of the next round, or zero until it has its entries
 	// replaying is set during a skipped tick, which sends no probe. Its time is past, which would make every peer look late.
-	// And it runs when a message has just come, which would make a leader that runs in bursts look quick.
 	replaying bool
 
 	periodAt, applying time.Duration // when the period began, and how much of it apply has worked
@@ -88,16 +88,25 @@ func (s *speed) tick(c *Core) {
 		s.endPeriod(c)
 	}
 	last := c.log.last().index
-	if c.leader == 0 || s.replaying || s.elapsed-s.probedAt < probeEvery || last >= s.logEnd && last < s.logEnd+probeEntries {
+	if s.dueAt == 0 && s.elapsed-s.probedAt >= probeEvery/2 && (last < s.logEnd || last >= s.logEnd+probeEntries) {
+		s.dueAt = s.elapsed + scatter(s.round)
+	}
+	if c.leader == 0 || s.replaying || s.dueAt == 0 || s.elapsed < s.dueAt {
 		return
 	}
-	s.round, s.logEnd, s.probedAt = s.round+1, last, s.elapsed
+	s.round, s.logEnd, s.probedAt, s.dueAt = s.round+1, last, s.elapsed, 0
 	for _, id := range c.otherVoters() {
 		if p := &c.peer(id).speed; p.round == 0 || s.elapsed-p.askedAt >= probeTimeout {
 			p.round, p.askedAt = s.round, s.elapsed
 			c.send(Message{Kind: KindProbe, To: id, Round: s.round})
 		}
 	}
+}
+
+// scatter returns how long a round waits once it has its entries. The log grows only while the leader runs, so a probe that
+// followed at once would find one that runs in bursts awake. Steps of the golden ratio spread even a few rounds evenly.
+func scatter(round uint64) time.Duration {
+	return time.Duration(round%1000) * (probeEvery * 618 / 1000) % probeEvery
 }
 
 func (c *Core) otherVoters() (ids []uint64) {

@@ -245,3 +245,26 @@ func TestALightLoadExcusesNoDelay(t *testing.T) {
 		}
 	}
 }
+
+// Its log grows only while it runs, and a probe follows that growth.
+func TestALeaderThatRunsInBurstsHandsOver(t *testing.T) {
+	const period, burst = 50 * ms, 10 * ms
+	for phase := range 10 {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			t.Parallel()
+			w := newLightWorld(t, 3)
+			w.run(4*time.Second + time.Duration(phase)*ms)
+			old := w.leader()
+			w.loadEvery = 0
+			for passed := time.Duration(0); old.core.leading(); passed += ms {
+				if passed > 8*time.Second {
+					t.Fatal("it still leads")
+				}
+				if old.paused, w.load = passed%period >= burst, 0; passed%period == 0 {
+					w.load = 2
+				}
+				w.step()
+			}
+		})
+	}
+}
