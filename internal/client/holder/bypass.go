@@ -133,14 +133,19 @@ func (s *Session) copiesAreInVain() bool {
 
 // mayAwaitAnswer reports whether the renewal is no later than a slow service makes likely, and the session has time for that.
 func (s *Session) mayAwaitAnswer() bool {
-	c, v := s.core, &s.validity
-	return c.now.Sub(v.bypass.copied[0].sentAt) < usualDelays*c.delay.is && s.Remaining() > v.hold*2/5 && s.doorStillAnswers()
+	c := s.core
+	return c.now.Sub(s.validity.bypass.copied[0].sentAt) < usualDelays*c.delay.is && s.hasTime() && s.doorStillAnswers()
 }
 
-// doorStillAnswers reports whether a renewal on the connection is likely to be only late.
+func (s *Session) hasTime() bool { return s.Remaining() > s.validity.hold*2/5 }
+
+// doorStillAnswers reports whether a renewal on the connection is likely to be only late. After slow answers, a door
+// that is of no use counts as well for longer than a lease, so a session that is short of time asks for more.
 func (s *Session) doorStillAnswers() bool {
 	c := s.core
-	return c.connected && !s.isBehindOwnAppends() && (c.Door() == DoorWell || c.Overloaded() && c.now.Sub(c.watch.heardAt) < s.duration/3)
+	heard := c.now.Sub(c.watch.heardAt) < s.duration/3
+	well := c.Door() == DoorWell && (s.hasTime() || heard && !c.watch.leaderless)
+	return c.connected && !s.isBehindOwnAppends() && (well || c.Overloaded() && heard)
 }
 
 // noteAnswerTo takes the time at which a renewal or a copy was sent that has just been confirmed.

@@ -181,3 +181,27 @@ func TestCopiesThatDoNotHelpAnOverloadedServiceAlmostStop(t *testing.T) {
 	h.pass(testLease / 2)
 	h.want("but more once they are the only way", len(h.datagrams) >= 2, len(h.datagrams))
 }
+
+// After an outage the client is patient with its door. That must not stop the copies that could find a working one.
+func TestCopiesGoOnWhileAPatientClientsDoorIsOfNoUse(t *testing.T) {
+	for name, leaderless := range map[string]bool{"silent": false, "cut off": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newBypassHarness(t)
+			h.core.Disconnected()
+			h.pass(testLease / 2)
+			h.datagrams = h.datagrams[len(h.datagrams)-1:]
+			h.answerFor(10 * time.Millisecond)
+			h.pass(testLease / 5) // these copies are lost
+			h.datagrams = nil
+			h.core.Connected()
+			h.core.delay.sample(longestDelay, h.boot)
+			// The service keeps the session for a lease time and the drift bound.
+			for end := h.boot.Add(h.session.Remaining() + testLease/5); h.boot < end; h.pass(10 * time.Millisecond) {
+				if leaderless && h.core.watch.probing {
+					h.core.Probed(false)
+				}
+			}
+			h.want("more doors are tried", len(h.datagrams) >= 3, len(h.datagrams))
+		})
+	}
+}

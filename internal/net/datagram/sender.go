@@ -82,15 +82,10 @@ func (s *Sender) Send(r *pb.RenewRequest, try int) {
 	if s.order == nil || try >= len(s.order) && try%len(s.order) == 0 {
 		s.learnDoors()
 	}
-	var addr string
-	for i := range s.order {
-		if addr = s.order[(try+i)%len(s.order)]; s.routes[addr] == nil || !s.routes[addr].refused {
-			break
-		}
-	}
-	if addr == "" {
+	if len(s.order) == 0 {
 		return
 	}
+	addr := s.doorFor(try)
 	to := s.routes[addr]
 	if to == nil {
 		to = s.open(addr)
@@ -99,6 +94,22 @@ func (s *Sender) Send(r *pb.RenewRequest, try int) {
 		to.waiting = append(to.waiting, s.pass.sealRequest(r))
 	}
 	to.bell.Ring()
+}
+
+// doorFor passes over the doors that have refused, but only until each of the others has had a try. They may have restarted since.
+func (s *Sender) doorFor(try int) string {
+	refused := func(addr string) bool { return s.routes[addr] != nil && s.routes[addr].refused }
+	others := 0
+	for _, addr := range s.order {
+		if !refused(addr) {
+			others++
+		}
+	}
+	for i := try; ; i++ {
+		if addr := s.order[i%len(s.order)]; try >= others || !refused(addr) {
+			return addr
+		}
+	}
 }
 
 // learnDoors takes servers and other doors in turn. While the service works most servers are up, however
@@ -167,7 +178,7 @@ func (s *Sender) write(ctx context.Context, r *route) {
 	}
 }
 
-// setRefused has a door passed over until its socket is next checked, unless all the others are refused too.
+// setRefused has a door passed over until its socket is next checked.
 func (s *Sender) setRefused(r *route) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 // After a change of leader, the reply to each request that is on its way brings a new pass of its own.
@@ -29,5 +30,24 @@ func TestRepliesUnderTheOldPassAreAllTakenThoughEachBringsANewOne(t *testing.T) 
 	}
 	if _, err := newDoor(next).Open(s.pass.sealRequest(renewal)); err != nil {
 		t.Errorf("the client has no pass from the new leader: %v", err)
+	}
+}
+
+func TestDoorsThatRefusedAreTriedAgainOnceTheOthersHaveFailed(t *testing.T) {
+	s := NewSender(Config{Doors: func() (servers, others []string) { return []string{"a", "cut off", "b"}, nil }})
+	s.pass, s.routes = issue(newDoor(NewSecret())), map[string]*route{}
+	for _, addr := range []string{"a", "cut off", "b"} {
+		s.routes[addr] = &route{refused: addr != "cut off", bell: wake.NewBell()}
+	}
+	if s.Send(renewal, 0); len(s.routes["cut off"].waiting) != 1 {
+		t.Error("the first try went to a door that had refused")
+	}
+	for try := 1; try <= 3; try++ {
+		s.Send(renewal, try)
+	}
+	for addr, r := range s.routes {
+		if len(r.waiting) == 0 {
+			t.Errorf("%s was never tried", addr)
+		}
 	}
 }
