@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -25,6 +26,9 @@ type SourceInfo struct {
 	// Copies lets reading go on in another history that has the last stored item at the same number, as a restored
 	// stream has. Set it only if no writer can repeat an item's identity: JetStream's times are the server's, but Kafka's are not.
 	Copies bool
+	// NeverReuses lets reading go on although the last stored item was dropped while no worker ran, which is otherwise refused.
+	// Set it only if the source never loses an item that it has shown, or items can be skipped. See journal/source-cursors.md.
+	NeverReuses bool
 }
 
 // Appender is a *Block, for which T is Item, or a *Lease, for which T is []byte.
@@ -40,8 +44,8 @@ type Appender[T any] interface {
 // item, which must not have changed. The history must be the same too, unless SourceInfo.Copies allows another.
 //
 // The cursor is the text "COUNT HISTORY ITEM", where COUNT is how many numbers lie between Origin and the next
-// item. COUNT alone is a cursor too, and is trusted. A "!" at the end says that the source was seen to lose items that
-// were stored. Its history then proves nothing, and reading goes on only if it shows the last item again.
+// item. COUNT alone is a cursor too, and is trusted. A "~" at the end says that a holder saw the source drop the
+// last item, so that it need not be shown again. A "!" says that another item was seen in its place, so that it must be.
 //
 // A Source is for one goroutine. If the connection to the source breaks, return from the handler, so that the next
 // grant makes these checks again.
@@ -50,11 +54,12 @@ type Source[T any] struct {
 	origin  uint64
 	history string // the checksum of the history that is being read
 	due     uint64 // the first number that is not stored
-	// rereading is set until the item before due has been read again, or found to be gone.
-	rereading bool
+	// unchecked is set until the item before due has been read again, or may be done without.
+	unchecked bool
 	// What the latest cursor says. The first two are empty if it is a count alone.
 	savedHistory, savedItem string
-	doubted                 bool
+	mark                    string
+	neverReuses             bool
 }
 
 // ResumeSource checks the grant's cursor against the source. Read from Source.Next on, and give each item to Source.Send.
@@ -63,31 +68,28 @@ type Source[T any] struct {
 // With no cursor, reading starts at the oldest item that is kept. It then sends a cursor for that place, as the
 // Appender's Send does, so that a later grant notices if the source drops items before any is stored.
 func ResumeSource[T any](to Appender[T], info SourceInfo) (*Source[T], error) {
-	s := &Source[T]{to: to, origin: info.Origin, history: checksum([]byte(info.History)), due: max(info.First, info.Origin)}
+	s := &Source[T]{to: to, origin: info.Origin, history: checksum([]byte(info.History)), due: max(info.First, info.Origin), neverReuses: info.NeverReuses}
 	if len(to.Cursor()) == 0 {
 		return s.placed()
 	}
-	fields := strings.Split(strings.TrimSpace(string(to.Cursor())), " ")
-	count, err := strconv.ParseUint(fields[0], 10, 63)
-	if err != nil || len(fields) != 1 && len(fields) != 3 {
+	fields := cursorForm.FindStringSubmatch(strings.TrimSpace(string(to.Cursor())))
+	if fields == nil {
 		return nil, invalid(fmt.Errorf("the cursor %q is not a source's: it must be a number, alone or with two checksums", to.Cursor()))
 	}
-	if len(fields) == 3 {
-		s.savedHistory = fields[1]
-		s.savedItem, s.doubted = strings.CutSuffix(fields[2], doubtMark)
+	count, err := strconv.ParseUint(fields[1], 10, 63)
+	if err != nil {
+		return nil, invalid(fmt.Errorf("the count in the cursor %q is too large", to.Cursor()))
 	}
-	s.due = info.Origin + count
-	s.rereading = count > 0 && info.First < s.due && s.due <= info.End
-	if s.recreated() && (!s.rereading || !info.Copies) {
+	s.due, s.savedHistory, s.savedItem, s.mark = info.Origin+count, fields[2], fields[3], fields[4]
+	s.unchecked = count > 0
+	shown := s.unchecked && info.First < s.due && s.due <= info.End
+	if s.recreated() && (!shown || !info.Copies) {
 		return nil, errRecreated
 	}
 	if err := s.Check(info); err != nil {
 		return nil, err
 	}
-	switch {
-	case !s.rereading && s.doubted:
-		return nil, errDoubted
-	case !s.rereading && s.savedHistory == "":
+	if !s.unchecked && s.savedHistory == "" {
 		return s.placed()
 	}
 	return s, nil
@@ -104,52 +106,80 @@ func (s *Source[T]) placed() (*Source[T], error) {
 func (s *Source[T]) save(ctx context.Context, due uint64, item string, events ...T) error {
 	err := s.to.Send(ctx, s.cursor(due, item), events...)
 	if err == nil {
-		s.due, s.rereading, s.savedHistory, s.savedItem, s.doubted = due, false, s.history, item, false
+		s.due, s.unchecked, s.savedHistory, s.savedItem, s.mark = due, false, s.history, item, ""
 	}
 	return err
 }
 
-// doubt returns a refusal, and notes it in the cursor. Otherwise the evidence would go when the source drops its
-// items up to the cursor, and a later grant would pass over those that have the reused numbers.
-func (s *Source[T]) doubt(refusal error) error {
-	if s.doubted || s.recreated() {
-		return refusal
+// note saves the same cursor with a mark.
+func (s *Source[T]) note(mark string) error {
+	err := s.to.Send(context.Background(), s.cursor(s.due, cmp.Or(s.savedItem, noItem)+mark))
+	if err == nil {
+		s.mark = mark
 	}
-	s.doubted = true
-	if err := s.to.Send(context.Background(), s.cursor(s.due, cmp.Or(s.savedItem, noItem)+doubtMark)); err != nil {
-		return errors.Join(refusal, err)
-	}
-	return refusal
+	return err
 }
 
-var (
-	errRecreated = fmt.Errorf("%w: it has been created again, and its numbers are those of other items", ErrSourceChanged)
-	errDoubted   = fmt.Errorf("%w: it has lost items that were stored, and has dropped whatever got their numbers", ErrSourceChanged)
-)
+// doubt returns a refusal, and notes it in the cursor, so that it lasts even if the source then drops the evidence.
+func (s *Source[T]) doubt(refusal error) error {
+	if s.mark == doubtMark {
+		return refusal
+	}
+	return errors.Join(refusal, s.note(doubtMark))
+}
+
+var errRecreated = fmt.Errorf("%w: it has been created again, and its numbers are those of other items", ErrSourceChanged)
 
 func (s *Source[T]) recreated() bool { return s.savedHistory != "" && s.savedHistory != s.history }
 
 // Next returns the number of the item to read next. At first that is the last one stored, if the source still has it.
 func (s *Source[T]) Next() uint64 {
-	if s.rereading {
+	if s.unchecked {
 		return s.due - 1
 	}
 	return s.due
 }
 
 // Check compares the cursor with what the source says now. Call it after opening a reader and before sending any of
-// its items, and when the source has been quiet for a while.
+// its items, and every few seconds while the source is quiet: if that has dropped the last stored item, Check notes
+// so in the cursor, without which the next grant would refuse to go on.
 func (s *Source[T]) Check(info SourceInfo) error {
-	switch changed := checksum([]byte(info.History)) != s.history; {
-	case changed && s.savedHistory == "": // the next grant would trust the count in the new history
-		return s.doubt(errRecreated)
-	case changed:
-		return errRecreated
-	case info.End < s.due:
-		return s.doubt(fmt.Errorf("%w: it has lost items that were stored, and will use the numbers %d to %d again", ErrSourceChanged, info.End, s.due-1))
+	var refusal error
+	switch {
+	case checksum([]byte(info.History)) != s.history:
+		refusal = errRecreated
+	case info.End < s.due: // which is no proof, since a deposed leader says the same
+		refusal = fmt.Errorf("%w: it ends before item %d, which was stored, so it has lost items or an outdated server has answered", ErrSourceChanged, s.due-1)
 	case info.First > s.due:
 		return s.dropped(info.First)
+	case info.First < s.due:
+		return nil
+	case s.unchecked:
+		return s.doWithoutLast()
+	case s.mark == "" && s.knowsLast():
+		return s.note(agedMark)
 	}
+	if refusal != nil && s.savedHistory == "" { // the next grant would trust the count, whatever items it then finds
+		return s.doubt(refusal)
+	}
+	return refusal
+}
+
+func (s *Source[T]) knowsLast() bool { return s.savedItem != "" && s.savedItem != noItem }
+
+// doWithoutLast is for a source that no longer has the last stored item. One that has lost it, used its number again
+// and then dropped that item looks the same.
+func (s *Source[T]) doWithoutLast() error {
+	switch {
+	case s.recreated():
+		return errRecreated
+	case s.mark == doubtMark:
+		return fmt.Errorf("%w: it has lost items that were stored, and has dropped whatever got their numbers", ErrSourceChanged)
+	case s.mark == "" && s.knowsLast() && !s.neverReuses:
+		return fmt.Errorf("%w: it dropped the last stored item while no worker looked, so it may have used numbers again. If it has not, set the cursor to %d with `driftproof pool seek`",
+			ErrSourceChanged, s.due-s.origin)
+	}
+	s.unchecked = false
 	return nil
 }
 
@@ -162,31 +192,45 @@ func (s *Source[T]) dropped(next uint64) error {
 // For an item that you do not want, give no events.
 func (s *Source[T]) Send(ctx context.Context, number uint64, identity []byte, events ...T) error {
 	item := checksum(identity)
-	switch again := s.rereading && number == s.due-1; {
-	case again && (s.savedItem == item || s.savedItem == ""):
-		if s.savedHistory == s.history && !s.doubted {
-			s.rereading = false
-			return nil
-		}
-		events = nil // only the cursor's checksums are new
-	case s.rereading && s.recreated():
+	switch {
+	case s.unchecked && number == s.due-1:
+		return s.compareLast(ctx, item)
+	case s.unchecked && s.recreated():
 		return errRecreated
-	case again:
-		return s.doubt(fmt.Errorf("%w: its item %d is not the one that was stored, so it has lost items and used their numbers again", ErrSourceChanged, number))
 	case number < s.due:
 		return fmt.Errorf("%w: it gave item %d where %d was due", ErrSourceChanged, number, s.due)
 	case number > s.due:
 		return s.dropped(number)
-	case s.doubted:
-		return errDoubted
+	case s.unchecked:
+		if err := s.doWithoutLast(); err != nil {
+			return err
+		}
 	}
 	return s.save(ctx, number+1, item, events...)
 }
 
-const doubtMark = "!"
+func (s *Source[T]) compareLast(ctx context.Context, item string) error {
+	switch same := s.savedItem == item; {
+	case same && !s.recreated() && s.mark != doubtMark:
+		s.unchecked = false
+		return nil
+	case same || s.savedItem == "":
+		return s.save(ctx, s.due, item) // only the cursor's checksums are new
+	case s.recreated():
+		return errRecreated
+	case s.savedItem == noItem && s.mark != doubtMark:
+		return fmt.Errorf("%w: it has the item %d, which it had dropped, so it has gone back or an outdated server has answered", ErrSourceChanged, s.due-1)
+	}
+	return s.doubt(fmt.Errorf("%w: its item %d is not the one that was stored, so it has lost items and used their numbers again", ErrSourceChanged, s.due-1))
+}
 
-// noItem stands in a cursor for the checksum of the last item, until there is one.
-const noItem = "-"
+const (
+	doubtMark, agedMark = "!", "~"
+	// noItem stands in a cursor for the checksum of the last item, until there is one.
+	noItem = "-"
+)
+
+var cursorForm = regexp.MustCompile(`^([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~]?))?$`)
 
 func (s *Source[T]) cursor(due uint64, item string) []byte {
 	return fmt.Appendf(nil, "%d %s %s", due-s.origin, s.history, item)

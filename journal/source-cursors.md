@@ -27,6 +27,7 @@ Without it a different id is refused, since [a writer may repeat an item exactly
 The price is one item read again for each grant, one FNV hash for each item, and 34 more bytes in a cursor.
 One case is left: numbers are reused under the same id, and the source then drops exactly the items up to the cursor before any worker looks.
 [No check can see that](bugs/refused-source-is-resumed-in-silence.md). What a worker has seen is noted in the cursor.
+That case is [now refused](bugs/source-that-reuses-numbers-and-drops-them-is-resumed.md), unless a worker saw the item go.
 
 The cursor stays text and starts with the same count as before. So a released cursor is simply one with no checksums, and it gains them at the next grant,
 even on an idle partition. An operator can type one.

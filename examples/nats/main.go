@@ -15,9 +15,6 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/nats-io/nats.go"
-	"github.com/nats-io/nats.go/jetstream"
-
 	"github.com/driftproof/driftproof"
 )
 
@@ -30,15 +27,6 @@ func main() {
 func run(config driftproof.Config) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	conn, err := nats.Connect(os.Getenv("NATS_URL"), nats.MaxReconnects(-1))
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	js, err := jetstream.New(conn)
-	if err != nil {
-		return err
-	}
 	client, err := driftproof.Dial(ctx, config)
 	if err != nil {
 		return err
@@ -47,7 +35,7 @@ func run(config driftproof.Config) error {
 
 	return client.WorkBlocks(ctx, "scans", func(b *driftproof.Block) error {
 		log.Printf("partition %d: token %d resumes from %q", b.Index(), b.Token(), b.Cursor())
-		return copyPartition(b, js)
+		return copyPartition(b)
 	})
 }
 

@@ -118,11 +118,8 @@ func (n *broker) before(text string, act func()) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	sourcetest.Check(n.t, err)
 	n.t.Cleanup(func() { _ = listener.Close() })
-	go func() {
-		worker, err := listener.Accept()
-		if err != nil {
-			return
-		}
+	once := sync.OnceFunc(act)
+	relay := func(worker net.Conn) {
 		defer worker.Close()
 		server, err := net.Dial("tcp", strings.TrimPrefix(n.url, "nats://"))
 		if err != nil {
@@ -130,12 +127,17 @@ func (n *broker) before(text string, act func()) string {
 		}
 		defer server.Close()
 		go func() { _, _ = io.Copy(worker, server) }()
-		for lines, once := bufio.NewReader(worker), sync.OnceFunc(act); err == nil; {
+		for lines := bufio.NewReader(worker); err == nil; {
 			var line string
 			if line, err = lines.ReadString('\n'); strings.Contains(line, text) {
 				once()
 			}
 			_, _ = io.WriteString(server, line) // a failure shows in the worker
+		}
+	}
+	go func() {
+		for worker, err := listener.Accept(); err == nil; worker, err = listener.Accept() {
+			go relay(worker)
 		}
 	}()
 	return "nats://" + listener.Addr().String()
@@ -144,10 +146,14 @@ func (n *broker) before(text string, act func()) string {
 func TestAStreamThatIsRecreatedJustAfterItWasCheckedIsRefused(t *testing.T) {
 	n := startNATS(t, t.TempDir())
 	s := sourcetest.NewStory(t, n.env(), n.publish)
-	s.StoreAndStop("abc")
+	s.Publish("abc")
+	s.StartWorker()
+	s.AwaitStored("abc")
 	stream, err := n.js.Stream(t.Context(), "SCANS_0")
 	sourcetest.Check(t, err)
 	sourcetest.Check(t, stream.Purge(t.Context()))
+	s.AwaitNoteOfDrop()
+	s.StopWorker()
 	s.StartWorkerWith("NATS_URL=" + n.before("CONSUMER.CREATE", func() {
 		sourcetest.Check(t, n.js.DeleteStream(t.Context(), "SCANS_0"))
 		n.createStream(0)
@@ -182,4 +188,13 @@ func TestAWorkerNoticesThatNATSIsSilentAndStillStops(t *testing.T) {
 	sourcetest.Check(t, n.process.Process.Signal(syscall.SIGSTOP))
 	s.AwaitLog("a handler failed", 1)
 	s.StopWorker()
+}
+
+func TestAWorkerLeavesNoConsumerBehind(t *testing.T) {
+	n := startNATS(t, t.TempDir())
+	sourcetest.NewStory(t, n.env(), n.publish).StoreAndStop("a")
+	stream, err := n.js.Stream(t.Context(), "SCANS_0")
+	if sourcetest.Check(t, err); stream.CachedInfo().State.Consumers != 0 {
+		t.Errorf("the stream has %d consumers", stream.CachedInfo().State.Consumers)
+	}
 }

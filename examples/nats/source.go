@@ -1,20 +1,29 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
+	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
 	"github.com/driftproof/driftproof"
 )
 
-// patience is how long NATS may be silent. The handler then fails, so that a worker that can reach NATS gets the block.
-const patience = 5 * time.Second
+const (
+	// patience is how long NATS may be silent. The handler then fails, so that a worker that can reach NATS gets the block.
+	patience = 5 * time.Second
+	// forgetAfter is when NATS deletes the consumer of a worker that has died.
+	forgetAfter = 3 * patience
+	// A pull asks for at most so many messages.
+	pullMessages = 500
+)
 
 var (
 	errLostOnItsWay = errors.New("a message from NATS was lost on its way, and the next grant reads it again")
@@ -24,7 +33,17 @@ var (
 
 // copyPartition stores a partition's messages from the block's cursor on, until the block is draining.
 // NATS keeps no position for us, so there is nothing to acknowledge.
-func copyPartition(b *driftproof.Block, js jetstream.JetStream) error {
+func copyPartition(b *driftproof.Block) error {
+	// NATS drops a connection that has too much waiting for it, so each partition has its own.
+	conn, err := nats.Connect(os.Getenv("NATS_URL"), nats.NoReconnect())
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	js, err := jetstream.New(conn)
+	if err != nil {
+		return err
+	}
 	opening, cancel := context.WithTimeout(b.Draining(), patience)
 	defer cancel()
 	stream, err := js.Stream(opening, fmt.Sprint("SCANS_", b.Index()))
@@ -43,31 +62,40 @@ func copyPartition(b *driftproof.Block, js jetstream.JetStream) error {
 	// An ordered consumer would carry on by number, and skip the messages that have reused a number.
 	consumer, err := stream.CreateConsumer(opening, jetstream.ConsumerConfig{
 		DeliverPolicy: jetstream.DeliverByStartSequencePolicy, OptStartSeq: source.Next(),
-		AckPolicy: jetstream.AckNonePolicy, MemoryStorage: true, Replicas: 1, InactiveThreshold: time.Minute,
+		AckPolicy: jetstream.AckNonePolicy, MemoryStorage: true, Replicas: 1,
+		InactiveThreshold: min(forgetAfter, cmp.Or(stream.CachedInfo().Config.ConsumerLimits.InactiveThreshold, forgetAfter)),
 	})
 	if err != nil {
 		return fmt.Errorf("opening the stream: %w", err)
 	}
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = stream.DeleteConsumer(ctx, consumer.CachedInfo().Name) // or else it goes after forgetAfter
+	}()
+	check := func(ctx context.Context) error {
+		info, err := stream.Info(ctx)
+		if err != nil {
+			return fmt.Errorf("asking NATS about the stream: %w", err)
+		}
+		now, err := describe(info)
+		if err != nil {
+			return err
+		}
+		return source.Check(now)
+	}
 	// The consumer names its stream, which may have been created again since the cursor was checked.
-	info, err := stream.Info(opening)
-	if err != nil {
-		return fmt.Errorf("opening the stream: %w", err)
-	}
-	after, err := describe(info)
-	if err != nil {
+	if err := check(opening); err != nil {
 		return err
 	}
-	if err := source.Check(after); err != nil {
-		return err
-	}
-	messages, err := consumer.Messages()
+	messages, err := consumer.Messages(jetstream.PullMaxMessagesWithBytesLimit(pullMessages, 2*int(conn.MaxPayload())))
 	if err != nil {
 		return err
 	}
 	defer messages.Stop()
 
 	for delivery := uint64(1); b.Draining().Err() == nil; delivery++ {
-		msg, err := next(b.Draining(), consumer, messages, delivery)
+		msg, err := next(b.Draining(), consumer, messages, delivery, check)
 		if err != nil {
 			return err
 		}
@@ -97,9 +125,9 @@ func describe(info *jetstream.StreamInfo) (driftproof.SourceInfo, error) {
 	}, nil
 }
 
-// next waits for the consumer's delivery with this number, for as long as NATS answers and has nothing to send.
+// next waits for the consumer's delivery with this number, for as long as NATS answers and has nothing to send. Meanwhile it calls check now and then.
 // In a cluster a consumer outlives its server, but comes back with no memory of its deliveries or of our request for more.
-func next(ctx context.Context, consumer jetstream.Consumer, messages jetstream.MessagesContext, delivery uint64) (jetstream.Msg, error) {
+func next(ctx context.Context, consumer jetstream.Consumer, messages jetstream.MessagesContext, delivery uint64, check func(context.Context) error) (jetstream.Msg, error) {
 	for owed := false; ; {
 		waiting, cancel := context.WithTimeout(ctx, patience)
 		msg, err := messages.Next(jetstream.NextContext(waiting))
@@ -112,13 +140,18 @@ func next(ctx context.Context, consumer jetstream.Consumer, messages jetstream.M
 		}
 		asking, cancel := context.WithTimeout(ctx, patience)
 		info, err := consumer.Info(asking)
-		cancel()
-		if err != nil {
-			return nil, fmt.Errorf("asking NATS about the consumer: %w", err)
+		switch {
+		case err != nil:
+			err = fmt.Errorf("asking NATS about the consumer: %w", err)
+		case info.Delivered.Consumer < delivery-1:
+			err = errBegunAgain
+		case info.Delivered.Consumer >= delivery || info.NumPending > 0:
+			owed = true
+		default:
+			err = check(asking)
 		}
-		if info.Delivered.Consumer < delivery-1 {
-			return nil, errBegunAgain
+		if cancel(); err != nil {
+			return nil, err
 		}
-		owed = info.Delivered.Consumer >= delivery || info.NumPending > 0
 	}
 }

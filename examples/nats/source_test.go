@@ -43,7 +43,7 @@ func TestAConsumerThatCameBackEmptyFailsTheHandler(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 			defer cancel()
 			consumer := quietConsumer{info: jetstream.ConsumerInfo{Delivered: jetstream.SequenceInfo{Consumer: c.delivered}, NumPending: c.pending}}
-			if _, err := next(ctx, consumer, noMessages{ctx: ctx}, c.due); !errors.Is(err, c.want) {
+			if _, err := next(ctx, consumer, noMessages{ctx: ctx}, c.due, func(context.Context) error { return nil }); !errors.Is(err, c.want) {
 				t.Errorf("%s: got %v", name, err)
 			}
 		})

@@ -11,6 +11,7 @@ import * as pb from "./gen/driftproof/v1/driftproof_pb.js";
  * - `trimmed`: the events were deleted. Go on from the `TrimmedError`'s `first`, or in a feed set `skipTrimmed`.
  * - `unauthenticated`, `denied`: use another key.
  * - `wrong_cluster`: the doors, or a feed's position, belong to another cluster.
+ * - `source_changed`: going on from a source's cursor could skip items. See `resumeSource`.
  * - `unavailable`: no door answered while the client connected, or for a whole lease while it stopped.
  * - `closed`: the client was closed. `other`: the message says what happened.
  */
@@ -26,6 +27,7 @@ export type ErrorCode =
   | "unauthenticated"
   | "denied"
   | "wrong_cluster"
+  | "source_changed"
   | "unavailable"
   | "closed"
   | "other";

@@ -8,4 +8,5 @@ export { AppendError, DriftproofError, type ErrorCode, TrimmedError } from "./er
 export type { AppendOptions, Lease } from "./lease.js";
 export type { Abortable, FeedOptions, FeedPage, ReadOptions, ShardInfo, StoredEvent } from "./reads.js";
 export type { ClientOptions, Logger } from "./settings.js";
+export { type Appender, resumeSource, type Source, type SourceInfo } from "./source.js";
 export { type Handler, shutdownSignal } from "./worker.js";

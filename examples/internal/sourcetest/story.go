@@ -82,6 +82,11 @@ func (s *Story) AwaitCursor(count int) {
 	Await(s.t, fmt.Sprint("the cursor is at ", count), func() bool { return strings.HasPrefix(string(s.block(0).Cursor), fmt.Sprint(count, " ")) })
 }
 
+// AwaitNoteOfDrop waits until the cursor says that the source has dropped the last stored scan.
+func (s *Story) AwaitNoteOfDrop() {
+	Await(s.t, "the cursor notes the drop", func() bool { return strings.HasSuffix(string(s.block(0).Cursor), "~") })
+}
+
 // AwaitLog waits until the latest worker has logged a text so many times.
 func (s *Story) AwaitLog(text string, times int) {
 	s.t.Helper()

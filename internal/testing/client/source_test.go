@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -21,6 +23,8 @@ type letters struct {
 	stored string
 	saves  int
 	copies bool
+
+	neverReuses bool
 }
 
 func (l *letters) Cursor() []byte { return l.cursor }
@@ -32,26 +36,57 @@ func (l *letters) Send(_ context.Context, cursor []byte, events ...byte) error {
 }
 
 // read is one grant. The source's items are letters, numbered from origin, and a dot is one that it has dropped.
-func (l *letters) read(history, items string, origin uint64) error {
-	end := origin + uint64(len(items))
-	first := end - uint64(len(strings.TrimLeft(items, ".")))
-	source, err := driftproof.ResumeSource(l, driftproof.SourceInfo{History: history, Origin: origin, First: first, End: end, Copies: l.copies})
+// Having read them, it checks the source again, which by then has the later items.
+func (l *letters) read(history, items string, origin uint64, later ...string) error {
+	info := func(items string) driftproof.SourceInfo {
+		end := origin + uint64(len(items))
+		first := end - uint64(len(strings.TrimLeft(items, ".")))
+		return driftproof.SourceInfo{History: history, Origin: origin, First: first, End: end, Copies: l.copies, NeverReuses: l.neverReuses}
+	}
+	source, err := driftproof.ResumeSource(l, info(items))
 	if err != nil {
 		return err
 	}
-	for n := source.Next(); n < end && err == nil; n++ {
+	for n := source.Next(); n < info(items).End && err == nil; n++ {
 		if item := items[n-origin]; item != '.' {
 			err = source.Send(context.Background(), n, []byte{item}, item)
 		}
 	}
+	for _, items := range later {
+		err = errors.Join(err, source.Check(info(items)))
+	}
 	return err
+}
+
+// The clients for Python and TypeScript follow the same stories.
+func TestSourceStories(t *testing.T) {
+	var stories map[string][]struct {
+		History, Items, Then, Seek, Refusal, Stored, Cursor string
+
+		Copies      bool
+		NeverReuses bool `json:"never_reuses"`
+	}
+	check(t, json.Unmarshal(must(os.ReadFile("../../../clients/conformance/testdata/sources.json"))(t), &stories))
+	for name, steps := range stories {
+		var l letters
+		for _, step := range steps {
+			if l.copies, l.neverReuses = step.Copies, step.NeverReuses; step.Seek != "" {
+				l.cursor = []byte(step.Seek)
+			}
+			err := l.read(step.History, step.Items, 1, strings.Fields(step.Then)...)
+			if (err == nil) != (step.Refusal == "") || !strings.Contains(fmt.Sprint(err), step.Refusal) || l.stored != step.Stored ||
+				step.Cursor != "" && string(l.cursor) != step.Cursor {
+				t.Errorf("%s: the step %+v gave %v, with %q stored and the cursor %q", name, step, err, l.stored, l.cursor)
+			}
+		}
+	}
 }
 
 func TestSourceResumesOrSaysWhyNot(t *testing.T) {
 	for _, c := range []struct{ name, cursor, history, items, stored, reason string }{
 		{name: "grown", items: "abcde", stored: "abcde"},
-		{name: "stored items dropped", items: "...de", stored: "abcde"},
-		{name: "last stored item deleted", items: "ab.de", stored: "abcde"},
+		{name: "stored items dropped", items: "...de", reason: "while no worker looked"},
+		{name: "last stored item deleted", items: "ab.de", reason: "while no worker looked"},
 		{name: "unstored items dropped", items: "....e", reason: "has dropped"},
 		{name: "compacted", items: "abcd.f", stored: "abcd", reason: "has dropped"},
 		{name: "tail lost", items: "a", reason: "has lost items"},
@@ -152,7 +187,7 @@ func TestASourceThatWasSeenToLoseItemsStaysRefused(t *testing.T) {
 				}
 			}
 			// The source is put right, and then drops what was stored.
-			check(t, l.read("", "abc", 1))
+			check(t, l.read("", "abc", 1, "..."))
 			if check(t, l.read("", "...d", 1)); l.stored != "abcd" {
 				t.Fatalf("%q is stored", l.stored)
 			}

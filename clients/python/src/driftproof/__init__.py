@@ -15,6 +15,7 @@ from ._errors import (
     NotStoredError,
     OutcomeUnknownError,
     ReleasedError,
+    SourceChangedError,
     TrimmedError,
     UnauthenticatedError,
     UnavailableError,
@@ -22,6 +23,7 @@ from ._errors import (
 )
 from ._lease import Lease
 from ._reads import Event, FeedPage, Missed, ShardInfo
+from ._source import Source, SourceInfo, resume_source
 from ._work import stop_on_signals
 
 __all__ = [
@@ -45,9 +47,13 @@ __all__ = [
     "ReleasedError",
     "ShardInfo",
     "Share",
+    "Source",
+    "SourceChangedError",
+    "SourceInfo",
     "TrimmedError",
     "UnauthenticatedError",
     "UnavailableError",
     "WrongClusterError",
+    "resume_source",
     "stop_on_signals",
 ]

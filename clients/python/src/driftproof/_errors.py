@@ -55,6 +55,13 @@ class WrongClusterError(DriftproofError):
     """The doors, or a feed's position, belong to another cluster."""
 
 
+class SourceChangedError(DriftproofError):
+    """Going on from the cursor could skip items: the source has dropped some, or has given their numbers to others."""
+
+    def __str__(self) -> str:
+        return f"the source no longer matches the cursor: {super().__str__()}"
+
+
 class TrimmedError(DriftproofError):
     """The events asked for were deleted. `first` is the first number that the stream still holds."""
 

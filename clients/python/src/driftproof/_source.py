@@ -1,0 +1,181 @@
+"""The cursor of a source that numbers its items. The Go client's `Source` explains it, and has the same cursors."""
+
+import re
+from dataclasses import dataclass
+from typing import Generic, Protocol, TypeVar
+
+from ._errors import InvalidError, SourceChangedError
+
+T_contra = TypeVar("T_contra", contravariant=True)
+
+_DOUBTED, _AGED, _NO_ITEM = "!", "~", "-"
+_CURSOR = re.compile(r"([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~]?))?")
+_RECREATED = "it has been created again, and its numbers are those of other items"
+
+
+@dataclass(frozen=True, kw_only=True)
+class SourceInfo:
+    """What a source says about one of its partitions."""
+
+    history: str | bytes
+    """It changes when the partition is created again, as a topic's id or a stream's time of creation does."""
+    first: int
+    """The number of the oldest item that is kept."""
+    end: int
+    """The number of the next item to be written."""
+    origin: int = 0
+    """The number of a new partition's first item: 0 in Kafka, and 1 in JetStream."""
+    copies: bool = False
+    """Go on in another history that has the last stored item. Set it only if no writer can repeat an identity."""
+    never_reuses: bool = False
+    """Go on although the last stored item was dropped while no worker ran, which is otherwise refused.
+
+    Set it only if the source never loses an item that it has shown. See journal/source-cursors.md.
+    """
+
+
+class _Appender(Protocol[T_contra]):
+    cursor: bytes
+
+    async def send(self, *events: T_contra, cursor: bytes) -> object: ...
+
+
+def _checksum(data: str | bytes) -> str:
+    """FNV-1a of 64 bits."""
+    value = 0xCBF29CE484222325
+    for byte in data.encode() if isinstance(data, str) else data:
+        value = (value ^ byte) * 0x100000001B3 & 0xFFFFFFFFFFFFFFFF
+    return f"{value:x}"
+
+
+async def resume_source(to: _Appender[T_contra], info: SourceInfo) -> "Source[T_contra]":
+    """Check the cursor of a block or a lease against its source, and raise SourceChangedError if items may be skipped.
+
+    Read from `Source.next` on, and give each item to `Source.send`. With no cursor, reading starts at the oldest item.
+    """
+    source = Source(to, info)
+    await source._resume(info)
+    return source
+
+
+class Source(Generic[T_contra]):
+    """Keeps a source's cursor, for one task. If the connection to the source breaks, return from the handler."""
+
+    def __init__(self, to: _Appender[T_contra], info: SourceInfo) -> None:
+        self._to, self._origin, self._never_reuses = to, info.origin, info.never_reuses
+        self._history, self._due = _checksum(info.history), max(info.first, info.origin)
+        self._unchecked = False  # until the item before `_due` has been read again, or may be done without
+        self._saved_history = self._saved_item = self._mark = ""  # what the latest cursor says
+
+    async def _resume(self, info: SourceInfo) -> None:
+        if self._to.cursor:
+            fields = _CURSOR.fullmatch(self._to.cursor.decode(errors="replace").strip())
+            if not fields or int(fields[1]) >= 1 << 63:
+                rule = "it must be a number, alone or with two checksums"
+                raise InvalidError(f"the cursor {self._to.cursor!r} is not a source's: {rule}")
+            count, self._saved_history, self._saved_item, self._mark = fields.groups("")
+            self._due, self._unchecked = info.origin + int(count), int(count) > 0
+            if self._recreated and not (self._unchecked and info.first < self._due <= info.end and info.copies):
+                raise SourceChangedError(_RECREATED)
+            await self.check(info)
+        if not self._unchecked and not self._saved_history:
+            await self._save(self._due, _NO_ITEM)
+
+    @property
+    def next(self) -> int:
+        """The number of the item to read next. At first that is the last one stored, if the source still has it."""
+        return self._due - self._unchecked
+
+    async def check(self, info: SourceInfo) -> None:
+        """Compare the cursor with what the source says now.
+
+        Call it after opening a reader, and every few seconds while the source is quiet: if that has dropped the last
+        stored item, this notes so in the cursor, without which the next grant would refuse to go on.
+        """
+        refusal = ""
+        if _checksum(info.history) != self._history:
+            refusal = _RECREATED
+        elif info.end < self._due:  # which is no proof, since a deposed leader says the same
+            refusal = f"it ends before item {self._due - 1}, which was stored, "
+            refusal += "so it has lost items or an outdated server has answered"
+        elif info.first > self._due:
+            raise self._dropped(info.first)
+        elif info.first == self._due and self._unchecked:
+            self._do_without_last()
+        elif info.first == self._due and self._needs_last:
+            await self._note(_AGED)
+        if refusal:
+            if not self._saved_history:  # the next grant would trust the count, whatever items it then finds
+                await self._note(_DOUBTED)
+            raise SourceChangedError(refusal)
+
+    async def send(self, number: int, identity: str | bytes, *events: T_contra) -> None:
+        """Send the events of the item with this number, unless they are stored already. An item may have none.
+
+        The identity must tell the item from any other that could get its number: give its time and its content.
+        """
+        item = _checksum(identity)
+        if self._unchecked and number == self._due - 1:
+            await self._compare_last(item)
+            return
+        if self._unchecked and self._recreated:
+            raise SourceChangedError(_RECREATED)
+        if number < self._due:
+            raise SourceChangedError(f"it gave item {number} where {self._due} was due")
+        if number > self._due:
+            raise self._dropped(number)
+        if self._unchecked:
+            self._do_without_last()
+        await self._save(number + 1, item, *events)
+
+    @property
+    def _recreated(self) -> bool:
+        return self._saved_history not in ("", self._history)
+
+    @property
+    def _needs_last(self) -> bool:
+        return not self._mark and self._saved_item not in ("", _NO_ITEM)
+
+    def _dropped(self, next_kept: int) -> SourceChangedError:
+        return SourceChangedError(f"it has dropped the items {self._due} to {next_kept - 1}, which were not yet stored")
+
+    def _do_without_last(self) -> None:
+        if self._recreated:
+            raise SourceChangedError(_RECREATED)
+        if self._mark == _DOUBTED:
+            raise SourceChangedError("it has lost items that were stored, and has dropped whatever got their numbers")
+        if self._needs_last and not self._never_reuses:
+            raise SourceChangedError(
+                "it dropped the last stored item while no worker looked, so it may have used numbers again. "
+                f"If it has not, set the cursor to {self._due - self._origin} with `driftproof pool seek`"
+            )
+        self._unchecked = False
+
+    async def _compare_last(self, item: str) -> None:
+        same, number = self._saved_item == item, self._due - 1
+        if same and not self._recreated and self._mark != _DOUBTED:
+            self._unchecked = False
+        elif same or not self._saved_item:
+            await self._save(self._due, item)
+        elif self._recreated:
+            raise SourceChangedError(_RECREATED)
+        elif self._saved_item == _NO_ITEM and self._mark != _DOUBTED:
+            cause = "so it has gone back or an outdated server has answered"
+            raise SourceChangedError(f"it has the item {number}, which it had dropped, {cause}")
+        else:
+            await self._note(_DOUBTED)
+            cause = "so it has lost items and used their numbers again"
+            raise SourceChangedError(f"its item {number} is not the one that was stored, {cause}")
+
+    def _cursor(self, due: int, item: str) -> bytes:
+        return f"{due - self._origin} {self._history} {item}".encode()
+
+    async def _save(self, due: int, item: str, *events: T_contra) -> None:
+        await self._to.send(*events, cursor=self._cursor(due, item))
+        self._due, self._unchecked = due, False
+        self._saved_history, self._saved_item, self._mark = self._history, item, ""
+
+    async def _note(self, mark: str) -> None:
+        if self._mark != mark:
+            await self._to.send(cursor=self._cursor(self._due, (self._saved_item or _NO_ITEM) + mark))
+            self._mark = mark

@@ -1,0 +1,58 @@
+"""The stories in clients/conformance/testdata/sources.json, which every client follows."""
+
+import json
+import unittest
+from pathlib import Path
+from typing import Any
+
+import driftproof
+
+STORIES = json.loads((Path(__file__).parents[2] / "conformance/testdata/sources.json").read_bytes())
+
+
+class Letters:
+    cursor, stored = b"", b""
+
+    async def send(self, *events: bytes, cursor: bytes) -> None:
+        self.cursor, self.stored = cursor, self.stored + b"".join(events)
+
+    async def grant(self, step: dict[str, Any]) -> None:
+        def info(items: str) -> driftproof.SourceInfo:
+            return driftproof.SourceInfo(
+                history=step.get("history", ""),
+                origin=1,
+                first=1 + len(items) - len(items.lstrip(".")),
+                end=1 + len(items),
+                copies=step.get("copies", False),
+                never_reuses=step.get("never_reuses", False),
+            )
+
+        source = await driftproof.resume_source(self, info(step["items"]))
+        for number in range(source.next, len(step["items"]) + 1):
+            if (item := step["items"][number - 1].encode()) != b".":
+                await source.send(number, item, item)
+        if "then" in step:
+            await source.check(info(step["then"]))
+
+
+async def blocks_and_leases_fit(block: driftproof.Block, lease: driftproof.Lease, info: driftproof.SourceInfo) -> None:
+    """This is for mypy."""
+    await (await driftproof.resume_source(block, info)).send(0, b"", (0, b"event"))
+    await (await driftproof.resume_source(lease, info)).send(0, b"", b"event")
+
+
+class Sources(unittest.IsolatedAsyncioTestCase):
+    async def test_the_stories(self) -> None:
+        for name, steps in STORIES.items():
+            letters = Letters()
+            for step in steps:
+                with self.subTest(name, step=step):
+                    letters.cursor = step.get("seek", "").encode() or letters.cursor
+                    if "refusal" in step:
+                        with self.assertRaisesRegex(driftproof.DriftproofError, step["refusal"]):
+                            await letters.grant(step)
+                    else:
+                        await letters.grant(step)
+                    self.assertEqual(letters.stored.decode(), step["stored"])
+                    if "cursor" in step:
+                        self.assertEqual(letters.cursor.decode(), step["cursor"])

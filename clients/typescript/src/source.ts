@@ -1,0 +1,218 @@
+// The cursor of a source that numbers its items. The Go client's `Source` explains it, and has the same cursors.
+
+import { checkInteger, type Data } from "./checks.js";
+import { DriftproofError, invalid } from "./errors.js";
+
+/** What a source says about one of its partitions. */
+export interface SourceInfo {
+  /** It changes when the partition is created again, as a topic's id or a stream's time of creation does. */
+  history: Data;
+  /** The number of the oldest item that is kept. */
+  first: number;
+  /** The number of the next item to be written. */
+  end: number;
+  /** The number of a new partition's first item: 0 in Kafka, which is the default, and 1 in JetStream. */
+  origin?: number | undefined;
+  /** Goes on in another history that has the last stored item. Set it only if no writer can repeat an identity. */
+  copies?: boolean | undefined;
+  /**
+   * Goes on although the last stored item was dropped while no worker ran, which is otherwise refused. Set it only if
+   * the source never loses an item that it has shown. See journal/source-cursors.md.
+   */
+  neverReuses?: boolean | undefined;
+}
+
+/** A Block, for which T is Item, or a Lease, for which T is Data. */
+export interface Appender<T> {
+  readonly cursor: Buffer;
+  send(events: T | readonly T[], options: { cursor: Data }): Promise<unknown>;
+}
+
+const DOUBTED = "!";
+const AGED = "~";
+const NO_ITEM = "-";
+const CURSOR = /^([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~]?))?$/;
+const RECREATED = "it has been created again, and its numbers are those of other items";
+
+const changed = (why: string) =>
+  new DriftproofError("source_changed", `the source no longer matches the cursor: ${why}`);
+
+/** FNV-1a of 64 bits, in two halves. Its prime is 2^40 + 0x1b3. */
+function checksum(data: Data): string {
+  let high = 0xcbf29ce4;
+  let low = 0x84222325;
+  for (const byte of typeof data === "string" ? Buffer.from(data) : data) {
+    const mixed = (low ^ byte) >>> 0;
+    const product = mixed * 0x1b3;
+    high = (Math.imul(high, 0x1b3) + (mixed << 8) + Math.floor(product / 2 ** 32)) >>> 0;
+    low = product >>> 0;
+  }
+  return high ? high.toString(16) + low.toString(16).padStart(8, "0") : low.toString(16);
+}
+
+/** Kafka's clients give offsets as strings or bigints, which would compare wrongly. */
+function checkNumbers({ first, end, origin = 0 }: SourceInfo): void {
+  for (const [name, value] of Object.entries({ first, end, origin })) checkInteger(`a source's ${name}`, value, 0);
+}
+
+/**
+ * Checks the cursor of a block or a lease against its source, and rejects with `source_changed` if items may be skipped.
+ * Read from `Source.next` on, and give each item to `Source.send`. With no cursor, reading starts at the oldest item.
+ */
+export async function resumeSource<T>(to: Appender<T>, info: SourceInfo): Promise<Source<T>> {
+  checkNumbers(info);
+  const source = new Source(to, info);
+  await source.resume(info);
+  return source;
+}
+
+/** Keeps a source's cursor. Await each call. If the connection to the source breaks, return from the handler. */
+export class Source<T> {
+  readonly #to: Appender<T>;
+  readonly #origin: number;
+  readonly #history: string;
+  readonly #neverReuses: boolean;
+  /** The first number that is not stored. */
+  #due: number;
+  /** Is set until the item before `#due` has been read again, or may be done without. */
+  #unchecked = false;
+  /** What the latest cursor says. All are empty if it is a count alone. */
+  #saved = { history: "", item: "", mark: "" };
+
+  /** @internal */
+  constructor(to: Appender<T>, info: SourceInfo) {
+    this.#to = to;
+    this.#origin = info.origin ?? 0;
+    this.#history = checksum(info.history);
+    this.#neverReuses = info.neverReuses ?? false;
+    this.#due = Math.max(info.first, this.#origin);
+  }
+
+  /** @internal */
+  async resume(info: SourceInfo): Promise<void> {
+    if (this.#to.cursor.length > 0) {
+      const text = this.#to.cursor.toString();
+      const [, digits, history = "", item = "", mark = ""] = CURSOR.exec(text.trim()) ?? [];
+      const count = Number(digits);
+      if (!Number.isSafeInteger(count)) {
+        const rule = "it must be a number, alone or with two checksums";
+        throw invalid(`the cursor ${JSON.stringify(text)} is not a source's: ${rule}`);
+      }
+      this.#due = this.#origin + count;
+      this.#unchecked = count > 0;
+      this.#saved = { history, item, mark };
+      const shown = this.#unchecked && info.first < this.#due && this.#due <= info.end;
+      if (this.#recreated && !(shown && info.copies)) throw changed(RECREATED);
+      await this.check(info);
+    }
+    if (!this.#unchecked && !this.#saved.history) await this.#save(this.#due, NO_ITEM);
+  }
+
+  /** The number of the item to read next. At first that is the last one stored, if the source still has it. */
+  get next(): number {
+    return this.#unchecked ? this.#due - 1 : this.#due;
+  }
+
+  /**
+   * Compares the cursor with what the source says now. Call it after opening a reader, and every few seconds while the
+   * source is quiet: if that has dropped the last stored item, this notes so in the cursor, without which the next
+   * grant would refuse to go on.
+   */
+  async check(info: SourceInfo): Promise<void> {
+    checkNumbers(info);
+    const due = this.#due;
+    let refusal = "";
+    if (checksum(info.history) !== this.#history) {
+      refusal = RECREATED;
+    } else if (info.end < due) {
+      // This is no proof, since a deposed leader says the same.
+      refusal = `it ends before item ${due - 1}, which was stored, so it has lost items or an outdated server has answered`;
+    } else if (info.first > due) {
+      throw this.#dropped(info.first);
+    } else if (info.first === due && this.#unchecked) {
+      this.#doWithoutLast();
+    } else if (info.first === due && this.#needsLast) {
+      await this.#note(AGED);
+    }
+    if (!refusal) return;
+    if (!this.#saved.history) await this.#note(DOUBTED); // the next grant would trust the count, whatever it finds
+    throw changed(refusal);
+  }
+
+  /**
+   * Sends the events of the item with this number, unless they are stored already. An item may have none. The identity
+   * must tell the item from any other that could get its number: give its time of writing and its content.
+   */
+  async send(number: number, identity: Data, events: T | readonly T[] = []): Promise<void> {
+    checkInteger("an item's number", number, 0);
+    const item = checksum(identity);
+    if (this.#unchecked && number === this.#due - 1) return this.#compareLast(item);
+    if (this.#unchecked && this.#recreated) throw changed(RECREATED);
+    if (number < this.#due) throw changed(`it gave item ${number} where ${this.#due} was due`);
+    if (number > this.#due) throw this.#dropped(number);
+    if (this.#unchecked) this.#doWithoutLast();
+    await this.#save(number + 1, item, events);
+  }
+
+  get #recreated(): boolean {
+    return this.#saved.history !== "" && this.#saved.history !== this.#history;
+  }
+
+  get #needsLast(): boolean {
+    const { item, mark } = this.#saved;
+    return !mark && item !== "" && item !== NO_ITEM;
+  }
+
+  #dropped(next: number): DriftproofError {
+    return changed(`it has dropped the items ${this.#due} to ${next - 1}, which were not yet stored`);
+  }
+
+  #doWithoutLast(): void {
+    if (this.#recreated) throw changed(RECREATED);
+    if (this.#saved.mark === DOUBTED)
+      throw changed("it has lost items that were stored, and has dropped whatever got their numbers");
+    if (this.#needsLast && !this.#neverReuses) {
+      const remedy = `If it has not, set the cursor to ${this.#due - this.#origin} with \`driftproof pool seek\``;
+      throw changed(
+        `it dropped the last stored item while no worker looked, so it may have used numbers again. ${remedy}`,
+      );
+    }
+    this.#unchecked = false;
+  }
+
+  async #compareLast(item: string): Promise<void> {
+    const saved = this.#saved;
+    const number = this.#due - 1;
+    if (saved.item === item && !this.#recreated && saved.mark !== DOUBTED) {
+      this.#unchecked = false;
+    } else if (saved.item === item || !saved.item) {
+      await this.#save(this.#due, item);
+    } else if (this.#recreated) {
+      throw changed(RECREATED);
+    } else if (saved.item === NO_ITEM && saved.mark !== DOUBTED) {
+      const cause = "so it has gone back or an outdated server has answered";
+      throw changed(`it has the item ${number}, which it had dropped, ${cause}`);
+    } else {
+      await this.#note(DOUBTED);
+      const cause = "so it has lost items and used their numbers again";
+      throw changed(`its item ${number} is not the one that was stored, ${cause}`);
+    }
+  }
+
+  #cursor(due: number, item: string): string {
+    return `${due - this.#origin} ${this.#history} ${item}`;
+  }
+
+  async #save(due: number, item: string, events: T | readonly T[] = []): Promise<void> {
+    await this.#to.send(events, { cursor: this.#cursor(due, item) });
+    this.#due = due;
+    this.#unchecked = false;
+    this.#saved = { history: this.#history, item, mark: "" };
+  }
+
+  async #note(mark: string): Promise<void> {
+    if (this.#saved.mark === mark) return;
+    await this.#to.send([], { cursor: this.#cursor(this.#due, (this.#saved.item || NO_ITEM) + mark) });
+    this.#saved.mark = mark;
+  }
+}
