@@ -11,6 +11,7 @@ from . import _reads
 from ._dealt import Block, Share
 from ._doors import Doors
 from ._errors import ClosedError, InvalidError
+from ._forks import claim_grpc
 from ._lease import Lease
 from ._named import Named
 from ._reads import Event, FeedPage, ShardInfo
@@ -70,6 +71,7 @@ class Client:
 
     async def connect(self) -> Self:
         """Find the cluster and check the key. `async with` does this."""
+        claim_grpc()
         try:
             await self._all_doors.connect(self._connect_timeout)
         except BaseException:

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 
 from ._doors import Doors
 from ._errors import AppendError, ClosedError, LostError, SessionEndedError
+from ._forks import spare_forked_children
 from ._lease import Lease
 from ._session import Session, SessionSettings, Takes, giving_up_if_cut_off
 from ._tasks import Tasks, log, wait_for_either, wait_up_to
@@ -21,6 +22,7 @@ Handler = Callable[[Lease], Awaitable[object]]
 def stop_on_signals() -> asyncio.Event:
     """Return an event for `Client.work` that SIGINT or SIGTERM sets. A second signal ends the process."""
     stop, loop = asyncio.Event(), asyncio.get_running_loop()
+    spare_forked_children(signal.SIGINT, signal.SIGTERM)
 
     def once() -> None:
         stop.set()
