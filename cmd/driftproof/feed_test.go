@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -48,4 +49,30 @@ func TestFeedRefusesAPositionThatWouldSkipEvents(t *testing.T) {
 	}
 	s.pipe("", "feed", "--position-file", "position").exits(1, "trimmed before the feed reached them")
 	s.equal(s.pipe("", "feed", "--position-file", "position", "--skip-trimmed").exits(0, "of a below 2", "of b below 2"), "a\t2\tkept\nb\t2\tkept\n")
+}
+
+func TestFeedSavesNothingThatAPipesReaderMayStillHaveInAQueue(t *testing.T) {
+	s, _ := newCluster(t, 1)
+	s.pipe("", "feed", "--follow", "--position-file", "position").exits(2, "--print-positions")
+
+	const events = 12 // these take several pages
+	s.pipe(strings.Repeat(strings.Repeat("x", 1<<20-1)+"\n", events), "append", "s").exits(0)
+	s.script(`"$0" feed --position-file position | head -n 10 >/dev/null`).exits(0)
+	s.equal(strings.Count(s.ok("feed", "--position-file", "position"), "\n"), events)
+}
+
+func TestAFeedsReaderCanSaveThePositions(t *testing.T) {
+	s, _ := newCluster(t, 1)
+	s.pipe("first\n", "append", "s").exits(0)
+	follow := s.start("feed", "--follow", "--json", "--print-positions", "--position-file", "position")
+	follow.shows(`"data":"first"}` + "\n" + `{"position":"`)
+	_ = follow.Signal(syscall.SIGTERM)
+	follow.exits(0)
+
+	const reader = `"$0" feed --print-positions --position-file position | while IFS= read -r line; do
+		case $line in *"	"*) echo "$line" ;; *) echo "${line#position }" >position.new && mv position.new position ;; esac
+	done`
+	s.equal(s.script(reader).exits(0), "s\t1\tfirst\n")
+	s.pipe("second\n", "append", "s").exits(0)
+	s.equal(s.script(reader).exits(0), "s\t2\tsecond\n")
 }

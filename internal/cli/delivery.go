@@ -42,6 +42,8 @@ func (d *delivery) watch(f *os.File) error {
 	return err
 }
 
+func (d *delivery) hasReader() bool { return d.mode&(fs.ModeNamedPipe|fs.ModeSocket) != 0 }
+
 // maxLine is more than the longest line that one event makes.
 const maxLine = 16 << 20
 
@@ -111,7 +113,7 @@ func (d *delivery) endPage() error {
 
 // handOver returns once the reader, if there is one, has taken all that was written.
 func (d *delivery) handOver(ctx context.Context, c clock.Clock) error {
-	if err := d.out.Flush(); err != nil || d.mode&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
+	if err := d.out.Flush(); err != nil || !d.hasReader() {
 		return err
 	}
 	socket := d.mode&fs.ModeSocket != 0

@@ -18,26 +18,27 @@ import (
 )
 
 type feedCmd struct {
-	Prefix       string `arg:"" optional:"" help:"Only the streams under this prefix."`
-	Follow       bool   `short:"f" help:"Wait for new events, instead of stopping once caught up."`
-	FromNow      bool   `help:"Without a saved position, start at the newest event instead of the oldest."`
-	PositionFile string `placeholder:"FILE" help:"Resume from the position in this file, and keep it up to date."`
-	Share        int    `placeholder:"K" help:"Take only this share of the streams, counting from 0."`
-	Shares       int    `placeholder:"N" help:"How many shares there are."`
-	BlockSplit   bool   `help:"Split the streams among the shares in blocks of 4,096. Like --shares, it must be the same for all shares. With no --shares, resume such a share's position as the whole feed."`
-	SkipTrimmed  bool   `help:"Go on, with a warning, past events that were deleted before the feed reached them."`
-	Progress     bool   `help:"Report the lag on standard error each second."`
+	Prefix         string `arg:"" optional:"" help:"Only the streams under this prefix."`
+	Follow         bool   `short:"f" help:"Wait for new events, instead of stopping once caught up."`
+	FromNow        bool   `help:"Without a saved position, start at the newest event instead of the oldest."`
+	PositionFile   string `placeholder:"FILE" help:"Resume from the position in this file, and keep it up to date."`
+	PrintPositions bool   `help:"Print the position after the events, each second, and leave it to the reader to write it to the position file."`
+	Share          int    `placeholder:"K" help:"Take only this share of the streams, counting from 0."`
+	Shares         int    `placeholder:"N" help:"How many shares there are."`
+	BlockSplit     bool   `help:"Split the streams among the shares in blocks of 4,096. Like --shares, it must be the same for all shares. With no --shares, resume such a share's position as the whole feed."`
+	SkipTrimmed    bool   `help:"Go on, with a warning, past events that were deleted before the feed reached them."`
+	Progress       bool   `help:"Report the lag on standard error each second."`
 	format
 }
 
 func (feedCmd) Help() string {
 	return `Prints shard, number and payload with tabs between them. Each stream comes in order, with no gap or repeat. If events were deleted before the feed reached them, it fails, unless --skip-trimmed is given.
 
-The position is saved each second and at the end, and only after the events before it were synced to the output file, or taken by the reader of the pipe. After a crash up to a second's events come again, which their numbers show. A position is good only with the prefix and share that it was saved with.
+The position is saved each second and at the end, and only after the events before it were synced to the output file. After a crash up to a second's events come again, which their numbers show. A pipe does not tell what its reader has handled, so there it is saved only at a successful end, and --follow needs --print-positions. A position is good only with the prefix and share that it was saved with.
 
 Examples:
 
-    driftproof feed scans/ --follow --json --position-file analytics.pos
+    driftproof feed scans/ --follow --json --position-file analytics.pos >>scans.jsonl
     driftproof feed scans/ --share 0 --shares 4`
 }
 
@@ -51,9 +52,12 @@ func (c feedCmd) Run(a *app) error {
 	options := driftproof.FeedOptions{Prefix: c.Prefix, Position: position, FromNow: c.FromNow, Share: c.Share, Shares: c.Shares, Follow: c.Follow,
 		BlockSplit: c.BlockSplit, SkipTrimmed: c.SkipTrimmed}
 	out := &delivery{out: a.out}
-	if c.PositionFile != "" {
+	if c.PositionFile != "" && !c.PrintPositions {
 		if err := out.watch(os.Stdout); err != nil {
 			return err
+		} else if out.hasReader() && c.Follow {
+			return misuse(errors.New("the output is a pipe or a socket, whose reader would lose the events that it had taken if it failed: " +
+				"write to a file, or add --print-positions and have the reader save them"))
 		}
 		if err := out.endAtLine(position != nil, c.PositionFile+".end"); err != nil {
 			return err
@@ -97,9 +101,15 @@ func (c feedCmd) Run(a *app) error {
 			if c.Progress {
 				notef("the feed is %v behind", page.Lag)
 			}
+			if out.hasReader() { // it may still have all these events in a queue
+				return nil
+			}
 			return c.savePosition(out, delivered)
 		})
 	})
+	if out.hasReader() && (err != nil || a.ctx.Err() != nil) {
+		return err
+	}
 	return cmp.Or(err, c.savePosition(out, delivered))
 }
 
@@ -121,11 +131,21 @@ func (c feedCmd) loadPosition() ([]byte, error) {
 }
 
 func (c feedCmd) savePosition(out *delivery, position []byte) error {
-	if c.PositionFile == "" || position == nil {
+	switch text := base64.StdEncoding.EncodeToString(position); {
+	case position == nil:
 		return nil
+	case c.PrintPositions && c.JSON:
+		out.out.printf("{\"position\":%q}\n", text)
+		return out.out.Flush()
+	case c.PrintPositions:
+		out.out.printf("position %s\n", text) // an event's line has tabs
+		return out.out.Flush()
+	case c.PositionFile == "":
+		return nil
+	default:
+		if err := out.sync(); err != nil {
+			return err
+		}
+		return security.WriteFile(c.PositionFile, []byte(text+"\n"))
 	}
-	if err := out.sync(); err != nil {
-		return err
-	}
-	return security.WriteFile(c.PositionFile, append(base64.StdEncoding.AppendEncode(nil, position), '\n'))
 }
