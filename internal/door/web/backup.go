@@ -22,6 +22,10 @@ func (c Config) serveBackup(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	if !want.Checked && !r.ProtoAtLeast(1, 1) {
+		http.Error(w, "over HTTP/1.0, a backup that fails would look complete: use HTTP/1.1, in any proxy too, or `driftproof backup`", http.StatusHTTPVersionNotSupported)
+		return
+	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Trailer", backup.ErrorTrailer)
 	out := &timedWriter{ResponseWriter: w, clock: c.Clock}

@@ -28,3 +28,17 @@ func TestAFailedBackupSaysSoIfItsReplyCannotBeBrokenOff(t *testing.T) {
 		t.Errorf("the trailer says %q", said)
 	}
 }
+
+func TestOverHTTP10OnlyACallerThatChecksGetsABackup(t *testing.T) {
+	c := Config{Clock: new(clock.Manual), Logger: slog.New(slog.DiscardHandler)}
+	c.Backup = func(context.Context, func(context.Context, *pb.Request) error, backup.Request, io.Writer) error {
+		return nil
+	}
+	for target, want := range map[string]int{backup.Path: http.StatusHTTPVersionNotSupported, backup.Reach{}.Target(): http.StatusOK} {
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, target, nil)
+		r.ProtoMinor = 0
+		if c.serveBackup(w, r); w.Code != want {
+			t.Errorf("%s was answered %d", target, w.Code)
+		}
+	}
+}
