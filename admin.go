@@ -362,6 +362,15 @@ func (a Admin) RetirePool(ctx context.Context, name string) error {
 	return a.setPoolState(ctx, name, pb.PoolState_POOL_STATE_RETIRED)
 }
 
+// DeletePool undoes PutPool. The pool gives back its name and its shards, and its cursors are dropped. The tokens of
+// all later grants are above its own. It returns ErrRefused if the pool has ever stored an event, has workers, or has a shard that is held.
+func (a Admin) DeletePool(ctx context.Context, name string) error {
+	if err := checkNames(name); err != nil {
+		return err
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_DeletePool{DeletePool: &pb.DeletePoolRequest{Name: name}}})
+}
+
 func (a Admin) setPoolState(ctx context.Context, name string, state pb.PoolState) error {
 	if err := checkNames(name); err != nil {
 		return err

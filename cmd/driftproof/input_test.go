@@ -131,8 +131,8 @@ func TestSlipsOfTheHandLeaveNothingBehind(t *testing.T) {
 
 	s.pipe("", "pool", "create", "scans/", "--shards", "4").exits(2, `did you mean "scans"`)
 	s.pipe("", "group", "create", "billing ", "--shares", "4").exits(2, `did you mean "billing"`)
-	s.pipe("", "pool", "create", "/", "--shards", "4").exits(2, "could never be deleted")
-	s.pipe("", "group", "create", " ", "--shares", "4").exits(2, "could never be deleted")
+	s.pipe("", "pool", "create", "/", "--shards", "4").exits(2, "would give shards such as")
+	s.pipe("", "group", "create", " ", "--shares", "4").exits(2, "would give shards such as")
 	s.equal(s.ok("pool", "list", "--json")+s.ok("group", "list", "--json"), "")
 
 	s.pipe("", "backup", "--to", "backups").exits(0, "held no backup", "1 shard and 1 event ever")

@@ -144,6 +144,14 @@ groups:
           summary: "{{ $labels.instance }} is near its limit of connections."
           runbook: docs/runbook.md#driftproofdoornearlyfull
 
+      - alert: DriftproofShardsNearLimit
+        expr: max by (job) (driftproof_shards / driftproof_shards_limit) > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The cluster is near its limit of shards.
+          runbook: docs/runbook.md#driftproofshardsnearlimit
+
       - alert: DriftproofSessionsSuspended
         expr: max by (job) (driftproof_sessions_suspended) / max by (job) (driftproof_sessions) > 0.1
         for: 5m

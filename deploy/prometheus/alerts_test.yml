@@ -354,6 +354,21 @@ tests:
               summary: "a is near its limit of connections."
               runbook: docs/runbook.md#driftproofdoornearlyfull
 
+  - name: ShardsNearLimit
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_shards{job="driftproof",instance="a"}', values: '700x29 900x60'}
+      - {series: 'driftproof_shards_limit{job="driftproof",instance="a"}', values: '1000x90'}
+    alert_rule_test:
+      - {alertname: DriftproofShardsNearLimit, eval_time: 29m}
+      - alertname: DriftproofShardsNearLimit
+        eval_time: 36m
+        exp_alerts:
+          - exp_labels: {job: driftproof, severity: ticket}
+            exp_annotations:
+              summary: The cluster is near its limit of shards.
+              runbook: docs/runbook.md#driftproofshardsnearlimit
+
   - name: SessionsSuspended
     interval: 1m
     input_series:

@@ -17,11 +17,12 @@ type poolCmd struct {
 	Describe poolDescribeCmd `cmd:"" help:"Show how a pool is dealt."`
 	Blocks   poolBlocksCmd   `cmd:"" help:"Show each block's holder and cursor, and how long ago that was stored."`
 	Seek     poolSeekCmd     `cmd:"" help:"Set or clear the cursor of a block or a shard."`
+	Delete   poolDeleteCmd   `cmd:"" help:"Delete a pool that has never stored an event."`
 	poolStateCmds
 }
 
 func (poolCmd) Help() string {
-	return `A pool's shards are named POOL/0, POOL/1 and so on. The cluster deals them evenly to the workers that join it. A pool never shrinks.
+	return `A pool's shards are named POOL/0, POOL/1 and so on. The cluster deals them evenly to the workers that join it. A pool never shrinks, and can be deleted only until it stores its first event.
 
 Examples:
 
@@ -57,7 +58,7 @@ func (c poolCreateCmd) Run(a *app) error {
 	})
 }
 
-// checkNewPool takes the error from looking a pool or a group up. Neither can be deleted, so it refuses to let a slip of the hand create one.
+// checkNewPool takes the error from looking a pool or a group up. It refuses to let a slip of the hand create one.
 func checkNewPool(name string, lookup error) error {
 	if !errors.Is(lookup, driftproof.ErrNotFound) {
 		return lookup
@@ -70,7 +71,7 @@ func checkNewPool(name string, lookup error) error {
 	if meant == "" {
 		advice = "is a variable not set?"
 	}
-	return misuse(fmt.Errorf("the name %q would give shards such as %q, and could never be deleted: %s", name, name+"/0", advice))
+	return misuse(fmt.Errorf("the name %q would give shards such as %q: %s", name, name+"/0", advice))
 }
 
 type poolGrowCmd struct {
@@ -102,6 +103,24 @@ func putPool(ctx context.Context, a *app, client *driftproof.Client, p driftproo
 		a.out.printf("The pool %[1]s has the shards %[1]s/0 to %[1]s/%[2]d.\n", p.Name, p.Shards-1)
 	}
 	return err
+}
+
+type poolDeleteCmd struct {
+	Name string `arg:"" help:"The pool's name."`
+}
+
+func (poolDeleteCmd) Help() string {
+	return "The pool gives back its name and all its shards, and its cursors are dropped. Stop its workers first. A pool that has stored an event can only be retired."
+}
+
+func (c poolDeleteCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		err := client.Admin().DeletePool(ctx, c.Name)
+		if err == nil {
+			a.out.printf("The pool %s is deleted.\n", c.Name)
+		}
+		return err
+	})
 }
 
 type poolView struct {

@@ -350,7 +350,7 @@ func (x SkipRequest_Trimmed) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SkipRequest_Trimmed.Descriptor instead.
 func (SkipRequest_Trimmed) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type ChangeSetsRequest_Action int32
@@ -425,7 +425,7 @@ func (x ChangeSetsRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeSetsRequest_Action.Descriptor instead.
 func (ChangeSetsRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59, 0}
 }
 
 type MemberRequest_Action int32
@@ -482,7 +482,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61, 0}
 }
 
 type Error struct {
@@ -2811,6 +2811,50 @@ func (x *SetPoolStateRequest) GetState() PoolState {
 	return PoolState_POOL_STATE_UNSPECIFIED
 }
 
+type DeletePoolRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletePoolRequest) Reset() {
+	*x = DeletePoolRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletePoolRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletePoolRequest) ProtoMessage() {}
+
+func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
+func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *DeletePoolRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type SeekRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A consumer group, one of its shares ("billing/3"), or a block ("scans/block/3") or other shard.
@@ -2828,7 +2872,7 @@ type SeekRequest struct {
 
 func (x *SeekRequest) Reset() {
 	*x = SeekRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2884,7 @@ func (x *SeekRequest) String() string {
 func (*SeekRequest) ProtoMessage() {}
 
 func (x *SeekRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2897,7 @@ func (x *SeekRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekRequest.ProtoReflect.Descriptor instead.
 func (*SeekRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SeekRequest) GetName() string {
@@ -2953,7 +2997,7 @@ type SkipRequest struct {
 
 func (x *SkipRequest) Reset() {
 	*x = SkipRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3009,7 @@ func (x *SkipRequest) String() string {
 func (*SkipRequest) ProtoMessage() {}
 
 func (x *SkipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3022,7 @@ func (x *SkipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipRequest.ProtoReflect.Descriptor instead.
 func (*SkipRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SkipRequest) GetGroup() string {
@@ -3040,7 +3084,7 @@ type ListPoolsRequest struct {
 
 func (x *ListPoolsRequest) Reset() {
 	*x = ListPoolsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3096,7 @@ func (x *ListPoolsRequest) String() string {
 func (*ListPoolsRequest) ProtoMessage() {}
 
 func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3109,7 @@ func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPoolsRequest) GetName() string {
@@ -3099,7 +3143,7 @@ type PoolInfo struct {
 
 func (x *PoolInfo) Reset() {
 	*x = PoolInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3155,7 @@ func (x *PoolInfo) String() string {
 func (*PoolInfo) ProtoMessage() {}
 
 func (x *PoolInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3168,7 @@ func (x *PoolInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolInfo.ProtoReflect.Descriptor instead.
 func (*PoolInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PoolInfo) GetSpec() *PoolSpec {
@@ -3220,7 +3264,7 @@ type ListPoolsResponse struct {
 
 func (x *ListPoolsResponse) Reset() {
 	*x = ListPoolsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3276,7 @@ func (x *ListPoolsResponse) String() string {
 func (*ListPoolsResponse) ProtoMessage() {}
 
 func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3289,7 @@ func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListPoolsResponse) GetPools() []*PoolInfo {
@@ -3268,7 +3312,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3324,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3337,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Event) GetSeq() uint64 {
@@ -3346,7 +3390,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3402,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3415,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -3445,7 +3489,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3501,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3514,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReadResponse) GetEvents() []*Event {
@@ -3530,7 +3574,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3586,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3599,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FeedRequest) GetPrefix() string {
@@ -3639,7 +3683,7 @@ type StreamEvents struct {
 
 func (x *StreamEvents) Reset() {
 	*x = StreamEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3695,7 @@ func (x *StreamEvents) String() string {
 func (*StreamEvents) ProtoMessage() {}
 
 func (x *StreamEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3708,7 @@ func (x *StreamEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEvents.ProtoReflect.Descriptor instead.
 func (*StreamEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StreamEvents) GetShard() string {
@@ -3700,7 +3744,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3712,7 +3756,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3725,7 +3769,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FeedResponse) GetStreams() []*StreamEvents {
@@ -3781,7 +3825,7 @@ type MissedEvents struct {
 
 func (x *MissedEvents) Reset() {
 	*x = MissedEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3793,7 +3837,7 @@ func (x *MissedEvents) String() string {
 func (*MissedEvents) ProtoMessage() {}
 
 func (x *MissedEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3806,7 +3850,7 @@ func (x *MissedEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedEvents.ProtoReflect.Descriptor instead.
 func (*MissedEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MissedEvents) GetShard() string {
@@ -3834,7 +3878,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3890,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3903,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TrimRequest) GetShard() string {
@@ -3894,7 +3938,7 @@ type RetentionRule struct {
 
 func (x *RetentionRule) Reset() {
 	*x = RetentionRule{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +3950,7 @@ func (x *RetentionRule) String() string {
 func (*RetentionRule) ProtoMessage() {}
 
 func (x *RetentionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +3963,7 @@ func (x *RetentionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionRule.ProtoReflect.Descriptor instead.
 func (*RetentionRule) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RetentionRule) GetName() string {
@@ -3965,7 +4009,7 @@ type ListRetentionRequest struct {
 
 func (x *ListRetentionRequest) Reset() {
 	*x = ListRetentionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4021,7 @@ func (x *ListRetentionRequest) String() string {
 func (*ListRetentionRequest) ProtoMessage() {}
 
 func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4034,7 @@ func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ListRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
 }
 
 type ListRetentionResponse struct {
@@ -4002,7 +4046,7 @@ type ListRetentionResponse struct {
 
 func (x *ListRetentionResponse) Reset() {
 	*x = ListRetentionResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4014,7 +4058,7 @@ func (x *ListRetentionResponse) String() string {
 func (*ListRetentionResponse) ProtoMessage() {}
 
 func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4027,7 +4071,7 @@ func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ListRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListRetentionResponse) GetRules() []*RetentionRule {
@@ -4055,7 +4099,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4067,7 +4111,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4080,7 +4124,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Key) GetId() uint64 {
@@ -4127,7 +4171,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4183,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4196,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RevokeKeyRequest) GetId() uint64 {
@@ -4173,7 +4217,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4185,7 +4229,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4198,7 +4242,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListKeysRequest) GetAfterId() uint64 {
@@ -4224,7 +4268,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4236,7 +4280,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4249,7 +4293,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -4270,7 +4314,7 @@ type StorageNode struct {
 
 func (x *StorageNode) Reset() {
 	*x = StorageNode{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4326,7 @@ func (x *StorageNode) String() string {
 func (*StorageNode) ProtoMessage() {}
 
 func (x *StorageNode) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4339,7 @@ func (x *StorageNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNode.ProtoReflect.Descriptor instead.
 func (*StorageNode) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StorageNode) GetId() uint64 {
@@ -4328,7 +4372,7 @@ type StorageNodeStatus struct {
 
 func (x *StorageNodeStatus) Reset() {
 	*x = StorageNodeStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4384,7 @@ func (x *StorageNodeStatus) String() string {
 func (*StorageNodeStatus) ProtoMessage() {}
 
 func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4397,7 @@ func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNodeStatus.ProtoReflect.Descriptor instead.
 func (*StorageNodeStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StorageNodeStatus) GetNode() *StorageNode {
@@ -4428,7 +4472,7 @@ type StorageSet struct {
 
 func (x *StorageSet) Reset() {
 	*x = StorageSet{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4440,7 +4484,7 @@ func (x *StorageSet) String() string {
 func (*StorageSet) ProtoMessage() {}
 
 func (x *StorageSet) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4453,7 +4497,7 @@ func (x *StorageSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageSet.ProtoReflect.Descriptor instead.
 func (*StorageSet) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StorageSet) GetId() uint32 {
@@ -4548,7 +4592,7 @@ type ListSetsRequest struct {
 
 func (x *ListSetsRequest) Reset() {
 	*x = ListSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4604,7 @@ func (x *ListSetsRequest) String() string {
 func (*ListSetsRequest) ProtoMessage() {}
 
 func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4617,7 @@ func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsRequest.ProtoReflect.Descriptor instead.
 func (*ListSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
 }
 
 type ListSetsResponse struct {
@@ -4585,7 +4629,7 @@ type ListSetsResponse struct {
 
 func (x *ListSetsResponse) Reset() {
 	*x = ListSetsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +4641,7 @@ func (x *ListSetsResponse) String() string {
 func (*ListSetsResponse) ProtoMessage() {}
 
 func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +4654,7 @@ func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsResponse.ProtoReflect.Descriptor instead.
 func (*ListSetsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListSetsResponse) GetSets() []*StorageSet {
@@ -4636,7 +4680,7 @@ type ChangeSetsRequest struct {
 
 func (x *ChangeSetsRequest) Reset() {
 	*x = ChangeSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4648,7 +4692,7 @@ func (x *ChangeSetsRequest) String() string {
 func (*ChangeSetsRequest) ProtoMessage() {}
 
 func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4661,7 +4705,7 @@ func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSetsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ChangeSetsRequest) GetAction() ChangeSetsRequest_Action {
@@ -4711,7 +4755,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4723,7 +4767,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4736,7 +4780,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Member) GetId() uint64 {
@@ -4778,7 +4822,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4790,7 +4834,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4803,7 +4847,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -4845,7 +4889,7 @@ type VouchOptions struct {
 
 func (x *VouchOptions) Reset() {
 	*x = VouchOptions{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +4901,7 @@ func (x *VouchOptions) String() string {
 func (*VouchOptions) ProtoMessage() {}
 
 func (x *VouchOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +4914,7 @@ func (x *VouchOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchOptions.ProtoReflect.Descriptor instead.
 func (*VouchOptions) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *VouchOptions) GetKeepKeys() []uint64 {
@@ -4919,7 +4963,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4931,7 +4975,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4944,7 +4988,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StatusRequest) GetDoorsOnly() bool {
@@ -4962,7 +5006,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4974,7 +5018,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4987,7 +5031,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -5000,14 +5044,17 @@ type ActivityResponse struct {
 	WaitBoundsMs []float64 `protobuf:"fixed64,3,rep,packed,name=wait_bounds_ms,json=waitBoundsMs,proto3" json:"wait_bounds_ms,omitempty"`
 	WaitCounts   []uint64  `protobuf:"varint,4,rep,packed,name=wait_counts,json=waitCounts,proto3" json:"wait_counts,omitempty"`
 	// The pools and consumer groups that are not retired.
-	Pools         []*PoolInfo `protobuf:"bytes,5,rep,name=pools,proto3" json:"pools,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pools []*PoolInfo `protobuf:"bytes,5,rep,name=pools,proto3" json:"pools,omitempty"`
+	// Whether hot_shards leaves out shards whose names the key may not read, and whether odd_clocks is withheld from it.
+	HotShardsHidden bool `protobuf:"varint,6,opt,name=hot_shards_hidden,json=hotShardsHidden,proto3" json:"hot_shards_hidden,omitempty"`
+	OddClocksHidden bool `protobuf:"varint,7,opt,name=odd_clocks_hidden,json=oddClocksHidden,proto3" json:"odd_clocks_hidden,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5019,7 +5066,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5032,7 +5079,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -5070,6 +5117,20 @@ func (x *ActivityResponse) GetPools() []*PoolInfo {
 	return nil
 }
 
+func (x *ActivityResponse) GetHotShardsHidden() bool {
+	if x != nil {
+		return x.HotShardsHidden
+	}
+	return false
+}
+
+func (x *ActivityResponse) GetOddClocksHidden() bool {
+	if x != nil {
+		return x.OddClocksHidden
+	}
+	return false
+}
+
 type MemberStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -5092,7 +5153,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5104,7 +5165,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5117,7 +5178,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -5230,7 +5291,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5242,7 +5303,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5255,7 +5316,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -5391,7 +5452,7 @@ type NodeProgram struct {
 
 func (x *NodeProgram) Reset() {
 	*x = NodeProgram{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5403,7 +5464,7 @@ func (x *NodeProgram) String() string {
 func (*NodeProgram) ProtoMessage() {}
 
 func (x *NodeProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5416,7 +5477,7 @@ func (x *NodeProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgram.ProtoReflect.Descriptor instead.
 func (*NodeProgram) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *NodeProgram) GetNode() string {
@@ -5450,7 +5511,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5462,7 +5523,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5475,7 +5536,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -5494,7 +5555,7 @@ type EraseRequest struct {
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5506,7 +5567,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5519,7 +5580,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
 }
 
 type GetErasureRequest struct {
@@ -5530,7 +5591,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +5603,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +5616,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71}
 }
 
 // Erasure is the progress of the latest erasure.
@@ -5573,7 +5634,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5585,7 +5646,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5598,7 +5659,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Erasure) GetIndex() uint64 {
@@ -5632,7 +5693,7 @@ type SkipRequest_Event struct {
 
 func (x *SkipRequest_Event) Reset() {
 	*x = SkipRequest_Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5644,7 +5705,7 @@ func (x *SkipRequest_Event) String() string {
 func (*SkipRequest_Event) ProtoMessage() {}
 
 func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5657,7 +5718,7 @@ func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipRequest_Event.ProtoReflect.Descriptor instead.
 func (*SkipRequest_Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *SkipRequest_Event) GetShard() string {
@@ -5685,7 +5746,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5697,7 +5758,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5710,7 +5771,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -5738,7 +5799,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5750,7 +5811,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5763,7 +5824,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -5973,7 +6034,9 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bfrom_now\x18\x02 \x01(\bR\afromNow\"Y\n" +
 	"\x13SetPoolStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\"\xbd\x01\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\"'\n" +
+	"\x11DeletePoolRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xbd\x01\n" +
 	"\vSeekRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x05start\x18\x02 \x01(\v2\x13.driftproof.v1.DoneH\x00R\x05start\x12$\n" +
@@ -6154,7 +6217,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
 	"doors_only\x18\x01 \x01(\bR\tdoorsOnly\"\x11\n" +
-	"\x0fActivityRequest\"\x8a\x03\n" +
+	"\x0fActivityRequest\"\xe2\x03\n" +
 	"\x10ActivityResponse\x12G\n" +
 	"\n" +
 	"hot_shards\x18\x01 \x03(\v2(.driftproof.v1.ActivityResponse.HotShardR\thotShards\x12G\n" +
@@ -6163,7 +6226,9 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0ewait_bounds_ms\x18\x03 \x03(\x01R\fwaitBoundsMs\x12\x1f\n" +
 	"\vwait_counts\x18\x04 \x03(\x04R\n" +
 	"waitCounts\x12-\n" +
-	"\x05pools\x18\x05 \x03(\v2\x17.driftproof.v1.PoolInfoR\x05pools\x1a6\n" +
+	"\x05pools\x18\x05 \x03(\v2\x17.driftproof.v1.PoolInfoR\x05pools\x12*\n" +
+	"\x11hot_shards_hidden\x18\x06 \x01(\bR\x0fhotShardsHidden\x12*\n" +
+	"\x11odd_clocks_hidden\x18\a \x01(\bR\x0foddClocksHidden\x1a6\n" +
 	"\bHotShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x1a6\n" +
@@ -6246,7 +6311,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x032\xdb\x12\n" +
+	"ROLE_ADMIN\x10\x032\xa0\x13\n" +
 	"\n" +
 	"Driftproof\x12N\n" +
 	"\vOpenSession\x12!.driftproof.v1.OpenSessionRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12B\n" +
@@ -6272,7 +6337,9 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bActivity\x12\x1e.driftproof.v1.ActivityRequest\x1a\x1f.driftproof.v1.ActivityResponse\x12B\n" +
 	"\x05Stamp\x12\x1b.driftproof.v1.StampRequest\x1a\x1c.driftproof.v1.StampResponse\x12D\n" +
 	"\aPutPool\x12\x17.driftproof.v1.PoolSpec\x1a .driftproof.v1.ListPoolsResponse\x12T\n" +
-	"\fSetPoolState\x12\".driftproof.v1.SetPoolStateRequest\x1a .driftproof.v1.ListPoolsResponse\x127\n" +
+	"\fSetPoolState\x12\".driftproof.v1.SetPoolStateRequest\x1a .driftproof.v1.ListPoolsResponse\x12C\n" +
+	"\n" +
+	"DeletePool\x12 .driftproof.v1.DeletePoolRequest\x1a\x13.driftproof.v1.Done\x127\n" +
 	"\x04Seek\x12\x1a.driftproof.v1.SeekRequest\x1a\x13.driftproof.v1.Done\x127\n" +
 	"\x04Skip\x12\x1a.driftproof.v1.SkipRequest\x1a\x13.driftproof.v1.Done\x12;\n" +
 	"\x06Revoke\x12\x1c.driftproof.v1.RevokeRequest\x1a\x13.driftproof.v1.Done\x12<\n" +
@@ -6300,7 +6367,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(PoolState)(0),                    // 1: driftproof.v1.PoolState
@@ -6342,48 +6409,49 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*PoolSpec)(nil),                  // 37: driftproof.v1.PoolSpec
 	(*GroupSpec)(nil),                 // 38: driftproof.v1.GroupSpec
 	(*SetPoolStateRequest)(nil),       // 39: driftproof.v1.SetPoolStateRequest
-	(*SeekRequest)(nil),               // 40: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),               // 41: driftproof.v1.SkipRequest
-	(*ListPoolsRequest)(nil),          // 42: driftproof.v1.ListPoolsRequest
-	(*PoolInfo)(nil),                  // 43: driftproof.v1.PoolInfo
-	(*ListPoolsResponse)(nil),         // 44: driftproof.v1.ListPoolsResponse
-	(*Event)(nil),                     // 45: driftproof.v1.Event
-	(*ReadRequest)(nil),               // 46: driftproof.v1.ReadRequest
-	(*ReadResponse)(nil),              // 47: driftproof.v1.ReadResponse
-	(*FeedRequest)(nil),               // 48: driftproof.v1.FeedRequest
-	(*StreamEvents)(nil),              // 49: driftproof.v1.StreamEvents
-	(*FeedResponse)(nil),              // 50: driftproof.v1.FeedResponse
-	(*MissedEvents)(nil),              // 51: driftproof.v1.MissedEvents
-	(*TrimRequest)(nil),               // 52: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),             // 53: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),      // 54: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil),     // 55: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                       // 56: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),          // 57: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),           // 58: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 59: driftproof.v1.ListKeysResponse
-	(*StorageNode)(nil),               // 60: driftproof.v1.StorageNode
-	(*StorageNodeStatus)(nil),         // 61: driftproof.v1.StorageNodeStatus
-	(*StorageSet)(nil),                // 62: driftproof.v1.StorageSet
-	(*ListSetsRequest)(nil),           // 63: driftproof.v1.ListSetsRequest
-	(*ListSetsResponse)(nil),          // 64: driftproof.v1.ListSetsResponse
-	(*ChangeSetsRequest)(nil),         // 65: driftproof.v1.ChangeSetsRequest
-	(*Member)(nil),                    // 66: driftproof.v1.Member
-	(*MemberRequest)(nil),             // 67: driftproof.v1.MemberRequest
-	(*VouchOptions)(nil),              // 68: driftproof.v1.VouchOptions
-	(*StatusRequest)(nil),             // 69: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 70: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 71: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 72: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 73: driftproof.v1.ClusterStatus
-	(*NodeProgram)(nil),               // 74: driftproof.v1.NodeProgram
-	(*RaiseVersionRequest)(nil),       // 75: driftproof.v1.RaiseVersionRequest
-	(*EraseRequest)(nil),              // 76: driftproof.v1.EraseRequest
-	(*GetErasureRequest)(nil),         // 77: driftproof.v1.GetErasureRequest
-	(*Erasure)(nil),                   // 78: driftproof.v1.Erasure
-	(*SkipRequest_Event)(nil),         // 79: driftproof.v1.SkipRequest.Event
-	(*ActivityResponse_HotShard)(nil), // 80: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 81: driftproof.v1.ActivityResponse.OddClock
+	(*DeletePoolRequest)(nil),         // 40: driftproof.v1.DeletePoolRequest
+	(*SeekRequest)(nil),               // 41: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),               // 42: driftproof.v1.SkipRequest
+	(*ListPoolsRequest)(nil),          // 43: driftproof.v1.ListPoolsRequest
+	(*PoolInfo)(nil),                  // 44: driftproof.v1.PoolInfo
+	(*ListPoolsResponse)(nil),         // 45: driftproof.v1.ListPoolsResponse
+	(*Event)(nil),                     // 46: driftproof.v1.Event
+	(*ReadRequest)(nil),               // 47: driftproof.v1.ReadRequest
+	(*ReadResponse)(nil),              // 48: driftproof.v1.ReadResponse
+	(*FeedRequest)(nil),               // 49: driftproof.v1.FeedRequest
+	(*StreamEvents)(nil),              // 50: driftproof.v1.StreamEvents
+	(*FeedResponse)(nil),              // 51: driftproof.v1.FeedResponse
+	(*MissedEvents)(nil),              // 52: driftproof.v1.MissedEvents
+	(*TrimRequest)(nil),               // 53: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),             // 54: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),      // 55: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil),     // 56: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                       // 57: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),          // 58: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 59: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 60: driftproof.v1.ListKeysResponse
+	(*StorageNode)(nil),               // 61: driftproof.v1.StorageNode
+	(*StorageNodeStatus)(nil),         // 62: driftproof.v1.StorageNodeStatus
+	(*StorageSet)(nil),                // 63: driftproof.v1.StorageSet
+	(*ListSetsRequest)(nil),           // 64: driftproof.v1.ListSetsRequest
+	(*ListSetsResponse)(nil),          // 65: driftproof.v1.ListSetsResponse
+	(*ChangeSetsRequest)(nil),         // 66: driftproof.v1.ChangeSetsRequest
+	(*Member)(nil),                    // 67: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 68: driftproof.v1.MemberRequest
+	(*VouchOptions)(nil),              // 69: driftproof.v1.VouchOptions
+	(*StatusRequest)(nil),             // 70: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 71: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 72: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 73: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 74: driftproof.v1.ClusterStatus
+	(*NodeProgram)(nil),               // 75: driftproof.v1.NodeProgram
+	(*RaiseVersionRequest)(nil),       // 76: driftproof.v1.RaiseVersionRequest
+	(*EraseRequest)(nil),              // 77: driftproof.v1.EraseRequest
+	(*GetErasureRequest)(nil),         // 78: driftproof.v1.GetErasureRequest
+	(*Erasure)(nil),                   // 79: driftproof.v1.Erasure
+	(*SkipRequest_Event)(nil),         // 80: driftproof.v1.SkipRequest.Event
+	(*ActivityResponse_HotShard)(nil), // 81: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 82: driftproof.v1.ActivityResponse.OddClock
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -6412,35 +6480,35 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	1,  // 23: driftproof.v1.SetPoolStateRequest.state:type_name -> driftproof.v1.PoolState
 	8,  // 24: driftproof.v1.SeekRequest.start:type_name -> driftproof.v1.Done
 	8,  // 25: driftproof.v1.SeekRequest.now:type_name -> driftproof.v1.Done
-	79, // 26: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
+	80, // 26: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
 	4,  // 27: driftproof.v1.SkipRequest.trimmed:type_name -> driftproof.v1.SkipRequest.Trimmed
 	37, // 28: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
 	1,  // 29: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
-	43, // 30: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
-	45, // 31: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
-	45, // 32: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
-	49, // 33: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
-	51, // 34: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
-	51, // 35: driftproof.v1.FeedResponse.skipped:type_name -> driftproof.v1.MissedEvents
-	53, // 36: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	44, // 30: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
+	46, // 31: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
+	46, // 32: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
+	50, // 33: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
+	52, // 34: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
+	52, // 35: driftproof.v1.FeedResponse.skipped:type_name -> driftproof.v1.MissedEvents
+	54, // 36: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
 	2,  // 37: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	56, // 38: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	60, // 39: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
-	61, // 40: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
-	51, // 41: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
-	62, // 42: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
+	57, // 38: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	61, // 39: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
+	62, // 40: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
+	52, // 41: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
+	63, // 42: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
 	5,  // 43: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
-	60, // 44: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
+	61, // 44: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
 	6,  // 45: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	66, // 46: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	68, // 47: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
-	80, // 48: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	81, // 49: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	43, // 50: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
-	66, // 51: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	72, // 52: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	62, // 53: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	74, // 54: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
+	67, // 46: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	69, // 47: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
+	81, // 48: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	82, // 49: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	44, // 50: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
+	67, // 51: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	73, // 52: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	63, // 53: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
+	75, // 54: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
 	10, // 55: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
 	11, // 56: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
 	12, // 57: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
@@ -6452,63 +6520,65 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	24, // 63: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
 	24, // 64: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
 	27, // 65: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	46, // 66: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	46, // 67: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	48, // 68: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	47, // 66: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	47, // 67: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	49, // 68: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
 	31, // 69: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
 	33, // 70: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	42, // 71: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	69, // 72: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	70, // 73: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	43, // 71: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	70, // 72: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	71, // 73: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
 	35, // 74: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
 	37, // 75: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
 	39, // 76: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	40, // 77: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
-	41, // 78: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
-	30, // 79: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	52, // 80: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	53, // 81: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	54, // 82: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	76, // 83: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	77, // 84: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	63, // 85: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	65, // 86: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	75, // 87: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
-	19, // 88: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	19, // 89: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	8,  // 90: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	19, // 91: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	19, // 92: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	19, // 93: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	19, // 94: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	22, // 95: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	25, // 96: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	25, // 97: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	29, // 98: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	47, // 99: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	47, // 100: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	50, // 101: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	32, // 102: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	34, // 103: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	44, // 104: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	73, // 105: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	71, // 106: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	36, // 107: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	44, // 108: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	44, // 109: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	8,  // 110: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
-	8,  // 111: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
-	8,  // 112: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	32, // 113: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	8,  // 114: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	55, // 115: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	78, // 116: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	78, // 117: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	64, // 118: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	62, // 119: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	8,  // 120: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
-	88, // [88:121] is the sub-list for method output_type
-	55, // [55:88] is the sub-list for method input_type
+	40, // 77: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
+	41, // 78: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
+	42, // 79: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
+	30, // 80: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	53, // 81: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	54, // 82: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	55, // 83: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	77, // 84: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	78, // 85: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	64, // 86: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	66, // 87: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	76, // 88: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
+	19, // 89: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	19, // 90: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	8,  // 91: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	19, // 92: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	19, // 93: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	19, // 94: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	19, // 95: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	22, // 96: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	25, // 97: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	25, // 98: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	29, // 99: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	48, // 100: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	48, // 101: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	51, // 102: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	32, // 103: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	34, // 104: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	45, // 105: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	74, // 106: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	72, // 107: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	36, // 108: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	45, // 109: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	45, // 110: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	8,  // 111: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
+	8,  // 112: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
+	8,  // 113: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
+	8,  // 114: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	32, // 115: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	8,  // 116: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	56, // 117: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	79, // 118: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	79, // 119: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	65, // 120: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	63, // 121: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	8,  // 122: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
+	89, // [89:123] is the sub-list for method output_type
+	55, // [55:89] is the sub-list for method input_type
 	55, // [55:55] is the sub-list for extension type_name
 	55, // [55:55] is the sub-list for extension extendee
 	0,  // [0:55] is the sub-list for field type_name
@@ -6523,25 +6593,25 @@ func file_driftproof_v1_driftproof_proto_init() {
 	file_driftproof_v1_driftproof_proto_msgTypes[14].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[16].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[25].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[33].OneofWrappers = []any{
+	file_driftproof_v1_driftproof_proto_msgTypes[34].OneofWrappers = []any{
 		(*SeekRequest_Start)(nil),
 		(*SeekRequest_SinceUnixMs)(nil),
 		(*SeekRequest_Now)(nil),
 		(*SeekRequest_Cursor)(nil),
 	}
-	file_driftproof_v1_driftproof_proto_msgTypes[34].OneofWrappers = []any{
+	file_driftproof_v1_driftproof_proto_msgTypes[35].OneofWrappers = []any{
 		(*SkipRequest_Event_)(nil),
 		(*SkipRequest_Trimmed_)(nil),
 	}
-	file_driftproof_v1_driftproof_proto_msgTypes[58].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[61].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[59].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[62].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   75,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -291,6 +291,7 @@ type Request struct {
 	//	*Request_Revoke
 	//	*Request_PutPool
 	//	*Request_SetPoolState
+	//	*Request_DeletePool
 	//	*Request_Seek
 	//	*Request_Skip
 	//	*Request_Trim
@@ -543,6 +544,15 @@ func (x *Request) GetSetPoolState() *SetPoolStateRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_SetPoolState); ok {
 			return x.SetPoolState
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetDeletePool() *DeletePoolRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_DeletePool); ok {
+			return x.DeletePool
 		}
 	}
 	return nil
@@ -976,6 +986,10 @@ type Request_SetPoolState struct {
 	SetPoolState *SetPoolStateRequest `protobuf:"bytes,150,opt,name=set_pool_state,json=setPoolState,proto3,oneof"` // pools
 }
 
+type Request_DeletePool struct {
+	DeletePool *DeletePoolRequest `protobuf:"bytes,437,opt,name=delete_pool,json=deletePool,proto3,oneof"` // no body
+}
+
 type Request_Seek struct {
 	Seek *SeekRequest `protobuf:"bytes,170,opt,name=seek,proto3,oneof"` // no body
 }
@@ -1169,6 +1183,8 @@ func (*Request_Revoke) isRequest_Body() {}
 func (*Request_PutPool) isRequest_Body() {}
 
 func (*Request_SetPoolState) isRequest_Body() {}
+
+func (*Request_DeletePool) isRequest_Body() {}
 
 func (*Request_Seek) isRequest_Body() {}
 
@@ -3312,7 +3328,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\amove_to\x18\t \x01(\tR\x06moveTo\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x8e\x1c\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xd4\x1c\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3339,7 +3355,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06revoke\x18\t \x01(\v2\x1c.driftproof.v1.RevokeRequestH\x00R\x06revoke\x124\n" +
 	"\bput_pool\x18\n" +
 	" \x01(\v2\x17.driftproof.v1.PoolSpecH\x00R\aputPool\x12K\n" +
-	"\x0eset_pool_state\x18\x96\x01 \x01(\v2\".driftproof.v1.SetPoolStateRequestH\x00R\fsetPoolState\x121\n" +
+	"\x0eset_pool_state\x18\x96\x01 \x01(\v2\".driftproof.v1.SetPoolStateRequestH\x00R\fsetPoolState\x12D\n" +
+	"\vdelete_pool\x18\xb5\x03 \x01(\v2 .driftproof.v1.DeletePoolRequestH\x00R\n" +
+	"deletePool\x121\n" +
 	"\x04seek\x18\xaa\x01 \x01(\v2\x1a.driftproof.v1.SeekRequestH\x00R\x04seek\x121\n" +
 	"\x04skip\x18\xab\x01 \x01(\v2\x1a.driftproof.v1.SkipRequestH\x00R\x04skip\x120\n" +
 	"\x04trim\x18\v \x01(\v2\x1a.driftproof.v1.TrimRequestH\x00R\x04trim\x12C\n" +
@@ -3596,54 +3614,55 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*RevokeRequest)(nil),         // 37: driftproof.v1.RevokeRequest
 	(*PoolSpec)(nil),              // 38: driftproof.v1.PoolSpec
 	(*SetPoolStateRequest)(nil),   // 39: driftproof.v1.SetPoolStateRequest
-	(*SeekRequest)(nil),           // 40: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),           // 41: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),           // 42: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 43: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 44: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 45: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),          // 46: driftproof.v1.StampRequest
-	(*SetRequest)(nil),            // 47: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),          // 48: driftproof.v1.EraseRequest
-	(*SetSteps)(nil),              // 49: driftproof.internal.SetSteps
-	(*History)(nil),               // 50: driftproof.internal.History
-	(*Halt)(nil),                  // 51: driftproof.internal.Halt
-	(*ChangesRequest)(nil),        // 52: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 53: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 54: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 55: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 56: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 57: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 58: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 59: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 60: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 61: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 62: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),     // 63: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),   // 64: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),     // 65: driftproof.v1.GetErasureRequest
-	(*ActivityRequest)(nil),       // 66: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 67: driftproof.v1.Done
-	(*CompareRequest)(nil),        // 68: driftproof.internal.CompareRequest
-	(*Error)(nil),                 // 69: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 70: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 71: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 72: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 73: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 74: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 75: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 76: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 77: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 78: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 79: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 80: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 81: driftproof.v1.StampResponse
-	(*StorageSet)(nil),            // 82: driftproof.v1.StorageSet
-	(*Erasure)(nil),               // 83: driftproof.v1.Erasure
-	(*Recovery)(nil),              // 84: driftproof.internal.Recovery
-	(*NodeProgram)(nil),           // 85: driftproof.v1.NodeProgram
-	(*Member)(nil),                // 86: driftproof.v1.Member
-	(*Layout)(nil),                // 87: driftproof.internal.Layout
+	(*DeletePoolRequest)(nil),     // 40: driftproof.v1.DeletePoolRequest
+	(*SeekRequest)(nil),           // 41: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),           // 42: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),           // 43: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),         // 44: driftproof.v1.RetentionRule
+	(*Key)(nil),                   // 45: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),      // 46: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),          // 47: driftproof.v1.StampRequest
+	(*SetRequest)(nil),            // 48: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),          // 49: driftproof.v1.EraseRequest
+	(*SetSteps)(nil),              // 50: driftproof.internal.SetSteps
+	(*History)(nil),               // 51: driftproof.internal.History
+	(*Halt)(nil),                  // 52: driftproof.internal.Halt
+	(*ChangesRequest)(nil),        // 53: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),         // 54: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),       // 55: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),     // 56: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),      // 57: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),           // 58: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),           // 59: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),  // 60: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),       // 61: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),         // 62: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),         // 63: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),     // 64: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),   // 65: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),     // 66: driftproof.v1.GetErasureRequest
+	(*ActivityRequest)(nil),       // 67: driftproof.v1.ActivityRequest
+	(*Done)(nil),                  // 68: driftproof.v1.Done
+	(*CompareRequest)(nil),        // 69: driftproof.internal.CompareRequest
+	(*Error)(nil),                 // 70: driftproof.v1.Error
+	(*SessionUpdate)(nil),         // 71: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),        // 72: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),             // 73: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),    // 74: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),     // 75: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),          // 76: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),          // 77: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil), // 78: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),      // 79: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),         // 80: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),      // 81: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),         // 82: driftproof.v1.StampResponse
+	(*StorageSet)(nil),            // 83: driftproof.v1.StorageSet
+	(*Erasure)(nil),               // 84: driftproof.v1.Erasure
+	(*Recovery)(nil),              // 85: driftproof.internal.Recovery
+	(*NodeProgram)(nil),           // 86: driftproof.v1.NodeProgram
+	(*Member)(nil),                // 87: driftproof.v1.Member
+	(*Layout)(nil),                // 88: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	31, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
@@ -3655,88 +3674,89 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	37, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
 	38, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
 	39, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	40, // 9: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	41, // 10: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	42, // 11: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	43, // 12: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	44, // 13: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	45, // 14: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	20, // 15: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	21, // 16: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	46, // 17: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	47, // 18: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	48, // 19: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	12, // 20: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	19, // 21: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	14, // 22: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	49, // 23: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	15, // 24: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	13, // 25: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	50, // 26: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	51, // 27: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	52, // 28: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	53, // 29: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	54, // 30: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	55, // 31: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	56, // 32: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	57, // 33: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	58, // 34: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	59, // 35: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	60, // 36: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	61, // 37: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	62, // 38: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	63, // 39: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	64, // 40: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	65, // 41: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	22, // 42: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	66, // 43: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	16, // 44: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	6,  // 45: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	10, // 46: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	61, // 47: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	67, // 48: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	68, // 49: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	69, // 50: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	70, // 51: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	71, // 52: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	72, // 53: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	73, // 54: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	74, // 55: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	75, // 56: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	76, // 57: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	77, // 58: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	44, // 59: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	78, // 60: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	79, // 61: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	23, // 62: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	80, // 63: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	81, // 64: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	11, // 65: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	82, // 66: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	83, // 67: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	7,  // 68: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	5,  // 69: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	6,  // 70: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,  // 71: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,  // 72: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	69, // 73: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	84, // 74: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	30, // 75: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	18, // 76: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	24, // 77: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	23, // 78: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	44, // 79: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	85, // 80: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	86, // 81: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	87, // 82: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	15, // 83: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	86, // 84: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	28, // 85: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	40, // 9: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
+	41, // 10: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	42, // 11: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	43, // 12: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	44, // 13: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	45, // 14: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	46, // 15: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	20, // 16: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	21, // 17: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	47, // 18: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	48, // 19: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	49, // 20: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	12, // 21: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	19, // 22: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	14, // 23: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	50, // 24: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	15, // 25: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	13, // 26: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	51, // 27: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	52, // 28: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	53, // 29: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	54, // 30: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	55, // 31: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	56, // 32: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	57, // 33: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	58, // 34: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	59, // 35: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	60, // 36: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	61, // 37: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	62, // 38: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	63, // 39: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	64, // 40: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	65, // 41: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	66, // 42: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	22, // 43: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	67, // 44: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	16, // 45: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	6,  // 46: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	10, // 47: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	62, // 48: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	68, // 49: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	69, // 50: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	70, // 51: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	71, // 52: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	72, // 53: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	73, // 54: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	74, // 55: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	75, // 56: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	76, // 57: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	77, // 58: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	78, // 59: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	45, // 60: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	79, // 61: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	80, // 62: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	23, // 63: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	81, // 64: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	82, // 65: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	11, // 66: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	83, // 67: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	84, // 68: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	7,  // 69: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	5,  // 70: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	6,  // 71: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,  // 72: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,  // 73: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	70, // 74: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	85, // 75: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	30, // 76: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	18, // 77: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	24, // 78: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	23, // 79: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	45, // 80: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	86, // 81: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	87, // 82: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	88, // 83: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	15, // 84: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	87, // 85: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	28, // 86: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -3757,6 +3777,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Revoke)(nil),
 		(*Request_PutPool)(nil),
 		(*Request_SetPoolState)(nil),
+		(*Request_DeletePool)(nil),
 		(*Request_Seek)(nil),
 		(*Request_Skip)(nil),
 		(*Request_Trim)(nil),

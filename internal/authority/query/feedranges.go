@@ -54,18 +54,17 @@ func (p *prefixRanges) of(ctx context.Context, want prefix.Prefix) *narrowed {
 }
 
 // narrow returns ranges that are no wider than the given ones from the state, and still hold every stream under a prefix.
-func (r *Readers) narrow(want prefix.Prefix, wide []wire.ShardID, behind bool) []wire.ShardID {
+// known must have come with them, from the same state.
+func (r *Readers) narrow(known *memory, want prefix.Prefix, wide []wire.ShardID, behind bool) []wire.ShardID {
 	budget := namesPerTurn
 	if behind {
 		budget = namesIfBehind
 	}
-	var known *memory
-	r.server.Peek(func(m *state.Machine) { known = r.memoryOf(m) })
 	return known.prefixes.of(r.server.UnderLeader(), want).extend(wide, budget, func(first, end wire.ShardID, yield func(wire.ShardID)) {
 		r.server.Peek(func(m *state.Machine) {
 			var name []byte
 			for id := first; id < end; id++ {
-				if name = m.AppendName(name[:0], id); prefix.Covers(want, name) {
+				if name = m.AppendName(name[:0], id); len(name) == 0 || prefix.Covers(want, name) { // a spare id may yet get any name
 					yield(id)
 				}
 			}

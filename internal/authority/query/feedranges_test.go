@@ -63,11 +63,11 @@ func TestAPrefixIsNarrowedByTheNamesInTheState(t *testing.T) {
 		apply(&pb.Request{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Session: session, Counter: round + 1, Shards: append(names, fmt.Sprint("few/", round))}}})
 		end := wire.ShardID(m.Shards())
 		want = append(want, end-1, end)
-		if got := r.narrow(prefix.Parse("few"), []wire.ShardID{0, end}, false); !slices.Equal(got, want) {
+		if got := r.narrow(r.memoryOf(m), prefix.Parse("few"), []wire.ShardID{0, end}, false); !slices.Equal(got, want) {
 			t.Fatalf("the ranges are %v, want %v", got, want)
 		}
 	}
-	if got := r.narrow(prefix.Parse("none"), []wire.ShardID{0, 9}, false); got == nil || len(got) > 0 {
+	if got := r.narrow(r.memoryOf(m), prefix.Parse("none"), []wire.ShardID{0, 9}, false); got == nil || len(got) > 0 {
 		t.Errorf("a prefix with no streams has the ranges %#v", got)
 	}
 }

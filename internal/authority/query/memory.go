@@ -11,6 +11,7 @@ import (
 // history, after a vouch, and then an id can have another name and an index other events. So each machine gets its own.
 type memory struct {
 	machine  weak.Pointer[state.Machine]
+	deleted  uint64 // the machine's count of deleted pools, since each frees ids for other names
 	names    nameCache
 	prefixes prefixRanges
 	searches remembered[searchKey, timeSearch]
@@ -21,10 +22,10 @@ type memory struct {
 func (r *Readers) memoryOf(m *state.Machine) *memory {
 	for {
 		old := r.memory.Load()
-		if old != nil && old.machine.Value() == m {
+		if old != nil && old.machine.Value() == m && old.deleted == m.DeletedPools() {
 			return old
 		}
-		r.memory.CompareAndSwap(old, &memory{machine: weak.Make(m)})
+		r.memory.CompareAndSwap(old, &memory{machine: weak.Make(m), deleted: m.DeletedPools()})
 	}
 }
 

@@ -38,7 +38,10 @@ func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 		id, token := wire.ShardID(l.GetShardId()), wire.Token(l.GetToken())
 		settlements[i] = &pb.Settlement{}
 		_, err := a.server.View(func(m *state.Machine) error {
-			if int(id) >= m.Shards() {
+			if m.Deleted(id, token) {
+				settlements[i], anyEnded, anyKnown = &pb.Settlement{Ended: true}, true, true
+				return nil
+			} else if int(id) >= m.Shards() {
 				return pb.Errorf(pb.Code_CODE_NOT_FOUND, "no shard has the id %d", id)
 			}
 			id = m.GrantedAs(id, token)

@@ -51,8 +51,8 @@ func (ws *Watchers) remove(woken wake.Bell, topics []Topic) {
 // OnEntry is called under the lock of the machine that has just applied the entry.
 func (ws *Watchers) OnEntry(m *state.Machine, out *state.Outcome) {
 	// A pool with partitions never grants its own shards, so whoever awaits one must hear when it is made.
-	poolGrew := out.Sets && m.Shards() > ws.shards
-	if ws.shards = m.Shards(); out.Barred || poolGrew {
+	poolGrew := out.Sets && m.LivingShards() > ws.shards
+	if ws.shards = m.LivingShards(); out.Barred || poolGrew {
 		ws.wakeAll()
 	}
 	if len(out.Moved)+len(out.Closed)+len(out.Notices) == 0 {

@@ -78,9 +78,11 @@ func (a asked) activity() (*pb.Response, error) {
 		}
 		if name := string(a.appendName(nil, id)); a.authorize(pb.Role_ROLE_READ, name) == nil {
 			resp.HotShards = append(resp.HotShards, &pb.ActivityResponse_HotShard{Shard: name, Share: float64(counts[id]) / float64(len(recent))})
+		} else {
+			resp.HotShardsHidden = true
 		}
 	}
-	if a.authorize(pb.Role_ROLE_MONITOR, "") == nil {
+	if resp.OddClocksHidden = a.authorize(pb.Role_ROLE_MONITOR, "") != nil; !resp.GetOddClocksHidden() {
 		for _, c := range oddest(a.clockRates()) {
 			resp.OddClocks = append(resp.OddClocks, &pb.ActivityResponse_OddClock{Worker: c.Worker, Rate: c.Rate})
 		}

@@ -84,6 +84,7 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Gauge("sessions_suspended", "Sessions whose renewal is overdue: their holders are suspended, or soon will be.", float64(t.Overdue))
 		m.Counter("sessions_expired_total", "Sessions that ended for want of a renewal.", t.Expired)
 		m.Gauge("shards", "Shards that exist.", float64(t.Shards))
+		m.Gauge("shards_limit", "The most shards that a cluster can have.", state.MaxShards)
 		m.Gauge("shards_held", "Shards that have a holder.", float64(t.Held))
 		m.Gauge("waiters", "Queued acquires.", float64(t.Waiters))
 		m.Counter("grants_total", "Leases granted.", t.Grants)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/controller"
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/monitor"
@@ -42,6 +43,10 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	}
 	for _, b := range r.blockedDoors() {
 		health.Reasons = append(health.Reasons, fmt.Sprintf("the door at %s gets no appends stored on set %d: check its network to that set's nodes", b.addr, b.set))
+	}
+	if node.Leading && totals.Shards >= state.MaxShards/10*9 {
+		health.Reasons = append(health.Reasons, fmt.Sprintf("the cluster has %d shards, and can never have more than %d: "+
+			"`driftproof pool delete` gives back those of a pool that has stored nothing", totals.Shards, state.MaxShards))
 	}
 	members := []*pb.MemberStatus{own}
 	if node.Leading {

@@ -53,7 +53,7 @@ func (m *Machine) acquire(s *session, r *pb.AcquireRequest) error {
 func (m *Machine) refusesPart(s *session, r *pb.AcquireRequest) bool {
 	n, named := len(r.GetShards()), map[string]bool{}
 	noPlaces := s.places+n > maxWaitsPerSession || m.waiters+n > maxWaiters
-	noShards := m.shardCount+n > maxShards || m.names.full()
+	noShards := m.LivingShards()+n > MaxShards || m.names.full()
 	return n > wire.MaxShardsPerCall || slices.ContainsFunc(r.GetShards(), func(name string) bool {
 		id, exists := m.Lookup(name)
 		cannotQueue := named[name] || exists && (noPlaces || len(s.waiting[id]) > 0 || len(m.queues[id]) >= maxWaitersPerShard)
@@ -78,11 +78,10 @@ func (m *Machine) acquireOne(s *session, name string, r *pb.AcquireRequest) erro
 	}
 	id, ok := m.Lookup(name)
 	if !ok {
-		if m.shardCount == maxShards || m.names.full() {
-			return invalid("the cluster has reached its limit of %d shards, or of 4 GiB of their names", maxShards)
+		if m.LivingShards() == MaxShards || m.names.full() {
+			return invalid("the cluster has reached its limit of %d shards, or of 4 GiB of their names", MaxShards)
 		}
-		id = wire.ShardID(m.shardCount)
-		m.shardCount++
+		id = m.takeIDs(1).first
 		m.names.add(id, name)
 	}
 	// The sweep may not have come to this shard yet. Freeing it here serves its queue first.

@@ -28,6 +28,10 @@ func (m *Machine) planAdoption(spec *pb.PoolSpec) (plan []stretch, err error) {
 			id += wire.ShardID(e.count - 1)
 			continue
 		}
+		if next := skipSpare(m.spare, id); next != id {
+			id = next - 1
+			continue
+		}
 		if !bytes.HasPrefix(m.names.of(id), stem) {
 			continue
 		}
@@ -55,7 +59,7 @@ func (m *Machine) planAdoption(spec *pb.PoolSpec) (plan []stretch, err error) {
 			plan = append(plan, s)
 		}
 	}
-	if room := maxExtents - len(m.extents) - one(spec.GetPartitions() > 0); len(plan) > room {
+	if room := maxExtents - len(m.extents) - len(m.spare) - one(spec.GetPartitions() > 0); len(plan) > room {
 		return nil, invalid("the streams of %q were not created in the order of their numbers, and the cluster has room for only %d stretches that were: "+
 			"create a paused pool with another name, and import into that", spec.GetName(), room)
 	}
@@ -66,10 +70,11 @@ func (m *Machine) planAdoption(spec *pb.PoolSpec) (plan []stretch, err error) {
 func (m *Machine) adopt(p *pool, plan []stretch) {
 	for _, s := range plan {
 		if !s.exists {
-			s.id, m.shardCount = wire.ShardID(m.shardCount), m.shardCount+int(s.count)
+			m.grow(p, s.count)
+			continue
 		}
-		m.addExtent(extent{pool: p, id: s.id, index: s.index, count: s.count, adopted: m.index * uint64(one(s.exists))})
-		for i := range s.count * uint32(one(s.exists)) {
+		m.addExtent(extent{pool: p, id: s.id, index: s.index, count: s.count, adopted: m.index})
+		for i := range s.count {
 			id := s.id + wire.ShardID(i)
 			if p.inner != nil {
 				p.adoptedToken = max(p.adoptedToken, m.shard(id).token)

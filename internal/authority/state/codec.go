@@ -54,7 +54,7 @@ func (d *decoder) read(n int64) []byte {
 
 // item comes before each item, and says whether to go on.
 func (d *decoder) item() bool {
-	if len(d.rest) == 0 {
+	for len(d.rest) == 0 && d.ok() { // a block that has only spare ids is empty
 		d.blocks++
 		if header := d.read(blockHeader); d.ok() {
 			size, sum := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])

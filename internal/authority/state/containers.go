@@ -2,6 +2,7 @@ package state
 
 import (
 	stdheap "container/heap"
+	"iter"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,19 @@ func (t *table[T]) firstAt(i uint32) *T {
 		chunk.Store(t.newChunk())
 	}
 	return &chunk.Load()[i%chunkSize]
+}
+
+// written yields some elements and their indexes, but leaves out the chunks that were never made.
+func (t *table[T]) written(first, count uint32) iter.Seq2[uint32, *T] {
+	return func(yield func(uint32, *T) bool) {
+		for i := first; i < first+count; i++ {
+			if element := t.peek(i); element == &t.zero {
+				i |= chunkSize - 1
+			} else if !yield(i, element) {
+				return
+			}
+		}
+	}
 }
 
 // reserve makes room for the chunks of n elements, but makes none of them.

@@ -28,6 +28,8 @@ type Group struct {
 	trimsSkipped uint64
 	// skipped are the events that its pages leave out, oldest first. The slice is never changed in place.
 	skipped []eventID
+	// widest is its WidestRange, or nil while the order of the ids still shows that.
+	widest *idRange
 }
 
 // Start returns where a share begins that has no position. Whatever is trimmed after the group's creation counts as missed.
@@ -59,8 +61,11 @@ func (m *Machine) Share(group string, index uint32) Share {
 // WidestRange returns the longest stretch of ids that one pool had under a group's prefix when the group was created. It never changes.
 func (ps *poolTable) WidestRange(name string) (first wire.ShardID, count uint32) {
 	p := ps.poolsBy[name]
+	if fixed := p.group.widest; fixed != nil {
+		return fixed.first, fixed.count
+	}
 	for _, e := range ps.extents {
-		if e.id < p.id(0) && e.adopted < p.group.Index && e.count > count && e.pool.outer == nil && e.pool.group == nil && prefix.Covers(prefix.Parse(p.group.Prefix), e.pool.name+"/") {
+		if (p.size == 0 || e.id < p.id(0)) && e.adopted < p.group.Index && e.count > count && e.pool.outer == nil && e.pool.group == nil && prefix.Covers(prefix.Parse(p.group.Prefix), e.pool.name+"/") {
 			first, count = e.id, e.count
 		}
 	}

@@ -71,7 +71,7 @@ func ascending[T any](items []T, compare func(a, b T) int) bool {
 }
 
 func (m *Machine) loadShards(d *decoder) {
-	for id := wire.ShardID(0); int(id) < m.shardCount && d.item(); id++ {
+	for id := skipSpare(m.spare, 0); int(id) < m.shardCount && d.item(); id = skipSpare(m.spare, id+1) {
 		if m.extentOf(id) == nil {
 			name := d.name()
 			_, _, taken := m.names.find(name)

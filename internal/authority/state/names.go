@@ -137,7 +137,7 @@ func (m *Machine) Lookup(name string) (wire.ShardID, bool) {
 
 // AppendName appends a shard's name to dst, or nothing if there is no such shard.
 func (m *Machine) AppendName(dst []byte, id wire.ShardID) []byte {
-	if int(id) >= m.shardCount {
+	if !m.exists(id) {
 		return dst
 	}
 	if p, index := m.poolOf(id); p != nil {

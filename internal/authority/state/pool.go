@@ -28,6 +28,9 @@ type poolTable struct {
 	poolsBy  map[string]*pool
 	extents  []extent // in the order of their ids
 	nextPool int      // whose turn it is to deal
+	// deletedToken is the highest token of any deleted pool. Every later grant's is above it.
+	deletedToken wire.Token
+	deletedPools uint64 // snapshots leave it out
 }
 
 // pool is numbered shards that are dealt to its members, a block at a time.
@@ -40,6 +43,7 @@ type pool struct {
 	maxPerWorker uint32 // 0 for no cap
 	delay        time.Duration
 	grants       uint64
+	firstSlot    uint32 // its first block's
 	// Nothing is dealt before warmUp ends, and nothing recalled for evenness before settling does.
 	warmUp, settling debounce
 	// recallAt is when the pace of rebalancing allows the next recall.
@@ -58,7 +62,7 @@ type pool struct {
 	toRecall uint32
 
 	// The rest are indexes.
-	number  int // in the order of creation
+	number  int // its place in the list of pools
 	extents []extent
 	members int
 	byName  int         // shards that are held by name
@@ -98,7 +102,7 @@ func (ps *poolTable) addPool(name string, block uint32) *pool {
 	lighter := func(a, b *holding) bool {
 		return a.indexed.load < b.indexed.load || (a.indexed.load == b.indexed.load && a.session.id < b.session.id)
 	}
-	p := &pool{name: name, number: len(ps.pools), block: block, state: pb.PoolState_POOL_STATE_ACTIVE, atLoad: map[int]int{},
+	p := &pool{name: name, number: len(ps.pools), firstSlot: uint32(len(ps.pools)), block: block, state: pb.PoolState_POOL_STATE_ACTIVE, atLoad: map[int]int{},
 		leastLoaded: heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.leastLoadedAt }},
 		mostLoaded:  heap[*holding]{less: func(a, b *holding) bool { return lighter(b, a) }, place: func(h *holding) *int { return &h.mostLoadedAt }},
 		probation:   heap[*holding]{less: probationEndsFirst, place: func(h *holding) *int { return &h.probationAt }},

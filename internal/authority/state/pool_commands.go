@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -76,6 +75,9 @@ func (m *Machine) createPool(spec *pb.PoolSpec, plan []stretch) *pool {
 	}
 	if g := spec.GetGroup(); g != nil {
 		p.group = &Group{Shares: spec.GetShards(), FromNow: g.GetFromNow(), Index: m.index, Created: m.clock.now}
+		if m.has(fixedSplits) {
+			m.fixWidestRange(p)
+		}
 	}
 	if spec.GetStartPaused() {
 		p.dealt().state = pb.PoolState_POOL_STATE_PAUSED
@@ -86,10 +88,21 @@ func (m *Machine) createPool(spec *pb.PoolSpec, plan []stretch) *pool {
 	return p
 }
 
+// grow gives a pool more shards. If it may have taken spare ids, sortExtents must follow.
+func (m *Machine) grow(p *pool, shards uint32) {
+	for end := p.size + shards; p.size < end; {
+		ids := m.takeIDs(end - p.size)
+		m.addExtent(extent{pool: p, id: ids.first, index: p.size, count: ids.count})
+	}
+	m.out.Sets = true
+}
+
 func (m *Machine) resize(p *pool, shards, maxPerWorker uint32) {
 	if size := p.size; shards > size {
-		m.addExtent(extent{pool: p, id: wire.ShardID(m.shardCount), index: size, count: shards - size})
-		m.shardCount, m.out.Sets = m.shardCount+int(p.size-size), true
+		reuses := len(m.spare) > 0
+		if m.grow(p, shards-size); reuses {
+			m.sortExtents()
+		}
 		m.recall(p, size/p.block) // a short last block has gained vacant shards
 	}
 	if p.maxPerWorker != maxPerWorker {
@@ -156,11 +169,11 @@ func (m *Machine) checkSize(p *pool, spec *pb.PoolSpec, adopted int) error {
 		return invalid("a block is at most %d shards, and this one has %d: a pool with partitions has blocks of any size", maxBlock, block)
 	case spec.GetMaxPerWorker() != 0 && spec.GetMaxPerWorker() < block:
 		return invalid("a cap of %d shards for each worker leaves no room for a block of %d", spec.GetMaxPerWorker(), block)
-	case m.shardCount+added+blocks > maxShards:
-		return invalid("a cluster has at most %d shards, and this would make %d", maxShards, m.shardCount+added+blocks)
+	case m.LivingShards()+added+blocks > MaxShards:
+		return invalid("a cluster has at most %d shards, and this would make %d", MaxShards, m.LivingShards()+added+blocks)
 	case p == nil && len(m.pools)+pools > maxPools:
 		return invalid("the cluster has its limit of %d pools", maxPools)
-	case added > 0 && len(m.extents)+pools > maxExtents:
+	case added > 0 && len(m.extents)+len(m.spare)+pools > maxExtents:
 		return invalid("pools can be created or grown %d times in all, and this cluster has used them up", maxExtents)
 	}
 	return nil

@@ -69,7 +69,7 @@ func (p *pool) appendProgress(b []byte) []byte {
 }
 
 func (m *Machine) readProgress(d *decoder, p *pool) {
-	for n := d.upTo(maxShards); n > 0 && d.ok(); n-- {
+	for n := d.upTo(MaxShards); n > 0 && d.ok(); n-- {
 		p.cursorTimes = append(p.cursorTimes, time.Duration(d.upTo(uint64(m.clock.now))))
 	}
 	if g := p.group; g != nil {

@@ -109,7 +109,7 @@ func (m *Machine) listShards(key uint64, r *pb.ListShardsRequest) (*pb.Response,
 	list := &pb.ListShardsResponse{}
 	var name []byte
 	for scanned := 0; int(id) < m.shardCount; scanned++ {
-		if scanned == maxListScan || len(list.Shards) == limit {
+		if id = skipSpare(m.spare, id); scanned == maxListScan || len(list.Shards) == limit {
 			list.NextPage = binary.LittleEndian.AppendUint32(nil, uint32(id))
 			break
 		}

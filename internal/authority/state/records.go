@@ -48,9 +48,9 @@ func (m *Machine) readHead(d *decoder) counts {
 	m.clock = serviceClock{d.duration(), d.duration(), d.duration(), d.duration()}
 	m.totals = Totals{d.count(), d.count(), d.count(), d.count(), d.count(), d.count()}
 	n := counts{keys: d.count(), rules: d.upTo(maxRules), runs: d.count(), slots: d.upTo(maxSessions)}
-	m.shardCount = int(d.upTo(maxShards))
+	m.shardCount = int(d.upTo(MaxShards))
 	for range d.upTo(maxPools) {
-		name, block := d.name(), uint32(d.upTo(maxShards))
+		name, block := d.name(), uint32(d.upTo(MaxShards))
 		if !d.require(m.poolsBy[name] == nil && len(name) <= maxPoolName && block > 0, "a pool is not valid") {
 			break
 		}
@@ -90,7 +90,7 @@ func (m *Machine) readHead(d *decoder) counts {
 func (m *Machine) readExtents(d *decoder) {
 	end := uint64(0)
 	for range d.upTo(maxExtents) {
-		pool, id, count := d.below(len(m.pools)), d.upTo(maxShards), d.upTo(maxShards)
+		pool, id, count := d.below(len(m.pools)), d.upTo(MaxShards), d.upTo(MaxShards)
 		if !d.require(id >= end && count > 0 && id+count <= uint64(m.shardCount), "a pool's shards are out of range") {
 			return
 		}

@@ -16,7 +16,7 @@ import (
 func (m *Machine) TokenFloor() wire.Token { return m.floor }
 
 // grantsAbove returns a token that is lower than that of every grant from now on.
-func (m *Machine) grantsAbove() wire.Token { return max(m.floor, m.recoveryFloor) }
+func (m *Machine) grantsAbove() wire.Token { return max(m.floor, m.recoveryFloor, m.deletedToken) }
 
 // TokenCeiling is above every token that this cluster has issued or will issue.
 func (m *Machine) TokenCeiling() wire.Token { return m.floor + tokenSpan }

@@ -11,6 +11,7 @@ var sections = []struct {
 }{
 	{version.V4, (*Machine).appendNotes, (*Machine).readNotes},
 	{version.V5, (*Machine).appendEpochs, (*Machine).readEpochs},
+	{version.V5, (*Machine).appendDeletions, (*Machine).readDeletions},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

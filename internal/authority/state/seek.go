@@ -119,6 +119,8 @@ func (m *Machine) orderInGroup(name string) (follows, marks *subject) {
 	if id, ok := m.Lookup(name); ok {
 		if p, _ := m.poolOf(id); p != nil && p.group != nil {
 			return orderAsPartOf(p.name)
+		} else if p != nil {
+			return &subject{poolDeletion, p.named().name}, nil
 		}
 	}
 	return nil, nil

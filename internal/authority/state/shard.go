@@ -9,17 +9,14 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
-// maxShards bounds a cluster's shards, at 4 GiB of records.
-const maxShards = 1 << 26
-
 // streams has the record of every shard, by id. An element of any of its tables changes only after editShard.
 type streams struct {
-	shardCount int
-	shards     table[shard]
-	trims      table[trim]
-	saves      table[lastSave]
-	cursors    cursorSlabs
-	lastTrim   uint64 // snapshots leave it out: see LastTrim
+	idTable
+	shards   table[shard]
+	trims    table[trim]
+	saves    table[lastSave]
+	cursors  cursorSlabs
+	lastTrim uint64 // snapshots leave it out: see LastTrim
 }
 
 // reserve lets goroutines append to different shards at once.
@@ -87,9 +84,6 @@ func (m *Machine) editShardIn(s *step, id wire.ShardID) *shard {
 func (ss *sessionTable) live(sh *shard) bool {
 	return sh.phase.writable() && ss.writers[sh.holder].secret != 0
 }
-
-// Shards returns the number of shards. Their ids are the numbers below it.
-func (st *streams) Shards() int { return st.shardCount }
 
 // Bounds returns the numbers that a stream holds: from first up to, not including, next.
 func (st *streams) Bounds(id wire.ShardID) (first, next wire.Seq) {

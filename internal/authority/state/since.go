@@ -44,6 +44,7 @@ const (
 	keptVerdicts   applyRule = version.V4 // the verdicts of sealed windows are kept for a node that lags
 	queuedErasures applyRule = version.V4 // an erasure waits for the last one, where it took its place
 	notedLog       applyRule = version.V4 // the state keeps the log's lineage and time labels
+	fixedSplits    applyRule = version.V5 // a new group keeps its widest range, since ids may be used again
 )
 
 // has reports whether the entry being applied is under a rule.

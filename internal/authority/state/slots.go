@@ -36,7 +36,7 @@ func (ts *setTable) slotOwners() []byte {
 }
 
 func (e *extent) placed() sets.Extent {
-	return sets.Extent{First: e.id, Count: e.count, Index: e.index, Pool: uint32(e.pool.named().number), ShardsABlock: e.pool.block}
+	return sets.Extent{First: e.id, Count: e.count, Index: e.index, Pool: e.pool.named().firstSlot, ShardsABlock: e.pool.block}
 }
 
 func (ps *poolTable) slotOf(id wire.ShardID) int {

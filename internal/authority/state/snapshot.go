@@ -40,6 +40,7 @@ type Snapshot struct {
 	head     []byte
 	messages []proto.Message
 	extents  []extent
+	spare    []idRange
 
 	shards, nextShard int
 	savedShards       [sets.Max][]*savedChunk // by set, and then by chunk
@@ -65,8 +66,8 @@ func (m *Machine) BeginBackup() *Snapshot { return m.beginSnapshot(true) }
 
 func (m *Machine) beginSnapshot(backup bool) *Snapshot {
 	s := &Snapshot{m: m, format: min(max(m.version, version.First), snapshotVersion), index: m.index, head: m.appendHead(nil), extents: m.extents,
-		shards: m.shardCount,
-		slots:  sessionID(len(m.sessions)), nextSlot: 1, savedSessions: map[sessionID][]byte{}}
+		shards: m.shardCount, spare: m.spare,
+		slots: sessionID(len(m.sessions)), nextSlot: 1, savedSessions: map[sessionID][]byte{}}
 	s.messages = appendMessages(appendMessages(appendMessages(appendMessages(nil, m.keys), m.rules), m.archive), m.stamps.latest)
 	s.messages = append(s.messages, m.setsMessages(backup)...)
 	m.snapshots = append(m.snapshots, s)
@@ -91,7 +92,8 @@ func (s *Snapshot) Next(buf []byte) (chunk []byte, done bool) {
 	}
 	start := len(b)
 	b = append(b, make([]byte, blockHeader)...)
-	for len(b) < blockTarget && !s.written() {
+	// Spare ids add no bytes. Any other id adds at least one, so only they can reach the second bound.
+	for first := s.nextShard; len(b) < blockTarget && s.nextShard-first < 4*blockTarget && !s.written(); {
 		b = s.appendItem(b)
 	}
 	body := b[start+blockHeader:]
@@ -151,6 +153,12 @@ func (s *Snapshot) appendChunk(b []byte) []byte {
 	}
 	for end := min(s.nextShard+chunkSize, s.shards); s.nextShard < end; s.nextShard++ {
 		id := wire.ShardID(s.nextShard)
+		if skipSpare(s.spare, id) != id {
+			if s.OnShard != nil {
+				s.OnShard(0, 1)
+			}
+			continue
+		}
 		if findExtent(s.extents, id) == nil {
 			b = appendBytes(b, m.names.of(id))
 		}

@@ -174,9 +174,11 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 		c = adminCommand{kind: "pool", name: b.PutPool.GetName(),
 			run:       func() (*pb.Response, error) { return m.putPool(key, b.PutPool) },
 			confirm:   func() (*pb.Response, error) { return m.confirmPool(key, b.PutPool) },
-			overrides: func() bool { return m.changesSettings(key, b.PutPool) }}
+			overrides: func() bool { return m.changesSettings(key, b.PutPool) || m.undoesDeletion(key, b.PutPool.GetName()) }}
+	case *pb.Request_DeletePool:
+		c = m.deleteCommand(key, b.DeletePool.GetName())
 	case *pb.Request_SetPoolState:
-		c = adminCommand{kind: "pool-state", name: b.SetPoolState.GetName(),
+		c = adminCommand{kind: "pool-state", name: b.SetPoolState.GetName(), follows: &subject{poolDeletion, b.SetPoolState.GetName()},
 			run:       func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, true) },
 			confirm:   func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, false) },
 			overrides: func() bool { return m.changesState(key, b.SetPoolState) }}

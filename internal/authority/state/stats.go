@@ -33,7 +33,7 @@ type Stats struct {
 func (m *Machine) Stats() Stats {
 	return Stats{Index: m.index, ServiceTime: m.clock.now, InGrace: m.clock.inGrace(), Drift: float64(m.drift) / million,
 		Sessions: len(m.bySecret), Overdue: m.overdue, OddClocks: m.oddClocks,
-		Shards: m.shardCount, Held: m.leases, Waiters: m.waiters, Totals: m.totals}
+		Shards: m.LivingShards(), Held: m.leases, Waiters: m.waiters, Totals: m.totals}
 }
 
 // ClockRate is a worker's clock as measured against service time, over ten seconds or more.

@@ -117,6 +117,16 @@ func (m *Machine) pending(t timer) bool {
 	return sh.token == t.token && sh.phase == t.phase
 }
 
+func (m *Machine) dropSpentTimers(s *session) {
+	all := s.timers.items
+	s.timers.items = nil
+	for _, t := range all {
+		if m.pending(t) {
+			s.timers.add(t)
+		}
+	}
+}
+
 // setTimer ends a shard's present phase at a service time.
 func (m *Machine) setTimer(s *session, id wire.ShardID, at time.Duration) {
 	shards := 0
@@ -124,13 +134,8 @@ func (m *Machine) setTimer(s *session, id wire.ShardID, at time.Duration) {
 		shards += len(h.shards)
 	}
 	// A shard has one pending timer at most, so this bounds the heap.
-	if all := s.timers.items; len(all) > 2*shards+64 {
-		s.timers.items = nil
-		for _, t := range all {
-			if m.pending(t) {
-				s.timers.add(t)
-			}
-		}
+	if s.timers.Len() > 2*shards+64 {
+		m.dropSpentTimers(s)
 	}
 	sh := m.shard(id)
 	s.timers.add(timer{at: at, token: sh.token, shard: id, phase: sh.phase})

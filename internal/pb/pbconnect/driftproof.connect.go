@@ -78,6 +78,8 @@ const (
 	DriftproofPutPoolProcedure = "/driftproof.v1.Driftproof/PutPool"
 	// DriftproofSetPoolStateProcedure is the fully-qualified name of the Driftproof's SetPoolState RPC.
 	DriftproofSetPoolStateProcedure = "/driftproof.v1.Driftproof/SetPoolState"
+	// DriftproofDeletePoolProcedure is the fully-qualified name of the Driftproof's DeletePool RPC.
+	DriftproofDeletePoolProcedure = "/driftproof.v1.Driftproof/DeletePool"
 	// DriftproofSeekProcedure is the fully-qualified name of the Driftproof's Seek RPC.
 	DriftproofSeekProcedure = "/driftproof.v1.Driftproof/Seek"
 	// DriftproofSkipProcedure is the fully-qualified name of the Driftproof's Skip RPC.
@@ -133,6 +135,8 @@ type DriftproofClient interface {
 	Stamp(context.Context, *pb.StampRequest) (*pb.StampResponse, error)
 	PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error)
 	SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error)
+	// DeletePool gives back the name and the shards of a pool that has never stored an event, and has no workers.
+	DeletePool(context.Context, *pb.DeletePoolRequest) (*pb.Done, error)
 	// Seek sets where the next holder of a share or a block begins, and revokes the present one.
 	Seek(context.Context, *pb.SeekRequest) (*pb.Done, error)
 	// Skip lets a consumer group go on without some events.
@@ -294,6 +298,12 @@ func NewDriftproofClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(driftproofMethods.ByName("SetPoolState")),
 			connect.WithClientOptions(opts...),
 		),
+		deletePool: connect.NewClient[pb.DeletePoolRequest, pb.Done](
+			httpClient,
+			baseURL+DriftproofDeletePoolProcedure,
+			connect.WithSchema(driftproofMethods.ByName("DeletePool")),
+			connect.WithClientOptions(opts...),
+		),
 		seek: connect.NewClient[pb.SeekRequest, pb.Done](
 			httpClient,
 			baseURL+DriftproofSeekProcedure,
@@ -387,6 +397,7 @@ type driftproofClient struct {
 	stamp         *connect.Client[pb.StampRequest, pb.StampResponse]
 	putPool       *connect.Client[pb.PoolSpec, pb.ListPoolsResponse]
 	setPoolState  *connect.Client[pb.SetPoolStateRequest, pb.ListPoolsResponse]
+	deletePool    *connect.Client[pb.DeletePoolRequest, pb.Done]
 	seek          *connect.Client[pb.SeekRequest, pb.Done]
 	skip          *connect.Client[pb.SkipRequest, pb.Done]
 	revoke        *connect.Client[pb.RevokeRequest, pb.Done]
@@ -590,6 +601,15 @@ func (c *driftproofClient) SetPoolState(ctx context.Context, req *pb.SetPoolStat
 	return nil, err
 }
 
+// DeletePool calls driftproof.v1.Driftproof.DeletePool.
+func (c *driftproofClient) DeletePool(ctx context.Context, req *pb.DeletePoolRequest) (*pb.Done, error) {
+	response, err := c.deletePool.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Seek calls driftproof.v1.Driftproof.Seek.
 func (c *driftproofClient) Seek(ctx context.Context, req *pb.SeekRequest) (*pb.Done, error) {
 	response, err := c.seek.CallUnary(ctx, connect.NewRequest(req))
@@ -719,6 +739,8 @@ type DriftproofHandler interface {
 	Stamp(context.Context, *pb.StampRequest) (*pb.StampResponse, error)
 	PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error)
 	SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error)
+	// DeletePool gives back the name and the shards of a pool that has never stored an event, and has no workers.
+	DeletePool(context.Context, *pb.DeletePoolRequest) (*pb.Done, error)
 	// Seek sets where the next holder of a share or a block begins, and revokes the present one.
 	Seek(context.Context, *pb.SeekRequest) (*pb.Done, error)
 	// Skip lets a consumer group go on without some events.
@@ -876,6 +898,12 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(driftproofMethods.ByName("SetPoolState")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftproofDeletePoolHandler := connect.NewUnaryHandlerSimple(
+		DriftproofDeletePoolProcedure,
+		svc.DeletePool,
+		connect.WithSchema(driftproofMethods.ByName("DeletePool")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftproofSeekHandler := connect.NewUnaryHandlerSimple(
 		DriftproofSeekProcedure,
 		svc.Seek,
@@ -988,6 +1016,8 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 			driftproofPutPoolHandler.ServeHTTP(w, r)
 		case DriftproofSetPoolStateProcedure:
 			driftproofSetPoolStateHandler.ServeHTTP(w, r)
+		case DriftproofDeletePoolProcedure:
+			driftproofDeletePoolHandler.ServeHTTP(w, r)
 		case DriftproofSeekProcedure:
 			driftproofSeekHandler.ServeHTTP(w, r)
 		case DriftproofSkipProcedure:
@@ -1105,6 +1135,10 @@ func (UnimplementedDriftproofHandler) PutPool(context.Context, *pb.PoolSpec) (*p
 
 func (UnimplementedDriftproofHandler) SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.SetPoolState is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) DeletePool(context.Context, *pb.DeletePoolRequest) (*pb.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.DeletePool is not implemented"))
 }
 
 func (UnimplementedDriftproofHandler) Seek(context.Context, *pb.SeekRequest) (*pb.Done, error) {

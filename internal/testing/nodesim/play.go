@@ -157,6 +157,7 @@ func (w *world) startOperators() {
 	s := w.setup
 	w.operate("operator", operator.revoke, operator.transfer, operator.changePool, operator.scrape)
 	w.operate("inspector", operator.describeBlock)
+	w.operate("typist", operator.mistypePool)
 	if s.Vouches {
 		w.operate("voucher", operator.vouch)
 	}

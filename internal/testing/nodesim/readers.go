@@ -67,7 +67,7 @@ func (w *world) describe(ctx context.Context, who string, c *driftproof.Client, 
 
 func (w *world) list(ctx context.Context, who string, c *driftproof.Client, prefix string) {
 	for info, err := range c.Shards(ctx, prefix) {
-		if w.expect(ctx, err, "listing shards") {
+		if w.expect(ctx, err, "listing shards") && (info.Pool != mistypedPool || info.Next != 1) {
 			w.ledger.startsAt(who, info.Shard, info.First)
 		}
 	}

@@ -161,7 +161,8 @@ func TestPageWithAKeyMarkupAndServersDown(t *testing.T) {
 	b.enter("#key", c.newKey(driftproof.RoleRead, "other/"))
 	b.sees("#health", "^healthy$")
 	b.sees("#login", "^$")
-	b.sees("#hot", "^none")
+	b.sees("#hot", "^hidden from this key")
+	b.sees("#clocks", "^hidden from this key")
 	b.enter("#name", shard)
 	b.sees("#shard", "reaches only names")
 

@@ -9,6 +9,7 @@
  * @typedef {{cluster: string, health: string, reasons: string[], term: string, leader: string, members: MemberStatus[],
  *   slow: string[], gateways: string[], sessions: string, shards: string, events: string, totals: string, sets: StorageSet[]}} Status
  * @typedef {{hotShards: {shard: string, share: number}[], oddClocks: {worker: string, rate: number}[],
+ *   hotShardsHidden: boolean, oddClocksHidden: boolean,
  *   waitBoundsMs: number[], waitCounts: string[], pools: Pool[]}} Activity
  * @typedef {{spec: {name: string, shards: number, group?: {prefix: string} | null}, state: string, held: number, workers: number,
  *   onProbation: number, lagMs: string}} Pool
@@ -140,8 +141,11 @@ const poolRow = (p) => [
 /** @param {Activity} activity */
 function showActivity(activity) {
   fill("pools", activity.pools.map(poolRow));
-  fill("hot", activity.hotShards.map((s) => [s.shard, `${(100 * s.share).toFixed(1)}%`]));
-  fill("clocks", activity.oddClocks.map((c) => [c.worker, `${(100 * Math.abs(c.rate - 1)).toFixed(1)}% ${c.rate > 1 ? "fast" : "slow"}`]));
+  const hot = activity.hotShards.map((s) => [s.shard, `${(100 * s.share).toFixed(1)}%`]);
+  if (activity.hotShardsHidden) hot.push([hot.length ? "others are hidden from this key" : "hidden from this key", ""]);
+  fill("hot", hot);
+  const clocks = activity.oddClocks.map((c) => [c.worker, `${(100 * Math.abs(c.rate - 1)).toFixed(1)}% ${c.rate > 1 ? "fast" : "slow"}`]);
+  fill("clocks", activity.oddClocksHidden ? [["hidden from this key", ""]] : clocks);
   const waits = activity.waitCounts.map(Number);
   const since = waits.map((n, i) => n - (lastWaits?.[i] ?? 0));
   const recent = since.some((n) => n < 0) ? waits : since; // a door that was restarted counts from zero

@@ -1,0 +1,63 @@
+# Deleting a pool
+
+## The problem
+
+`pool create typo --shards 67108864` took every shard that a cluster can have. No new name could be acquired afterward, no
+command undid it, and the status said healthy. A smaller slip, such as 20 million for 2 million, kept the name and
+18 million shards for good. This was found by using the program as a new user would.
+
+A confirmation or a lower default limit only makes the slip rarer. It has to be possible to undo it.
+
+## What can be deleted
+
+A pool that never stored an event. Events are filed under their shard's id in runs, backups and the archive, and readers
+remember a name and a number. A pool with no event has left nothing in any of those places, so neither its ids nor its
+names can give a number twice.
+
+It may have been dealt, since workers start at once, and `ResumeSource` saves a cursor before the first item. So tokens and
+cursors do not prevent a deletion. Workers do, because one that had joined would wait for ever in a pool that is gone, even
+beside a new pool of the same name.
+
+## Where the ids go
+
+| Option | Why not |
+| --- | --- |
+| Lower the count only if the pool has the highest ids | One new stream after the slip makes it permanent, and a live cluster makes those all the time |
+| Never use an id again, and count only living shards against the limit | Backups, `verify` and `accept-loss` keep arrays by id. Each such slip would add up to 1 GB to them, without bound |
+| Use again only ids that were never granted | A slip with workers running gives back little |
+| **Use every id again, lowest first** | Chosen |
+
+Spare ids are a sorted list of ranges. A range that reaches the highest id lowers the count instead. Snapshots write nothing for them.
+
+## What else names an id
+
+These were found by reading every use of the count of shards and of the extents.
+
+| What | Why it is safe |
+| --- | --- |
+| A late append, release or revoke | It has a token. Every grant after a deletion is above the pool's highest token |
+| Someone who fences with the tokens of a name | The same. The floor is the whole cluster's, since a floor for each name would have to be kept for good |
+| `Settle` | A token at or below that floor, for an id that no shard has, has stored nothing. For an id that was taken again, the usual rules give the same answer |
+| A session's unsent changes | They get their names only when sent, so a deletion is refused until they are acknowledged |
+| Retention, `group skip` and the hottest shards | They name only streams that have events |
+| A late `PutPool`, pause or seek | Their stamps are ordered against the deletion's |
+| The slots of other pools | They came from a pool's place in the list, which now changes. So each pool keeps its first slot |
+| A group's split into shares | It came from the widest pool with lower ids than the group's. A deletion would have changed that, and shares would have skipped streams. The range is now kept with the group |
+
+The last two would have been silent, and `TestRandomDeletions` checks both.
+
+**That reading missed one.** A server remembers, for each prefix of a feed, how far it has gone through the ids and which matched. A stream
+that took a lower id was never looked at, so the feed skipped all its events and said that it had caught up. The simulation found this in 1 of its
+120 runs, as soon as an operator in it deleted pools. A deletion now makes the server forget all that it has learnt about ids, and a
+spare id counts as under every prefix.
+
+## Costs
+
+On three servers with two storage sets, deleting 60 million shards that were never granted took 37 ms. A pool whose shards were
+all granted is read and cleared in one entry, which was not measured.
+
+A range of spare ids below a living shard still counts in the arrays above until it is used again. With 60 million spare, `verify`
+took 12.6 s and a backup 2.2 s. Sparse arrays would end that.
+
+A pool that has stored even one event cannot shrink. Its workers choose shards by the pool's size, so its events are scattered
+over all of it.
