@@ -59,6 +59,11 @@ done
 expect safe retired FLAW=NONE CHANGES=4 MIXED
 expect unsafe retired FLAW=NO_END CHANGES=4 MIXED
 
+expect safe archive FLAW=NONE PLACES=3
+for flaw in SAME_FOLDER NO_CLOSE CHECK_FIRST DELETE_UNREAD ERASE_MEANWHILE ERASE_CLOSED NO_MEMORY; do
+  expect unsafe archive FLAW=$flaw PLACES=2
+done
+
 # Each rejected rule is checked within bounds at which the chosen one is safe.
 one_set=(APPENDS=2 CUTS=2 RESTARTS=2 CHANGES=0)
 expect safe storage FLAW=NONE "${one_set[@]}"

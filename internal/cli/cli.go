@@ -46,6 +46,7 @@ type commands struct {
 	Retention retentionCmd `cmd:"" group:"operate" help:"Manage the rules that delete old events."`
 	Member    memberCmd    `cmd:"" group:"operate" help:"Manage the cluster's servers."`
 	Set       setCmd       `cmd:"" group:"operate" help:"Manage the storage sets, which hold the events."`
+	Archive   archiveCmd   `cmd:"" group:"operate" help:"Manage the object storage that takes old runs."`
 	Upgrade   upgradeCmd   `cmd:"" group:"operate" help:"End a rolling upgrade."`
 	Key       keyCmd       `cmd:"" group:"operate" help:"Manage API keys."`
 

@@ -305,6 +305,7 @@ type Request struct {
 	//	*Request_Erase
 	//	*Request_TrimMany
 	//	*Request_Archive
+	//	*Request_ArchivePlaces
 	//	*Request_MemberTurn
 	//	*Request_SetSteps
 	//	*Request_SetVersion
@@ -325,6 +326,8 @@ type Request struct {
 	//	*Request_ChangeSets
 	//	*Request_RaiseVersion
 	//	*Request_GetErasure
+	//	*Request_ChangeArchive
+	//	*Request_DescribeArchive
 	//	*Request_Digest
 	//	*Request_Activity
 	//	*Request_Incarnation
@@ -675,6 +678,15 @@ func (x *Request) GetArchive() *ArchiveChange {
 	return nil
 }
 
+func (x *Request) GetArchivePlaces() *ArchivePlaces {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ArchivePlaces); ok {
+			return x.ArchivePlaces
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetMemberTurn() *MemberTurn {
 	if x != nil {
 		if x, ok := x.Body.(*Request_MemberTurn); ok {
@@ -850,6 +862,24 @@ func (x *Request) GetGetErasure() *GetErasureRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_GetErasure); ok {
 			return x.GetErasure
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetChangeArchive() *ArchiveRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ChangeArchive); ok {
+			return x.ChangeArchive
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetDescribeArchive() *DescribeArchiveRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_DescribeArchive); ok {
+			return x.DescribeArchive
 		}
 	}
 	return nil
@@ -1043,6 +1073,10 @@ type Request_Archive struct {
 	Archive *ArchiveChange `protobuf:"bytes,21,opt,name=archive,proto3,oneof"` // no body
 }
 
+type Request_ArchivePlaces struct {
+	ArchivePlaces *ArchivePlaces `protobuf:"bytes,260,opt,name=archive_places,json=archivePlaces,proto3,oneof"` // no body
+}
+
 type Request_MemberTurn struct {
 	MemberTurn *MemberTurn `protobuf:"bytes,62,opt,name=member_turn,json=memberTurn,proto3,oneof"` // no body
 }
@@ -1122,6 +1156,14 @@ type Request_RaiseVersion struct {
 
 type Request_GetErasure struct {
 	GetErasure *GetErasureRequest `protobuf:"bytes,131,opt,name=get_erasure,json=getErasure,proto3,oneof"` // erasure
+}
+
+type Request_ChangeArchive struct {
+	ChangeArchive *ArchiveRequest `protobuf:"bytes,261,opt,name=change_archive,json=changeArchive,proto3,oneof"` // archive
+}
+
+type Request_DescribeArchive struct {
+	DescribeArchive *DescribeArchiveRequest `protobuf:"bytes,262,opt,name=describe_archive,json=describeArchive,proto3,oneof"` // archive
 }
 
 type Request_Digest struct {
@@ -1212,6 +1254,8 @@ func (*Request_TrimMany) isRequest_Body() {}
 
 func (*Request_Archive) isRequest_Body() {}
 
+func (*Request_ArchivePlaces) isRequest_Body() {}
+
 func (*Request_MemberTurn) isRequest_Body() {}
 
 func (*Request_SetSteps) isRequest_Body() {}
@@ -1251,6 +1295,10 @@ func (*Request_ChangeSets) isRequest_Body() {}
 func (*Request_RaiseVersion) isRequest_Body() {}
 
 func (*Request_GetErasure) isRequest_Body() {}
+
+func (*Request_ChangeArchive) isRequest_Body() {}
+
+func (*Request_DescribeArchive) isRequest_Body() {}
 
 func (*Request_Digest) isRequest_Body() {}
 
@@ -1294,6 +1342,7 @@ type Response struct {
 	//	*Response_Verdict
 	//	*Response_Set
 	//	*Response_Erasure
+	//	*Response_Archive
 	//	*Response_Compared
 	//	*Response_Screened
 	Body isResponse_Body `protobuf_oneof:"body"`
@@ -1503,6 +1552,15 @@ func (x *Response) GetErasure() *Erasure {
 	return nil
 }
 
+func (x *Response) GetArchive() *ArchiveStatus {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Archive); ok {
+			return x.Archive
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetCompared() uint32 {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Compared); ok {
@@ -1611,6 +1669,10 @@ type Response_Erasure struct {
 	Erasure *Erasure `protobuf:"bytes,130,opt,name=erasure,proto3,oneof"`
 }
 
+type Response_Archive struct {
+	Archive *ArchiveStatus `protobuf:"bytes,260,opt,name=archive,proto3,oneof"`
+}
+
 type Response_Compared struct {
 	Compared uint32 `protobuf:"varint,80,opt,name=compared,proto3,oneof"` // the append's status
 }
@@ -1654,6 +1716,8 @@ func (*Response_Verdict) isResponse_Body() {}
 func (*Response_Set) isResponse_Body() {}
 
 func (*Response_Erasure) isResponse_Body() {}
+
+func (*Response_Archive) isResponse_Body() {}
 
 func (*Response_Compared) isResponse_Body() {}
 
@@ -3312,7 +3376,7 @@ var File_driftproof_internal_protocol_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
-	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a\x1fdriftproof/internal/epoch.proto\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"3\n" +
+	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a!driftproof/internal/archive.proto\x1a\x1fdriftproof/internal/epoch.proto\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"3\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xe6\x01\n" +
@@ -3328,7 +3392,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\amove_to\x18\t \x01(\tR\x06moveTo\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xd4\x1c\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xcc\x1e\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3374,7 +3438,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"change_set\x18P \x01(\v2\x1f.driftproof.internal.SetRequestH\x00R\tchangeSet\x124\n" +
 	"\x05erase\x18\x82\x01 \x01(\v2\x1b.driftproof.v1.EraseRequestH\x00R\x05erase\x12<\n" +
 	"\ttrim_many\x18\x14 \x01(\v2\x1d.driftproof.internal.TrimManyH\x00R\btrimMany\x12>\n" +
-	"\aarchive\x18\x15 \x01(\v2\".driftproof.internal.ArchiveChangeH\x00R\aarchive\x12B\n" +
+	"\aarchive\x18\x15 \x01(\v2\".driftproof.internal.ArchiveChangeH\x00R\aarchive\x12L\n" +
+	"\x0earchive_places\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesH\x00R\rarchivePlaces\x12B\n" +
 	"\vmember_turn\x18> \x01(\v2\x1f.driftproof.internal.MemberTurnH\x00R\n" +
 	"memberTurn\x12<\n" +
 	"\tset_steps\x18Q \x01(\v2\x1d.driftproof.internal.SetStepsH\x00R\bsetSteps\x12G\n" +
@@ -3401,7 +3466,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"changeSets\x12J\n" +
 	"\rraise_version\x18\xbf\x01 \x01(\v2\".driftproof.v1.RaiseVersionRequestH\x00R\fraiseVersion\x12D\n" +
 	"\vget_erasure\x18\x83\x01 \x01(\v2 .driftproof.v1.GetErasureRequestH\x00R\n" +
-	"getErasure\x12<\n" +
+	"getErasure\x12M\n" +
+	"\x0echange_archive\x18\x85\x02 \x01(\v2#.driftproof.internal.ArchiveRequestH\x00R\rchangeArchive\x12Y\n" +
+	"\x10describe_archive\x18\x86\x02 \x01(\v2+.driftproof.internal.DescribeArchiveRequestH\x00R\x0fdescribeArchive\x12<\n" +
 	"\x06digest\x181 \x01(\v2\".driftproof.internal.DigestRequestH\x00R\x06digest\x12<\n" +
 	"\bactivity\x18- \x01(\v2\x1e.driftproof.v1.ActivityRequestH\x00R\bactivity\x12K\n" +
 	"\vincarnation\x18? \x01(\v2'.driftproof.internal.IncarnationRequestH\x00R\vincarnation\x12#\n" +
@@ -3413,7 +3480,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"checkAdmin\x12?\n" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompare\x12\x19\n" +
 	"\x06screen\x18\x84\x01 \x01(\fH\x00R\x06screenB\x06\n" +
-	"\x04body\"\x91\t\n" +
+	"\x04body\"\xd2\t\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -3433,7 +3500,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05stamp\x18< \x01(\v2\x1c.driftproof.v1.StampResponseH\x00R\x05stamp\x12;\n" +
 	"\averdict\x18\x1e \x01(\v2\x1f.driftproof.internal.KeyVerdictH\x00R\averdict\x12-\n" +
 	"\x03set\x18n \x01(\v2\x19.driftproof.v1.StorageSetH\x00R\x03set\x123\n" +
-	"\aerasure\x18\x82\x01 \x01(\v2\x16.driftproof.v1.ErasureH\x00R\aerasure\x12\x1c\n" +
+	"\aerasure\x18\x82\x01 \x01(\v2\x16.driftproof.v1.ErasureH\x00R\aerasure\x12?\n" +
+	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchiveStatusH\x00R\aarchive\x12\x1c\n" +
 	"\bcompared\x18P \x01(\rH\x00R\bcompared\x12\x1d\n" +
 	"\bscreened\x18\x83\x01 \x01(\fH\x00R\bscreened\x12-\n" +
 	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04pass\x129\n" +
@@ -3574,95 +3642,99 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 
 var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
-	(*Hello)(nil),                 // 0: driftproof.internal.Hello
-	(*Welcome)(nil),               // 1: driftproof.internal.Welcome
-	(*Shed)(nil),                  // 2: driftproof.internal.Shed
-	(*Request)(nil),               // 3: driftproof.internal.Request
-	(*Response)(nil),              // 4: driftproof.internal.Response
-	(*PackedEvents)(nil),          // 5: driftproof.internal.PackedEvents
-	(*PayloadRef)(nil),            // 6: driftproof.internal.PayloadRef
-	(*Pass)(nil),                  // 7: driftproof.internal.Pass
-	(*Commands)(nil),              // 8: driftproof.internal.Commands
-	(*Responses)(nil),             // 9: driftproof.internal.Responses
-	(*AuthenticateRequest)(nil),   // 10: driftproof.internal.AuthenticateRequest
-	(*KeyVerdict)(nil),            // 11: driftproof.internal.KeyVerdict
-	(*TrimMany)(nil),              // 12: driftproof.internal.TrimMany
-	(*LabelSurvey)(nil),           // 13: driftproof.internal.LabelSurvey
-	(*MemberTurn)(nil),            // 14: driftproof.internal.MemberTurn
-	(*ClusterVersion)(nil),        // 15: driftproof.internal.ClusterVersion
-	(*IncarnationRequest)(nil),    // 16: driftproof.internal.IncarnationRequest
-	(*Stamps)(nil),                // 17: driftproof.internal.Stamps
-	(*ArchivedRun)(nil),           // 18: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),         // 19: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),            // 20: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),         // 21: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),         // 22: driftproof.internal.DigestRequest
-	(*Digest)(nil),                // 23: driftproof.internal.Digest
-	(*CopyDigest)(nil),            // 24: driftproof.internal.CopyDigest
-	(*Genesis)(nil),               // 25: driftproof.internal.Genesis
-	(*LinkHello)(nil),             // 26: driftproof.internal.LinkHello
-	(*Topology)(nil),              // 27: driftproof.internal.Topology
-	(*Membership)(nil),            // 28: driftproof.internal.Membership
-	(*Memberships)(nil),           // 29: driftproof.internal.Memberships
-	(*LabelSurvey_Stretch)(nil),   // 30: driftproof.internal.LabelSurvey.Stretch
-	(*OpenSessionRequest)(nil),    // 31: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),          // 32: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),   // 33: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),        // 34: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),        // 35: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),       // 36: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),         // 37: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),              // 38: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),   // 39: driftproof.v1.SetPoolStateRequest
-	(*DeletePoolRequest)(nil),     // 40: driftproof.v1.DeletePoolRequest
-	(*SeekRequest)(nil),           // 41: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),           // 42: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),           // 43: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),         // 44: driftproof.v1.RetentionRule
-	(*Key)(nil),                   // 45: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),      // 46: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),          // 47: driftproof.v1.StampRequest
-	(*SetRequest)(nil),            // 48: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),          // 49: driftproof.v1.EraseRequest
-	(*SetSteps)(nil),              // 50: driftproof.internal.SetSteps
-	(*History)(nil),               // 51: driftproof.internal.History
-	(*Halt)(nil),                  // 52: driftproof.internal.Halt
-	(*ChangesRequest)(nil),        // 53: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),         // 54: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),       // 55: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),     // 56: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),      // 57: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),           // 58: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),           // 59: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),  // 60: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),       // 61: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),         // 62: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),         // 63: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),     // 64: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),   // 65: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),     // 66: driftproof.v1.GetErasureRequest
-	(*ActivityRequest)(nil),       // 67: driftproof.v1.ActivityRequest
-	(*Done)(nil),                  // 68: driftproof.v1.Done
-	(*CompareRequest)(nil),        // 69: driftproof.internal.CompareRequest
-	(*Error)(nil),                 // 70: driftproof.v1.Error
-	(*SessionUpdate)(nil),         // 71: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),        // 72: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),             // 73: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),    // 74: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),     // 75: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),          // 76: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),          // 77: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil), // 78: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),      // 79: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),         // 80: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),      // 81: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),         // 82: driftproof.v1.StampResponse
-	(*StorageSet)(nil),            // 83: driftproof.v1.StorageSet
-	(*Erasure)(nil),               // 84: driftproof.v1.Erasure
-	(*Recovery)(nil),              // 85: driftproof.internal.Recovery
-	(*NodeProgram)(nil),           // 86: driftproof.v1.NodeProgram
-	(*Member)(nil),                // 87: driftproof.v1.Member
-	(*Layout)(nil),                // 88: driftproof.internal.Layout
+	(*Hello)(nil),                  // 0: driftproof.internal.Hello
+	(*Welcome)(nil),                // 1: driftproof.internal.Welcome
+	(*Shed)(nil),                   // 2: driftproof.internal.Shed
+	(*Request)(nil),                // 3: driftproof.internal.Request
+	(*Response)(nil),               // 4: driftproof.internal.Response
+	(*PackedEvents)(nil),           // 5: driftproof.internal.PackedEvents
+	(*PayloadRef)(nil),             // 6: driftproof.internal.PayloadRef
+	(*Pass)(nil),                   // 7: driftproof.internal.Pass
+	(*Commands)(nil),               // 8: driftproof.internal.Commands
+	(*Responses)(nil),              // 9: driftproof.internal.Responses
+	(*AuthenticateRequest)(nil),    // 10: driftproof.internal.AuthenticateRequest
+	(*KeyVerdict)(nil),             // 11: driftproof.internal.KeyVerdict
+	(*TrimMany)(nil),               // 12: driftproof.internal.TrimMany
+	(*LabelSurvey)(nil),            // 13: driftproof.internal.LabelSurvey
+	(*MemberTurn)(nil),             // 14: driftproof.internal.MemberTurn
+	(*ClusterVersion)(nil),         // 15: driftproof.internal.ClusterVersion
+	(*IncarnationRequest)(nil),     // 16: driftproof.internal.IncarnationRequest
+	(*Stamps)(nil),                 // 17: driftproof.internal.Stamps
+	(*ArchivedRun)(nil),            // 18: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),          // 19: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),             // 20: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),          // 21: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),          // 22: driftproof.internal.DigestRequest
+	(*Digest)(nil),                 // 23: driftproof.internal.Digest
+	(*CopyDigest)(nil),             // 24: driftproof.internal.CopyDigest
+	(*Genesis)(nil),                // 25: driftproof.internal.Genesis
+	(*LinkHello)(nil),              // 26: driftproof.internal.LinkHello
+	(*Topology)(nil),               // 27: driftproof.internal.Topology
+	(*Membership)(nil),             // 28: driftproof.internal.Membership
+	(*Memberships)(nil),            // 29: driftproof.internal.Memberships
+	(*LabelSurvey_Stretch)(nil),    // 30: driftproof.internal.LabelSurvey.Stretch
+	(*OpenSessionRequest)(nil),     // 31: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),           // 32: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),    // 33: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),         // 34: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),         // 35: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),        // 36: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),          // 37: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),               // 38: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),    // 39: driftproof.v1.SetPoolStateRequest
+	(*DeletePoolRequest)(nil),      // 40: driftproof.v1.DeletePoolRequest
+	(*SeekRequest)(nil),            // 41: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),            // 42: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),            // 43: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),          // 44: driftproof.v1.RetentionRule
+	(*Key)(nil),                    // 45: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),       // 46: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),           // 47: driftproof.v1.StampRequest
+	(*SetRequest)(nil),             // 48: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),           // 49: driftproof.v1.EraseRequest
+	(*ArchivePlaces)(nil),          // 50: driftproof.internal.ArchivePlaces
+	(*SetSteps)(nil),               // 51: driftproof.internal.SetSteps
+	(*History)(nil),                // 52: driftproof.internal.History
+	(*Halt)(nil),                   // 53: driftproof.internal.Halt
+	(*ChangesRequest)(nil),         // 54: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 55: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 56: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 57: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 58: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),            // 59: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 60: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 61: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 62: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 63: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 64: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 65: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 66: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 67: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 68: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 69: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 70: driftproof.v1.ActivityRequest
+	(*Done)(nil),                   // 71: driftproof.v1.Done
+	(*CompareRequest)(nil),         // 72: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 73: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 74: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 75: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 76: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 77: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 78: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 79: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 80: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 81: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 82: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 83: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 84: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 85: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 86: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 87: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 88: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 89: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 90: driftproof.v1.NodeProgram
+	(*Member)(nil),                 // 91: driftproof.v1.Member
+	(*Layout)(nil),                 // 92: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	31, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
@@ -3688,75 +3760,79 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	49, // 20: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
 	12, // 21: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
 	19, // 22: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	14, // 23: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	50, // 24: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	15, // 25: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	13, // 26: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	51, // 27: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	52, // 28: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	53, // 29: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	54, // 30: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	55, // 31: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	56, // 32: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	57, // 33: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	58, // 34: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	59, // 35: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	60, // 36: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	61, // 37: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	62, // 38: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	63, // 39: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	64, // 40: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	65, // 41: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	66, // 42: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	22, // 43: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	67, // 44: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	16, // 45: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	6,  // 46: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	10, // 47: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	62, // 48: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	68, // 49: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	69, // 50: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	70, // 51: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	71, // 52: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	72, // 53: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	73, // 54: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	74, // 55: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	75, // 56: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	76, // 57: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	77, // 58: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	78, // 59: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	45, // 60: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	79, // 61: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	80, // 62: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	23, // 63: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	81, // 64: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	82, // 65: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	11, // 66: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	83, // 67: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	84, // 68: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	7,  // 69: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	5,  // 70: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	6,  // 71: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,  // 72: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,  // 73: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	70, // 74: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	85, // 75: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	30, // 76: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	18, // 77: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	24, // 78: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	23, // 79: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	45, // 80: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	86, // 81: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	87, // 82: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	88, // 83: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	15, // 84: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	87, // 85: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	28, // 86: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	50, // 23: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	14, // 24: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	51, // 25: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	15, // 26: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	13, // 27: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	52, // 28: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	53, // 29: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	54, // 30: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	55, // 31: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	56, // 32: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	57, // 33: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	58, // 34: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	59, // 35: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	60, // 36: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	61, // 37: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	62, // 38: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	63, // 39: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	64, // 40: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	65, // 41: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	66, // 42: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	67, // 43: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	68, // 44: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	69, // 45: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	22, // 46: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	70, // 47: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	16, // 48: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	6,  // 49: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	10, // 50: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	63, // 51: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	71, // 52: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	72, // 53: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	73, // 54: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	74, // 55: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	75, // 56: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	76, // 57: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	77, // 58: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	78, // 59: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	79, // 60: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	80, // 61: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	81, // 62: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	45, // 63: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	82, // 64: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	83, // 65: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	23, // 66: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	84, // 67: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	85, // 68: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	11, // 69: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	86, // 70: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	87, // 71: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	88, // 72: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	7,  // 73: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	5,  // 74: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	6,  // 75: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,  // 76: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,  // 77: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	73, // 78: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	89, // 79: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	30, // 80: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	18, // 81: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	24, // 82: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	23, // 83: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	45, // 84: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	90, // 85: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	91, // 86: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	92, // 87: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	15, // 88: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	91, // 89: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	28, // 90: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -3764,6 +3840,7 @@ func file_driftproof_internal_protocol_proto_init() {
 	if File_driftproof_internal_protocol_proto != nil {
 		return
 	}
+	file_driftproof_internal_archive_proto_init()
 	file_driftproof_internal_epoch_proto_init()
 	file_driftproof_internal_sets_proto_init()
 	file_driftproof_v1_driftproof_proto_init()
@@ -3791,6 +3868,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Erase)(nil),
 		(*Request_TrimMany)(nil),
 		(*Request_Archive)(nil),
+		(*Request_ArchivePlaces)(nil),
 		(*Request_MemberTurn)(nil),
 		(*Request_SetSteps)(nil),
 		(*Request_SetVersion)(nil),
@@ -3811,6 +3889,8 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_ChangeSets)(nil),
 		(*Request_RaiseVersion)(nil),
 		(*Request_GetErasure)(nil),
+		(*Request_ChangeArchive)(nil),
+		(*Request_DescribeArchive)(nil),
 		(*Request_Digest)(nil),
 		(*Request_Activity)(nil),
 		(*Request_Incarnation)(nil),
@@ -3841,6 +3921,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Verdict)(nil),
 		(*Response_Set)(nil),
 		(*Response_Erasure)(nil),
+		(*Response_Archive)(nil),
 		(*Response_Compared)(nil),
 		(*Response_Screened)(nil),
 	}

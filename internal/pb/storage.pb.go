@@ -256,7 +256,9 @@ type SetState struct {
 	Spared  uint64        `protobuf:"varint,7,opt,name=spared,proto3" json:"spared,omitempty"`
 	Erasure *ErasureState `protobuf:"bytes,20,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	// The log index at which the sender had this state.
-	AsOf          uint64 `protobuf:"varint,21,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf uint64 `protobuf:"varint,21,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// From version 5, where the archive is.
+	Archive       *ArchivePlaces `protobuf:"bytes,260,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,13 @@ func (x *SetState) GetAsOf() uint64 {
 		return x.AsOf
 	}
 	return 0
+}
+
+func (x *SetState) GetArchive() *ArchivePlaces {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 // ErasureState is how far the latest erasure has come.
@@ -737,6 +746,9 @@ type NodeReport struct {
 	Release        string `protobuf:"bytes,40,opt,name=release,proto3" json:"release,omitempty"`
 	NewestVersion  uint32 `protobuf:"varint,41,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	ClusterVersion uint32 `protobuf:"varint,42,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// From version 5: all that it has heard of where the archive is, and its own --archive if that is none of those places.
+	Archive        *ArchivePlaces `protobuf:"bytes,260,opt,name=archive,proto3" json:"archive,omitempty"`
+	ArchiveSetting string         `protobuf:"bytes,261,opt,name=archive_setting,json=archiveSetting,proto3" json:"archive_setting,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -841,6 +853,20 @@ func (x *NodeReport) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *NodeReport) GetArchive() *ArchivePlaces {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *NodeReport) GetArchiveSetting() string {
+	if x != nil {
+		return x.ArchiveSetting
+	}
+	return ""
+}
+
 // SetReport is what a storage node has of one set.
 type SetReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -851,6 +877,8 @@ type SetReport struct {
 	Held uint64 `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`
 	// The same as `complete`, if archived runs count whose objects the node has not opened. Earlier releases leave it out.
 	Copied uint64 `protobuf:"varint,16,opt,name=copied,proto3" json:"copied,omitempty"`
+	// From version 5: it cannot open them since the whole archive is out of its reach.
+	ArchiveDown bool `protobuf:"varint,260,opt,name=archive_down,json=archiveDown,proto3" json:"archive_down,omitempty"`
 	// It has synced runs from `sealed` through this cut, which it sorted or checked itself.
 	Sealable       uint64 `protobuf:"varint,4,opt,name=sealable,proto3" json:"sealable,omitempty"`
 	SealableDigest uint64 `protobuf:"fixed64,5,opt,name=sealable_digest,json=sealableDigest,proto3" json:"sealable_digest,omitempty"`
@@ -936,6 +964,13 @@ func (x *SetReport) GetCopied() uint64 {
 		return x.Copied
 	}
 	return 0
+}
+
+func (x *SetReport) GetArchiveDown() bool {
+	if x != nil {
+		return x.ArchiveDown
+	}
+	return false
 }
 
 func (x *SetReport) GetSealable() uint64 {
@@ -1558,7 +1593,7 @@ var File_driftproof_internal_storage_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\n" +
-	"!driftproof/internal/storage.proto\x12\x13driftproof.internal\"\xbd\x02\n" +
+	"!driftproof/internal/storage.proto\x12\x13driftproof.internal\x1a!driftproof/internal/archive.proto\"\xbd\x02\n" +
 	"\aVerdict\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x1d\n" +
@@ -1578,7 +1613,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\tSetMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\x85\x03\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xc4\x03\n" +
 	"\bSetState\x128\n" +
 	"\amembers\x18\x01 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\x122\n" +
 	"\x04next\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x04next\x12\x16\n" +
@@ -1589,7 +1624,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\barchived\x18\x06 \x03(\tR\barchived\x12\x16\n" +
 	"\x06spared\x18\a \x01(\x04R\x06spared\x12;\n" +
 	"\aerasure\x18\x14 \x01(\v2!.driftproof.internal.ErasureStateR\aerasure\x12\x13\n" +
-	"\x05as_of\x18\x15 \x01(\x04R\x04asOf\"\xab\x01\n" +
+	"\x05as_of\x18\x15 \x01(\x04R\x04asOf\x12=\n" +
+	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesR\aarchive\"\xab\x01\n" +
 	"\fErasureState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bbegan_ms\x18\x02 \x01(\x03R\abeganMs\x12\x10\n" +
@@ -1620,7 +1656,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\aR\alineage\x12\x14\n" +
 	"\x05known\x18\x03 \x01(\x04R\x05known\x12=\n" +
-	"\aearlier\x18\x04 \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\"\xe1\x02\n" +
+	"\aearlier\x18\x04 \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\"\xca\x03\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x122\n" +
@@ -1634,12 +1670,15 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x04slow\x18\x1f \x01(\bR\x04slow\x12\x18\n" +
 	"\arelease\x18( \x01(\tR\arelease\x12%\n" +
 	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12'\n" +
-	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersionJ\x04\b\x01\x10\x02\"\x94\x05\n" +
+	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\x12=\n" +
+	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesR\aarchive\x12(\n" +
+	"\x0farchive_setting\x18\x85\x02 \x01(\tR\x0earchiveSettingJ\x04\b\x01\x10\x02\"\xb8\x05\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +
 	"\x04held\x18\x0e \x01(\x04R\x04held\x12\x16\n" +
-	"\x06copied\x18\x10 \x01(\x04R\x06copied\x12\x1a\n" +
+	"\x06copied\x18\x10 \x01(\x04R\x06copied\x12\"\n" +
+	"\farchive_down\x18\x84\x02 \x01(\bR\varchiveDown\x12\x1a\n" +
 	"\bsealable\x18\x04 \x01(\x04R\bsealable\x12'\n" +
 	"\x0fsealable_digest\x18\x05 \x01(\x06R\x0esealableDigest\x12\x12\n" +
 	"\x04runs\x18\x06 \x01(\x04R\x04runs\x12\x1b\n" +
@@ -1738,24 +1777,27 @@ var file_driftproof_internal_storage_proto_goTypes = []any{
 	(*ListRuns)(nil),       // 10: driftproof.internal.ListRuns
 	(*RunList)(nil),        // 11: driftproof.internal.RunList
 	(*HistoryCall)(nil),    // 12: driftproof.internal.HistoryCall
+	(*ArchivePlaces)(nil),  // 13: driftproof.internal.ArchivePlaces
 }
 var file_driftproof_internal_storage_proto_depIdxs = []int32{
 	1,  // 0: driftproof.internal.SetState.members:type_name -> driftproof.internal.SetMember
 	1,  // 1: driftproof.internal.SetState.next:type_name -> driftproof.internal.SetMember
 	3,  // 2: driftproof.internal.SetState.erasure:type_name -> driftproof.internal.ErasureState
-	2,  // 3: driftproof.internal.LedgerUpdate.state:type_name -> driftproof.internal.SetState
-	0,  // 4: driftproof.internal.LedgerUpdate.verdicts:type_name -> driftproof.internal.Verdict
-	6,  // 5: driftproof.internal.LedgerUpdate.loan:type_name -> driftproof.internal.LedgerLoan
-	5,  // 6: driftproof.internal.LedgerUpdate.earlier:type_name -> driftproof.internal.EarlierLineage
-	5,  // 7: driftproof.internal.LedgerLoan.earlier:type_name -> driftproof.internal.EarlierLineage
-	8,  // 8: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
-	6,  // 9: driftproof.internal.SetReport.loan:type_name -> driftproof.internal.LedgerLoan
-	9,  // 10: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 3: driftproof.internal.SetState.archive:type_name -> driftproof.internal.ArchivePlaces
+	2,  // 4: driftproof.internal.LedgerUpdate.state:type_name -> driftproof.internal.SetState
+	0,  // 5: driftproof.internal.LedgerUpdate.verdicts:type_name -> driftproof.internal.Verdict
+	6,  // 6: driftproof.internal.LedgerUpdate.loan:type_name -> driftproof.internal.LedgerLoan
+	5,  // 7: driftproof.internal.LedgerUpdate.earlier:type_name -> driftproof.internal.EarlierLineage
+	5,  // 8: driftproof.internal.LedgerLoan.earlier:type_name -> driftproof.internal.EarlierLineage
+	8,  // 9: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
+	13, // 10: driftproof.internal.NodeReport.archive:type_name -> driftproof.internal.ArchivePlaces
+	6,  // 11: driftproof.internal.SetReport.loan:type_name -> driftproof.internal.LedgerLoan
+	9,  // 12: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_storage_proto_init() }
@@ -1763,6 +1805,7 @@ func file_driftproof_internal_storage_proto_init() {
 	if File_driftproof_internal_storage_proto != nil {
 		return
 	}
+	file_driftproof_internal_archive_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

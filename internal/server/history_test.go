@@ -335,7 +335,7 @@ func TestArchivingGoesOnThroughRestartsAndAWipe(t *testing.T) {
 	c.until("the trimmed events have left object storage", func() bool {
 		names, err := bucket.List(c.ctx)
 		for _, name := range names {
-			if !strings.Contains(name, "-0e-") {
+			if !strings.Contains(name, "-0e-") && !strings.HasPrefix(name, "claim.") {
 				return false
 			}
 		}

@@ -18,8 +18,15 @@ func ErasureWaits(e *pb.ErasureState, views []View, servers []*pb.Member, report
 		return nil
 	}
 	if e.GetDisks() == index {
+		places := ReportedPlaces(nil, reports)
+		if left := LeftPlaces(places); len(left) > 0 {
+			return []string{fmt.Sprintf("the archive: it is being moved away from %q, as `driftproof archive status` shows", left[0].GetAddress())}
+		}
 		for _, v := range concerned {
-			if !slices.ContainsFunc(Nodes(v), func(m *pb.SetMember) bool { return reports[m.GetId()].Of(v.ID).GetArchiveErased() == index }) {
+			if !slices.ContainsFunc(Nodes(v), func(m *pb.SetMember) bool {
+				r := reports[m.GetId()]
+				return r.Of(v.ID).GetArchiveErased() == index && CurrentPlace(r.GetArchive()).GetClaim() == CurrentPlace(places).GetClaim()
+			}) {
 				waits = append(waits, fmt.Sprintf("set %d: any runs in the archive are being rewritten, and the old ones deleted%s", v.ID, problemOf(v, reports)))
 			}
 		}

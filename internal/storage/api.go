@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
@@ -23,6 +24,7 @@ type Host interface {
 	UpdateLedger(*pb.LedgerUpdate) bool
 	Report(context.Context) (*pb.NodeReport, error)
 	Set(wire.SetID) History
+	archiver.Finder
 	Salvager
 }
 
@@ -62,8 +64,7 @@ type History interface {
 	Tidy(ctx context.Context, sealed At, job Job, trims Trims) error
 	// Archive does a round of the work for object storage. One caller at a time calls it over and over, and picks one
 	// node of the set to lead. If that one returns a change, the caller commits it, and may call again at once.
-	// The node that leads is given what SignsForFirstRun returns.
-	Archive(ctx context.Context, lead bool, signs ...string) (*pb.ArchiveChange, error)
+	Archive(ctx context.Context, lead bool) (*pb.ArchiveChange, error)
 }
 
 // PageQuery asks for a page of the feed.

@@ -1,10 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/driftproof/driftproof/internal/net/rpc"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -12,12 +15,54 @@ import (
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
+func newPlaces(cfg *Config) *archiver.Places {
+	setting := cfg.Archive
+	if cfg.Bucket != nil {
+		setting = cmp.Or(setting, "archive")
+	}
+	return archiver.NewPlaces(archiver.PlacesConfig{Setting: setting, Bucket: cfg.Bucket, Open: cfg.OpenBucket, FS: cfg.FS, Clock: cfg.Clock})
+}
+
+// Archive returns what the node knows of where the archive is.
+func (n *Node) Archive() *archiver.Places { return n.archive }
+
+// FindClaim implements Host.
+func (n *Node) FindClaim(ctx context.Context, at *pb.ArchivePlace) (string, error) {
+	var archivers []*archiver.Archiver
+	n.mu.RLock()
+	for _, s := range n.sets {
+		if s.layout.Load().state != nil && !s.unlisted.Load() {
+			archivers = append(archivers, s.archiver)
+		}
+	}
+	n.mu.RUnlock()
+	return n.archive.FindClaim(ctx, at, archivers)
+}
+
+func (n *Node) serveFindClaim(ctx context.Context, request []byte) ([]byte, error) {
+	at := new(pb.ArchivePlace)
+	if err := wire.ParseMessage(request, at); err != nil {
+		return nil, err
+	}
+	address, err := n.FindClaim(ctx, at)
+	return []byte(address), err
+}
+
+// FindClaim implements Host.
+func (r *Remote) FindClaim(ctx context.Context, at *pb.ArchivePlace) (address string, _ error) {
+	err := r.do(ctx, rpc.Call{Type: typeFindClaim, Request: wire.AppendMessage(nil, at), Result: func(b []byte) error {
+		address = strings.ToValidUTF8(string(b), "?")
+		return nil
+	}})
+	return address, err
+}
+
 // archivedSet is what a set shows to its archiver. It implements archiver.Set.
 type archivedSet struct{ s *set }
 
 func newArchiver(s *set) *archiver.Archiver {
 	return archiver.New(archiver.Config{Set: archivedSet{s}, ID: s.id, Catalog: s.catalog, FS: s.fs, Clock: s.cfg.Clock,
-		Store: s.node.archive, KeepLocal: s.cfg.KeepLocal, ScrubPause: s.cfg.ScrubPause})
+		Places: s.node.archive, KeepLocal: s.cfg.KeepLocal, ScrubPause: s.cfg.ScrubPause})
 }
 
 func (a archivedSet) Ledger() (*pb.SetState, bool) {

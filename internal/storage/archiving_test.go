@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -20,6 +22,9 @@ import (
 
 // tryArchive runs Archive until it has nothing left to do. r stands in for the state machine's list.
 func (n *node) tryArchive(r *record, lead bool) error {
+	if lead {
+		_ = n.tryAttach() // the round fails if that matters
+	}
 	for idle := 0; idle < 2; idle++ {
 		n.archived = r.runs
 		n.poll()
@@ -35,10 +40,53 @@ func (n *node) tryArchive(r *record, lead bool) error {
 	return nil
 }
 
-func (n *node) tryEndErasure() error {
-	_, err := n.archiver.EndErasure(n.t.Context(), 1)
+// tryAttach does what the leader does with its setting.
+func (n *node) tryAttach() error {
+	if n.places != nil || n.earlier || n.options.Bucket == nil {
+		return nil
+	}
+	lone := len(n.members) == 1
+	err := n.tryClaim(archiver.Offer{Address: n.node.archive.UnknownSetting(), BySetting: true, MayMakeFolder: !lone && len(n.archived) == 0})
+	n.node.archive.Note(err, lone)
 	return err
 }
+
+// tryClaim commits a place once a majority has found its claim.
+func (n *node) tryClaim(o archiver.Offer) error {
+	n.poll()
+	n.poll() // so that the ledgers are current
+	o.Nodes, o.Enough = n.finders(), func(found []uint64) bool { return 2*len(found) > len(n.members) }
+	if n.claimer.Places != n.node.archive {
+		n.claimer = archiver.Claimer{Places: n.node.archive}
+	}
+	place, err := n.claimer.Claim(n.t.Context(), o)
+	if err == nil {
+		n.commit(place)
+	}
+	return err
+}
+
+func (v *voter) finders() map[uint64]archiver.Finder {
+	nodes := map[uint64]archiver.Finder{}
+	for _, n := range v.up() {
+		nodes[n.member.GetId()] = n.remote
+	}
+	return nodes
+}
+
+func (v *voter) commit(places ...*pb.ArchivePlace) {
+	v.places = sets.MergePlaces(v.places, places...)
+	v.poll()
+}
+
+func isClaim(name string) bool { return strings.HasPrefix(path.Base(name), "claim.") }
+
+// objectsIn returns the files of an archive, but for its claims.
+func objectsIn(archive interface{ Files() []string }) []string {
+	return slices.DeleteFunc(archive.Files(), isClaim)
+}
+
+func (n *node) tryEndErasure() error { return n.archiver.EndErasure(n.t.Context(), 1) }
 
 type record struct{ runs []string }
 
@@ -79,7 +127,7 @@ func testArchiving(t *testing.T, bucket archive.Bucket) {
 		}
 		objects, err := bucket.List(t.Context())
 		must(t, err)
-		objects = slices.DeleteFunc(objects, isMarker)
+		objects = slices.DeleteFunc(objects, isClaim)
 		for _, n := range nodes {
 			if got := n.countRuns(isArchived); got == 0 || got != len(objects) || got != len(r.runs) || n.countRuns(isDue) > 0 {
 				t.Fatalf("a node has %v, the ledger %v and the bucket %v", n.catalog.Runs(), r.runs, objects)
@@ -297,9 +345,9 @@ type mountable struct{ archive.Bucket }
 
 func TestARunStaysUntilOthersFindItsObject(t *testing.T) {
 	t.Parallel()
-	h, r, share := newHistory(1, 40), new(record), archive.Folder{FS: newMem(9)}
+	h, r, share := newHistory(1, 40), new(record), newMem(9)
 	mount := &swappable{newMem(8)}
-	follower := newNode(t, h, newMem(2), withBucket(share))
+	follower := newNode(t, h, newMem(2), withBucket(archive.Folder{FS: share}))
 	leader := follower.voter.add(newMem(1), withBucket(archive.Folder{FS: mount}))
 	h.grow(400)
 	leader.settle()
@@ -309,6 +357,10 @@ func TestARunStaysUntilOthersFindItsObject(t *testing.T) {
 			t.Fatalf("the ledger has %v, and the problem is %q", r.runs, leader.problem())
 		}
 	}
+	// Even a copy of the share, with its claim, will not do.
+	mount.FS = share
+	must(t, leader.tryAttach())
+	mount.FS = share.Clone()
 	must(t, leader.archiver.Put(t.Context(), leader.catalog.Runs()[0]))
 	r.runs = []string{leader.catalog.Runs()[0].Name()}
 	if leader.tryArchive(r, false) == nil || leader.countRuns(isArchived) > 0 {
@@ -316,7 +368,7 @@ func TestARunStaysUntilOthersFindItsObject(t *testing.T) {
 	}
 
 	// A leader that still has that run puts it where it belongs.
-	mount.FS = share.FS
+	mount.FS = share
 	must(t, leader.tryArchive(r, true))
 	must(t, follower.tryArchive(r, false))
 	for _, n := range []*node{leader, follower} {

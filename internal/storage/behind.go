@@ -20,7 +20,7 @@ const (
 // unmerged counts, by level, the runs that are yet to be merged.
 func (s *set) unmerged(l *layout) (counts [topLevel]int) {
 	for _, r := range l.runs {
-		if r.Level < topLevel && (s.node.archive == nil || r.Level < archiver.Level) {
+		if r.Level < topLevel && (!s.node.archive.Any() || r.Level < archiver.Level) {
 			counts[r.Level]++
 		}
 	}

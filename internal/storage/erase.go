@@ -29,8 +29,10 @@ const sparePause = 20 * time.Millisecond
 
 // erasure is a node's part in a set's erasures.
 type erasure struct {
-	// ended is as in erasedFile, and archive the latest erasure that this node has seen end in object storage.
-	ended, archive atomic.Uint64
+	// ended is as in erasedFile.
+	ended atomic.Uint64
+	// forgetArchive has the archiver forget that an erasure has ended in object storage.
+	forgetArchive func()
 	// endedBegan is as in beganFile.
 	endedBegan atomic.Uint64
 	// ending is the erasure for whose last step the node takes only clean runs from its peers.
@@ -96,7 +98,7 @@ func (r round) erase() error {
 	e := l.state.GetErasure()
 	index := e.GetIndex()
 	onDisk := r.erasure.ended.Load() != index
-	inArchive := r.Lead && e.GetDone() != index && r.erasure.archive.Load() != index
+	inArchive := r.Lead && e.GetDone() != index && r.archiver.Erased() != index
 	// The caller's trims may be those of a state from before the request.
 	if index == 0 || r.Erase != index || !l.chain.Current || !onDisk && !inArchive {
 		return r.problems.report(erasingRuns, nil)
@@ -114,10 +116,7 @@ func (r round) erase() error {
 	case onDisk:
 		failure = r.endOnDisk(r.ctx, e)
 	case e.GetDisks() == index: // no node has anything else to upload any more
-		var ended bool
-		if ended, failure = r.archiver.EndErasure(r.ctx, index); ended {
-			r.erasure.archive.Store(index)
-		}
+		failure = r.archiver.EndErasure(r.ctx, index)
 	}
 	return r.problems.report(erasingRuns, failure)
 }
@@ -189,6 +188,9 @@ func (s *set) endOnDisk(ctx context.Context, e *pb.ErasureState) error {
 	// A lost history's runs may hold the same payloads at any index. They are on their way to the folder of abandoned runs.
 	if e.GetDisks() != index && s.hasRefutedRuns() {
 		return nil
+	}
+	if err := s.archiver.CheckUnattached(ctx); err != nil {
+		return err
 	}
 	s.erasure.ending.Store(index)
 	return s.purge(ctx, e, below, func(r catalog.Run) bool { return r.Archived || s.erasure.isClean(index, r.Info) })

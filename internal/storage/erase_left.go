@@ -6,7 +6,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/remote"
 )
@@ -125,8 +124,6 @@ func (s *set) readCopies(member *pb.Member, runs catalog.Runs) (err error) {
 		switch {
 		case r.Events == 0 || slices.Contains(s.erasure.readElsewhere, r):
 			continue
-		case r.Archived && s.node.archive == nil:
-			err = archiver.ErrNoArchive
 		case r.Archived:
 			err = s.archiver.Verify(s.ctx, r.Info)
 		default:

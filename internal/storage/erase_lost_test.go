@@ -226,7 +226,7 @@ func TestAnObjectThatArrivesAfterAnErasureIsDeleted(t *testing.T) {
 		n.mu.Lock()
 		n.serviceMilli += time.Minute.Milliseconds()
 		n.mu.Unlock()
-		_, err := n.archiver.Round(t.Context(), true, nil)
+		_, err := n.archiver.Round(t.Context(), true)
 		must(t, err)
 	}
 	if !slices.Equal(objects.Files(), clean) {
@@ -280,7 +280,7 @@ func TestAnObjectThatAPlainTrimReplacesAfterAnErasureIsNotLate(t *testing.T) {
 	n.mu.Lock()
 	n.serviceMilli += time.Minute.Milliseconds()
 	n.mu.Unlock()
-	change, err := n.archiver.Round(t.Context(), true, nil)
+	change, err := n.archiver.Round(t.Context(), true)
 	if left := len(r.runs) - len(change.GetRemove()); err != nil || left != len(objects.Files()) || slices.ContainsFunc(objects.Files(), objectHasEvents) {
 		t.Errorf("after the grace the ledger names %d runs, and the archive holds %v (%v)", left, objects.Files(), err)
 	}

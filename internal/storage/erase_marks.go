@@ -23,7 +23,7 @@ func (e *erasure) follow(latest *pb.ErasureState, wentBack bool) {
 	if wentBack || index < known || index == known && beganMark(latest) != beganMark(e.latest) {
 		e.cleanAt, e.clean = 0, nil
 		e.ending.Store(0)
-		e.archive.Store(0)
+		e.forgetArchive()
 	}
 	if began := e.endedBegan.Load(); e.ended.Load() == index && began != 0 && began != beganMark(latest) {
 		e.ended.Store(0)

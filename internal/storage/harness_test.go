@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -39,7 +40,10 @@ type voter struct {
 	// frozen keeps the ledger from being sealed further.
 	frozen   bool
 	archived []string
-	erasure  *pb.ErasureState
+	places   *pb.ArchivePlaces
+	// earlier keeps the archive from being attached, as at version 4.
+	earlier bool
+	erasure *pb.ErasureState
 	// tellsTails has it answer nodes that set aside a trimmed run.
 	tellsTails bool
 }
@@ -58,6 +62,7 @@ type node struct {
 	sent       uint64
 	sentState  *pb.SetState
 	calls      atomic.Uint64
+	claimer    archiver.Claimer
 }
 
 func newMem(seed uint64) *disk.Mem { return disk.NewMem(rand.New(rand.NewPCG(seed, 1))) }
@@ -67,9 +72,14 @@ func newNode(t testing.TB, h *history, fs disk.FS, options Options) *node {
 	return newSet(t, h, options, fs)[0]
 }
 
-func newSet(t testing.TB, h *history, options Options, disks ...disk.FS) []*node {
+func newVoter(t testing.TB, h *history) *voter {
 	v := &voter{t: t, history: h, sealed: catalog.Origin}
 	v.applied.Store(catalog.Origin)
+	return v
+}
+
+func newSet(t testing.TB, h *history, options Options, disks ...disk.FS) []*node {
+	v := newVoter(t, h)
 	for _, fs := range disks {
 		v.add(fs, options)
 	}
@@ -121,7 +131,7 @@ func (v *voter) up() []*node {
 }
 
 func (v *voter) setState() *pb.SetState {
-	s := &pb.SetState{Sealed: v.sealed, SealedDigest: v.history.at(v.sealed).Digest, Archived: slices.Clone(v.archived), Erasure: v.erasure}
+	s := &pb.SetState{Sealed: v.sealed, SealedDigest: v.history.at(v.sealed).Digest, Archived: slices.Clone(v.archived), Erasure: v.erasure, Archive: v.places}
 	s.SealedWindows, _ = v.history.cutsThrough(v.sealed)
 	for _, n := range v.members {
 		s.Members = append(s.Members, proto.CloneOf(n.member))
@@ -249,7 +259,7 @@ func (v *voter) settle() {
 
 func (n *node) merged() bool {
 	for group := range n.runs().Groups(n.cfg.FanIn) {
-		if group[0].Level < topLevel && (n.options.Bucket == nil || group[0].Level < archiver.Level) {
+		if group[0].Level < topLevel && (!n.node.archive.Any() || group[0].Level < archiver.Level) {
 			return false
 		}
 	}
@@ -264,7 +274,7 @@ func (n *node) call() History {
 	return n.node.Set(n.voter.id)
 }
 
-func (n *node) problem() string { return n.problems.first() }
+func (n *node) problem() string { return cmp.Or(n.problems.first(), n.node.archive.Problem()) }
 
 // tidy does a round of some jobs, or of all.
 func (n *node) tidy(trims Trims, jobs ...Job) (err error) {

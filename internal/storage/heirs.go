@@ -58,10 +58,10 @@ func (s *set) noHeirWaits(ctx context.Context) error {
 func (s *set) findHeir(ctx context.Context) (heir run.Info, found bool, _ error) {
 	ar := s.archiver
 	archived := archiver.Counting(s.layout.Load().state.GetArchived())
-	if s.node.archive == nil || len(archived) == 0 {
+	if !s.node.archive.Any() || len(archived) == 0 {
 		return heir, false, nil
 	}
-	names, err := s.node.archive.List(ctx)
+	names, err := ar.List(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
 		return heir, false, nil
 	} else if err != nil {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"os"
@@ -11,9 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archive"
-	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -72,6 +71,7 @@ func setWith(t *testing.T, h *history, buckets ...archive.Bucket) []*node {
 	}
 	h.grow(400)
 	first.settle()
+	_ = first.tryAttach() // the tests of wrong places see to a failure
 	return first.nodes
 }
 
@@ -119,8 +119,10 @@ func TestNodesThatEachHaveTheirOwnMountPointKeepTheirRuns(t *testing.T) {
 	// An earlier release left a copy under each, and committed the name.
 	first := nodes[0].runs()[0]
 	r.runs = []string{first.Name()}
-	for _, n := range nodes {
-		must(t, n.archiver.Put(t.Context(), first))
+	data, err := disk.ReadFile(nodes[0].fs, fileOf(first))
+	must(t, err)
+	for _, point := range points {
+		must(t, archive.Folder{FS: point}.Put(t.Context(), first.File(), io.NewSectionReader(bytes.NewReader(data), 0, first.Bytes)))
 	}
 	for _, n := range nodes {
 		if n.tryArchive(r, true) == nil || n.countRuns(isArchived) > 0 {
@@ -170,7 +172,7 @@ func TestAnEmptyBucketIsNeitherTheArchiveNorALoss(t *testing.T) {
 	n.check()
 }
 
-func TestABucketThatHasLostEveryRunIsKnownByItsMarker(t *testing.T) {
+func TestABucketThatHasLostEveryRunIsKnownByItsClaim(t *testing.T) {
 	t.Parallel()
 	h, bucket, r := newHistory(1, 40), &volume{mem: newMem(9)}, new(record)
 	n := setWith(t, h, bucket)[0]
@@ -268,28 +270,8 @@ func TestAProbeThatIsLeftOverIsCollected(t *testing.T) {
 	n.mu.Lock()
 	n.serviceMilli += 2 * time.Hour.Milliseconds()
 	n.mu.Unlock()
-	if _, err := n.archiver.Round(t.Context(), true, nil); err != nil || slices.Contains(objects.Files(), name) {
+	if _, err := n.archiver.Round(t.Context(), true); err != nil || slices.Contains(objects.Files(), name) {
 		t.Errorf("the probe is still there (%v)", err)
-	}
-}
-
-func TestASetsFirstRunGoesOnlyWhereTheOtherSetsRunsAre(t *testing.T) {
-	t.Parallel()
-	bucket := &volume{mem: newMem(9)}
-	n := setWith(t, newHistory(1, 40), bucket)[0]
-	committed := []*pb.ArchivedRun{{Set: 1, Name: n.runs()[0].Name()}}
-	if signs := archiver.SignsForFirstRun(1, committed); signs != nil {
-		t.Errorf("a set that has a run of its own is given %v", signs)
-	}
-	signs := archiver.SignsForFirstRun(0, committed)
-	for range 2 {
-		if change, err := n.call().Archive(t.Context(), true, signs...); change != nil || err == nil || len(bucket.mem.Files()) > 0 {
-			t.Fatalf("a round gave %v, %v, and the empty bucket has %v", change, err, bucket.mem.Files())
-		}
-	}
-	must(t, disk.Replace(bucket.mem, "set1-"+n.runs()[0].File(), func(io.Writer) error { return nil }))
-	if change, err := n.call().Archive(t.Context(), true, signs...); len(change.GetAdd()) != 1 {
-		t.Errorf("a round gave %v, %v", change, err)
 	}
 }
 
@@ -307,7 +289,7 @@ func TestTheBackgroundCheckFindsADamagedBlockInTheArchive(t *testing.T) {
 }
 
 // A server that is left alone would take that folder for the operator's word that this is the right disk.
-func TestAFailedProbeLeavesNoFolderUnderAMountPoint(t *testing.T) {
+func TestAFailedClaimLeavesNoFolderUnderAMountPoint(t *testing.T) {
 	t.Parallel()
 	point := t.TempDir()
 	n := setWith(t, newHistory(1, 40), archive.Folder{FS: disk.Dir(point), Dir: "c"}, archive.Folder{FS: newMem(9), Dir: "c"})[0]

@@ -17,7 +17,9 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // fakeS3 is a bucket for uploads of one part. Like MinIO, it lists those only for an object's whole name.
@@ -30,6 +32,8 @@ type fakeS3 struct {
 	missed map[string]int
 	// refusesCopies is its answer if it cannot copy an object into an upload.
 	refusesCopies int
+	// listsByPrefix has it list uploads as Amazon does.
+	listsByPrefix bool
 }
 
 type fakeUpload struct {
@@ -63,7 +67,7 @@ func (s *fakeS3) serve(w http.ResponseWriter, r *http.Request, body []byte) {
 	case query.Has("uploads") && r.Method == http.MethodGet:
 		fmt.Fprint(w, "<ListMultipartUploadsResult>")
 		for id, u := range s.uploads {
-			if "c/"+u.name == query.Get("prefix") {
+			if prefix := query.Get("prefix"); "c/"+u.name == prefix || s.listsByPrefix && strings.HasPrefix("c/"+u.name, prefix) {
 				fmt.Fprintf(w, "<Upload><Key>c/%s</Key><UploadId>%s</UploadId></Upload>", u.name, id)
 			}
 		}
@@ -77,6 +81,7 @@ func (s *fakeS3) serve(w http.ResponseWriter, r *http.Request, body []byte) {
 	case id != "" && r.Header.Get("X-Amz-Copy-Source") != "":
 		if source := s.objects[path.Base(r.Header.Get("X-Amz-Copy-Source"))]; s.refusesCopies != 0 {
 			w.WriteHeader(s.refusesCopies)
+			fmt.Fprint(w, "<Error><Code>InvalidRequest</Code></Error>")
 		} else if source == nil {
 			missing("NoSuchKey")
 		} else {
@@ -109,7 +114,7 @@ func (s *fakeS3) withEvents() []string {
 	defer s.mu.Unlock()
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(s.objects)), func(name string) bool { return !objectHasEvents(name) })
 	for _, u := range s.uploads {
-		if len(u.part) > 0 {
+		if len(u.part) > 1 {
 			names = append(names, u.name)
 		}
 	}
@@ -246,18 +251,63 @@ func TestAWrongBucketTakesNoEventsThoughItGetsEveryRequestOfAnUpload(t *testing.
 	must(t, n.archiver.Upload(t.Context(), due))
 }
 
-func TestABucketThatCannotCopyPartsTakesRuns(t *testing.T) {
-	for status, wantFailures := range map[int]int{http.StatusNotImplemented: 0, http.StatusBadRequest: 3, http.StatusOK: 3} {
-		store, r, failures := newFakeS3(), new(record), 0
-		store.refusesCopies = status
-		n := setWith(t, newHistory(1, 40), bucketBehind(t, func(*http.Request) *fakeS3 { return store }))[0]
-		for failures <= wantFailures && n.archiver.Upload(t.Context(), n.runs()[0]) != nil {
-			failures++
+// Each of an upload's requests goes to one bucket or the other, in every pattern of up to three switches.
+func TestAWrongBucketThatCannotCopyPartsTakesNoEvents(t *testing.T) {
+	for _, status := range []int{http.StatusNotImplemented, http.StatusOK} {
+		var requests atomic.Int64
+		var switches atomic.Pointer[[3]int64]
+		var wrong atomic.Pointer[fakeS3]
+		proper := newFakeS3()
+		proper.refusesCopies, proper.listsByPrefix = status, true
+		bucket := bucketBehind(t, func(*http.Request) *fakeS3 {
+			if at, s := requests.Add(1), switches.Load(); s != nil && (at >= s[0] && at < s[1] || at >= s[2]) {
+				return wrong.Load()
+			}
+			return proper
+		})
+		n := setWith(t, newHistory(1, 40), bucket)[0]
+		due := n.runs()[0]
+		requests.Store(0)
+		must(t, n.archiver.Put(t.Context(), due))
+		// The same upload, with no pauses between its tries.
+		store, claim := archive.New(bucket, hurried{}), fmt.Sprintf("claim.%016x.open", sets.CurrentPlace(n.places).GetClaim())
+		upload := func() error {
+			return store.PutRevocable(t.Context(), due.File(), io.NewSectionReader(strings.NewReader("events"), 0, 6), claim, func(written string) error {
+				if names, err := store.List(t.Context()); err != nil || !slices.Contains(names, written) || !slices.Contains(names, claim) {
+					return errOutage
+				}
+				return nil
+			})
 		}
-		if must(t, n.tryArchive(r, true)); failures != wantFailures || n.countRuns(isDue) > 0 {
-			t.Errorf("with the status %d, %d uploads failed and %d runs are left", status, failures, n.countRuns(isDue))
+		for all, s := requests.Load(), [3]int64{1}; s[0] < all; s[0]++ {
+			for s[1] = s[0] + 1; s[1] < all; s[1]++ {
+				for s[2] = s[1] + 1; s[2] < all; s[2]++ {
+					other := newFakeS3()
+					other.refusesCopies, other.listsByPrefix = status, true
+					wrong.Store(other)
+					switches.Store(new(s))
+					requests.Store(0)
+					if err := upload(); len(other.withEvents()) > 0 {
+						t.Fatalf("with the status %d and switches at %v, the wrong bucket took %v (%v)", status, s, other.withEvents(), err)
+					}
+				}
+			}
+		}
+		switches.Store(nil)
+		if must(t, n.tryArchive(new(record), true)); n.countRuns(isDue) > 0 {
+			t.Errorf("with the status %d, %d runs are left", status, n.countRuns(isDue))
 		}
 	}
+}
+
+// hurried is a clock whose short pauses take no time.
+type hurried struct{ clock.System }
+
+func (h hurried) AfterFunc(d time.Duration, f func()) clock.Timer {
+	if d <= time.Second {
+		d = 0
+	}
+	return h.System.AfterFunc(d, f)
 }
 
 // Whichever bucket takes the first events is the archive from then on, even for another leader. So no erasure ends without it.

@@ -254,9 +254,9 @@ func (h local) Tidy(ctx context.Context, sealed At, job Job, trims Trims) error 
 	return h.long(ctx, At{}, func(ctx context.Context, s *set) error { return s.tidy(ctx, sealed, job, trims) })
 }
 
-func (h local) Archive(ctx context.Context, lead bool, signs ...string) (change *pb.ArchiveChange, _ error) {
+func (h local) Archive(ctx context.Context, lead bool) (change *pb.ArchiveChange, _ error) {
 	err := h.long(ctx, At{}, func(ctx context.Context, s *set) (err error) {
-		change, err = s.archiver.Round(ctx, lead, signs)
+		change, err = s.archiver.Round(ctx, lead)
 		if lead && change == nil {
 			var failed error
 			if change, failed = s.commitHeir(ctx); change != nil {

@@ -104,7 +104,7 @@ func TestAnArchiveThatIsNotMountedTakesNoFirstUploadAndIsNotLost(t *testing.T) {
 	share, mountPoint := newMem(9), newMem(8)
 	h, r, path := newHistory(1, 40), new(record), &swappable{mountPoint}
 	n := newNode(t, h, newMem(1), withBucket(archive.Folder{FS: path, Dir: "cluster", Local: func() bool { return path.FS == mountPoint }}))
-	if err := n.tryArchive(r, true); err == nil || !strings.Contains(n.problem(), "mounted") {
+	if err := n.tryAttach(); err == nil || !strings.Contains(n.problem(), "mounted") {
 		t.Fatalf("at the first start the problem is %q", n.problem())
 	}
 	path.FS = share

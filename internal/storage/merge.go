@@ -156,7 +156,7 @@ func (s *set) isDue(group catalog.Runs, unmerged int) bool {
 		return true
 	}
 	cheap := group.Bytes() <= smallGroup || eventsIn(group) <= fewEvents && isHollow(group, s.indexBytes)
-	if s.node.archive == nil {
+	if !s.node.archive.Any() {
 		return cheap
 	}
 	// Runs of archiver.Level go as they are. Merging them further would only keep them here for longer.

@@ -41,6 +41,9 @@ const (
 	// These calls came with version 4.
 	typeSurveyBundles // takes a set and some verdicts, and sends what typeSurvey does
 	typeStandInPart   // takes a set, the sum of a stand-in's verdicts and Holding, their size, an offset and the bytes there
+
+	// These came with version 5.
+	typeFindClaim // takes a pb.ArchivePlace, and gives the address at which the node has found it
 )
 
 // Frames of the Ledger service.

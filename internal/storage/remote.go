@@ -300,8 +300,8 @@ func (h remoteSet) Tidy(ctx context.Context, sealed At, job Job, trims Trims) er
 	return err
 }
 
-func (h remoteSet) Archive(ctx context.Context, lead bool, signs ...string) (*pb.ArchiveChange, error) {
-	r, err := h.call(ctx, typeArchive, At{}, &pb.HistoryCall{Lead: lead, Archived: signs}, nil, nil)
+func (h remoteSet) Archive(ctx context.Context, lead bool) (*pb.ArchiveChange, error) {
+	r, err := h.call(ctx, typeArchive, At{}, &pb.HistoryCall{Lead: lead}, nil, nil)
 	if err != nil || len(r.Rest) == 0 {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func (rp *repairer) suspect(failed *run.Error) {
 	}
 	if r.Archived && failed.InBlock {
 		// No peer has another copy. The bytes may have been spoiled only on their way here.
-		rp.set.archiver.Forget()
+		rp.set.node.archive.Forget()
 		rp.set.archiver.NoteUnread(r, failed)
 		return
 	}

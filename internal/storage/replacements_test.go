@@ -210,7 +210,7 @@ func TestWhatAKilledUploadLeftDoesNotKeepTheArchiveFull(t *testing.T) {
 	n.mu.Lock()
 	n.serviceMilli += time.Minute.Milliseconds()
 	n.mu.Unlock()
-	if _, err := n.archiver.Round(t.Context(), true, nil); err == nil {
+	if _, err := n.archiver.Round(t.Context(), true); err == nil {
 		t.Fatal("the archive is not full")
 	}
 	must(t, n.tryArchive(r, true))

@@ -122,9 +122,7 @@ func (n *Node) SurveyRuns(ctx context.Context, id wire.SetID, listed []run.Exten
 		if err != nil {
 			return err
 		}
-		if n.archive != nil {
-			n.archive.Forget() // the cache may have sound blocks of a damaged object
-		}
+		n.archive.Forget() // the cache may have sound blocks of a damaged object
 		return s.surveyRuns(ctx, runs, yield, func(r catalog.Run) bool {
 			for len(listed) > 0 && listed[0].Through <= r.After {
 				listed = listed[1:]

@@ -52,6 +52,9 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 		report, err := n.Report(ctx)
 		return wire.AppendMessage(nil, report), err
 	}
+	if t == typeFindClaim {
+		return n.serveFindClaim(ctx, request)
+	}
 	if t == typeList || t == typeFind {
 		return n.servePeer(ctx, t, request)
 	}
@@ -167,7 +170,7 @@ func (c *historyCall) long(ctx context.Context, t wire.Type) error {
 		return c.Tidy(ctx, c.at, Job(min(c.args.GetJob(), uint32(Jobs))), Trims{First: c.table.first, Last: c.args.GetIndex(), Erase: c.args.GetErase(),
 			Lead: c.args.GetLead(), Streams: int(c.args.GetStreams()), prefetch: c.table.prefetch})
 	case typeArchive:
-		change, err := c.Archive(ctx, c.args.GetLead(), c.args.GetArchived()...)
+		change, err := c.Archive(ctx, c.args.GetLead())
 		c.result = wire.AppendMessage(nil, change)
 		return err
 	}

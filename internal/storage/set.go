@@ -100,6 +100,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
 	s.archiver = newArchiver(s)
+	s.erasure.forgetArchive = s.archiver.ForgetErased
 	var began clock.Instant
 	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.fs, SegmentBytes: n.cfg.SegmentBytes, Written: s.bundlesWritten,
 		Writing: func() { began = n.cfg.Clock.Now() },
@@ -180,14 +181,14 @@ func (s *set) report() *pb.SetReport {
 	copied, held := s.completeThrough()
 	complete := s.archiver.OpenedThrough(copied)
 	s.mu.Lock()
-	r := &pb.SetReport{Set: uint32(s.id), Complete: complete, Copied: copied, Held: held, Erased: s.erasure.endedInLog(), ArchiveErased: s.erasure.archive.Load()}
-	r.OnlyInBundles = s.onlyInBundles()
+	r := &pb.SetReport{Set: uint32(s.id), Complete: complete, Copied: copied, Held: held, Erased: s.erasure.endedInLog(), ArchiveErased: s.archiver.Erased()}
+	r.OnlyInBundles, r.ArchiveDown = s.onlyInBundles(), s.archiver.Down()
 	if r.Loan = s.loanWanted(); s.sealable.Index > s.chain.Sealed {
 		r.Sealable, r.SealableDigest = s.sealable.Index, s.sealable.Digest
 	}
 	s.mu.Unlock()
 	l := s.layout.Load()
-	r.Runs, r.LogBytes, r.Problem = uint64(len(l.runs)), uint64(s.log.Bytes()), cmp.Or(s.problems.first(), s.behind(l))
+	r.Runs, r.LogBytes, r.Problem = uint64(len(l.runs)), uint64(s.log.Bytes()), cmp.Or(s.problems.first(), s.behind(l), s.node.archive.Problem())
 	r.MergeBacklog, r.NoOwnFiles = uint32(s.mergeBacklog()), s.onlyReplayed.Load() || r.GetLogBytes() == 0 && len(s.catalog.Runs()) == 0
 	for _, in := range l.runs {
 		r.RunBytes, r.RunEvents = r.RunBytes+uint64(in.Bytes), r.RunEvents+in.Events

@@ -19,6 +19,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
@@ -60,11 +61,13 @@ type Server interface {
 type Config struct {
 	ID uint64
 	// Own is the server's storage node. Hung reports whether a read of its disk could not be given up.
-	Own    storage.Host
-	Hung   func() bool
-	Net    *transport.Network
-	Clock  clock.Clock
-	Logger *slog.Logger
+	Own  storage.Host
+	Hung func() bool
+	// Archive is what that node knows of where the archive is.
+	Archive *archiver.Places
+	Net     *transport.Network
+	Clock   clock.Clock
+	Logger  *slog.Logger
 	// WindowBytes is the weight at which a set's window is cut, or 0 for the default.
 	WindowBytes int
 	// Wrap, if set, lets a test come between the server and every storage node.
@@ -93,6 +96,7 @@ type Controller struct {
 	health     atomic.Pointer[Health] // nil unless it leads
 	// While keepTrimmed is above zero, this server lets no trimmed event be dropped.
 	keepTrimmed atomic.Int32
+	keeper      archiveKeeper
 	retention   *retention // nil unless this server leads and there are rules; belongs to updateSweeps
 }
 
@@ -110,6 +114,7 @@ func (c *Controller) Start() {
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.surveyLabels) })
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.lendLedgers) })
 	c.startUpkeep(c.ctx, c.Nodes.own)
+	c.startArchiveKeeper()
 }
 
 // Wait returns once the context has ended and the work has stopped.

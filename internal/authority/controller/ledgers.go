@@ -123,7 +123,7 @@ func (c *Controller) nextUpdate(m *state.Machine, index, node uint64, set wire.S
 	u := &pb.LedgerUpdate{Set: uint32(set), After: s.Sealed, Through: s.Sealed, ServiceMs: m.ServiceTime().Milliseconds()}
 	if changed {
 		u.State = &pb.SetState{Members: s.Members, Next: s.Next, Sealed: s.Sealed, SealedDigest: s.SealedDigest, SealedWindows: s.SealedWindows,
-			SealedSlack: s.SealedSlack, Spared: spared, Erasure: m.ErasureOf(set), AsOf: index}
+			SealedSlack: s.SealedSlack, Spared: spared, Erasure: m.ErasureOf(set), AsOf: index, Archive: m.ArchivePlaces()}
 		if listed {
 			u.State.Archived = ArchivedRuns(m, set)
 		}

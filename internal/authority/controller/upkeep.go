@@ -11,7 +11,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
-	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -100,15 +99,11 @@ func (c *Controller) firstToKeep(id wire.ShardID) wire.Seq {
 
 // archive does a round of a node's work for object storage, and reports whether there may be more.
 func (c *Controller) archive(ctx context.Context, s *RaftView, n *Node, set wire.SetID, lead bool) (more bool) {
-	var signs []string
 	if lead {
-		_, err := c.server.ViewAs(s, func(m *state.Machine) error {
-			signs = archiver.SignsForFirstRun(set, m.Archived())
-			return nil
-		})
+		_, err := c.server.ViewAs(s, func(*state.Machine) error { return nil })
 		lead = err == nil
 	}
-	change, _ := n.Set(set).Archive(ctx, lead, signs...)
+	change, _ := n.Set(set).Archive(ctx, lead)
 	if change == nil {
 		return false
 	}

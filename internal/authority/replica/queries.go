@@ -121,6 +121,8 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		return a.checkKey()
 	case *pb.Request_ChangeSets:
 		return a.changeSets(req)
+	case *pb.Request_ChangeArchive:
+		return a.changeArchive(req)
 	case *pb.Request_RaiseVersion:
 		return &pb.Response{}, a.raiseVersion(req.GetStamp(), body.RaiseVersion.GetVersion())
 	case *pb.Request_Member:
@@ -139,6 +141,8 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		return call.Compare(body.Compare)
 	case *pb.Request_Screen:
 		return a.screen(body.Screen)
+	case *pb.Request_DescribeArchive:
+		return a.getArchive()
 	case *pb.Request_GetErasure:
 		return a.getErasure()
 	case *pb.Request_Settle:

@@ -137,7 +137,7 @@ func Start(cfg Config) (*Replica, error) {
 		r.fail(err)
 		return nil, err
 	}
-	r.controller = controller.New(r.ctx, controller.Config{ID: cfg.ID, Own: r.storage, Hung: r.storage.Hung, Net: cfg.Net, Clock: cfg.Clock,
+	r.controller = controller.New(r.ctx, controller.Config{ID: cfg.ID, Own: r.storage, Hung: r.storage.Hung, Archive: r.storage.Archive(), Net: cfg.Net, Clock: cfg.Clock,
 		Logger: cfg.Logger, WindowBytes: cfg.Limits.WindowBytes, Wrap: cfg.wrap}, controlled{r})
 	r.readers = query.New(query.Config{Cluster: cfg.Cluster, ID: cfg.ID, Clock: cfg.Clock, Cores: cfg.Limits.Cores}, readable{r}, r.controller.Nodes)
 	r.checkDisk()

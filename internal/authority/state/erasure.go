@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 )
 
 // An erasure cuts every set twice. A bundle may count in the window that it names and in the next, so once the second
@@ -72,7 +73,7 @@ func (m *Machine) takeErasureSteps(steps *pb.SetSteps) {
 		if steps.GetErasedDisks() == e.Index {
 			m.editErasure(func(e *pb.ErasureState) { e.Disks = e.Index })
 		}
-	case e.Done != e.Index && steps.GetErasedArchive() == e.Index:
+	case e.Done != e.Index && steps.GetErasedArchive() == e.Index && len(sets.LeftPlaces(m.places)) == 0:
 		m.editErasure(func(e *pb.ErasureState) { e.Done = e.Index })
 		if e.Queued != 0 {
 			m.beginErasure()

@@ -285,6 +285,9 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		return nil, m.takeSurvey(b.LabelSurvey)
 	case *pb.Request_TrimMany:
 		return nil, m.trimMany(b.TrimMany)
+	case *pb.Request_ArchivePlaces:
+		m.addPlaces(b.ArchivePlaces)
+		return nil, nil
 	case *pb.Request_Archive:
 		m.changeArchive(b.Archive)
 		return nil, nil

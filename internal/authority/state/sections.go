@@ -12,6 +12,7 @@ var sections = []struct {
 	{version.V4, (*Machine).appendNotes, (*Machine).readNotes},
 	{version.V5, (*Machine).appendEpochs, (*Machine).readEpochs},
 	{version.V5, (*Machine).appendDeletions, (*Machine).readDeletions},
+	{version.V5, (*Machine).appendPlaces, (*Machine).readPlaces},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

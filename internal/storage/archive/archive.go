@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/url"
-	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -53,17 +51,11 @@ func OpenBucket(location, cluster string) (Bucket, error) {
 		return Folder{FS: disk.WriteOnce{Dir: disk.Dir(location)}, Dir: cluster, Local: func() bool { return !onNetwork(location, mountTable) },
 			mounted: func() error { return checkTables(location, "/etc/fstab", mountTable) }}, nil
 	}
-	u, err := url.Parse(location)
-	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil {
-		return nil, errors.New("an archive is a folder or s3://BUCKET/PREFIX?endpoint=URL&region=REGION, " +
-			"with the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	address, err := parseURL(location)
+	if err != nil {
+		return nil, err
 	}
-	return openS3(u, cluster)
-}
-
-// IsURL reports whether a location is meant as a URL, even a mistyped one, and not as a folder.
-func IsURL(location string) bool {
-	return strings.Contains(location, "://") || strings.HasPrefix(strings.ToLower(location), "s3:")
+	return openS3(address, cluster)
 }
 
 // Archive adds timeouts, retries and a small cache to a bucket. It is safe for concurrent use.

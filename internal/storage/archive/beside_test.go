@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -27,7 +28,12 @@ func TestS3TakesAnUploadOnlyBesideTheObjectThatWasNamed(t *testing.T) {
 		for beside, want := range map[string]error{"marker": nil, "empty": nil, "missing": fs.ErrNotExist} {
 			name, data, got := rand.Text(), make([]byte, size), make([]byte, size)
 			_, _ = rand.Read(data)
-			if err := a.PutRevocable(t.Context(), name, section(data), func(string) (string, error) { return beside, nil }); !errors.Is(err, want) {
+			if err := a.PutRevocable(t.Context(), name, section(data), beside, func(written string) error {
+				if names, err := a.List(t.Context()); err != nil || !slices.Contains(names, written) || strings.HasSuffix(written, ".twin") && !slices.Contains(names, beside) {
+					return errors.Join(fs.ErrNotExist, err)
+				}
+				return nil
+			}); !errors.Is(err, want) {
 				t.Fatalf("%d bytes beside %q gave %v", size, beside, err)
 			}
 			if names, err := a.List(t.Context()); err != nil || slices.Contains(names, name) != (want == nil) {

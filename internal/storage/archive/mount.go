@@ -23,17 +23,17 @@ const mountTable = "/proc/self/mounts"
 var networkTypes = []string{"nfs", "nfs4", "cifs", "smb3", "ceph", "lustre", "fuse.ceph-fuse", "fuse.glusterfs", "fuse.sshfs",
 	"fuse.rclone", "fuse.s3fs", "fuse.gcsfuse", "fuse.juicefs"}
 
-// Claim sees that the cluster's own folder is in the archive, which CheckPresent demands. It makes that folder only on a share.
+// MakeFolderOnShare sees that the cluster's own folder is in the archive, which CheckPresent demands. It makes that folder only on a share.
 // On a local disk nothing tells an archive from a mount point, so there the operator does.
-func (a *Archive) Claim() error {
+func (a *Archive) MakeFolderOnShare() error {
 	f, ok := a.bucket.(*detached)
 	if !ok {
 		return nil
 	}
-	return f.doInTime(f.claim)
+	return f.doInTime(f.makeOnShare)
 }
 
-func (f Folder) claim() error {
+func (f Folder) makeOnShare() error {
 	if _, err := f.FS.List(f.path(".")); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -47,8 +47,8 @@ func (f Folder) claim() error {
 	return errors.Join(f.FS.MkdirAll(f.path(".")), f.FS.SyncDir("."))
 }
 
-// Unclaim removes the cluster's own folder if it is empty. Under a mount point it would pass for an archive that the operator has set up.
-func (a *Archive) Unclaim() {
+// RemoveFolder removes the cluster's own folder if it is empty. Under a mount point it would pass for an archive that the operator has set up.
+func (a *Archive) RemoveFolder() {
 	if f, ok := a.bucket.(*detached); ok && f.Dir != "" {
 		_ = f.doInTime(func() error { // nothing more can be done
 			if err := f.FS.Remove(f.path(".")); err != nil {

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"crypto/md5" //nolint:gosec // S3 asks for this checksum
 	"encoding/base64"
@@ -19,8 +18,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-const defaultEndpoint = "https://s3.amazonaws.com"
-
 // s3 is a Bucket behind the S3 API.
 type s3 struct {
 	client         minio.Core
@@ -28,25 +25,10 @@ type s3 struct {
 	bucket, prefix string
 	// versioned says that the bucket was found to have had versioning, which cannot be undone.
 	versioned atomic.Bool
-	// copiesParts says that the store has copied an object into an upload, and refusedCopies how often it would not before then.
-	copiesParts   atomic.Bool
-	refusedCopies atomic.Int64
 }
 
-func openS3(u *url.URL, cluster string) (Bucket, error) {
-	query := u.Query()
-	for key := range query {
-		if key != "endpoint" && key != "region" {
-			return nil, fmt.Errorf("an archive's URL takes endpoint and region, not %q", key)
-		}
-	}
-	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), defaultEndpoint))
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
-		return nil, fmt.Errorf("the archive's endpoint %q must start with http:// or https://", query.Get("endpoint"))
-	}
-	if strings.Trim(endpoint.Path, "/") != "" { // the client takes only a host, and would drop it without a word
-		return nil, fmt.Errorf("the archive's endpoint %q must have no path: the bucket and prefix go after s3://", query.Get("endpoint"))
-	}
+func openS3(address s3Address, cluster string) (Bucket, error) {
+	endpoint := address.endpoint
 	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
@@ -54,13 +36,13 @@ func openS3(u *url.URL, cluster string) (Bucket, error) {
 	signer := &storeTime{RoundTripper: transport, keys: credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})}
 	client, err := minio.New(endpoint.Host, &minio.Options{
 		Creds:  signer.keys,
-		Secure: endpoint.Scheme == "https", Region: query.Get("region"), Transport: checkedListings{versionSigns{signer}},
+		Secure: endpoint.Scheme == "https", Region: address.region, Transport: checkedReplies{versionSigns{signer}},
 		MaxRetries: 1, // our callers try again, by our own clock
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the archive's endpoint: %w", err)
 	}
-	return &s3{client: minio.Core{Client: client}, signer: signer, bucket: u.Host, prefix: strings.TrimPrefix(path.Join(strings.Trim(u.Path, "/"), cluster)+"/", "/")}, nil
+	return &s3{client: minio.Core{Client: client}, signer: signer, bucket: address.bucket, prefix: strings.TrimPrefix(path.Join(address.prefix, cluster)+"/", "/")}, nil
 }
 
 func (s *s3) Put(ctx context.Context, name string, data *io.SectionReader) error {
@@ -103,24 +85,23 @@ func (s *s3) beginParts(ctx context.Context, name string) (string, error) {
 	return s.client.NewMultipartUpload(ctx, s.bucket, s.prefix+name, minio.PutObjectOptions{})
 }
 
-// doubtfulCopies is how many uploads fail before a store that has never copied a part is taken to be unable to.
-const doubtfulCopies = 3
-
-// checkBeside copies the object into the upload. Not every store can do that, and one that cannot must still take uploads.
-// Stores differ in how they say so, and in how they say that the object is missing.
-func (s *s3) checkBeside(ctx context.Context, name, upload, object string) error {
-	_, err := s.client.CopyObjectPart(ctx, s.bucket, s.prefix+object, s.bucket, s.prefix+name, upload, 1, 0, -1, nil)
+// Stores differ in how they say that they cannot copy, and in how they say that the object is missing. So any refusal gives false.
+func (s *s3) copyIntoUpload(ctx context.Context, name, upload, object string) (bool, error) {
+	part, err := s.client.CopyObjectPart(ctx, s.bucket, s.prefix+object, s.bucket, s.prefix+name, upload, 1, 0, -1, nil)
 	_, unanswered := errors.AsType[*url.Error](err)
-	switch status := minio.ToErrorResponse(err).StatusCode; {
-	case err == nil:
-		s.copiesParts.Store(true)
-		return nil
-	case unanswered, ctx.Err() != nil, status == http.StatusTooManyRequests, status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
-		return err
-	case !s.copiesParts.Load() && status != http.StatusNotFound && (status == http.StatusNotImplemented || s.refusedCopies.Add(1) > doubtfulCopies):
-		return nil
+	if status := minio.ToErrorResponse(err).StatusCode; unanswered && !errors.Is(err, errWrongReply) || status == http.StatusTooManyRequests ||
+		status >= http.StatusInternalServerError && status != http.StatusNotImplemented {
+		return false, err
 	}
-	return fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+	return err == nil && part.ETag != "", ctx.Err()
+}
+
+func (s *s3) firstUploads(ctx context.Context, prefix string) (uploads []string, _ error) {
+	page, err := s.client.ListMultipartUploads(ctx, s.bucket, s.prefix+prefix, "", "", "", 1000)
+	for _, upload := range page.Uploads {
+		uploads = append(uploads, upload.UploadID)
+	}
+	return uploads, err
 }
 
 func (s *s3) putPart(ctx context.Context, name, upload string, number int, data *io.SectionReader) (string, error) {

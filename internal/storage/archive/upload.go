@@ -26,8 +26,10 @@ type multipart interface {
 	beginParts(ctx context.Context, name string) (upload string, _ error)
 	// putPart stores the part with this number, which counts from 1.
 	putPart(ctx context.Context, name, upload string, number int, data *io.SectionReader) (tag string, _ error)
-	// checkBeside fails unless one request finds both an upload and an object. It may leave a first part, which the real one replaces.
-	checkBeside(ctx context.Context, name, upload, object string) error
+	// copyIntoUpload reports whether one request has found both an upload and an object. It leaves a first part, which the real one replaces.
+	copyIntoUpload(ctx context.Context, name, upload, object string) (bool, error)
+	// firstUploads returns the unfinished uploads under a prefix that one request lists.
+	firstUploads(ctx context.Context, prefix string) ([]string, error)
 	// joinParts gives an error that matches fs.ErrNotExist if the upload has ended already.
 	joinParts(ctx context.Context, name, upload string, tags []string) error
 	abortParts(ctx context.Context, name, upload string) error
@@ -66,31 +68,27 @@ func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) 
 	defer a.Forget()
 	b, inParts := a.bucket.(multipart)
 	if inParts && data.Size() > partSize {
-		return a.putInParts(ctx, b, name, data, func(string) (string, error) { return "", nil })
+		return a.putInParts(ctx, b, name, data, func(string, string) error { return nil })
 	}
-	return a.putWhole(ctx, name, quickTries, data)
+	return a.call(ctx, "writing "+name, quickTries, uploadTimeout(data.Size()), func(ctx context.Context) error {
+		return a.bucket.Put(ctx, name, sending(ctx, data, 0, data.Size()))
+	})
 }
 
 // PutRevocable is PutClaimed, but listings show the upload before any of data is read, and it fails if what they show is deleted.
-// In a folder that is its temporary file. In a bucket it goes in parts whatever its size, and only if begun accepts its note.
-// begun may name a small object, and the parts then go only to a bucket that has it.
-func (a *Archive) PutRevocable(ctx context.Context, name string, data *io.SectionReader, begun func(note string) (beside string, _ error)) error {
+// In a folder that is its temporary file. In a bucket it goes in parts whatever its size. Data goes only to a place that
+// has the small object beside. listed must fail unless one listing shows both that object and the one that it is given.
+func (a *Archive) PutRevocable(ctx context.Context, name string, data *io.SectionReader, beside string, listed func(written string) error) error {
 	b, inParts := a.bucket.(multipart)
 	if !inParts {
-		return a.PutClaimed(ctx, name, data)
+		return a.PutClaimed(ctx, name, a.onlyBeside(ctx, data, beside))
 	}
 	defer a.Forget()
-	return a.putInParts(ctx, b, name, data, begun)
-}
-
-// PutOnce uploads a small object in one request, which it does not repeat. So the object cannot land in two places.
-func (a *Archive) PutOnce(ctx context.Context, name string, data *io.SectionReader) error {
-	return a.putWhole(ctx, name, 1, data)
-}
-
-func (a *Archive) putWhole(ctx context.Context, name string, tries int, data *io.SectionReader) error {
-	return a.call(ctx, "writing "+name, tries, uploadTimeout(data.Size()), func(ctx context.Context) error {
-		return a.bucket.Put(ctx, name, sending(ctx, data, 0, data.Size()))
+	return a.putInParts(ctx, b, name, data, func(note, upload string) error {
+		if err := listed(note); err != nil {
+			return err
+		}
+		return a.tieUpload(ctx, b, name, upload, beside, listed)
 	})
 }
 
@@ -106,7 +104,7 @@ func (a *Archive) PutNew(ctx context.Context, name string, data *io.SectionReade
 	return nil
 }
 
-func (a *Archive) putInParts(ctx context.Context, b multipart, name string, data *io.SectionReader, begun func(note string) (beside string, _ error)) error {
+func (a *Archive) putInParts(ctx context.Context, b multipart, name string, data *io.SectionReader, begun func(note, upload string) error) error {
 	note := name + "." + rand.Text() + noteExt
 	var upload string
 	err := a.call(ctx, "beginning to write "+name, patientTries, callTimeout, func(ctx context.Context) (err error) {
@@ -118,29 +116,28 @@ func (a *Archive) putInParts(ctx context.Context, b multipart, name string, data
 	if err != nil {
 		return err
 	}
-	var tags []string
-	beside, err := begun(note)
-	if err == nil && beside != "" {
-		err = a.call(ctx, "making sure that the upload of "+name+" has begun in the bucket that has "+beside, patientTries, callTimeout,
-			func(ctx context.Context) error { return b.checkBeside(ctx, name, upload, beside) })
-	}
-	if err == nil {
-		tags, err = a.sendParts(ctx, b, name, upload, data)
-	}
-	if err == nil {
-		err = a.call(ctx, "joining the parts of "+name, patientTries, uploadTimeout(data.Size()), func(ctx context.Context) error {
-			err := b.joinParts(ctx, name, upload, tags)
-			// An earlier try may have worked, and lost only its reply.
-			if errors.Is(err, fs.ErrNotExist) && a.get(ctx, name, patientTries, make([]byte, 1), data.Size()-1) == nil {
-				return nil
-			}
-			return err
-		})
+	if err = begun(note, upload); err == nil {
+		err = a.finishParts(ctx, b, name, upload, data)
 	}
 	if err == nil || a.call(ctx, "giving up "+name, quickTries, callTimeout, func(ctx context.Context) error { return b.abortParts(ctx, name, upload) }) == nil {
 		_ = a.remove(ctx, note) // or else it is collected with the leftovers of other uploads
 	}
 	return err
+}
+
+func (a *Archive) finishParts(ctx context.Context, b multipart, name, upload string, data *io.SectionReader) error {
+	tags, err := a.sendParts(ctx, b, name, upload, data)
+	if err != nil {
+		return err
+	}
+	return a.call(ctx, "joining the parts of "+name, patientTries, uploadTimeout(data.Size()), func(ctx context.Context) error {
+		err := b.joinParts(ctx, name, upload, tags)
+		// An earlier try may have worked, and lost only its reply.
+		if errors.Is(err, fs.ErrNotExist) && a.get(ctx, name, patientTries, make([]byte, 1), data.Size()-1) == nil {
+			return nil
+		}
+		return err
+	})
 }
 
 func (a *Archive) sendParts(ctx context.Context, b multipart, name, upload string, data *io.SectionReader) (tags []string, _ error) {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -66,10 +65,9 @@ type Config struct {
 	ID      wire.SetID
 	Catalog *catalog.Catalog
 	// FS is the set's folder.
-	FS    disk.FS
-	Clock clock.Clock
-	// Store is nil if the node has no archive.
-	Store *archive.Archive
+	FS     disk.FS
+	Clock  clock.Clock
+	Places *Places
 	// KeepLocal is the age, in service time, at which a run moves.
 	KeepLocal time.Duration
 	// ScrubPause is the rest before each pass of Scrub.
@@ -82,10 +80,9 @@ type Archiver struct {
 	cfg    Config
 	unread unreadObjects
 	opened openedObjects
-	probe  lateProbe
-	marker knownMarker
-	// firstHeld is the first run or probe that this process has read back from a bucket with no marker.
-	firstHeld atomic.Pointer[run.Info]
+	// marker is as in markerFile.
+	marker uint64
+	erased atomic.Pointer[erasedAt]
 	// leads says that this node led the latest round.
 	leads atomic.Bool
 	// failedBlocks has, for the objects that last failed Verify, the offset of the block.
@@ -94,8 +91,6 @@ type Archiver struct {
 	// working keeps a former leader's call from overlapping the present one's. It guards the rest.
 	working   sync.Mutex
 	collector collector
-	// otherSets is what the latest round was given of SignsForFirstRun.
-	otherSets []string
 	// strays are the objects of this history that an erasure has found, and that were never committed.
 	strays []run.Info
 }
@@ -105,7 +100,7 @@ const failedBlocksKept = 256
 // New returns the Archiver of a set. The caller runs OpenObjects and Scrub for as long as the set is open.
 func New(cfg Config) *Archiver {
 	ar := &Archiver{set: cfg.Set, cfg: cfg, collector: collector{late: map[string]bool{}}}
-	ar.marker.load(cfg.FS)
+	ar.marker = disk.ReadNumber(cfg.FS, markerFile)
 	ar.failedBlocks, _ = lru.New[run.Info, int64](failedBlocksKept) // fails only for a size below 1
 	return ar
 }
@@ -116,16 +111,6 @@ func (ar *Archiver) Pause() (resume func()) {
 	return ar.working.Unlock
 }
 
-// HasArchive reports whether the node has object storage.
-func (ar *Archiver) HasArchive() bool { return ar.cfg.Store != nil }
-
-// Forget empties the cache of objects' bytes, which may hold some that turned out wrong.
-func (ar *Archiver) Forget() {
-	if ar.HasArchive() {
-		ar.cfg.Store.Forget()
-	}
-}
-
 func (ar *Archiver) state() *pb.SetState {
 	state, _ := ar.set.Ledger()
 	return state
@@ -133,10 +118,7 @@ func (ar *Archiver) state() *pb.SetState {
 
 // Object returns a reader of a run's object. With scan it reads ahead, which suits reading on and on.
 func (ar *Archiver) Object(ctx context.Context, info run.Info, scan bool) io.ReaderAt {
-	if !ar.HasArchive() {
-		return noArchive{}
-	}
-	return ar.cfg.Store.Reader(ctx, ar.ObjectName(info), info.Bytes, scan)
+	return object{ar.cfg.Places, ctx, ar.ObjectName(info), info.Bytes, scan}
 }
 
 // The ways to read an object.

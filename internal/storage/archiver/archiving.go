@@ -22,27 +22,24 @@ const deleteGrace = time.Minute
 // Round does one round of the work for object storage.
 //
 // A run moves in three steps. The node that leads uploads it and reads all of it back. Its name is committed.
-// Each node then reads all of the object too, and only then replaces its own copy by the index. Each step waits until
-// a majority of the set is shown to share the archive.
+// Each node then reads all of the object too, and only then replaces its own copy by the index.
 // An object is deleted only once a committed run supersedes it.
 // That stays true for good, so a former leader or a late commit cannot delete what is needed.
-func (ar *Archiver) Round(ctx context.Context, lead bool, signs []string) (change *pb.ArchiveChange, err error) {
+func (ar *Archiver) Round(ctx context.Context, lead bool) (change *pb.ArchiveChange, err error) {
 	ar.working.Lock()
 	defer ar.working.Unlock()
 	ar.leads.Store(lead)
-	ar.otherSets = signs
 	ar.RetryUnread(ctx)
 	state, whole := ar.set.Ledger()
 	names := state.GetArchived()
-	if !ar.HasArchive() || !whole {
-		if !ar.HasArchive() && len(names) > 0 {
-			err = ErrNoArchive
+	if has := ar.cfg.Places.Any(); !has || !whole {
+		if !has && len(names) > 0 {
+			err = errNoArchive
 		}
 		ar.set.ReportArchiving(err)
 		return nil, err
 	}
 	archived, superseded := splitArchived(names)
-	err = ar.claimArchive(archived)
 	for _, a := range archived {
 		err = cmp.Or(err, ar.adopt(ctx, a.Info, lead))
 	}
@@ -67,18 +64,12 @@ func (ar *Archiver) Round(ctx context.Context, lead bool, signs []string) (chang
 		}
 		err = cmp.Or(err, failed, ar.deleteLateVersions(ctx))
 	}
+	err = cmp.Or(err, ar.cfg.Places.checkSetting())
 	if ar.set.ReportArchiving(err); change != nil {
 		return change, nil
 	}
 	return nil, err
 }
-
-// ErrNoArchive is the failure of a node that needs an archive and has none.
-var ErrNoArchive = errors.New("the cluster keeps old runs in object storage, and this node was started without --archive")
-
-type noArchive struct{}
-
-func (noArchive) ReadAt([]byte, int64) (int, error) { return 0, ErrNoArchive }
 
 // objectPrefix keeps the sets' objects apart. Those of set 0 have none.
 func objectPrefix(set wire.SetID) string {
@@ -162,7 +153,7 @@ func (ar *Archiver) fetchIndex(ctx context.Context, info run.Info) error {
 		}
 		draft.Discard()
 	}
-	ar.cfg.Store.Forget()
+	ar.cfg.Places.Forget()
 	if _, ofRun := errors.AsType[*run.Error](err); ofRun && ctx.Err() == nil {
 		return unsound(err)
 	}
@@ -176,8 +167,6 @@ func (ar *Archiver) uploadNext(ctx context.Context, archived catalog.Runs) (uplo
 			a, rewritten := archived.Next(r.After)
 			if r.Archived || r.Level < Level || rewritten && !improves(r.Info, a.Info) {
 				continue
-			} else if r.Events == 0 && len(archived) == 0 && len(ar.otherSets) == 0 {
-				continue // the cluster's first upload decides which place is the archive, and this one can wait
 			} else if !ar.set.MayShare(ar.state().GetErasure().GetDisks(), r) {
 				return nil // the node has come back with an old disk
 			}
@@ -197,28 +186,22 @@ func (ar *Archiver) uploadNext(ctx context.Context, archived catalog.Runs) (uplo
 	return uploaded, err
 }
 
-// Upload sees to it that the set's archive holds a run. It never writes over an object that reads back sound: the name may
+// Upload sees to it that the archive holds a run. It never writes over an object that reads back sound: the name may
 // be committed without this node's knowing, and then the others have dropped their copies.
 func (ar *Archiver) Upload(ctx context.Context, r catalog.Run) error {
-	if err := ar.checkDestination(ctx, r); err != nil {
+	if err := ar.checkAnswers(ctx); err != nil {
+		return err
+	}
+	if err := ar.checkShared(ctx); err != nil {
 		return err
 	}
 	err := ar.CheckHolds(ctx, r.Info)
 	if errors.Is(err, errUnsound) {
-		if err = ar.markBefore(ctx, r.Info); err == nil {
-			err = ar.Put(ctx, r)
-		}
-		if err == nil {
+		if err = ar.Put(ctx, r); err == nil {
 			err = ar.CheckHolds(ctx, r.Info)
 		}
 	}
-	if err == nil { // the archive may have been swapped since the first check
-		err = ar.checkDestination(ctx, r)
-	}
-	if err != nil {
-		return err
-	}
-	return ar.mark(ctx, r.Info)
+	return err
 }
 
 // Put is the step of Upload that sends the bytes.
@@ -232,17 +215,27 @@ func (ar *Archiver) Put(ctx context.Context, r catalog.Run) error {
 	if err := h.Verify(ctx, h.File); err != nil {
 		return err
 	}
-	store, name, data := ar.cfg.Store, ar.ObjectName(r.Info), io.NewSectionReader(ar.guardUpload(ctx, r, h.File), 0, r.Bytes)
-	if r.Events == 0 {
-		return store.PutClaimed(ctx, name, data)
+	to, err := ar.cfg.Places.current()
+	if err != nil {
+		return err
 	}
-	return store.PutRevocable(ctx, name, data, func(note string) (string, error) { return ar.checkBegunHere(ctx, note) })
+	name, data := ar.ObjectName(r.Info), io.NewSectionReader(ar.guardUpload(ctx, r, h.File), 0, r.Bytes)
+	if r.Events == 0 {
+		return to.PutClaimed(ctx, name, data)
+	}
+	beside, err := ar.objectToUploadBeside(ctx, to)
+	if err != nil {
+		return err
+	}
+	return to.put(ctx, ar.cfg.Clock, name, data, beside, func(names []string) error { return ar.checkOwn(to, names) })
 }
 
 // collector is what the node that leads knows of the objects that are no longer needed.
 type collector struct {
 	listedAt []string         // the ledger at the last listing
 	needless map[string]int64 // since which service time, by name
+	// places is what the node knew of the places then.
+	places *pb.ArchivePlaces
 	// listedMilli is the service time of the last listing.
 	listedMilli int64
 	// uploadFailed says that an upload has failed since, perhaps for lack of the space that a broken one has taken.
@@ -258,15 +251,24 @@ func (ar *Archiver) collect(ctx context.Context, committed []string, archived ca
 	fetched := !slices.ContainsFunc(archived, func(a catalog.Run) bool { r, _ := ar.set.Runs().Next(a.After); return !r.Covers(a.Extent) })
 	erased, grace := ar.state().GetErasure().GetDone(), min(deleteGrace, ar.cfg.KeepLocal)
 	lookAgain := (c.uploadFailed || erased != 0 && len(committed) > 0) && (time.Duration(now-c.listedMilli)*time.Millisecond).Abs() >= max(grace, leastListingPause)
+	places, moving := ar.cfg.Places.Known(), ar.cfg.Places.moving()
+	if places != c.places {
+		c.places, c.listedAt, c.needless = places, nil, nil
+	}
 	if fetched && (lookAgain || !slices.Equal(committed, c.listedAt)) {
-		names, err := ar.cfg.Store.List(ctx)
-		if err != nil {
+		names, err := ar.listOwn(ctx)
+		if errors.Is(err, errNotAttached) { // the set has no object with events
+			c.listedAt, c.listedMilli, c.uploadFailed = committed, now, false
+			return nil
+		} else if err != nil {
 			return err
 		}
 		needless := map[string]int64{}
 		for _, name := range names {
 			info, ours := ar.ParseObject(name)
-			if ours && isProbe(info) && !ar.needsProbe(info) {
+			if moving && name != ar.ObjectName(info) {
+				continue // it may be the upload of a move
+			} else if ours && isProbe(info) {
 				needless[name] = cmp.Or(c.needless[name], now+probeGrace.Milliseconds()) // its node may still be using it
 			}
 			// Other names with a committed run's stem are left over from broken uploads.

@@ -2,21 +2,57 @@ package archiver
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
-// EndErasure reports whether an erasure has ended in object storage, which it has once all of the set's objects are known to be clean.
+// Erased returns the latest erasure that this node has seen end in the archive, at the place where that now is.
+func (ar *Archiver) Erased() uint64 {
+	if e := ar.erased.Load(); e != nil && e.claim == sets.CurrentPlace(ar.cfg.Places.Known()).GetClaim() {
+		return e.index
+	}
+	return 0
+}
+
+// ForgetErased is for when the log has lost that erasure.
+func (ar *Archiver) ForgetErased() { ar.erased.Store(nil) }
+
+type erasedAt struct{ index, claim uint64 }
+
+// CheckUnattached fails if no archive is attached, and the node's setting may have objects of the set that the ledger does not name.
+// An earlier release leaves one if its first upload is cut short. Nothing then tells that place from a bare mount point, so
+// an erasure has every node look.
+func (ar *Archiver) CheckUnattached(ctx context.Context) error {
+	at, err := ar.cfg.Places.current()
+	if !ar.cfg.Places.Any() || at.ArchivePlace != nil || ar.hasEarlierObjects() {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	names, err := at.List(ctx)
+	if slices.ContainsFunc(names, func(name string) bool { info, ours := ar.ParseObject(name); return ours && info.Events > 0 }) {
+		return errNotAttached
+	}
+	return err
+}
+
+// EndErasure notes that an erasure has ended in object storage, if all of the set's objects are known to be clean.
 // It leaves whole objects to the collector, since it cannot tell one that a later leader has committed.
-func (ar *Archiver) EndErasure(ctx context.Context, index uint64) (ended bool, _ error) {
-	ar.working.Lock()
-	defer ar.working.Unlock()
+func (ar *Archiver) EndErasure(ctx context.Context, index uint64) error {
+	defer ar.Pause()()
+	if ar.cfg.Places.Known() == nil && !ar.hasEarlierObjects() { // see CheckUnattached
+		ar.erased.Store(&erasedAt{index: index})
+		return nil
+	}
+	at, err := ar.cfg.Places.current()
+	if err != nil || ar.cfg.Places.moving() {
+		return err
+	}
 	archived := Counting(ar.state().GetArchived())
 	clean := !slices.ContainsFunc(archived, func(a catalog.Run) bool { return !ar.set.IsClean(index, a.Info) })
 	dirty := func(name string) bool {
@@ -24,19 +60,14 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64) (ended bool, _
 		return ours && (!ar.set.IsClean(index, info) || ar.isOfLostHistory(info, index, archived))
 	}
 	var names []string
-	var err error
-	if ar.HasArchive() {
-		if err = ar.checkArchiveToErase(ctx, archived); err == nil {
-			err = ar.cfg.Store.AbortUploads(ctx, dirty)
-		}
-		if err == nil {
-			names, err = ar.cfg.Store.List(ctx)
-		}
-		if err == nil {
-			err = ar.checkMarkerIn(names)
-		}
-	} else if len(archived) > 0 {
-		err = ErrNoArchive
+	if err = ar.checkUploadsGo(ctx, at); err == nil {
+		err = at.AbortUploads(ctx, dirty)
+	}
+	if err == nil {
+		names, err = at.List(ctx)
+	}
+	if err == nil {
+		err = ar.checkOwn(at, names)
 	}
 	ar.collector.listedAt, ar.strays = nil, nil // so that it sees what was uploaded late
 	for _, name := range names {
@@ -54,13 +85,20 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64) (ended bool, _
 			err = fmt.Errorf("the archive holds %s, which is of a history that was given up: delete it", name)
 		}
 	}
-	if clean && err == nil && ar.HasArchive() {
-		// An object that the listing lacks can still come back, if whoever deleted it failed or died before syncing the folder.
-		if err = ar.cfg.Store.Sync(); err == nil || errors.Is(err, fs.ErrNotExist) { // nothing may have been archived yet
-			err = ar.deleteOldVersions(ctx, index, dirty)
-		}
+	if !clean || err != nil {
+		return err
 	}
-	return clean && err == nil, err
+	// An object that the listing lacks can still come back, if whoever deleted it failed or died before syncing the folder.
+	if err = at.Sync(); err == nil {
+		err = ar.deleteOldVersions(ctx, at, index, dirty)
+	}
+	if err == nil { // a move that this node has yet to hear of may have taken an object away during the listing
+		err = ar.checkUploadsGo(ctx, at)
+	}
+	if err == nil {
+		ar.erased.Store(&erasedAt{index, at.GetClaim()})
+	}
+	return err
 }
 
 // isOfLostHistory reports whether an object that begins after an erasure is none of this history's. Its indexes then say nothing.

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"strings"
 
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -9,26 +10,61 @@ import (
 // This file is the only one that deletes objects from the archive, which the linter enforces. It follows the rules of the
 // set's own gate: each function names the committed fact that allows it. See journal/deletion-gate.md.
 
-// deleteObject deletes an object from the archive, unless it is that of a committed run that no other supersedes.
+func (ar *Archiver) allowIfCurrent() error {
+	return ar.set.Allow(func(*pb.SetState) bool { return true })
+}
+
+// deleteObject deletes an object from every place, unless it is that of a committed run that no other supersedes.
 // The caller has found that it is superseded, or that it is left over from a broken upload. A probe holds nothing.
 func (ar *Archiver) deleteObject(ctx context.Context, name string) error {
 	info, ours := ar.ParseObject(name)
-	if ours && isProbe(info) {
-		return ar.cfg.Store.Delete(ctx, name)
+	places, err := ar.cfg.Places.holding()
+	for _, at := range places {
+		if err == nil {
+			err = ar.set.Allow(func(state *pb.SetState) bool {
+				a, covered := Counting(state.GetArchived()).Next(info.After)
+				return ours && (isProbe(info) || name != ar.ObjectName(info) || covered && a.Supersedes(info))
+			})
+		}
+		if err == nil {
+			err = at.Delete(ctx, name)
+		}
 	}
-	if err := ar.set.Allow(func(state *pb.SetState) bool {
-		a, covered := Counting(state.GetArchived()).Next(info.After)
-		return ours && (name != ar.ObjectName(info) || covered && a.Supersedes(info))
-	}); err != nil {
-		return err
-	}
-	return ar.cfg.Store.Delete(ctx, name)
+	return err
 }
 
 // deleteOldVersions deletes, for an erasure, what a versioned bucket keeps of objects that were deleted or replaced.
-func (ar *Archiver) deleteOldVersions(ctx context.Context, index uint64, match func(name string) bool) error {
+func (ar *Archiver) deleteOldVersions(ctx context.Context, at place, index uint64, match func(name string) bool) error {
 	if err := ar.set.AllowErasure(index); err != nil {
 		return err
 	}
-	return ar.cfg.Store.DeleteVersions(ctx, match)
+	return at.DeleteVersions(ctx, match)
+}
+
+// The rest act on a place that the log says the archive has left. That stays true for good.
+
+// close keeps further uploads out.
+func (p place) close(ctx context.Context) error { return p.Delete(ctx, openName(p.ArchivePlace)) }
+
+// deleteMoved deletes an unfinished upload, or an object of which the caller has just read a sound copy in another folder.
+func (p place) deleteMoved(ctx context.Context, name string) error { return p.Delete(ctx, name) }
+
+// deleteLeftVersions deletes what a versioned bucket keeps of those.
+func (p place) deleteLeftVersions(ctx context.Context) error { return p.DeleteVersions(ctx, isOfARun) }
+
+// deleteMarkers deletes the markers of earlier releases. They hold nothing, so a failure does not matter.
+func (p place) deleteMarkers(ctx context.Context) {
+	names, _ := p.List(ctx)
+	for _, name := range names {
+		if strings.HasPrefix(setPrefix.ReplaceAllString(name, ""), "marker") {
+			_ = p.Delete(ctx, name)
+		}
+	}
+}
+
+// deleteClaim does the same for the claim of a place that is emptied, or that was never sent to the log.
+func (p place) deleteClaim(ctx context.Context) {
+	if p.close(ctx) == nil {
+		_ = p.Delete(ctx, claimName(p.ArchivePlace))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -57,20 +58,23 @@ func (g *guardedUpload) ReadAt(p []byte, offset int64) (int, error) {
 	return n, err
 }
 
-// checkBegunHere fails unless an upload that has yet to send any event has begun in the set's own bucket. No other takes its parts,
-// so none is left with events that an erasure cannot reach. It sees only the upload's note, which was another request.
-// So it returns an object that no other bucket has, beside which the upload itself must be.
-func (ar *Archiver) checkBegunHere(ctx context.Context, note string) (marker string, _ error) {
-	names, err := ar.listWith(ctx, note)
+// objectToUploadBeside returns an object that only the right place has. No other is then left with events that an erasure cannot reach.
+func (ar *Archiver) objectToUploadBeside(ctx context.Context, to place) (string, error) {
+	if to.ArchivePlace != nil {
+		return openName(to.ArchivePlace), nil
+	}
+	names, err := to.List(ctx)
 	if err != nil {
 		return "", err
+	} else if marker := ar.markerIn(names); marker != "" {
+		return marker, nil
 	}
-	archived := Counting(ar.state().GetArchived())
-	if len(archived) > 0 && !ar.listsMarker(names) && !ar.listsAny(names, signsAmong(archived)) {
-		return "", errOtherArchive
+	for _, r := range ar.earlierRuns() {
+		if name := ar.ObjectName(r.Info); to.IsFolder() && slices.Contains(names, name) {
+			return name, nil
+		}
 	}
-	err = ar.checkMarkerIn(names)
-	return ar.knownMarkerName(), err
+	return "", errNotAttached
 }
 
 // deleteLateVersions deletes what a versioned bucket keeps of the late objects that the collector has deleted.
@@ -81,7 +85,11 @@ func (ar *Archiver) deleteLateVersions(ctx context.Context) error {
 	if len(deleted) == 0 {
 		return nil
 	}
-	err := ar.deleteOldVersions(ctx, ar.state().GetErasure().GetDone(), func(name string) bool { return deleted[name] })
+	at, err := ar.cfg.Places.current()
+	if err != nil {
+		return err
+	}
+	err = ar.deleteOldVersions(ctx, at, ar.state().GetErasure().GetDone(), func(name string) bool { return deleted[name] })
 	if err == nil {
 		maps.DeleteFunc(c.late, func(name string, _ bool) bool { return deleted[name] })
 	}

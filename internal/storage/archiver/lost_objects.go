@@ -117,10 +117,10 @@ func IsDamage(err error) bool {
 func (ar *Archiver) ConfirmLoss(ctx context.Context, read error) (missing bool, _ error) {
 	failed, ofRun := errors.AsType[*run.Error](read)
 	absent := errors.Is(read, fs.ErrNotExist)
-	if !ofRun || !ar.HasArchive() || !absent && !IsDamage(read) {
+	if !ofRun || !absent && !IsDamage(read) {
 		return false, read
 	}
-	names, err := ar.listOwnArchive(ctx, Counting(ar.state().GetArchived()))
+	names, err := ar.listOwn(ctx)
 	if err != nil {
 		return false, err
 	}

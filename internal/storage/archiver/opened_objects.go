@@ -6,11 +6,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -28,6 +28,8 @@ const (
 type openedObjects struct {
 	mu    sync.Mutex
 	infos map[run.Info]bool
+	// outage says that some have failed to open, and that the claim has too.
+	outage atomic.Bool
 }
 
 func (o *openedObjects) add(info run.Info) {
@@ -69,16 +71,15 @@ func (ar *Archiver) OpenedThrough(complete uint64) uint64 {
 // OpenObjects opens the objects of new indexes, for as long as the set is open. While any has failed, RetryUnread does the trying.
 func (ar *Archiver) OpenObjects(ctx context.Context) {
 	clock.Every(ctx, ar.cfg.Clock, openEvery, func() {
-		if !ar.HasArchive() || ar.set.Allow(func(*pb.SetState) bool { return true }) != nil {
+		_ = ar.cfg.Places.Save() // or else the next round does: archiving must be able to free a full disk
+		if !ar.cfg.Places.Any() || ar.allowIfCurrent() != nil {
 			return
 		}
 		ar.opened.keepOnly(ar.cfg.Catalog.Runs())
 		unopened := ar.opened.missingFrom(ar.set.Runs())
-		if slices.ContainsFunc(unopened, func(r catalog.Run) bool { return ar.unread.failure(r) != nil }) {
+		failed := slices.ContainsFunc(unopened, func(r catalog.Run) bool { return ar.unread.failure(r) != nil })
+		if ar.opened.outage.Store(failed && ar.checkAnswers(ctx) != nil); failed {
 			return
-		}
-		if len(unopened) > 0 && !ar.knowsMarker() {
-			_ = ar.checkMarker(ctx) // a new node learns it here, or else when it is next asked to find an object
 		}
 		tasks, failing := errgroup.WithContext(ctx)
 		tasks.SetLimit(opensAtOnce)
@@ -97,3 +98,6 @@ func (ar *Archiver) OpenObjects(ctx context.Context) {
 		_ = tasks.Wait() // each failure has been noted
 	})
 }
+
+// Down reports whether the objects that this node has not opened are out of reach with all the archive, and so not known to be lost.
+func (ar *Archiver) Down() bool { return ar.opened.outage.Load() }

@@ -22,13 +22,7 @@ const bucketSlowness = 16
 // Scrub has the node that leads read the set's objects through, over and over, so that damage is found while a backup
 // may still have the events. It goes on beside the scrub, which a large archive would otherwise keep from the node's own runs.
 func (ar *Archiver) Scrub(ctx context.Context) {
-	if !ar.HasArchive() {
-		return
-	}
-	pause := scrubPause
-	if !ar.cfg.Store.IsFolder() {
-		pause *= bucketSlowness
-	}
+	var pause time.Duration
 	read := 0
 	pace := func(n int) {
 		for read += n; read >= scrubBytes; read -= scrubBytes {
@@ -36,8 +30,12 @@ func (ar *Archiver) Scrub(ctx context.Context) {
 		}
 	}
 	clock.Every(ctx, ar.cfg.Clock, ar.cfg.ScrubPause, func() {
+		pause = scrubPause
+		if at, err := ar.cfg.Places.current(); err == nil && !at.IsFolder() {
+			pause *= bucketSlowness
+		}
 		if ar.leads.Load() {
-			ar.cfg.Store.Forget() // the cache may have what a small archive held at the last pass
+			ar.cfg.Places.Forget() // the cache may have what a small archive held at the last pass
 		}
 		runs := ar.set.Runs()
 		start := rand.IntN(len(runs) + 1)

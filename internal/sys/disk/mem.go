@@ -239,6 +239,13 @@ func (m *Mem) Open(name string) (File, error) {
 func (m *Mem) Remove(name string) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if dir := path.Clean(name); m.dirs[dir] && dir != "." { // like the making of a folder, this is durable at once
+		if slices.ContainsFunc(slices.AppendSeq(slices.Collect(maps.Keys(m.dirs)), maps.Keys(m.names)), func(n string) bool { return path.Dir(n) == dir }) {
+			return &fs.PathError{Op: "remove", Path: name, Err: syscall.ENOTEMPTY}
+		}
+		delete(m.dirs, dir)
+		return nil
+	}
 	f, err := m.find("remove", name)
 	if err != nil {
 		return err

@@ -1,11 +1,16 @@
 package nodesim
 
 import (
+	"context"
+	"errors"
+	"maps"
 	"path"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 )
@@ -20,8 +25,11 @@ type archiveFaults struct {
 	spoilsUntil time.Duration
 }
 
-// bucket returns the archive as a new process of the node sees it.
-func (n *node) bucket(p *process) archive.Folder {
+// archiveAddresses all lead to folders of the one share.
+var archiveAddresses = []string{"/archive", "/second", "/third"}
+
+// useArchive gives a new process of the node its view of the share.
+func (n *node) useArchive(p *process, o *storage.Options) {
 	w, folder := n.c.w, share{mount{p: p, drive: n.c.w.archive}}
 	w.locked(func() {
 		if w.now() < w.misleading.unmountedUntil[n] {
@@ -29,7 +37,64 @@ func (n *node) bucket(p *process) archive.Folder {
 			folder.drive = newDrive(n.dice)
 		}
 	})
-	return archive.Folder{FS: folder, Dir: n.c.id, Local: func() bool { return folder.drive != w.archive }}
+	o.KeepLocal = time.Second
+	o.OpenBucket = func(address string, number uint32) (archive.Bucket, error) {
+		return archive.Folder{FS: folder, Dir: n.c.archiveFolder(address, number), Local: func() bool { return folder.drive != w.archive }}, nil
+	}
+	if !w.setup.AttachesArchive {
+		o.Archive = archiveAddresses[0]
+		o.Bucket, _ = o.OpenBucket(o.Archive, 0)
+	}
+}
+
+func (c *cluster) archiveFolder(address string, number uint32) string {
+	return path.Base(address) + "@" + archive.FolderName(c.id, number)
+}
+
+// moveArchive attaches the archive if nobody has, and otherwise moves it, whether or not the last move has ended.
+func (o operator) moveArchive() {
+	var now driftproof.Archive
+	if !o.try("describe the archive", func(ctx context.Context) (err error) {
+		now, err = o.c.Admin().Archive(ctx)
+		return err
+	}, driftproof.ErrRefused) {
+		return
+	}
+	to, what, command := pick(o.dice, archiveAddresses...), "move the archive to ", o.c.Admin().MoveArchive
+	if now.Address == "" && o.w.setup.AttachesArchive {
+		what, command = "attach the archive ", o.c.Admin().AttachArchive
+	} else if !o.w.setup.MovesArchive {
+		return
+	}
+	o.try(what+to, func(ctx context.Context) error {
+		_, err := command(ctx, to)
+		return err
+	}, driftproof.ErrRefused)
+	o.p.rest(o.w.stormy, o.upTo(6*time.Second))
+}
+
+// awaitMove waits until the archive is in one place, and checks that the others are empty.
+func (w *world) awaitMove(c *driftproof.Client) {
+	for {
+		now, err := c.Admin().Archive(context.Background())
+		if errors.Is(err, driftproof.ErrRefused) { // the upgrade has not been finished
+			return
+		} else if w.must(err, "describing the archive"); len(now.Left) == 0 {
+			break
+		}
+		w.sleep(500 * time.Millisecond)
+	}
+	w.locked(func() {
+		folders := map[string]bool{}
+		for _, name := range w.archive.Files() {
+			if r, _ := parseObject(name); r.Events > 0 && strings.Contains(name, "@"+w.cluster.id) {
+				folders[path.Dir(name)] = true
+			}
+		}
+		if len(folders) > 1 {
+			w.failf("the move has ended, and there are events in %v", slices.Sorted(maps.Keys(folders)))
+		}
+	})
 }
 
 // share is a mount that may spoil an upload, or be a bare mount point.

@@ -178,7 +178,7 @@ func (n *node) start(p *process, data, witness mount) (stop func() error, failed
 	}
 	store := storage.Options{SegmentBytes: s.SegmentBytes, FanIn: s.FanIn, ScrubPause: 3 * time.Second, RefBytes: 200}
 	if s.Archive {
-		store.Bucket, store.KeepLocal = n.bucket(p), time.Second
+		n.useArchive(p, &store)
 	}
 	if n.isStorage() {
 		return supervise(server.StartStorage(server.StorageConfig{Node: common, ID: n.id, PeerAddr: n.addr(peerPort), Dir: n.name, FS: data, Storage: store}))

@@ -45,6 +45,9 @@ func (w *world) play() {
 	feedProcess, feedClient := w.newClient(feed.name)
 	w.spawn("the consumer to rest", func() { feed.run(w.stormy, feedProcess, feedClient) })
 	w.startOperators()
+	if s.AttachesArchive || s.MovesArchive {
+		w.operate("the archive's operator", operator.moveArchive)
+	}
 	go storm{w, newDice(w.seed, "storm")}.rage()
 	if s.Chains {
 		go storm{w, newDice(w.seed, "chains")}.rageInChains()
@@ -62,6 +65,9 @@ func (w *world) play() {
 	w.calm()
 	w.spawn("the cluster to be healthy", w.awaitHealth)
 	w.settle()
+	if s.MovesArchive {
+		w.within("the archive's move to end", func() { w.awaitMove(c) })
+	}
 	w.checkStaysWhole()
 	if s.Hardship != "" {
 		w.within("the cluster to be healthy before a hardship", w.awaitHealth)

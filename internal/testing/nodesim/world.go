@@ -71,6 +71,8 @@ type setup struct {
 	Moves bool
 	// Chains adds faults that follow one another in the worst order.
 	Chains bool
+	// With AttachesArchive no node is told of the archive, and an operator attaches it. With MovesArchive one moves it about.
+	AttachesArchive, MovesArchive bool
 	// Misleads adds shares that are not mounted, spoiled uploads, and a node that returns with the last copy of archived events.
 	Misleads bool
 	// Outgrows has slow new servers come to outnumber the old ones after the faults, if there are one or two.
@@ -135,6 +137,7 @@ func newSetup(d dice) setup {
 	s.Relapses = !s.Sheltered && d.chance(0.25)
 	s.Misleads = s.Archive && d.chance(0.5) && (!s.Reshapes || s.FewestServers > 1)
 	s.Overlaps = s.ChangesSets && !s.TLS && s.LargeBytes != floodBytes && d.chance(0.3)
+	s.AttachesArchive, s.MovesArchive = s.Archive && d.chance(0.25), s.Archive && d.chance(0.5)
 	return s
 }
 

@@ -1,0 +1,32 @@
+package state
+
+import (
+	"encoding/binary"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+)
+
+// ArchivePlaces returns where the archive is and has been, or nil if none was ever attached. The caller must not change it.
+func (ts *setTable) ArchivePlaces() *pb.ArchivePlaces { return ts.places }
+
+// addPlaces takes what the leader has found. It undoes nothing, so a late or repeated copy is harmless.
+func (m *Machine) addPlaces(news *pb.ArchivePlaces) {
+	m.places = sets.MergePlaces(m.places, news.GetPlaces()...)
+	for _, l := range m.ledgers {
+		m.editState(l, func(*pb.SetState) {}) // so that its nodes are told
+	}
+}
+
+func (m *Machine) appendPlaces(b []byte) []byte {
+	coded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(m.places) // its text was checked when the entry was parsed
+	return append(binary.AppendUvarint(b, uint64(len(coded))), coded...)
+}
+
+func (m *Machine) readPlaces(d *decoder) {
+	read := new(pb.ArchivePlaces)
+	d.require(proto.Unmarshal(d.bytes(large), read) == nil, "the archive's places cannot be parsed")
+	m.places = sets.MergePlaces(nil, read.GetPlaces()...)
+}

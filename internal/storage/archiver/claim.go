@@ -1,0 +1,150 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// An address does not say what answers at it: a mount point with nothing mounted, or a store that has come up without its volume,
+// takes uploads too. So a place has a claim, which is two marks with a random name. They are written once, before the log
+// names them, and never again. The first says that the place is the cluster's. The second lets uploads in, and a move deletes it first.
+
+func claimName(at *pb.ArchivePlace) string { return fmt.Sprintf("claim.%016x", at.GetClaim()) }
+func openName(at *pb.ArchivePlace) string  { return claimName(at) + ".open" }
+
+// lacks says why nothing is done at a place.
+func (p place) lacks(name string) error {
+	return fmt.Errorf("the archive at %q lacks the cluster's claim: check that it is the right one, and is mounted. "+
+		"If it is, and has lost its objects, create the object %q in the cluster's folder there", p.GetAddress(), name)
+}
+
+// checkClaimed fails unless a listing is of this place.
+func (p place) checkClaimed(names []string) error {
+	if name := claimName(p.ArchivePlace); !slices.Contains(names, name) {
+		return p.lacks(name)
+	}
+	return nil
+}
+
+// checkOpen fails unless a listing is of this place, and the archive has not left it.
+func (p place) checkOpen(names []string) error {
+	if err := p.checkClaimed(names); err != nil || slices.Contains(names, openName(p.ArchivePlace)) {
+		return err
+	}
+	return fmt.Errorf("the archive has been moved away from %q: if the cluster has forgotten that, run `driftproof archive move` again. "+
+		"If it never was, create the object %q in the cluster's folder there", p.GetAddress(), openName(p.ArchivePlace))
+}
+
+// findOpen is checkOpen for the place as it is now. It spares the listing if it can.
+func (p place) findOpen(ctx context.Context) error {
+	if err := p.Find(ctx, openName(p.ArchivePlace)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	names, err := p.List(ctx)
+	if err != nil {
+		return err
+	}
+	return p.checkOpen(names)
+}
+
+// A store may list a new object late. A node waits this long for that, with pauses that double.
+const longestListingLag, firstRelistPause, lastRelistPause = 2 * time.Minute, 20 * time.Millisecond, 2 * time.Second
+
+// listWith returns a listing that has an object which was just written. It waits for that, unless the object does not exist:
+// its name may be random, so the next round could only begin again with another.
+func (p place) listWith(ctx context.Context, c clock.Clock, written string) ([]string, error) {
+	var waited time.Duration
+	for pause := firstRelistPause; ; waited, pause = waited+pause, min(2*pause, lastRelistPause) {
+		names, err := p.List(ctx)
+		if err != nil || slices.Contains(names, written) {
+			return names, err
+		} else if waited >= longestListingLag || errors.Is(p.Find(ctx, written), fs.ErrNotExist) {
+			return nil, errNotListed(written)
+		} else if err := clock.Sleep(ctx, c, pause); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func errNotListed(name string) error {
+	return fmt.Errorf("the archive does not list %s: check that it is the right one, and is mounted", name)
+}
+
+// put sends an object with events, but only into an upload that is shown to lie beside another object. check must fail unless
+// a listing is of the right place. Two requests may reach two places, so one listing must show both that and the upload.
+func (p place) put(ctx context.Context, c clock.Clock, name string, data *io.SectionReader, beside string, check func(names []string) error) error {
+	return p.PutRevocable(ctx, name, data, beside, func(written string) error {
+		names, err := p.listWith(ctx, c, written)
+		if err != nil {
+			return err
+		}
+		return check(names)
+	})
+}
+
+// checkUploadsGo fails unless the set may send objects to a place.
+func (ar *Archiver) checkUploadsGo(ctx context.Context, to place) error {
+	if to.ArchivePlace != nil {
+		return to.findOpen(ctx)
+	}
+	names, err := to.List(ctx)
+	if err != nil {
+		return err
+	}
+	return ar.checkOwn(to, names)
+}
+
+// checkOwn fails unless a listing is of the place to which the set sends objects.
+func (ar *Archiver) checkOwn(at place, names []string) error {
+	if at.ArchivePlace != nil {
+		return at.checkOpen(names)
+	} else if !ar.hasEarlierObjects() {
+		if why := ar.cfg.Places.Noted(); why != nil {
+			return fmt.Errorf("%w: %v", errNotAttached, why) //nolint:errorlint // it is only a reason
+		}
+		return fmt.Errorf("%w: `driftproof archive status` says why", errNotAttached)
+	}
+	return ar.checkEarlierObjects(names, at.IsFolder())
+}
+
+var errNotAttached = errors.New("the archive is not attached yet")
+
+// listOwn lists all the places that may have objects, and fails unless each is the cluster's, though it may have lost every run.
+func (ar *Archiver) listOwn(ctx context.Context) (all []string, _ error) {
+	places, err := ar.cfg.Places.holding()
+	for i, at := range places {
+		names, err := at.List(ctx)
+		if err == nil && i < len(places)-1 {
+			err = at.checkClaimed(names)
+		} else if err == nil {
+			err = ar.checkOwn(at, names)
+		}
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, names...)
+	}
+	slices.Sort(all)
+	return slices.Compact(all), err
+}
+
+// List returns the names of all objects, in whichever places answer at the archive's addresses.
+func (ar *Archiver) List(ctx context.Context) (all []string, _ error) {
+	places, err := ar.cfg.Places.holding()
+	for _, at := range places {
+		names, err := at.List(ctx)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, names...)
+	}
+	return all, err
+}

@@ -1,0 +1,166 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// A move begins with the commit of the new place. From then on uploads go there, and reads look in both. The leader closes the old
+// place, and takes its objects over one by one, whatever set and history they are of: so the move decides nothing about which are needed.
+// Each place is a folder of its own even at the same address. So no step can delete the copy that it has just checked, though two
+// addresses lead to one bucket, or one bucket's deletions are replicated to the other. See journal/archive-address.md.
+
+var setPrefix = regexp.MustCompile(`^set[0-9]+-`)
+
+// parseAnyObject returns the run that an object of any set holds, or was meant to. whole is false for an unfinished upload.
+func parseAnyObject(name string) (info run.Info, whole, isRun bool) {
+	stem, rest, _ := strings.Cut(setPrefix.ReplaceAllString(name, ""), ".")
+	info, isRun = run.ParseName(stem)
+	return info, rest == "run", isRun
+}
+
+func isOfARun(name string) bool {
+	_, _, isRun := parseAnyObject(name)
+	return isRun
+}
+
+// Empty moves all objects from a place that the log says the archive has left to the one that it says is current. It tells
+// how many are left as it goes. After a failure, the next call goes on where this one stopped. Calls may overlap.
+func (p *Places) Empty(ctx context.Context, left, current *pb.ArchivePlace, remain func(objects int)) error {
+	if left.GetFolder() == current.GetFolder() { // a history that was given up has chosen one of them
+		if sets.LeadsTo(left.GetAddress(), current) {
+			return nil
+		}
+		return fmt.Errorf("%q may be the same place as %q: run `driftproof archive move` with a third address, which takes the objects of both", left.GetAddress(), current.GetAddress())
+	}
+	from, err := p.open(left)
+	if err != nil {
+		return err
+	}
+	to, err := p.open(current)
+	if err != nil {
+		return err
+	} else if err := to.findOpen(ctx); err != nil {
+		return err
+	}
+	// A listing may miss an upload that is renamed meanwhile, so two in a row must be empty.
+	for empty := 0; empty < 2; {
+		objects, closed, err := p.emptyOnce(ctx, from, to, remain)
+		if err != nil {
+			return err
+		} else if empty++; objects > 0 || !closed {
+			empty = 0
+		}
+	}
+	if err := from.Sync(); err != nil {
+		return err
+	} else if err := from.deleteLeftVersions(ctx); err != nil {
+		return err
+	}
+	return from.Find(ctx, claimName(left)) // those requests, too, must have reached this place
+}
+
+// emptyOnce deals with what one listing shows. An upload shows in a place before it looks whether that is open. So either it is
+// refused, or a listing of the closed place has it.
+func (p *Places) emptyOnce(ctx context.Context, from, to place, remain func(int)) (objects int, closed bool, _ error) {
+	names, err := from.List(ctx)
+	if err == nil {
+		err = from.checkClaimed(names)
+	}
+	if err != nil {
+		return 0, false, err
+	} else if from.checkOpen(names) == nil {
+		if err := from.close(ctx); err != nil {
+			return 0, false, err
+		}
+		return 0, false, clock.Sleep(ctx, p.cfg.Clock, firstRelistPause) // a store may go on listing it
+	} else if err := from.AbortUploads(ctx, isOfARun); err != nil {
+		return 0, false, err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !isOfARun(name) })
+	var damaged error
+	for i, name := range names {
+		remain(len(names) - i)
+		if info, whole, _ := parseAnyObject(name); whole && !isProbe(info) {
+			err = p.copyObject(ctx, from, to, name, info)
+		}
+		if errors.Is(err, errUnmovable) {
+			damaged, err = cmp.Or(damaged, err), nil
+		} else if err == nil {
+			err = from.deleteMoved(ctx, name)
+		}
+		if err != nil {
+			return 0, false, err
+		}
+	}
+	if remain(0); damaged == nil && len(names) > 0 {
+		damaged = clock.Sleep(ctx, p.cfg.Clock, firstRelistPause)
+	}
+	return len(names), true, damaged
+}
+
+var errUnmovable = errors.New("the object cannot be moved")
+
+// copyObject sees to it that the new place has a sound copy of an object. It never writes over one, nor sends damaged bytes.
+func (p *Places) copyObject(ctx context.Context, from, to place, name string, info run.Info) error {
+	err := to.verify(ctx, name, info)
+	if errors.Is(err, fs.ErrNotExist) || IsDamage(err) {
+		if err := from.verify(ctx, name, info); IsDamage(err) || errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %v. If the status names it too, put it back or accept its loss. Otherwise nothing needs it, so delete it", errUnmovable, err) //nolint:errorlint // only the first counts
+		} else if err != nil {
+			return err
+		}
+		from.Forget() // the bytes are read once the upload shows, so it fails if another move and an erasure have ended meanwhile
+		if err = p.send(ctx, to, name, from.Reader(ctx, name, info.Bytes, true)); err == nil {
+			err = to.verify(ctx, name, info)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	names, err := to.listWith(ctx, p.cfg.Clock, name)
+	if err != nil {
+		return err
+	} else if err := to.checkOpen(names); err != nil {
+		return err
+	}
+	return to.Sync() // whoever put it there may have died before that
+}
+
+func (p *Places) send(ctx context.Context, to place, name string, data *io.SectionReader) error {
+	return to.put(ctx, p.cfg.Clock, name, data, openName(to.ArchivePlace), to.checkOpen)
+}
+
+// verify reads all of an object afresh, and checks every checksum.
+func (p place) verify(ctx context.Context, name string, info run.Info) error {
+	p.Forget()
+	object := p.Reader(ctx, name, info.Bytes, true)
+	stored, err := run.Open(info, object)
+	if err != nil {
+		return err
+	}
+	return stored.Verify(ctx, object)
+}
+
+// Tidy deletes what is left of the cluster in places that the log says are emptied. Nothing depends on that.
+func (p *Places) Tidy(ctx context.Context, emptied []*pb.ArchivePlace, current *pb.ArchivePlace) {
+	for _, at := range emptied {
+		if there, err := p.open(at); err == nil && at.GetFolder() != current.GetFolder() {
+			there.deleteMarkers(ctx)
+			there.deleteClaim(ctx)
+			there.RemoveFolder()
+		}
+	}
+}
