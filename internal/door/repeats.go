@@ -33,8 +33,14 @@ func (d *Door) compare(ctx context.Context, key *pb.Key, b *Batch) (wire.Status,
 	if err != nil {
 		d.upstream.Queries.Withdraw(from.conn, from.call)
 	}
+	status := wire.Status(resp.GetCompared())
+	if status == wire.Unmarked { // once the token has ended, Settle says by the numbers alone what it stored
+		end := &pb.Request{Body: &pb.Request_EndGrant{EndGrant: &pb.LeaseRef{ShardId: uint32(b.Shard), Token: uint64(b.Token)}}}
+		status = wire.Fenced
+		_, err = d.await(ctx, func(reply upstream.Reply) { d.upstream.Commands.Add(from.conn, end, reply) })
+	}
 	if pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE && ctx.Err() == nil {
 		return wire.Busy, nil
 	}
-	return wire.Status(resp.GetCompared()), err
+	return status, err
 }

@@ -312,6 +312,7 @@ type Request struct {
 	//	*Request_LabelSurvey
 	//	*Request_BeginEpoch
 	//	*Request_Halt
+	//	*Request_EndGrant
 	//	*Request_Changes
 	//	*Request_Settle
 	//	*Request_Describe
@@ -741,6 +742,15 @@ func (x *Request) GetHalt() *Halt {
 	return nil
 }
 
+func (x *Request) GetEndGrant() *LeaseRef {
+	if x != nil {
+		if x, ok := x.Body.(*Request_EndGrant); ok {
+			return x.EndGrant
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetChanges() *ChangesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Changes); ok {
@@ -1101,6 +1111,11 @@ type Request_Halt struct {
 	Halt *Halt `protobuf:"bytes,241,opt,name=halt,proto3,oneof"` // no body
 }
 
+type Request_EndGrant struct {
+	// From version 5, a door's command: end a grant whose late repeat cannot be compared.
+	EndGrant *LeaseRef `protobuf:"bytes,380,opt,name=end_grant,json=endGrant,proto3,oneof"` // no body
+}
+
 type Request_Changes struct {
 	// Queries.
 	Changes *ChangesRequest `protobuf:"bytes,30,opt,name=changes,proto3,oneof"` // update
@@ -1267,6 +1282,8 @@ func (*Request_LabelSurvey) isRequest_Body() {}
 func (*Request_BeginEpoch) isRequest_Body() {}
 
 func (*Request_Halt) isRequest_Body() {}
+
+func (*Request_EndGrant) isRequest_Body() {}
 
 func (*Request_Changes) isRequest_Body() {}
 
@@ -3392,7 +3409,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\amove_to\x18\t \x01(\tR\x06moveTo\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xcc\x1e\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x85\x1f\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3448,7 +3465,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\flabel_survey\x18\xe6\x01 \x01(\v2 .driftproof.internal.LabelSurveyH\x00R\vlabelSurvey\x12@\n" +
 	"\vbegin_epoch\x18\xf0\x01 \x01(\v2\x1c.driftproof.internal.HistoryH\x00R\n" +
 	"beginEpoch\x120\n" +
-	"\x04halt\x18\xf1\x01 \x01(\v2\x19.driftproof.internal.HaltH\x00R\x04halt\x129\n" +
+	"\x04halt\x18\xf1\x01 \x01(\v2\x19.driftproof.internal.HaltH\x00R\x04halt\x127\n" +
+	"\tend_grant\x18\xfc\x02 \x01(\v2\x17.driftproof.v1.LeaseRefH\x00R\bendGrant\x129\n" +
 	"\achanges\x18\x1e \x01(\v2\x1d.driftproof.v1.ChangesRequestH\x00R\achanges\x126\n" +
 	"\x06settle\x18\x1f \x01(\v2\x1c.driftproof.v1.SettleRequestH\x00R\x06settle\x12<\n" +
 	"\bdescribe\x18  \x01(\v2\x1e.driftproof.v1.DescribeRequestH\x00R\bdescribe\x12C\n" +
@@ -3696,45 +3714,46 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*SetSteps)(nil),               // 51: driftproof.internal.SetSteps
 	(*History)(nil),                // 52: driftproof.internal.History
 	(*Halt)(nil),                   // 53: driftproof.internal.Halt
-	(*ChangesRequest)(nil),         // 54: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 55: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 56: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 57: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 58: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),            // 59: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 60: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 61: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 62: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 63: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 64: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 65: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 66: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 67: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 68: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 69: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 70: driftproof.v1.ActivityRequest
-	(*Done)(nil),                   // 71: driftproof.v1.Done
-	(*CompareRequest)(nil),         // 72: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 73: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 74: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 75: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 76: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 77: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 78: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 79: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 80: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 81: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 82: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 83: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 84: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 85: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 86: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 87: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 88: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 89: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 90: driftproof.v1.NodeProgram
-	(*Member)(nil),                 // 91: driftproof.v1.Member
-	(*Layout)(nil),                 // 92: driftproof.internal.Layout
+	(*LeaseRef)(nil),               // 54: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 55: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 56: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 57: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 58: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 59: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),            // 60: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 61: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 62: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 63: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 64: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 65: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 66: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 67: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 68: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 69: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 70: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 71: driftproof.v1.ActivityRequest
+	(*Done)(nil),                   // 72: driftproof.v1.Done
+	(*CompareRequest)(nil),         // 73: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 74: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 75: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 76: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 77: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 78: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 79: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 80: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 81: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 82: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 83: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 84: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 85: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 86: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 87: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 88: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 89: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 90: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 91: driftproof.v1.NodeProgram
+	(*Member)(nil),                 // 92: driftproof.v1.Member
+	(*Layout)(nil),                 // 93: driftproof.internal.Layout
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	31, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
@@ -3767,72 +3786,73 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	13, // 27: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
 	52, // 28: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
 	53, // 29: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	54, // 30: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	55, // 31: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	56, // 32: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	57, // 33: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	58, // 34: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	59, // 35: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	60, // 36: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	61, // 37: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	62, // 38: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	63, // 39: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	64, // 40: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	65, // 41: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	66, // 42: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	67, // 43: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	68, // 44: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	69, // 45: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
-	22, // 46: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	70, // 47: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	16, // 48: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	6,  // 49: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	10, // 50: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	63, // 51: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	71, // 52: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	72, // 53: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	73, // 54: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	74, // 55: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	75, // 56: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	76, // 57: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	77, // 58: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	78, // 59: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	79, // 60: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	80, // 61: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	81, // 62: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	45, // 63: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	82, // 64: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	83, // 65: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	23, // 66: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	84, // 67: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	85, // 68: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	11, // 69: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	86, // 70: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	87, // 71: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	88, // 72: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
-	7,  // 73: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	5,  // 74: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	6,  // 75: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,  // 76: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,  // 77: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	73, // 78: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	89, // 79: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	30, // 80: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	18, // 81: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	24, // 82: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	23, // 83: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	45, // 84: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	90, // 85: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	91, // 86: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	92, // 87: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	15, // 88: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	91, // 89: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	28, // 90: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	54, // 30: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	55, // 31: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	56, // 32: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	57, // 33: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	58, // 34: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	59, // 35: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	60, // 36: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	61, // 37: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	62, // 38: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	63, // 39: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	64, // 40: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	65, // 41: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	66, // 42: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	67, // 43: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	68, // 44: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	69, // 45: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	70, // 46: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	22, // 47: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	71, // 48: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	16, // 49: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	6,  // 50: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	10, // 51: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	64, // 52: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	72, // 53: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	73, // 54: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	74, // 55: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	75, // 56: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	76, // 57: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	77, // 58: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	78, // 59: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	79, // 60: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	80, // 61: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	81, // 62: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	82, // 63: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	45, // 64: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	83, // 65: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	84, // 66: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	23, // 67: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	85, // 68: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	86, // 69: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	11, // 70: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	87, // 71: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	88, // 72: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	89, // 73: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	7,  // 74: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	5,  // 75: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	6,  // 76: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,  // 77: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,  // 78: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	74, // 79: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	90, // 80: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	30, // 81: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	18, // 82: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	24, // 83: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	23, // 84: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	45, // 85: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	91, // 86: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	92, // 87: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	93, // 88: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	15, // 89: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	92, // 90: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	28, // 91: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -3875,6 +3895,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_LabelSurvey)(nil),
 		(*Request_BeginEpoch)(nil),
 		(*Request_Halt)(nil),
+		(*Request_EndGrant)(nil),
 		(*Request_Changes)(nil),
 		(*Request_Settle)(nil),
 		(*Request_Describe)(nil),

@@ -11,10 +11,12 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // Compare holds a repeated append against what was stored. The answer is Stored only if its events and its cursor
 // are known to match, Conflict if one is known to differ, and Repeated if what they would be compared with is gone for good.
+// It is Unmarked if that was never kept.
 // It is Fenced if the token has ended since the append was applied, because the stream's cursor may then be another's.
 func (a Call) Compare(req *pb.CompareRequest) (*pb.Response, error) {
 	if req.GetSave() != nil {
@@ -43,23 +45,37 @@ func (a Call) Compare(req *pb.CompareRequest) (*pb.Response, error) {
 			return err
 		}
 		var cursor []byte
-		var known bool
+		var inBundle bool
 		if last.Index != 0 { // it was stored before version 4
-			cursor, known, err = a.storedCursor(ctx, s, last.Index, wire.Seq(req.GetSeq()), end)
+			cursor, inBundle, err = a.storedCursor(ctx, s, last.Index, wire.Seq(req.GetSeq()), end)
 		}
+		known := inBundle
 		if !known { // a stream that has no cursor has had none under this token
 			cursor, known = latest, len(latest) == 0 || end == s.end && !replaced
 		}
-		if pb.CodeOf(err) == pb.Code_CODE_CONFLICT {
+		switch {
+		case pb.CodeOf(err) == pb.Code_CODE_CONFLICT:
 			status, err = wire.Conflict, nil
-		} else if !known {
-			status = wire.Repeated
-		} else if !bytes.Equal(cursor, req.GetCursor()) {
+		case known && !bytes.Equal(cursor, req.GetCursor()):
 			status = wire.Conflict
+		case !inBundle && status == wire.Stored:
+			status = a.unmarked()
+		case !known:
+			status = wire.Repeated
 		}
 		return err
 	})
 	return compared(status), err
+}
+
+// unmarked is the answer about events that have no fingerprint. Below version 5 no door can end their token, so it claims nothing.
+func (a Call) unmarked() (status wire.Status) {
+	a.server.Peek(func(m *state.Machine) {
+		if status = wire.Repeated; m.Version() >= version.V5 {
+			status = wire.Unmarked
+		}
+	})
+	return status
 }
 
 func compared(status wire.Status) *pb.Response {

@@ -56,7 +56,11 @@ func (a Call) findSave(ctx context.Context, s stream, token wire.Token, batch wi
 			return 0, err
 		case found && e.Token == token && e.Batch == batch:
 			return wire.Stored, nil
-		case !found || s.mayBeMark(e) || early(e) != (seq < at) || e.Token == token && !e.Batch.Known():
+		case !found || s.mayBeMark(e):
+			status = wire.Repeated
+		case e.Token == token && !e.Batch.Known():
+			return a.unmarked(), nil
+		case early(e) != (seq < at):
 			status = wire.Repeated
 		}
 	}

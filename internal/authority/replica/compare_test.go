@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,7 +33,8 @@ func TestARepeatThatCannotBeComparedIsNotConfirmed(t *testing.T) {
 		{1, "abc", "x", wire.Repeated}, {1, "zzc", "x", wire.Repeated}, {1, "z", "x", wire.Repeated},
 		{1, "abz", "x", wire.Conflict}, {1, "abc", "z", wire.Conflict},
 		{4, "d", "y", wire.Stored}, {5, "e", "z", wire.Stored},
-		{4, "d", "y", wire.Repeated}, {4, "d", "other", wire.Repeated}, {4, "z", "y", wire.Conflict}, {5, "e", "z", wire.Stored},
+		{4, "d", "y", wire.Repeated}, {4, "d", "other", wire.Repeated}, {4, "z", "y", wire.Conflict},
+		{5, "e", "z", wire.Repeated}, // for all that is kept, it may be the end of a longer batch
 	} {
 		var events [][]byte
 		for _, b := range []byte(step.events) {
@@ -163,5 +165,35 @@ func TestARepeatOfEventsThatWereGivenUpIsAnsweredTrimmed(t *testing.T) {
 		if got := r.append(l, seq+1, "lost"); got != wire.Repeated {
 			t.Errorf("the repeat of event %d got %v", seq+1, got)
 		}
+	}
+}
+
+// Events from before version 4 do not say where their batches began and ended, or with which cursors.
+func TestARepeatOfABatchFromBeforeVersion4EndsOnlyItsOwnLease(t *testing.T) {
+	r := startOld(t)
+	send := func(l lease, seq wire.Seq, cursor string, events ...[]byte) wire.Status {
+		a := wire.Append{Secret: wire.Secret(l.session.Secret), Shard: wire.ShardID(l.grant.ShardId), Token: wire.Token(l.grant.Token), Seq: seq, Cursor: []byte(cursor)}
+		return must(r.door.Append(r.ctx, r.root, &door.Batch{Append: a, Events: events}))
+	}
+	a, b := []byte("a"), []byte("b")
+	retrying, overlapping, other := r.acquire("retrying"), r.acquire("overlapping"), r.acquire("other")
+	for l, cursors := range map[lease][2]string{retrying: {"2", "3"}, overlapping: {}, other: {}} {
+		send(l, 1, cursors[0], a, b)
+		send(l, 3, cursors[1], a)
+	}
+	r.bent.Store(&bentHistory{beforeRead: func(context.Context, wire.Seq) error { return nil }}) // the bundles are gone
+	if got := send(overlapping, 2, "", b); got != wire.Repeated {
+		t.Errorf("before version 5, the overlap got %v", got)
+	}
+	r.raise()
+	if retry, overlap := send(retrying, 1, "2", a, b), send(overlapping, 2, "", b); retry != wire.Fenced || overlap != wire.Fenced {
+		t.Errorf("the retry got %v, and the overlap %v", retry, overlap)
+	}
+	settle := &pb.SettleRequest{Leases: []*pb.LeaseRef{{ShardId: retrying.grant.ShardId, Token: retrying.grant.Token}}}
+	if got := r.call(&pb.Request{Body: &pb.Request_Settle{Settle: settle}}).GetSettle().GetSettlements()[0]; !got.GetEnded() || got.GetEnd() != 4 {
+		t.Errorf("the token is settled as %v", got)
+	}
+	if got := []wire.Status{send(other, 1, "", b, b), send(other, 4, "", b), send(other, 4, "", b)}; !slices.Equal(got, []wire.Status{wire.Conflict, wire.Stored, wire.Stored}) {
+		t.Errorf("a lease with no such repeat got %v", got)
 	}
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
@@ -29,6 +30,13 @@ func (st *streams) LastSavedAt(id wire.ShardID) wire.Seq { return st.saves.peek(
 func (m *Machine) IsLive(id wire.ShardID, token wire.Token) bool {
 	sh := m.shard(id)
 	return m.live(sh) && sh.token == token
+}
+
+// endGrant revokes a grant, if it is still live. Its door has seen an append under it pass the fence.
+func (m *Machine) endGrant(lease *pb.LeaseRef) {
+	if id := wire.ShardID(lease.GetShardId()); m.IsLive(id, wire.Token(lease.GetToken())) {
+		m.revoke(m.holdingOf(id), id)
+	}
 }
 
 // SavedAtEnd reports whether a save has replaced the cursor of the stream's last append.

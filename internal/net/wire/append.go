@@ -156,12 +156,15 @@ const (
 	// SetStopped is push-back for the shards of one storage set, which has stopped or is too far behind with sealing,
 	// and not for the connection. Send again unchanged, later.
 	SetStopped
+	// Unmarked is a server's answer to a door, from version 5: the repeated numbers are of events from before version 4, which do not
+	// say what batch they came in. The door ends the token and answers Fenced.
+	Unmarked
 )
 
 func (s Status) String() string {
 	names := [...]string{Stored: "stored", Repeated: "repeated", OutOfOrder: "out of order", Fenced: "fenced",
 		Conflict: "conflict", CursorRequired: "cursor required", Busy: "busy", DiskFull: "disk full", Misplaced: "misplaced",
-		SetStopped: "the shard's storage set has stopped"}
+		SetStopped: "the shard's storage set has stopped", Unmarked: "unmarked"}
 	if s == 0 || int(s) >= len(names) {
 		return fmt.Sprintf("status %d", uint8(s))
 	}
