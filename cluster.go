@@ -128,12 +128,6 @@ func (a Admin) TransferLeadership(ctx context.Context, id uint64) error {
 	return a.member(ctx, pb.MemberRequest_ACTION_TRANSFER_LEADERSHIP, &pb.Member{Id: id})
 }
 
-// Vouch tells an unsure server that its disk holds everything that it ever acknowledged. If that
-// is not so, confirmed appends may be lost.
-func (a Admin) Vouch(ctx context.Context, id uint64) error {
-	return a.member(ctx, pb.MemberRequest_ACTION_VOUCH, &pb.Member{Id: id})
-}
-
 func (a Admin) member(ctx context.Context, action pb.MemberRequest_Action, m *pb.Member) error {
 	return a.do(ctx, &pb.Request{Body: &pb.Request_Member{Member: &pb.MemberRequest{Action: action, Member: m}}})
 }

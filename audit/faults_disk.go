@@ -211,7 +211,7 @@ func (t *track) vouch(victims []*process) {
 	t.rec.probe("vouch", s.Leader == 0, "server %d leads with no vouch, though %v were not heard after the reboot", s.Leader, names(victims...))
 	err := retry(func() (refusals error) {
 		for _, p := range rest {
-			_, err := t.driftproof("member", "vouch", fmt.Sprint(p.id), "--accept-risk", "--no-discovery")
+			_, err := t.driftproof("member", "vouch", fmt.Sprint(p.id), "--accept-risk", "--keep-keys", "all", "--retention", "keep", "--no-discovery")
 			refusals = errors.Join(refusals, err) // one that has become sure needs none
 		}
 		if _, err := t.status("--timeout=2s"); err != nil {

@@ -17,7 +17,7 @@ type memberCmd struct {
 	Remove   memberRemoveCmd   `cmd:"" help:"Remove a server."`
 	Replace  memberReplaceCmd  `cmd:"" help:"Add a server, wait until it votes and has the events, then remove another."`
 	Transfer memberTransferCmd `cmd:"" help:"Make a server the leader."`
-	Vouch    memberVouchCmd    `cmd:"" help:"Tell an unsure server to trust its disk. This can lose confirmed events."`
+	Vouch    memberVouchCmd    `cmd:"" help:"Recover without what an unsure server's disk may have lost. This ends every lease, and can lose confirmed events."`
 }
 
 func (memberCmd) Help() string {
@@ -180,24 +180,4 @@ func replacesDead(status driftproof.Status, old, id uint64) bool {
 		})
 	}
 	return is(old, "unreachable") && is(id, "follower", "leader")
-}
-
-type memberVouchCmd struct {
-	memberID
-	AcceptRisk bool `help:"Go ahead."`
-}
-
-const vouchRisk = `A server is unsure after its machine restarts, since its disk may be older than what it once acknowledged. It becomes sure by itself when enough of the others are back, so bring them back if you can.
-
-By vouching you say that the disk was not restored from a snapshot or copy, and lost no synced write. If that is wrong, confirmed events may be lost, their numbers used again, and a token given to two workers. Nothing will report it.`
-
-func (memberVouchCmd) Help() string {
-	return vouchRisk + "\n\nExample:\n\n    driftproof member vouch 2 --accept-risk"
-}
-
-func (c memberVouchCmd) Run(a *app) error {
-	if !c.AcceptRisk {
-		return fmt.Errorf("nothing was done.\n\n%s\n\nTo vouch for server %d, add --accept-risk", vouchRisk, c.ID)
-	}
-	return c.act(a, driftproof.Admin.Vouch, "now trusts its disk")
 }

@@ -41,6 +41,7 @@ type restoreCmd struct {
 	FetchEvents bool `help:"On a node: put the events in its data folder, which --defer-events made. The other flags do not apply."`
 
 	AcceptLoss bool `help:"If the backup lacks events, trim each of their streams through the last of them."`
+	leaseFlag
 	issueFlags
 }
 
@@ -61,8 +62,6 @@ func (c restoreCmd) Validate() error {
 		return errors.New("give a new folder to restore into, or else --check")
 	case c.File == "-":
 		return errors.New("a backup is checked before it is used, so it cannot come from standard input: save it to a file first")
-	case c.Retention != "" && c.Retention != keepRules && c.Retention != dropRules:
-		return fmt.Errorf("--retention takes %s or %s", keepRules, dropRules)
 	case len(c.Gateway)+len(c.StorageSet) > 0 && len(c.Server) == 0:
 		return errors.New("--gateway and --storage-set go with --server")
 	case c.StorageSets < 0 || c.StorageSets > 0 && len(c.Server)+len(c.Member) > 0:
@@ -76,7 +75,7 @@ func (c restoreCmd) Validate() error {
 	case c.Port != 0 && len(c.Server)+len(c.Member) > 0:
 		return errors.New("--port is for a cluster that `dev` runs; --server and --member take their own ports")
 	}
-	return nil
+	return cmp.Or(checkRetention(c.Retention), c.leaseFlag.check())
 }
 
 func (c restoreCmd) setup() setupFlags {
@@ -144,6 +143,9 @@ func (c restoreCmd) restore(a *app, b *backup.Backup, beside backup.Notes) error
 	}
 	if err := c.renew(a, b, beside); err != nil {
 		return err
+	}
+	if b.State.AwaitLeases(0, c.LongestLease); b.State.OpensIn() > 0 {
+		a.out.printf("The new cluster opens no session in its first %v, until every lease of the old one has run out.\n", b.State.OpensIn().Round(time.Second))
 	}
 	b.State.RevokeKeysExcept(kept)
 	switch {

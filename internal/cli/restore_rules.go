@@ -9,6 +9,13 @@ import (
 
 const keepRules, dropRules = "keep", "drop"
 
+func checkRetention(choice string) error {
+	if choice != "" && choice != keepRules && choice != dropRules {
+		return fmt.Errorf("--retention takes %s or %s", keepRules, dropRules)
+	}
+	return nil
+}
+
 // decideRules lists the backup's retention rules, and has the operator say whether they still hold. A rule that was lifted
 // since the backup would delete events as soon as the new cluster starts. It is all or none, because a stream that loses its
 // own rule falls under a wider one.

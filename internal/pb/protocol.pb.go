@@ -2077,7 +2077,9 @@ type KeyVerdict struct {
 	// Left out if the key is an admin's.
 	Refusal *Error `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The token floor and the longest lease that the server remembers, for a vouch.
-	Remembered    *Recovery `protobuf:"bytes,240,opt,name=remembered,proto3" json:"remembered,omitempty"`
+	Remembered *Recovery `protobuf:"bytes,240,opt,name=remembered,proto3" json:"remembered,omitempty"`
+	// The ids of the keys that are not revoked.
+	ValidKeys     []uint64 `protobuf:"varint,241,rep,packed,name=valid_keys,json=validKeys,proto3" json:"valid_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2129,6 +2131,13 @@ func (x *KeyVerdict) GetRefusal() *Error {
 func (x *KeyVerdict) GetRemembered() *Recovery {
 	if x != nil {
 		return x.Remembered
+	}
+	return nil
+}
+
+func (x *KeyVerdict) GetValidKeys() []uint64 {
+	if x != nil {
+		return x.ValidKeys
 	}
 	return nil
 }
@@ -3544,14 +3553,16 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tResponses\x12;\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1d.driftproof.internal.ResponseR\tresponses\")\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"\x92\x01\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\"\xb2\x01\n" +
 	"\n" +
 	"KeyVerdict\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
 	"\arefusal\x18\x02 \x01(\v2\x14.driftproof.v1.ErrorR\arefusal\x12>\n" +
 	"\n" +
 	"remembered\x18\xf0\x01 \x01(\v2\x1d.driftproof.internal.RecoveryR\n" +
-	"remembered\"\x9c\x01\n" +
+	"remembered\x12\x1e\n" +
+	"\n" +
+	"valid_keys\x18\xf1\x01 \x03(\x04R\tvalidKeys\"\x9c\x01\n" +
 	"\bTrimMany\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x16\n" +
 	"\x06before\x18\x02 \x03(\x04R\x06before\x12(\n" +

@@ -75,6 +75,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		r.readers.Watchers.OnEntry(r.machine, out)
 		if out.Epoch {
 			r.noteEpochs()
+			r.logDropped(out.DroppedRules)
 		}
 		if out.Verify {
 			r.beginVerification()
@@ -87,6 +88,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 	r.leader.dealing.Store(r.machine.HasWork())
 	r.leader.shortestLease.Store(int64(r.machine.ShortestLease()))
 	r.lastTrim.Store(r.machine.LastTrim())
+	r.remember(r.machine)
 	var erasureCut bool
 	if setsChanged {
 		layout := r.machine.Layout()

@@ -3,11 +3,13 @@ package replica
 import (
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/wake"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -17,10 +19,32 @@ type epochs struct {
 	// proposedIn is the latest term in which this server has proposed the first. It needs the leader's lock.
 	proposedIn uint64
 	checking   atomic.Bool // NoteSeen is at work
+	// remembered is what remembered.go keeps, or nil. unsaved rings when it changes.
+	remembered atomic.Pointer[pb.Recovery]
+	unsaved    wake.Bell
 }
 
 // noteEpochs follows each change of the machine's epochs. It needs r.mu.
 func (r *Replica) noteEpochs() { r.epochs.named.Store(r.machine.Epochs().ID() != 0) }
+
+// logDropped leaves the operator what is needed to set the rules again.
+func (r *Replica) logDropped(rules []*pb.RetentionRule) {
+	for _, rule := range rules {
+		r.cfg.Logger.Warn("the recovery has removed a retention rule", "name", rule.GetName(), "prefix", rule.GetIsPrefix(),
+			"max_age", time.Duration(rule.GetMaxAgeMs())*time.Millisecond, "max_bytes", rule.GetMaxBytes())
+	}
+}
+
+// describeWait says why no session can be opened yet, if a recovery or a restore is the reason.
+func (r *Replica) describeWait() (reasons []string) {
+	_, _ = r.view(func(m *state.Machine) error {
+		if wait := m.OpensIn(); wait > 0 {
+			reasons = []string{state.DescribeWait(wait)}
+		}
+		return nil
+	})
+	return reasons
+}
 
 // ownCommand returns an entry whose answer nobody waits for.
 func (r *Replica) ownCommand(req *pb.Request) []byte {

@@ -124,7 +124,8 @@ func Start(cfg Config) (*Replica, error) {
 	r.raft.Store(r.newRaftView(consensus.View{Members: cfg.Seeds}))
 	r.snapshots.every = cfg.Limits.SnapshotBytes
 	r.passes = loadPassSecrets(cfg.FS, cfg.Logger)
-	r.space.recheck = wake.NewBell()
+	r.space.recheck, r.epochs.unsaved = wake.NewBell(), wake.NewBell()
+	r.loadRemembered()
 
 	var err error
 	r.blobs = blob.New(cfg.Net, cfg.Clock)
@@ -169,6 +170,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
 	r.controller.Start()
 	r.tasks.Go(r.eraseLogs)
+	r.tasks.Go(r.keepRemembered)
 	r.tasks.Go(func() { r.passes.keepSaving(r.ctx, cfg.Clock) })
 	r.watchSpace()
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, beat, r.wayGiver()) })

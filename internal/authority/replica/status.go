@@ -41,6 +41,9 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	if node.Leading && !health.Judged {
 		health.Reasons = []string{"the leader has yet to hear from the storage nodes"}
 	}
+	if node.Leading {
+		health.Reasons = append(health.Reasons, r.describeWait()...)
+	}
 	for _, b := range r.blockedDoors() {
 		health.Reasons = append(health.Reasons, fmt.Sprintf("the door at %s gets no appends stored on set %d: check its network to that set's nodes", b.addr, b.set))
 	}

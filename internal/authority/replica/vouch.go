@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,11 @@ const keyCheckTimeout = time.Second
 func (a asked) vouch(incarnation uint64, options *pb.VouchOptions) error {
 	if incarnation != a.incarnation {
 		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d has restarted since the vouch was given: check its disk, and vouch again", a.cfg.ID)
+	}
+	if options.GetAbove() > uint64(state.HighestFloor) {
+		return pb.Errorf(pb.Code_CODE_INVALID, "a token floor of %d leaves no room for tokens below 2^53", options.GetAbove())
+	} else if err := wire.CheckLongestLease(time.Duration(options.GetLongestLeaseMs()) * time.Millisecond); err != nil {
+		return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
 	}
 	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, keyCheckTimeout)
 	defer cancel()
@@ -49,15 +55,21 @@ func (a asked) vouch(incarnation uint64, options *pb.VouchOptions) error {
 	case best.GetRefusal() != nil:
 		return best.GetRefusal()
 	}
-	return a.node.Vouch(a.recoveryFor(options, append(checks, own.GetVerdict())))
+	for _, id := range options.GetKeepKeys() {
+		if !slices.Contains(best.GetValidKeys(), id) {
+			return pb.Errorf(pb.Code_CODE_INVALID, "key %d cannot be kept, since the log has no such key, or has revoked it. The valid keys are %v", id, best.GetValidKeys())
+		}
+	}
+	return a.node.Vouch(a.recoveryFor(options, checks))
 }
 
-// recoveryFor returns what a vouch asks of the next epoch, given what the servers remember.
+// recoveryFor returns what a vouch asks of the next epoch, given what the other servers remember.
 func (a asked) recoveryFor(options *pb.VouchOptions, verdicts []*pb.KeyVerdict) *pb.Recovery {
 	r := &pb.Recovery{KeepKeys: append(options.GetKeepKeys(), a.key), KeepAllKeys: options.GetKeepAllKeys(), KeepRetention: options.GetKeepRetention()}
 	if options != nil {
 		r.LongestLeaseMs = options.LongestLeaseMs
 	}
+	r = epoch.Merge(r, a.epochs.remembered.Load()) // it may have no state to give a verdict from
 	for _, v := range verdicts {
 		r = epoch.Merge(r, v.GetRemembered())
 	}
@@ -68,16 +80,19 @@ func (a asked) recoveryFor(options *pb.VouchOptions, verdicts []*pb.KeyVerdict) 
 // checkKey says whether the key is an admin's by this server's state, which for an outage key needs no leader.
 func (a asked) checkKey() (*pb.Response, error) {
 	v, unconfirmed := new(pb.KeyVerdict), a.confirmKey(pb.Code_CODE_REFUSED)
-	index, err := a.view(func(m *state.Machine) error {
+	index, err := a.viewReplayed(func(m *state.Machine) error {
 		if err := cmp.Or(m.Authorize(a.key, pb.Role_ROLE_ADMIN, ""), unconfirmed); err != nil {
 			v.Refusal = pb.Failure(err).GetError()
+		}
+		for _, k := range m.ValidKeys() {
+			v.ValidKeys = append(v.ValidKeys, k.GetId())
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	v.Index = index
+	v.Index, v.Remembered = index, a.epochs.remembered.Load()
 	return &pb.Response{Body: &pb.Response_Verdict{Verdict: v}}, nil
 }
 

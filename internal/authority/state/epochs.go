@@ -65,6 +65,7 @@ func (m *Machine) beginEpoch(h *pb.History) {
 		if len(m.epochs) == 0 && proposed.ID() != 0 {
 			m.epochs, m.out.Epoch = epoch.Chain{{Id: proposed.ID(), Fork: m.index - 1, Index: m.index, Term: m.term}}, true
 			m.out.Sets = true
+			m.noteLeases()
 		}
 		return
 	}

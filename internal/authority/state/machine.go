@@ -103,6 +103,8 @@ type Outcome struct {
 	Raised *pb.ClusterVersion
 	// Epoch says that the result of Epochs or Halted changed.
 	Epoch bool
+	// DroppedRules are the retention rules that a recovery has removed.
+	DroppedRules []*pb.RetentionRule
 	// Verify says that an operator wants the servers compared at this index.
 	Verify bool
 	// Cuts has the mark of each request for a run to end at this index.

@@ -17,21 +17,21 @@ const usualLease = 10 * time.Second
 
 // leaseWait keeps new holders from overlapping those of a history that was left.
 type leaseWait struct {
-	// longestLease is that of any session since version 5, or since an operator last said what it is.
 	longestLease time.Duration
 	// opensAt is the service time before which no session is opened.
 	opensAt time.Duration
 }
 
-// LongestLease returns the longest lease that a worker is known to have had.
-func (m *Machine) LongestLease() time.Duration {
-	longest := m.longestLease
-	for _, s := range m.sessions { // for those from before version 5
+// LongestLease returns that of any session since version 5, or since an operator last said what it is.
+func (w *leaseWait) LongestLease() time.Duration { return w.longestLease }
+
+// noteLeases takes those of the sessions that were opened before version 5.
+func (m *Machine) noteLeases() {
+	for _, s := range m.sessions {
 		if s != nil {
-			longest = max(longest, s.lease)
+			m.longestLease = max(m.longestLease, s.lease)
 		}
 	}
-	return longest
 }
 
 // OpensIn returns how much service time must pass before a session can be opened.
@@ -40,7 +40,8 @@ func (m *Machine) OpensIn() time.Duration { return max(m.opensAt-m.clock.now, 0)
 // AwaitLeases refuses sessions until a lease that was renewed just now would have ended. stated is the operator's word on
 // the longest lease, or nil to go by what is known.
 func (m *Machine) AwaitLeases(known time.Duration, stated *time.Duration) {
-	m.longestLease = min(max(known, m.LongestLease()), wire.MaxLease)
+	m.noteLeases()
+	m.longestLease = min(max(known, m.longestLease), wire.MaxLease)
 	wait := max(m.longestLease, usualLease)
 	if stated != nil {
 		wait = min(*stated, wire.MaxLease)
@@ -71,6 +72,9 @@ func (m *Machine) mayOpenSessions() error {
 // RecoveryFloor is below every token since the latest vouch, or 0.
 func (m *Machine) RecoveryFloor() wire.Token { return m.recoveryFloor }
 
+// HighestFloor leaves room for a cluster's tokens.
+const HighestFloor wire.Token = tokenLimit - tokenSpan
+
 // unknownGrants is how often one shard is taken to have been granted in a lost history, if no clock tells: 12 days of 1,000 a second.
 const unknownGrants = 1 << 30
 
@@ -86,7 +90,7 @@ func FloorAbove(known, now wire.Token) wire.Token {
 
 func (m *Machine) raiseTokens(asked wire.Token) {
 	highest := m.HighestToken()
-	m.recoveryFloor = max(min(FloorAbove(highest, asked), tokenLimit-tokenSpan), highest)
+	m.recoveryFloor = max(min(FloorAbove(highest, asked), HighestFloor), highest)
 }
 
 func (m *Machine) beginRecovery(r *pb.Recovery) {
@@ -103,6 +107,7 @@ func (m *Machine) beginRecovery(r *pb.Recovery) {
 		m.keepOnlyKeys(r.GetKeepKeys())
 	}
 	if !r.GetKeepRetention() {
+		m.out.DroppedRules = m.rules
 		m.DropRules()
 	}
 	m.rulesVersion++

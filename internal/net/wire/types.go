@@ -46,6 +46,14 @@ const (
 	MaxWait = 30 * time.Second
 )
 
+// CheckLongestLease says why an operator's word on the longest lease cannot be true.
+func CheckLongestLease(d time.Duration) error {
+	if d < 0 || d > MaxLease {
+		return fmt.Errorf("the longest lease is from 0s to %v, and not %v", MaxLease, d)
+	}
+	return nil
+}
+
 // CheckName says why a shard, pool, key or worker cannot have this name.
 func CheckName(name string) error {
 	switch {

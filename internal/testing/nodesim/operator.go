@@ -85,13 +85,16 @@ func (o operator) transfer() {
 		driftproof.ErrRefused, driftproof.ErrNotFound, driftproof.ErrInvalid)
 }
 
+// keepAll is for a vouch that loses no revoke and no change of a rule.
+var keepAll = driftproof.VouchOptions{KeepAllKeys: true, KeepRetention: true}
+
 // vouch gives the operator's word for a disk, and only when it is true.
 func (o operator) vouch() {
 	n := pick(o.dice, o.w.cluster.serversNow()...)
 	if o.w.locked(func() { n.vouching = !n.isHarmed() }); n.vouching {
 		ctx, cancel := clock.WithTimeout(context.Background(), o.p, 2*time.Second)
 		defer cancel()
-		o.w.notef("%v: vouch for %v: %v", o.p.host, n, o.c.Admin().Vouch(ctx, n.id))
+		o.w.notef("%v: vouch for %v: %v", o.p.host, n, o.c.Admin().VouchWith(ctx, n.id, keepAll))
 		o.w.locked(func() { n.vouching = false })
 	}
 }

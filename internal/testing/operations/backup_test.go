@@ -34,7 +34,7 @@ func (c cluster) backup(args ...string) (file string) {
 func restore(t *testing.T, file string, port int, env []string, args ...string) cluster {
 	t.Helper()
 	dir := filepath.Join(t.TempDir(), "restored")
-	succeeds(t, command(env, append([]string{"restore", file, dir, "--port", fmt.Sprint(port)}, args...)...))
+	succeeds(t, command(env, append([]string{"restore", file, dir, "--port", fmt.Sprint(port), "--longest-lease", "0s"}, args...)...))
 	return start(t, local.Config{Dir: dir})
 }
 

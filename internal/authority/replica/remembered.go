@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+// A recovery must outdo the tokens and outwait the leases of a history that it may not have. So a server keeps the latest
+// token floor and the longest lease beside its record of the members, where they outlast an old or empty data folder.
+//
+//	version u8, CRC-32 of the rest u32, a pb.Recovery
+const (
+	rememberedName    = "recovery"
+	rememberedVersion = 1
+	rememberedHeader  = 5
+	rememberRetry     = 10 * time.Second
+)
+
+// readRemembered returns nil if there is no file.
+func readRemembered(folder disk.FS) (*pb.Recovery, error) {
+	b, err := disk.ReadFile(folder, rememberedName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if len(b) < rememberedHeader || b[0] != rememberedVersion || binary.LittleEndian.Uint32(b[1:]) != crc32.ChecksumIEEE(b[rememberedHeader:]) {
+		return nil, wire.ErrGarbled
+	}
+	r := new(pb.Recovery)
+	return r, wire.ParseMessage(b[rememberedHeader:], r)
+}
+
+func writeRemembered(folder disk.FS, r *pb.Recovery) error {
+	if err := folder.MkdirAll("."); err != nil {
+		return err
+	}
+	b := wire.AppendMessage([]byte{rememberedVersion, 0, 0, 0, 0}, r)
+	binary.LittleEndian.PutUint32(b[1:], crc32.ChecksumIEEE(b[rememberedHeader:]))
+	return disk.Replace(folder, rememberedName, func(w io.Writer) error {
+		_, err := w.Write(b)
+		return err
+	})
+}
+
+// loadRemembered must come before the first entry is applied.
+func (r *Replica) loadRemembered() {
+	if r.cfg.Record == nil {
+		return
+	}
+	remembered, err := readRemembered(r.cfg.Record)
+	if err != nil {
+		r.cfg.Logger.Warn("cannot read the record of tokens and leases, so a vouch must rely on the other servers' records", "err", err)
+		return
+	}
+	r.epochs.remembered.Store(remembered)
+}
+
+// remember follows each apply, and needs r.mu. An old state lowers nothing, but a later recovery has the last word on leases.
+func (r *Replica) remember(m *state.Machine) {
+	last := r.epochs.remembered.Load()
+	floor, lease := uint64(m.RecoveryFloor()), uint32(m.LongestLease().Milliseconds())
+	if floor > last.GetTokenFloor() || floor == last.GetTokenFloor() && lease > last.GetKnownLeaseMs() {
+		r.epochs.remembered.Store(&pb.Recovery{TokenFloor: floor, KnownLeaseMs: lease})
+		r.epochs.unsaved.Ring()
+	}
+}
+
+func (r *Replica) keepRemembered() {
+	for r.cfg.Record != nil && r.epochs.unsaved.Wait(r.ctx) {
+		if err := writeRemembered(r.cfg.Record, r.epochs.remembered.Load()); err != nil {
+			r.cfg.Logger.Error("cannot write the record of tokens and leases", "err", err)
+			_ = clock.Sleep(r.ctx, r.cfg.Clock, rememberRetry)
+			r.epochs.unsaved.Ring()
+		}
+	}
+}

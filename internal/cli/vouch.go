@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
+
+// leaseFlag is for the commands after which workers may still believe in leases that the log does not have.
+type leaseFlag struct {
+	LongestLease *time.Duration `placeholder:"DURATION" help:"The longest lease that a worker may still believe in, or 0s if all workers are stopped. No session opens until it has run out. The default is the longest that is known, and at least 10s."`
+}
+
+func (f leaseFlag) check() error {
+	if f.LongestLease == nil {
+		return nil
+	}
+	return wire.CheckLongestLease(*f.LongestLease)
+}
+
+type memberVouchCmd struct {
+	memberID
+	AcceptRisk bool     `help:"Go ahead."`
+	KeepKeys   []string `placeholder:"ID" help:"The keys that stay valid besides yours, or 'all'. The others are revoked for good."`
+	Retention  string   `placeholder:"keep|drop" help:"What becomes of the retention rules. The default is to drop them, which deletes nothing."`
+	Above      uint64   `placeholder:"TOKEN" help:"The highest token that your workers or databases have seen. Give it if the servers' clocks may be behind."`
+	leaseFlag
+}
+
+const vouchRisk = `A server is unsure after its machine restarts, since its disk may be older than what it once acknowledged. It becomes sure by itself when enough of the others are back, so bring them back if you can.
+
+A vouch lets the cluster go on from the freshest log that is left. If that is old, confirmed events may be lost, and their numbers used again. Once enough servers can elect a leader, the cluster begins a new epoch, even if nothing was lost:
+
+  - Every lease ends, and no session opens until the longest has run out. Pools then rejoin by themselves.
+  - Every key but yours is revoked, as it may have been in the lost part. To keep your workers' keys, give --keep-keys.
+  - The retention rules are removed for the same reason, unless you give --retention keep.`
+
+func (memberVouchCmd) Help() string {
+	return vouchRisk + "\n\nExample:\n\n    driftproof member vouch 2 --accept-risk --keep-keys all --retention keep"
+}
+
+func (c memberVouchCmd) options() (driftproof.VouchOptions, error) {
+	o := driftproof.VouchOptions{KeepAllKeys: slices.Equal(c.KeepKeys, []string{allKeys}), KeepRetention: c.Retention == keepRules,
+		LongestLease: c.LongestLease, Above: driftproof.Token(c.Above)}
+	for _, text := range c.KeepKeys {
+		if id, err := strconv.ParseUint(text, 10, 64); err == nil {
+			o.KeepKeys = append(o.KeepKeys, id)
+		} else if !o.KeepAllKeys {
+			return o, fmt.Errorf("--keep-keys takes %q or the ids of keys, not %q", allKeys, text)
+		}
+	}
+	if err := checkRetention(c.Retention); err != nil {
+		return o, err
+	}
+	return o, c.check()
+}
+
+func (c memberVouchCmd) Run(a *app) error {
+	options, err := c.options()
+	if err != nil {
+		return &exitError{exitUsage, err}
+	} else if !c.AcceptRisk {
+		return fmt.Errorf("nothing was done.\n\n%s\n\nTo vouch for server %d, add --accept-risk", vouchRisk, c.ID)
+	}
+	vouch := func(admin driftproof.Admin, ctx context.Context, id uint64) error {
+		if len(c.KeepKeys) == 0 && c.Retention != keepRules && c.Above == 0 && c.LongestLease == nil {
+			return admin.Vouch(ctx, id) // which a door of version 4 passes on too
+		}
+		return admin.VouchWith(ctx, id, options)
+	}
+	if err := c.act(a, vouch, "now trusts its disk"); err != nil {
+		return err
+	}
+	notef("if the cluster had no leader, its next one begins a new epoch, and `driftproof status` says what that still waits for")
+	return nil
+}

@@ -1,0 +1,43 @@
+package driftproof
+
+import (
+	"context"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// VouchOptions say what a recovery may take over from a log that has perhaps lost its end. What is given with any of
+// the vouches that lead to one recovery counts.
+type VouchOptions struct {
+	// KeepKeys are the ids of the API keys that stay valid, besides the caller's. Without KeepAllKeys, all others are
+	// revoked, as they may have been in the lost part.
+	KeepKeys    []uint64
+	KeepAllKeys bool
+	// KeepRetention keeps the retention rules. Otherwise they are removed, as they may have been in the lost part.
+	KeepRetention bool
+	// LongestLease is the longest lease that any worker may still believe in. No session is opened until it has run out.
+	// With nil it is the longest that the servers know of, and at least DefaultLease.
+	LongestLease *time.Duration
+	// Above is a token that every later one must exceed. It is needed only if the servers' clocks are behind.
+	Above Token
+}
+
+// Vouch is VouchWith with no options.
+func (a Admin) Vouch(ctx context.Context, id uint64) error {
+	return a.member(ctx, pb.MemberRequest_ACTION_VOUCH, &pb.Member{Id: id})
+}
+
+// VouchWith lets the cluster do without whatever an unsure server's disk has lost, which may be confirmed appends.
+// Once enough servers can elect a leader, the cluster begins a new epoch, in which every lease has ended.
+func (a Admin) VouchWith(ctx context.Context, id uint64, o VouchOptions) error {
+	options := &pb.VouchOptions{KeepKeys: o.KeepKeys, KeepAllKeys: o.KeepAllKeys, KeepRetention: o.KeepRetention, Above: uint64(o.Above)}
+	if o.LongestLease != nil {
+		if err := wire.CheckLongestLease(*o.LongestLease); err != nil {
+			return invalid(err)
+		}
+		options.LongestLeaseMs = new(uint32((*o.LongestLease + time.Millisecond - 1).Milliseconds()))
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_Member{Member: &pb.MemberRequest{Action: pb.MemberRequest_ACTION_VOUCH, Member: &pb.Member{Id: id}, Vouch: options}}})
+}
