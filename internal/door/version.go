@@ -14,6 +14,9 @@ func (d *Door) refuseUnknown(req *pb.Request) []byte {
 		return nil
 	}
 	v := d.cfg.Net.Versions().Current()
+	if wire.IsVouch(req) { // it is never logged, and raises the version by itself
+		v = d.cfg.Net.Versions().Program.Newest
+	}
 	if what := wire.Unknown(req, v); what != "" {
 		return wire.Failure(pb.Code_CODE_INVALID, "the cluster is at version %d, which has no %s: correct the request, or upgrade the cluster", v, what)
 	}

@@ -32,6 +32,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.TrimMany.leaves_gaps":     4,
 	"driftproof.v1.AcquireRequest.further":         4,
 	"driftproof.v1.ReadRequest.mark":               5,
+	"driftproof.v1.MemberRequest.vouch":            5,
 	"driftproof.v1.ReleaseRequest.places_behind":   4,
 	"driftproof.v1.SettleRequest.epochs":           5,
 	"driftproof.v1.RenewRequest.flushing":          4,
