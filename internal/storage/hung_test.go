@@ -63,6 +63,17 @@ func TestANodeCopiesFromAnotherPeerWhatAHungOneOffers(t *testing.T) {
 	}
 }
 
+// beginDigest starts a remote call that reads the node's runs, and returns where its outcome arrives.
+func (n *node) beginDigest() <-chan error {
+	ended, at := make(chan error, 1), n.latest()
+	checkpoint := Checkpoint{Index: n.sealed, Stream: func(wire.ShardID) (wire.Token, wire.Seq) { return 1, 1 }}
+	go func() {
+		_, err := n.remote.Set(n.voter.id).Digest(n.t.Context(), at, checkpoint)
+		ended <- err
+	}()
+	return ended
+}
+
 func TestACallThatWaitsForAHungDiskFallsSilent(t *testing.T) {
 	t.Parallel()
 	h, hanging := newHistory(5, 40), &hangingDisk{FS: newMem(1)}
@@ -71,11 +82,7 @@ func TestACallThatWaitsForAHungDiskFallsSilent(t *testing.T) {
 	n.seal()
 	hanging.hang.Lock()
 	defer hanging.hang.Unlock()
-	failed := make(chan error, 1)
-	go func() {
-		_, err := n.remote.Set(n.voter.id).Digest(t.Context(), n.latest(), Checkpoint{Index: n.sealed, Stream: func(wire.ShardID) (wire.Token, wire.Seq) { return 1, 1 }})
-		failed <- err
-	}()
+	failed := n.beginDigest()
 	n.until("the call ends", func() bool { return len(failed) > 0 })
 	if err := <-failed; !WasSilent(err) {
 		t.Errorf("the call gave %v", err)
@@ -92,11 +99,7 @@ func TestALongCallOutlastsAStallThatTheDiskHasHadBefore(t *testing.T) {
 	var err error
 	for range 3 {
 		hanging.hang.Lock()
-		failed := make(chan error, 1)
-		go func() {
-			_, err := n.remote.Set(n.voter.id).Digest(t.Context(), n.latest(), Checkpoint{Index: n.sealed, Stream: func(wire.ShardID) (wire.Token, wire.Seq) { return 1, 1 }})
-			failed <- err
-		}()
+		failed := n.beginDigest()
 		time.Sleep(stall * diskLookEvery)
 		hanging.hang.Unlock()
 		if err = <-failed; err == nil {
