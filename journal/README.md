@@ -107,7 +107,9 @@ The last column marks each entry whose design has been replaced since.
 | [monitoring](monitoring.md) | Metrics and alerts | |
 | [deployment-files](deployment-files.md) | The files for systemd, Docker and Kubernetes, read against those tools | |
 | [fresh-reports](fresh-reports.md) | Making "healthy", "ready" and "can be stopped" true | |
-| [rolling-upgrades](rolling-upgrades.md) | A version committed in the log, so that nodes upgrade one at a time and can go back | |
+| [rolling-upgrades](rolling-upgrades.md) | A version committed in the log, so that nodes upgrade one at a time and can go back | In part, by [opening-and-serving](opening-and-serving.md): which versions a program opens |
+| [opening-and-serving](opening-and-serving.md) | Opening the data of every release, while serving only from the last one's version on | |
+| [race-detector](race-detector.md) | Running the race detector in CI within its time | |
 | **Overload** | | |
 | [swamped-doors](swamped-doors.md) | Why a door that was short of CPU passed on almost nothing | |
 | [overload-loops](overload-loops.md) | The feedback loops that made an overload worse | In part, by [delay-creates-no-work](delay-creates-no-work.md) |

@@ -20,12 +20,12 @@ clock says. The clock had served only to have the share meet the marks of trimme
 waits](seek-since-passes-a-trim-behind-a-clock-step.md).
 
 A server of b4c77bc still begins at once if the seek came through a door of that release, or through one whose clock is ahead. No
-change to later releases can alter what it answers.
+change to later releases can alter what it answers. The case ended, and the refusal went, when the program [stopped running beside that release](../opening-and-serving.md).
 
 ## Cost
 
-Until `upgrade finish`, such a seek is refused.
+None now.
 
 ## Test
 
-`TestATimeThatIsStillToComeIsRefusedDuringAnUpgrade` and `TestAReadersClockDoesNotSayThatAGroupsTimeHasCome` in `authority/replica`.
+`TestAReadersClockDoesNotSayThatAGroupsTimeHasCome` in `authority/replica`.

@@ -18,7 +18,7 @@ A save takes no number, so only the token's range tells of it. The server took a
 
 A node that looks back for a range also says whether it met a stand-in, and where that ends. It knows one by its cuts, even after a merge. The call fails with `TRIMMED` if the token has no range, a stand-in ends after the range before it, and the shard's last save was not before the token's last event.
 
-A storage node sends those log indexes only from version 4. Before `upgrade finish` the old answer remains for sets other than 0, as it does from any server of b4c77bc.
+A storage node sends those log indexes only from version 4. The old answer remained at version 3, until the program [stopped serving at that version](../opening-and-serving.md).
 
 The Go client now gives the lease's own error, for the leases of that call alone.
 
