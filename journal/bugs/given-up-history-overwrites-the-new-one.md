@@ -32,3 +32,8 @@ After a vouch, terms have 16 digits. No format changes.
 
 `TestHistoryThatWasGivenUpNeverReplacesTheNewOne` in `internal/authority/consensus`.
 The expected failure `leads/history-given-up-under-the-earlier-release-comes-back` shows what is left.
+
+## Later
+
+[Epochs](../epochs.md) replaced the leaps of terms and tokens, and end every session at a vouch. Their tests are in
+`internal/testing/operations/recovery_test.go` and `internal/authority/consensus/history_test.go`.

@@ -28,3 +28,8 @@ up may still have the higher term.
 
 `TestTwoVouchesFromOneDiskGiveDifferentTerms`.
 The expected failure `leads/history-given-up-comes-back-after-a-vouch-with-a-late-clock` shows what is left.
+
+## Later
+
+[Epochs](../epochs.md) replaced the leaps of terms and tokens, and end every session at a vouch. Their tests are in
+`internal/testing/operations/recovery_test.go` and `internal/authority/consensus/history_test.go`.

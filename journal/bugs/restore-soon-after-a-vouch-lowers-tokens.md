@@ -28,3 +28,8 @@ A vouch that loses over 65,536 grants of one shard can give a token twice.
 
 On real processes, four workers that contended for one shard made that many grants in 261 s. A vouch for disks that old then lowered
 its token from 66,005 to 65,538. That case is open. A floor that is taken from the clock, as in a restore, might close it.
+
+## Later
+
+[Epochs](../epochs.md) replaced the leaps of terms and tokens, and end every session at a vouch. Their tests are in
+`internal/testing/operations/recovery_test.go` and `internal/authority/consensus/history_test.go`.

@@ -56,3 +56,8 @@ What is left has three trials in `knownbugs`, and the runbook says which workers
 
 `vouch_test.go` in `internal/authority/state`, `TestOutOfOrderEndsALeaseOnlyIfNothingEarlierWasPending` in
 `internal/client/holder`, and the conformance rule `ALeaseEndsIfItsConfirmedAppendsAreGone`.
+
+## Later
+
+[Epochs](../epochs.md) replaced the leaps of terms and tokens, and end every session at a vouch. Their tests are in
+`internal/testing/operations/recovery_test.go` and `internal/authority/consensus/history_test.go`.

@@ -145,7 +145,9 @@ func (w *world) restore(d dice) {
 			_, err = b.Renew(context.Background(), w.observer, backup.Record{}, wire.Token(highest))
 		}
 		w.must(err, "renewing a backup")
-		b.State.AwaitLeases(0, nil)
+		if b.State.AwaitLeases(0, nil); b.State.OpensIn() > patience/2 {
+			b.State.AwaitLeases(0, new(time.Duration(0))) // which is true, since every worker has been killed
+		}
 		b.State.RevokeKeysExcept(nil)
 		w.cluster = w.found(fmt.Sprintf("restored%c", 'A'+round), pick(d, 1, 3), 0, b)
 		w.within("the restored cluster to serve", func() { highest = w.checkRestored(from, highest) })
