@@ -2,12 +2,15 @@ package driftproof
 
 import (
 	"context"
+	"crypto/x509"
+	"fmt"
 	"errors"
 	"math"
 	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/client/verify"
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -121,6 +124,18 @@ func (a Admin) AddMember(ctx context.Context, m Member) error {
 // fails with ErrRefused if the rest would have no working majority, and with ErrNotFound if the id never was a member's.
 func (a Admin) RemoveMember(ctx context.Context, id uint64) error {
 	return a.member(ctx, pb.MemberRequest_ACTION_REMOVE, &pb.Member{Id: id})
+}
+
+// RevokeCertificate has the nodes refuse a gateway's certificate, and all that `driftproof cert renew` has made of it or
+// it from. A server or a storage node needs no such call, since its removal does the same.
+func (a Admin) RevokeCertificate(ctx context.Context, cert *x509.Certificate) error {
+	id, err := security.IdentityOf(cert)
+	if err != nil {
+		return invalid(err)
+	} else if own := a.client.Cluster(); id.Cluster != own {
+		return invalid(fmt.Errorf("the certificate is that of %v, and this is cluster %s", id, own))
+	}
+	return a.member(ctx, pb.MemberRequest_ACTION_REVOKE_CERTIFICATE, &pb.Member{Id: security.Holder(id, cert)})
 }
 
 // TransferLeadership makes a server the leader. It fails with ErrRefused if that server is down or unsure.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/net/security"
 )
 
@@ -76,10 +78,11 @@ type certCmd struct {
 	Renew     certRenewCmd     `cmd:"" help:"Give every node a new key and certificate."`
 	NewCA     certNewCACmd     `cmd:"" name:"new-ca" help:"Make a new CA, which overlaps with the old."`
 	DropOldCA certDropOldCACmd `cmd:"" name:"drop-old-ca" help:"Trust only the newest CA."`
+	Revoke    certRevokeCmd    `cmd:"" group:"operate" help:"Have the running cluster refuse a gateway's certificate."`
 }
 
 func (certCmd) Help() string {
-	return `These change the files in the folder that 'driftproof init' made. Copy them to the nodes afterward: a node reads them within seconds, with no restart.
+	return `All but revoke change the files in the folder that 'driftproof init' made. Copy them to the nodes afterward: a node reads them within seconds, with no restart.
 
 To replace the CA, copy the files to all nodes after each of these, and ca.pem to all clients after the first:
 
@@ -101,6 +104,35 @@ func (c certRenewCmd) Run(a *app) error {
 	now := a.clock.Wall() // all certificates must end together, or those that outlast the others refuse them
 	return c.update(a, func(dir string) error { return ca.Renew(dir, now, time.Duration(c.Lifetime)) },
 		"Copy each folder to its node.")
+}
+
+type certRevokeCmd struct {
+	Node string `arg:"" help:"The node's folder, or its certificate."`
+}
+
+func (certRevokeCmd) Help() string {
+	return `The other nodes close the gateway's connections, and refuse its earlier and later certificates too. A server or a storage node is refused as soon as it has been removed, and needs this only if it was never added, or if an earlier release removed it from a set.
+
+Example:
+
+    driftproof cert revoke harborline/gateway-2`
+}
+
+func (c certRevokeCmd) Run(a *app) error {
+	if info, err := os.Stat(c.Node); err == nil && info.IsDir() {
+		c.Node = security.FilesIn(c.Node).Cert
+	}
+	cert, err := security.ReadCertificate(c.Node)
+	if err != nil {
+		return err
+	}
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		err := client.Admin().RevokeCertificate(ctx, cert)
+		if err == nil {
+			a.out.printf("The nodes refuse %s from now on. Clients still trust it, so if its key was stolen, also replace the CA.\n", c.Node)
+		}
+		return err
+	})
 }
 
 type certNewCACmd struct{ setupDir }

@@ -53,7 +53,7 @@ type commands struct {
 	Dev     devCmd     `cmd:"" group:"deploy" help:"Run a whole cluster on this machine."`
 	Init    initCmd    `cmd:"" group:"deploy" help:"Make a new cluster's id, certificates, admin key and config files."`
 	Enroll  enrollCmd  `cmd:"" group:"deploy" help:"Make the certificate and config file of one more node."`
-	Cert    certCmd    `cmd:"" group:"deploy" help:"Renew certificates and replace the CA."`
+	Cert    certCmd    `cmd:"" group:"deploy" help:"Renew or revoke certificates, and replace the CA."`
 	Found   foundCmd   `cmd:"" group:"deploy" help:"Create a first server's data folder, once."`
 	Backups backupsCmd `cmd:"" group:"deploy" help:"List and prune the backups in a folder or a bucket."`
 	Restore restoreCmd `cmd:"" group:"deploy" help:"Make a new cluster from a backup."`

@@ -126,7 +126,7 @@ func (c serverCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	record, err := c.recordFlag.open(c.Cluster, c.folderFlags, node.Logger)
+	record, err := c.openRecord(c.Cluster, c.folderFlags, node.Logger)
 	if err != nil {
 		return err
 	}
@@ -230,7 +230,7 @@ func (c foundCmd) Run(a *app) error {
 			"Use the list that `init` wrote, or run `init` again. A server that joins later, or that lost its disk, only runs `driftproof server`", c.Cluster)
 	}
 	// A server that is founded again though it has a record, as when this command cannot see that, knows that it has lost writes.
-	if record, err := c.folder(c.Cluster, c.folderFlags); err == nil && server.HasRun(record) {
+	if record, err := c.recordFolder(c.Cluster, c.folderFlags); err == nil && server.HasRun(record) {
 		a.out.printf("Server %d of cluster %s has run on this machine, so it is not founded again. Start it with `driftproof server`: on an empty folder, it copies everything from the others.\n"+
 			"For a new cluster, choose a new id. To use this one again, and with it the old cluster's numbers and tokens, delete %s.\n", c.ID, c.Cluster, record)
 		return nil

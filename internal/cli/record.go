@@ -32,7 +32,7 @@ type recordFlag struct {
 
 var errNoHome = errors.New("the user has no home")
 
-func (f recordFlag) folder(cluster string, node folderFlags) (string, error) {
+func (f recordFlag) recordFolder(cluster string, node folderFlags) (string, error) {
 	root := cmp.Or(f.RecordDir, stateDir("servers"))
 	if root == "" {
 		return "", errNoHome
@@ -40,9 +40,9 @@ func (f recordFlag) folder(cluster string, node folderFlags) (string, error) {
 	return server.RecordFolder(root, cluster, node.ID, node.Dir)
 }
 
-// open makes the folder. It returns nil if there can be no default one, as under the deployment files of earlier releases.
-func (f recordFlag) open(cluster string, node folderFlags, logger *slog.Logger) (disk.FS, error) {
-	dir, err := f.folder(cluster, node)
+// openRecord makes the folder. It returns nil if there can be no default one, as under the deployment files of earlier releases.
+func (f recordFlag) openRecord(cluster string, node folderFlags, logger *slog.Logger) (disk.FS, error) {
+	dir, err := f.recordFolder(cluster, node)
 	if err == nil {
 		err = disk.Dir(dir).MkdirAll(".")
 	}

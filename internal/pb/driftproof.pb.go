@@ -438,6 +438,8 @@ const (
 	MemberRequest_ACTION_TRANSFER_LEADERSHIP MemberRequest_Action = 3
 	// The operator lets the cluster do without whatever the member's disk has lost. That begins a new epoch.
 	MemberRequest_ACTION_VOUCH MemberRequest_Action = 4
+	// The nodes refuse a certificate from now on. The id is the number that `driftproof cert revoke` derives from it.
+	MemberRequest_ACTION_REVOKE_CERTIFICATE MemberRequest_Action = 5
 )
 
 // Enum value maps for MemberRequest_Action.
@@ -448,6 +450,7 @@ var (
 		2: "ACTION_REMOVE",
 		3: "ACTION_TRANSFER_LEADERSHIP",
 		4: "ACTION_VOUCH",
+		5: "ACTION_REVOKE_CERTIFICATE",
 	}
 	MemberRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":         0,
@@ -455,6 +458,7 @@ var (
 		"ACTION_REMOVE":              2,
 		"ACTION_TRANSFER_LEADERSHIP": 3,
 		"ACTION_VOUCH":               4,
+		"ACTION_REVOKE_CERTIFICATE":  5,
 	}
 )
 
@@ -6195,18 +6199,19 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\x12\x1b\n" +
 	"\tdoor_addr\x18\x03 \x01(\tR\bdoorAddr\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\bR\alearner\"\xa5\x02\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\xc5\x02\n" +
 	"\rMemberRequest\x12;\n" +
 	"\x06action\x18\x01 \x01(\x0e2#.driftproof.v1.MemberRequest.ActionR\x06action\x12-\n" +
 	"\x06member\x18\x02 \x01(\v2\x15.driftproof.v1.MemberR\x06member\x121\n" +
-	"\x05vouch\x18\x03 \x01(\v2\x1b.driftproof.v1.VouchOptionsR\x05vouch\"u\n" +
+	"\x05vouch\x18\x03 \x01(\v2\x1b.driftproof.v1.VouchOptionsR\x05vouch\"\x94\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"ACTION_ADD\x10\x01\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x02\x12\x1e\n" +
 	"\x1aACTION_TRANSFER_LEADERSHIP\x10\x03\x12\x10\n" +
-	"\fACTION_VOUCH\x10\x04\"\xd0\x01\n" +
+	"\fACTION_VOUCH\x10\x04\x12\x1d\n" +
+	"\x19ACTION_REVOKE_CERTIFICATE\x10\x05\"\xd0\x01\n" +
 	"\fVouchOptions\x12\x1b\n" +
 	"\tkeep_keys\x18\x01 \x03(\x04R\bkeepKeys\x12\"\n" +
 	"\rkeep_all_keys\x18\x02 \x01(\bR\vkeepAllKeys\x12%\n" +

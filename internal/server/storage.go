@@ -81,6 +81,7 @@ func StartStorage(c StorageConfig) (_ *Storage, err error) {
 		return nil, err
 	}
 	undo.add(node.Close)
+	network.FollowBars(files)
 	network.Serve(peers)
 	if err := network.CheckUnique([]*pb.Member{self}); err != nil {
 		return nil, err

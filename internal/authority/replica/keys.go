@@ -104,7 +104,7 @@ func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 	if err := a.peek(func(m *state.Machine) error { return m.BarredSecret(hash) }); err != nil {
 		return nil, err
 	}
-	if s := a.raft.Load(); s.Leader == 0 && a.hasEveryRevoke(s.View) && !a.node.Outdated() {
+	if s := a.raft.Load(); s.Leader == 0 && a.hasEveryRevoke(s.View) && !a.node.Outdated() && !a.cfg.Net.Barred() {
 		resp, err := a.readers.LookUp(req)
 		keyless := resp.GetKey() != nil && bytes.Equal(hash, noSecret[:])
 		if err != nil || resp.GetKey().GetId() != 0 || keyless {

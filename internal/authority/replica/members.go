@@ -53,6 +53,8 @@ func (r *Replica) actOnMembers(ctx context.Context, req *pb.MemberRequest) error
 		return r.node.AddMember(ctx, req.GetMember())
 	case pb.MemberRequest_ACTION_REMOVE:
 		return r.removeMember(ctx, req.GetMember().GetId())
+	case pb.MemberRequest_ACTION_REVOKE_CERTIFICATE:
+		return r.revokeCertificate(req.GetMember().GetId())
 	case pb.MemberRequest_ACTION_TRANSFER_LEADERSHIP:
 		return r.node.Transfer(ctx, req.GetMember().GetId())
 	}

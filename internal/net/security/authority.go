@@ -26,6 +26,8 @@ const (
 	authorityLifetime = 10 * DefaultLifetime
 	// Certificates start in the past, for the sake of clients whose clocks are behind.
 	backdate = 24 * time.Hour
+
+	organization = "Driftproof"
 )
 
 // The names of an authority's files in its folder.
@@ -60,7 +62,7 @@ func (a *Authority) Replace(now time.Time) (*Authority, error) {
 
 func newAuthority(dir, name string, older []byte, now time.Time) (*Authority, error) {
 	cert, key, err := sign(&x509.Certificate{
-		Subject:   pkix.Name{Organization: []string{"Driftproof"}, CommonName: name, SerialNumber: rand.Text()},
+		Subject:   pkix.Name{Organization: []string{organization}, CommonName: name, SerialNumber: rand.Text()},
 		NotBefore: now.Add(-backdate), NotAfter: now.Add(authorityLifetime),
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}, nil)
@@ -95,12 +97,16 @@ func LoadAuthority(dir string) (*Authority, error) {
 
 // Issue writes FilesIn(dir) for a node that clients reach by the given host names and addresses.
 func (a *Authority) Issue(dir string, id Identity, hosts []string, now time.Time, lifetime time.Duration) error {
+	return a.issue(dir, id, "", hosts, now, lifetime)
+}
+
+func (a *Authority) issue(dir string, id Identity, firstSerial string, hosts []string, now time.Time, lifetime time.Duration) error {
 	name := "gateway"
 	if id.Server != 0 {
 		name = fmt.Sprintf("server %d", id.Server)
 	}
 	template := &x509.Certificate{
-		Subject:   pkix.Name{Organization: []string{"Driftproof"}, CommonName: name},
+		Subject:   pkix.Name{Organization: []string{organization}, CommonName: name, SerialNumber: firstSerial},
 		NotBefore: slices.MaxFunc([]time.Time{now.Add(-backdate), a.cert.NotBefore}, time.Time.Compare),
 		NotAfter:  slices.MinFunc([]time.Time{now.Add(lifetime), a.cert.NotAfter}, time.Time.Compare),
 		KeyUsage:  x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
@@ -135,7 +141,7 @@ func (a *Authority) Renew(dir string, now time.Time, lifetime time.Duration) err
 	for _, ip := range old.IPAddresses {
 		hosts = append(hosts, ip.String())
 	}
-	return a.Issue(dir, id, hosts, now, lifetime)
+	return a.issue(dir, id, firstSerial(old), hosts, now, lifetime)
 }
 
 // Trust writes the CAs that a node should trust to its folder.
@@ -166,7 +172,11 @@ func EndOf(dir string) (time.Time, error) {
 }
 
 func certificateIn(dir string) (*x509.Certificate, error) {
-	path := FilesIn(dir).Cert
+	return ReadCertificate(FilesIn(dir).Cert)
+}
+
+// ReadCertificate returns the first certificate in a PEM file.
+func ReadCertificate(path string) (*x509.Certificate, error) {
 	text, err := disk.ReadText(path)
 	if err != nil {
 		return nil, err

@@ -1,9 +1,12 @@
 package security
 
 import (
+	"crypto/sha256"
 	"crypto/x509"
+	"encoding/binary"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -30,6 +33,23 @@ func (id Identity) uri() *url.URL {
 		return &url.URL{Scheme: uriScheme, Host: "gateway", Path: "/" + id.Cluster}
 	}
 	return &url.URL{Scheme: uriScheme, Host: "server", Path: fmt.Sprintf("/%d/%s", id.Server, id.Cluster)}
+}
+
+// Holder returns the number by which a certificate is barred, along with all that its node has had or will have. It is the node's
+// id. A gateway has none, so it gets one from its first certificate's serial number, which Renew passes on in the subject.
+func Holder(id Identity, cert *x509.Certificate) uint64 {
+	if id.Server != 0 {
+		return id.Server
+	}
+	sum := sha256.Sum256([]byte(firstSerial(cert)))
+	return binary.LittleEndian.Uint64(sum[:]) | 1<<63 // which no id has
+}
+
+func firstSerial(cert *x509.Certificate) string {
+	if cert.Subject.SerialNumber != "" && slices.Contains(cert.Subject.Organization, organization) { // another CA may give all the same one
+		return cert.Subject.SerialNumber
+	}
+	return cert.SerialNumber.Text(16)
 }
 
 // IdentityOf returns the identity in a certificate, which it does not verify.

@@ -100,10 +100,15 @@ func (n *Network) CheckUnique(members []*pb.Member) error {
 	return nil
 }
 
-// noteRefusal lets the clone, too, say what is wrong.
+// noteRefusal lets a clone, or a node that is barred, say what is wrong.
 func (n *Network) noteRefusal(err error) {
-	if refusal, ok := errors.AsType[*pb.Error](err); ok && refusal.Code == pb.Code_CODE_ALREADY_EXISTS {
+	switch refusal, _ := errors.AsType[*pb.Error](err); refusal.GetCode() {
+	case pb.Code_CODE_ALREADY_EXISTS:
 		n.reportClone(refusal.Message)
+	case pb.Code_CODE_UNAUTHENTICATED:
+		if !n.bars.self.Swap(true) {
+			n.config.Logger.Error("another node has refused this one", "err", refusal.Message)
+		}
 	}
 }
 

@@ -85,8 +85,8 @@ func (n *Network) greet(raw net.Conn, to *pb.Member, svc Service) (_ net.Conn, e
 		}
 	}()
 	want := security.Identity{Cluster: n.config.Cluster, Server: to.GetId()}
-	if certified != nil && *certified != want {
-		return nil, wrongServer(want.Server, *certified)
+	if certified != nil && certified.Identity != want {
+		return nil, wrongServer(want.Server, certified.Identity)
 	}
 	if err := n.sayHello(conn, svc, want.Server); err != nil {
 		return nil, err
@@ -137,7 +137,7 @@ func (n *Network) answer(raw net.Conn) (net.Conn, hello, error) {
 			far = fault.Clients
 		}
 		fault.Identify(raw, far)
-		err = n.admit(h, certified, raw.RemoteAddr())
+		err = n.admit(conn, h, certified, raw.RemoteAddr())
 	}
 	if err == nil {
 		if err = n.sayHello(conn, h.service, h.from.Server); err == nil {
@@ -147,22 +147,25 @@ func (n *Network) answer(raw net.Conn) (net.Conn, hello, error) {
 		_, _ = conn.Write(wire.AppendFrame(nil, wire.TypeError, wire.AppendMessage(nil, refusal)))
 	}
 	if err != nil {
-		_ = conn.Close()
+		_ = n.release(conn)
 	}
 	return conn, h, err
 }
 
-func (n *Network) admit(h hello, certified *security.Identity, remote net.Addr) error {
+func (n *Network) admit(conn net.Conn, h hello, certified *caller, remote net.Addr) error {
 	switch {
 	case h.from.Cluster != n.config.Cluster:
 		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "%v reached server %d of cluster %q; check its cluster id and member addresses",
 			h.from, n.config.Self, n.config.Cluster)
 	case h.to != n.config.Self:
 		return wrongServer(h.to, security.Identity{Cluster: n.config.Cluster, Server: n.config.Self})
-	case certified != nil && *certified != h.from:
-		return pb.Errorf(pb.Code_CODE_DENIED, "a node claims to be %v, but has the certificate of %v", h.from, certified)
+	case certified != nil && certified.Identity != h.from:
+		return pb.Errorf(pb.Code_CODE_DENIED, "a node claims to be %v, but has the certificate of %v", h.from, certified.Identity)
 	case h.from.Server == 0 && !h.service.openToGateways():
 		return pb.Errorf(pb.Code_CODE_DENIED, "service %d is for servers, not gateways", h.service)
+	}
+	if err := n.bars.admit(conn, certified); err != nil {
+		return err
 	}
 	if _, err := n.handler(h.service); err != nil {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", err)
@@ -171,21 +174,21 @@ func (n *Network) admit(h hello, certified *security.Identity, remote net.Addr) 
 }
 
 // secure starts TLS if the node has it, and then also says who is at the other end.
-func (n *Network) secure(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (net.Conn, *security.Identity, error) {
+func (n *Network) secure(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (net.Conn, *caller, error) {
 	if n.config.TLS == nil {
 		return raw, nil, nil
 	}
 	conn := socket.Secure(raw, side, n.config.TLS.PeerTLS())
-	var id security.Identity
+	var who *caller
 	err := conn.Handshake()
 	if err == nil {
-		id, err = security.IdentityOf(conn.ConnectionState().PeerCertificates[0])
+		who, err = callerOf(conn.ConnectionState())
 	}
 	if err != nil {
 		_ = raw.Close()
 		return nil, nil, fmt.Errorf("TLS between nodes: %w", err)
 	}
-	return conn, &id, nil
+	return conn, who, nil
 }
 
 func readHello(conn io.Reader) (hello, error) {

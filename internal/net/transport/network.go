@@ -46,6 +46,8 @@ const (
 	Blob
 	// Payloads carries the payloads of a page of the feed from a storage node to a door.
 	Payloads
+	// barring tells a storage node which certificates are barred.
+	barring
 )
 
 func (s Service) openToGateways() bool {
@@ -86,6 +88,7 @@ type Network struct {
 	// process is random, and tells this node from another that claims the same id.
 	process uint64
 	clones  clones
+	bars    bars
 
 	mu       sync.Mutex
 	handlers map[Service]func(net.Conn, uint64)
@@ -270,7 +273,7 @@ func (n *Network) establish(ctx context.Context, raw net.Conn, handshake func() 
 		case done <- result{conn, err}:
 		case <-ctx.Done():
 			if err == nil {
-				_ = conn.Close()
+				_ = n.release(conn)
 			}
 		}
 	}()
@@ -333,6 +336,7 @@ func (n *Network) release(c io.Closer) error {
 	n.mu.Lock()
 	delete(n.open, c)
 	n.mu.Unlock()
+	n.bars.forget(c)
 	return c.Close()
 }
 

@@ -1,0 +1,59 @@
+package consensus
+
+import (
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// A node that has left the cluster still has a valid certificate, so a leader bars its holder (security.Holder). The roster keeps
+// that, and passes it on, as an entry under this id whose Name is the holder, or zero once the node is wanted again. Unlike the
+// state, the roster reaches a server that has no log, outlives a rollback of the disks, and needs no new version.
+func barOf(holder uint64) uint64 { return holder | dummyID | dummyID>>1 }
+
+// maxBars leaves half of the roster for the members, and for the ids that are retired.
+const maxBars = maxRoster / 2
+
+func (c *Core) bars() (holders []uint64) {
+	for _, in := range c.incarnations.Known {
+		if in.Name != 0 && in.Server == barOf(in.Name) {
+			holders = append(holders, in.Name)
+		}
+	}
+	return holders
+}
+
+func (c *Core) setBar(holder uint64, barred bool) error {
+	switch was := c.incarnations.of(barOf(holder)).Name != 0; {
+	case !c.leading():
+		return c.notLeader()
+	case barred == was:
+	case !barred:
+		c.incarnations.enter(c, barOf(holder), 0, leaderSerial)
+	case len(c.bars()) >= maxBars:
+		return pb.Errorf(pb.Code_CODE_REFUSED, "the cluster bars its limit of %d certificates: replace the CA instead", maxBars)
+	default:
+		c.logger.Info("barring a certificate", "holder", holder)
+		c.incarnations.enter(c, barOf(holder), holder, leaderSerial)
+	}
+	return nil
+}
+
+// Bars returns the holders whose certificates are barred, and the ids of the servers that were ever removed.
+func (n *Node) Bars() (holders, retired []uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, in := range n.core.incarnations.Known {
+		if id := in.Server &^ dummyID; in.Server != id && in.Server != barOf(id) && id != noServer {
+			retired = append(retired, id)
+		}
+	}
+	return n.core.bars(), retired
+}
+
+// SetBar bars a holder, or ends that. Only the leader can do this, and a majority has it on disk with the next commit.
+func (n *Node) SetBar(holder uint64, barred bool) (err error) {
+	if !n.run(func(clock.Instant) { err = n.core.setBar(holder, barred) }) {
+		return errStopped
+	}
+	return err
+}

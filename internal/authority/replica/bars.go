@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+const (
+	// barAfterBeats is how long a node that has left is still admitted. Its door may be passing on the answer to its own removal.
+	barAfterBeats = int64(3 * time.Second / beat)
+	// tellBarsBeats is how often storage nodes are told of the bars though nothing has changed, since one may have lost its disk.
+	tellBarsBeats = int64(5 * time.Second / beat)
+)
+
+// bars keeps out the nodes that have left the cluster. It belongs to one goroutine.
+type bars struct {
+	*Replica
+	// listedAt has the last beat at which each node was a member or in a set. Every server keeps it, since any may lead next.
+	listedAt map[uint64]int64
+	told     []uint64
+	toldAt   int64
+}
+
+// keepBars applies the bars that the server knows of, before it admits anyone, and then keeps them up to date.
+func (r *Replica) keepBars() {
+	b := &bars{Replica: r, listedAt: map[uint64]int64{}, toldAt: -tellBarsBeats}
+	b.update()
+	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, beat, b.update) })
+}
+
+// listed returns the members and the sets' nodes, as far as the state has come.
+func (r *Replica) listed() map[uint64]*pb.Member {
+	nodes := map[uint64]*pb.Member{}
+	for _, set := range r.layout.Load().GetSets() {
+		for _, n := range sets.Nodes(set) {
+			nodes[n.GetId()] = &pb.Member{Id: n.GetId(), PeerAddr: n.GetPeerAddr()}
+		}
+	}
+	for _, m := range r.raft.Load().Members {
+		nodes[m.GetId()] = m
+	}
+	return nodes
+}
+
+func (b *bars) update() {
+	s, now := b.raft.Load(), b.beats.Load()
+	listed := b.listed()
+	barred, retired := b.node.Bars()
+	if s.MembersIndex != 0 { // or else they are only the config's
+		for id := range listed {
+			b.listedAt[id] = now
+		}
+	}
+	leads := s.Leading && b.leader.appliedTerm.Load() >= s.Term
+	if leads {
+		b.decide(listed, barred, retired, now)
+	}
+	// A node that this server lists is admitted in any case: a recovery may have lost its removal.
+	barred = slices.DeleteFunc(barred, func(id uint64) bool { return listed[id] != nil })
+	b.cfg.Net.Bar(barred)
+	if leads && (!slices.Equal(barred, b.told) || len(barred) > 0 && now >= b.toldAt+tellBarsBeats) {
+		b.told, b.toldAt = barred, now
+		for _, n := range listed {
+			if n.GetDoorAddr() == "" { // servers have the roster
+				b.tasks.Go(func() { b.cfg.Net.TellBars(b.ctx, n) })
+			}
+		}
+	}
+}
+
+// decide is the leader's part. What fails is tried again at the next beat.
+func (b *bars) decide(listed map[uint64]*pb.Member, barred, retired []uint64, now int64) {
+	for _, id := range barred {
+		if listed[id] != nil {
+			_ = b.node.SetBar(id, false)
+		}
+	}
+	for _, id := range slices.Concat(retired, slices.Sorted(maps.Keys(b.listedAt))) { // the retired may have left under an earlier release
+		if at, seen := b.listedAt[id]; listed[id] == nil && (!seen || now >= at+barAfterBeats) && !slices.Contains(barred, id) {
+			_ = b.node.SetBar(id, true)
+		}
+	}
+}
+
+// revokeCertificate bars a gateway, or a node that the cluster has no memory of.
+func (r *Replica) revokeCertificate(holder uint64) error {
+	if holder == 0 {
+		return pb.Errorf(pb.Code_CODE_INVALID, "the request names no certificate's holder")
+	} else if r.listed()[holder] != nil {
+		return pb.Errorf(pb.Code_CODE_INVALID, "node %d is a member or in a set: remove or replace it, which also bars its certificate", holder)
+	}
+	return r.node.SetBar(holder, true)
+}

@@ -1,0 +1,153 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/net/security"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+// A list of bars, in a frame and in a storage node's file, is a version u8 and then each holder as a u64.
+// Damage needs no check, since the leader replaces the list every few seconds.
+const (
+	typeBars    wire.Type = 253
+	barsFile              = "barred"
+	barsVersion           = 1
+)
+
+// bars refuses the certificates of nodes that have left the cluster, by their security.Holder. Without TLS a node can claim any
+// id, and nobody is barred.
+type bars struct {
+	mu      sync.Mutex
+	holders []uint64
+	// callers has the holder of each connection that another node has dialled.
+	callers map[io.Closer]uint64
+	// self says that another node has refused this one.
+	self atomic.Bool
+}
+
+// Bar sets who is refused from now on, and closes the connections that they have dialled. The list must not be changed.
+func (n *Network) Bar(holders []uint64) {
+	b := &n.bars
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if slices.Equal(holders, b.holders) {
+		return
+	}
+	b.holders = holders
+	for conn, holder := range b.callers {
+		if slices.Contains(holders, holder) {
+			go conn.Close() // closing TLS may block for a while
+		}
+	}
+}
+
+// Barred reports whether another node has refused this one for having left the cluster.
+func (n *Network) Barred() bool { return n.bars.self.Load() }
+
+// admit refuses a barred caller. It remembers any other until forget is called.
+func (b *bars) admit(conn net.Conn, who *caller) error {
+	if who == nil {
+		return nil
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if slices.Contains(b.holders, who.holder) {
+		return pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "the certificate of %v is barred, since that node was removed or the certificate revoked: stop the node", who.Identity)
+	}
+	if b.callers == nil {
+		b.callers = map[io.Closer]uint64{}
+	}
+	b.callers[conn] = who.holder
+	return nil
+}
+
+func (b *bars) forget(conn io.Closer) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.callers, conn)
+}
+
+// caller is who a certificate says that the other end is.
+type caller struct {
+	security.Identity
+	holder uint64
+}
+
+func callerOf(state tls.ConnectionState) (*caller, error) {
+	id, err := security.IdentityOf(state.PeerCertificates[0])
+	return &caller{id, security.Holder(id, state.PeerCertificates[0])}, err
+}
+
+// TellBars gives a storage node this node's list. The caller repeats that, so a failure does not matter.
+func (n *Network) TellBars(ctx context.Context, to *pb.Member) {
+	if a, _ := n.clones.answerer(to.GetId()); n.config.TLS == nil || a.program.Newest < version.V5 {
+		return
+	}
+	ctx, cancel := clock.WithTimeout(ctx, n.config.Clock, handshakeTimeout)
+	defer cancel()
+	conn, err := n.Dial(ctx, to, barring)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	list := []byte{barsVersion}
+	n.bars.mu.Lock()
+	for _, holder := range n.bars.holders {
+		list = binary.LittleEndian.AppendUint64(list, holder)
+	}
+	n.bars.mu.Unlock()
+	_, _ = conn.Write(wire.AppendFrame(nil, typeBars, list))
+}
+
+// FollowBars has a storage node take the lists that it is told, and keep the latest in its folder. Call it before Serve.
+func (n *Network) FollowBars(folder disk.FS) {
+	kept, err := disk.ReadFile(folder, barsFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.config.Logger.Warn("cannot read which certificates are barred", "err", err)
+	}
+	n.barList(kept)
+	var writing sync.Mutex
+	n.Handle(barring, func(conn net.Conn, _ uint64) {
+		t, list, err := wire.NewReader(conn).Next()
+		if _ = conn.Close(); err != nil || t != typeBars || !n.barList(list) || !writing.TryLock() { // a hung disk must not pile up lists
+			return
+		}
+		defer writing.Unlock()
+		if slices.Equal(list, kept) {
+			return
+		}
+		err = disk.Replace(folder, barsFile, func(w io.Writer) error {
+			_, err := w.Write(list)
+			return err
+		})
+		if err == nil {
+			kept = list
+		}
+	})
+}
+
+func (n *Network) barList(list []byte) (valid bool) {
+	if len(list)%8 != 1 || list[0] != barsVersion {
+		return false
+	}
+	var holders []uint64
+	for holder := range slices.Chunk(list[1:], 8) {
+		holders = append(holders, binary.LittleEndian.Uint64(holder))
+	}
+	n.Bar(holders)
+	return true
+}
