@@ -22,10 +22,14 @@ any wrongly founded server stop a sound cluster.
 There is still only one history, since the others need to hear it before they vote. The advice was the only way to lose it. When only one side has had a leader,
 the status and the log now say to keep that side's folders, and to add the others to it.
 
+That left the lone server confirming appends, on the premise that an id says nothing. [Since then](../founding-once.md), a generated id names its founders, so `found` refuses this. Under an id that a user
+chose, the lone server listens for a second first, and stops leading once it meets another founder.
+
 ## Cost
 
-None.
+A second at the first start of a cluster of one server, if a user chose its id.
 
 ## Test
 
-`TestRemedyKeepsTheFounderThatLedAlone` in `internal/authority/consensus`.
+`TestRemedyKeepsTheFounderThatLedAlone` and `TestLoneFounderStopsLeadingOnceItMeetsAnother` in `internal/authority/consensus`, and
+`TestOnlyTheServersThatInitWasGivenCanFoundItsCluster` in `cmd/driftproof`.

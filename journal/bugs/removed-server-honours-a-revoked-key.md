@@ -21,9 +21,11 @@ that exception, nobody could take a vouch once all disks had gone back.
 
 Members now tell a removed server of its removal as soon as it reaches one. It keeps that on its disk, and judges no key from then on.
 
-**One case cannot be fixed.** A server that was removed while it was down, and has reached no member since, has exactly the disk and the inputs of a member
+**One case seemed beyond a fix.** A server that was removed while it was down, and has reached no member since, has exactly the disk and the inputs of a member
 whose peers are down. That member must serve stale reads and the status to the key, since they work with no majority, and the last surviving
 server may be the only way to the data. Any rule gives both the same answer. The same holds for an old disk that has lost its witness.
+
+The same answer can be a refusal, though. Such a server now gives more than its health [only to the keys that an operator has named](../keys-in-an-outage.md).
 
 ## Cost
 
@@ -32,4 +34,5 @@ A server that has lost writes, and is cut off from the majority, gives no status
 ## Test
 
 `TestARemovedServerThatHasMetAMemberHonoursNoKey` in `internal/server`, and `TestServerThatWasRemovedWhileAwayLearnsItForGood` and
-`TestServerThatHasLostWritesIsOutdatedUnlessNobodyKnowsBetter` in `internal/authority/consensus`.
+`TestServerThatHasLostWritesIsOutdatedUnlessNobodyKnowsBetter` in `internal/authority/consensus`, and
+`TestServerWithNoMajorityTrustsOnlyItsOutageKeys` in `cmd/driftproof`.

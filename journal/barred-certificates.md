@@ -1,0 +1,32 @@
+# Refusing the certificates of nodes that have left
+
+A node's certificate lasts two years, and any node may read every event and speak for any key. Nothing checked that its holder still belonged to the cluster, so a
+machine that had been removed and sold, or a retired gateway, kept all of that. We found this by reading the handshake.
+
+## What to check
+
+| Option | Verdict |
+| --- | --- |
+| Admit only the listed nodes | A node that has been away must admit a leader that it has never heard of, and a new node dials before it is listed |
+| A revocation list beside `ca.pem` | Someone must make and copy it after each removal, which is the step that gets forgotten |
+| A list of barred nodes in the replicated state | Needs version 5. A server with an empty disk has no state, and a rollback of the disks forgets it |
+| **That list in the roster** | The roster already retires ids, rides on every message and every write to the log, and earlier releases pass on entries that they do not understand |
+
+Each bar adds 20 to 30 bytes to every write to the log, so we bar a node when it leaves, and do not list those that have joined. There can be 512. Storage nodes have no roster, so the leader sends them the
+list on a connection of its own, and they keep it in a file, since they serve reads while there is no leader.
+
+## When
+
+A removed server is still the source of its events until the others have copied them, so it is barred only once no set lists it either. The leader waits 3 s more, because that server's door may be carrying
+the answer to `member remove`.
+
+A bar is not for good. A storage node can be put in a set again, as after `set cancel`, and a recovery can lose a removal. So the leader lifts the bar of a node that is listed, and each server admits those that it lists itself.
+
+A removed server used to learn of its removal from the first member that it reached, and then judged no key. It is now refused before that, so it takes the refusal for the same news, until it restarts.
+
+## Gateways
+
+A gateway has no id, and is never removed, so it takes a command. A serial number would not do, since `cert renew` leaves the earlier certificate valid. Host names would not either, as all certificates name `localhost`. A renewal now
+copies the first serial number into the subject, which also ties the certificates of earlier releases to their successors.
+
+Only the accepting side checks. A node dials only those that its log or its config lists, and clients know of no bars, so a stolen key still calls for a new CA. Without TLS a caller can claim any id, and nobody is barred.
