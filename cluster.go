@@ -3,8 +3,8 @@ package driftproof
 import (
 	"context"
 	"crypto/x509"
-	"fmt"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"time"

@@ -12,7 +12,7 @@ machine that had been removed and sold, or a retired gateway, kept all of that. 
 | A list of barred nodes in the replicated state | Needs version 5. A server with an empty disk has no state, and a rollback of the disks forgets it |
 | **That list in the roster** | The roster already retires ids, rides on every message and every write to the log, and earlier releases pass on entries that they do not understand |
 
-Each bar adds 20 to 30 bytes to every write to the log, so we bar a node when it leaves, and do not list those that have joined. There can be 512. Storage nodes have no roster, so the leader sends them the
+Each bar adds 13 to 30 bytes to every write to the log, so we bar a node when it leaves, and do not list those that have joined. There can be 512. Storage nodes have no roster, so the leader sends them the
 list on a connection of its own, and they keep it in a file, since they serve reads while there is no leader.
 
 ## When

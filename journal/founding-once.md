@@ -24,13 +24,13 @@ name such as `harborlineevents-stagings` matches too. With the checksum, a chose
 
 An id that a user chose says nothing, and a lone founder of one has exactly the inputs of a cluster of one server until a message arrives. So it stops leading at that
 message. We had rejected this because any wrongly founded server could then stop a sound cluster. The rule is only for a sole voter, the other server needs the same
-id and any certificate, and the status says what to do. That is a better failure than a false belief in three copies.
+id and, with TLS, a certificate, and the status says what to do. That is a better failure than a false belief in three copies.
 
 The rule alone did not pass the trial. The lone server confirmed its first append, and the others were killed, before their second dial 100 ms later. It now listens
 for 1 s at its first start. If the others start later than that, it still confirms appends until they do, and nothing can tell that from a cluster of one.
 
 We expected to delete `consensus/founders.go`, and kept it. Chosen ids, and the drift bound and key under any id, still need founders to be compared. A digest of the founding
-in each hello would be about a third of its size, but would have to pass from server to server at each refill, and would miss the clusters that earlier releases founded wrongly.
+in each hello would be less code, but would have to pass from server to server at each refill, and would miss the clusters that earlier releases founded wrongly.
 
 ## Founding again
 

@@ -16,7 +16,7 @@ type readCmd struct {
 	Last   *uint32 `xor:"start" placeholder:"N" help:"Start this many events before the end."`
 	Since  string  `xor:"start" placeholder:"TIME" help:"Start at this time label: RFC 3339, or a duration ago such as 15m."`
 	Follow bool    `short:"f" help:"Wait for new events."`
-	Stale  bool    `help:"Read what one server has, even with no quorum. Recent events may be missing."`
+	Stale  bool    `help:"Read what one server has, even with no quorum if the key is an outage key. Recent events may be missing."`
 	format
 }
 

@@ -18,7 +18,7 @@ The leader [bars it](../barred-certificates.md), and `cert revoke` does so for a
 
 ## Cost
 
-20 to 30 bytes in each write to the log for each barred node.
+13 to 30 bytes in each write to the log for each barred node.
 
 ## Test
 

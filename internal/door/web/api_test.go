@@ -338,8 +338,13 @@ func TestAPIWithNoQuorum(t *testing.T) {
 	if _, err := c.Read(c.ctx, &pb.ReadRequest{Shard: "s"}); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Fatalf("a read got %v", err)
 	}
-	c = apiDial(t, cluster, leader, unused, false) // the door has not seen this key before
 	apiEqual(t, "a stale read", apiText(apiMust(c, c.Read, &pb.ReadRequest{Shard: "s", Stale: true}).GetEvents()), "a")
+	c = apiDial(t, cluster, leader, unused, false) // the door has not seen this key before, and it is no outage key
+	apiEqual(t, "the health", apiMust(c, c.Status, &pb.StatusRequest{}).GetHealth(), "down")
+	_, err = c.Read(c.ctx, &pb.ReadRequest{Shard: "s", Stale: true})
+	if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "--outage-keys") {
+		t.Fatalf("a stale read got %v", err)
+	}
 }
 
 func TestAPageOfSmallEventsIsUnder4MiBInJSON(t *testing.T) {

@@ -36,6 +36,8 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.v1.ReleaseRequest.places_behind":   4,
 	"driftproof.v1.SettleRequest.epochs":           5,
 	"driftproof.v1.RenewRequest.flushing":          4,
+
+	"driftproof.v1.MemberRequest.ACTION_REVOKE_CERTIFICATE": 5,
 }
 
 // lastKind is the highest kind of entry that a version of the cluster has.
