@@ -47,6 +47,8 @@ The last column marks each entry whose design has been replaced since.
 | [elections](elections.md) | Elections, handover and timers | |
 | [unsure-servers](unsure-servers.md) | Keeping a server with an old disk from voting | |
 | [node-identity](node-identity.md) | Checking which server answered, and what a clone can do | |
+| [founding-once](founding-once.md) | Who may found a cluster, founding it again, and each server's record of the members | |
+| [barred-certificates](barred-certificates.md) | Refusing the certificates of nodes that have left | |
 | [changing-members](changing-members.md) | Adding and removing servers, and operating with no leader | |
 | [late-commands](late-commands.md) | Late copies of administrative commands, and half-replayed state | |
 | [log-format](log-format.md) | Telling a torn write from damage | |
@@ -91,6 +93,7 @@ The last column marks each entry whose design has been replaced since.
 | **Clients** | | |
 | [client-api](client-api.md) | The Go client's API and core | |
 | [client-trust](client-trust.md) | Which cluster a client talks to, and where it sends its key | |
+| [keys-in-an-outage](keys-in-an-outage.md) | What a server with no majority gives to a key, keys of another cluster, and keys for groups | |
 | [choosing-a-door](choosing-a-door.md) | When a client leaves its door | In part, by [reconnecting-alone](reconnecting-alone.md): the pace of reconnecting |
 | [reconnecting-alone](reconnecting-alone.md) | Reconnecting with one client in each process | In part, by [delay-creates-no-work](delay-creates-no-work.md): the gaps between handshakes |
 | [other-languages](other-languages.md) | HTTP/JSON and gRPC | In part, by [python-client](python-client.md): Python as an example to copy |
