@@ -59,7 +59,7 @@ func (p Program) CheckBeside(other Program, v uint8) error {
 	if v >= p.Oldest || p.Oldest == other.Oldest {
 		return nil
 	}
-	return fmt.Errorf("the cluster is at version %d, and release %s runs beside release %s only from version %d on: "+
-		"either roll every node to a release whose newest version is %[4]d and run `driftproof upgrade finish`, "+
-		"or stop every node and start them all on release %[2]s", v, p.Release, other.Release, p.Oldest)
+	return fmt.Errorf("the cluster is at version %d, and release %s serves only from version %d on, so it cannot run beside the earlier release %s: "+
+		"either roll every node to a release whose newest version is %[3]d and run `driftproof upgrade finish`, "+
+		"or stop every node and start them all on the later release", v, p.Release, p.Oldest, other.Release)
 }

@@ -64,14 +64,13 @@ type survey struct {
 	// freed has, by stream, the end of its last span that is trimmed.
 	freed []wire.Seq
 	// gone is freed, with the events of lost objects. lastAppends has the log index of each stream's last append.
-	gone         []wire.Seq
-	lastAppends  []uint64
-	mayLeaveGaps bool
-	windowMarks  map[setWindow]int
-	damage       damage
-	readable     readable
-	rewrites     []*rewrite
-	sets         [sets.Max]inventory
+	gone        []wire.Seq
+	lastAppends []uint64
+	windowMarks map[setWindow]int
+	damage      damage
+	readable    readable
+	rewrites    []*rewrite
+	sets        [sets.Max]inventory
 }
 
 // AcceptLoss returns the streams that have lost events. With dryRun it gives nothing up.
@@ -89,7 +88,7 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 		return nil, err
 	} else if err := c.checkRewrites(found, plan); err != nil {
 		return nil, err
-	} else if err := plan.checkSpares(c.nameOf, found.mayLeaveGaps); err != nil {
+	} else if err := plan.checkSpares(c.nameOf); err != nil {
 		return nil, err
 	} else if err := found.checkNoneUnusable(); err != nil {
 		return nil, err
@@ -119,7 +118,7 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 			return nil, err
 		}
 	}
-	if found.mayLeaveGaps && len(plan.streams) > 0 {
+	if len(plan.streams) > 0 {
 		if err := c.server.Submit(ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: &pb.TrimMany{LeavesGaps: true}}}); err != nil {
 			return nil, err
 		}
@@ -271,7 +270,7 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 	if _, err := c.server.ViewAs(s, func(m *state.Machine) error {
 		if v.sources == nil {
 			v.ends, v.held, v.freed = make([]wire.Seq, m.Shards()), make([][]heldStretch, m.Shards()), make([]wire.Seq, m.Shards())
-			v.lastAppends, v.mayLeaveGaps = make([]uint64, m.Shards()), m.Version() >= gapsSince
+			v.lastAppends = make([]uint64, m.Shards())
 			v.readable.firsts, v.readable.lowest = make([]wire.Seq, m.Shards()), make([]wire.Seq, m.Shards())
 			for id := range v.ends {
 				v.readable.firsts[id], v.ends[id] = m.Bounds(wire.ShardID(id))

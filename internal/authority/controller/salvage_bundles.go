@@ -91,12 +91,6 @@ func (c *Controller) setAsideUnplaced(ctx context.Context, v *survey, unheld []r
 			continue
 		}
 		if err := onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
-			if !v.mayLeaveGaps {
-				// The earlier release knows no such request, and has dropped those bundles already.
-				if report, err := c.Nodes.Of(m).Report(ctx); err != nil || report.GetNewestVersion() < gapsSince {
-					return err
-				}
-			}
 			return c.salvager(m).StandIn(ctx, src.Set, request)
 		}); err != nil {
 			return err

@@ -54,15 +54,12 @@ func (p *lossPlan) describe(name func(wire.ShardID) string) *pb.StorageSet {
 }
 
 // checkSpares fails if the plan would delete an event that can be read. Only the operator's own trim may do that.
-func (p *lossPlan) checkSpares(name func(wire.ShardID) string, mayLeaveGaps bool) error {
+func (p *lossPlan) checkSpares(name func(wire.ShardID) string) error {
 	if len(p.unspared) == 0 {
 		return nil
 	}
-	why := "No gap can be left in a run of the first release, for events that a lost trim has freed, for many millions of unsealed events, " +
+	const why = "No gap can be left in a run of the first release, for events that a lost trim has freed, for many millions of unsealed events, " +
 		"or while a node cannot read the events beside it. Try again once every node is well"
-	if !mayLeaveGaps {
-		why = "No gap can be left during an upgrade. Run `driftproof upgrade finish`, and try again"
-	}
 	var trims []string
 	for _, id := range p.unspared[:min(len(p.unspared), maxUnsparedNamed)] {
 		trims = append(trims, fmt.Sprintf("%q before %d", name(id), p.streams[id].trim))

@@ -13,8 +13,6 @@ import (
 // for it, and a bundle's has a mark under each lost number. See journal/bugs/old-log-commits-an-entry-with-no-bundle.md.
 
 const (
-	// gapsSince is the first version of the cluster at which every node stores such marks.
-	gapsSince = 4
 	// maxMarks keeps a stand-in's events, of a byte each, within a bundle, and maxSpans its appends.
 	maxMarks, maxSpans = 6 << 20, 1 << 19
 	// maxWindowMarks bounds the memory that sorting a window takes. It is twice what a window's appends can hold.
@@ -60,7 +58,8 @@ func (d *damage) mayHold(gap run.Span) bool {
 // leaveGaps marks a stream's gaps, from the last one back, for as long as that saves earlier events.
 // It returns the number after the last gap that it has marked, or 0.
 func (v *survey) leaveGaps(stream lostStream, firstKept wire.Seq) (after wire.Seq) {
-	for id := stream.id; v.mayLeaveGaps; {
+	id := stream.id
+	for {
 		whole, _ := v.lastStretch(id)
 		i := slices.IndexFunc(v.held[id], func(s heldStretch) bool { return s.end < whole.first }) // they are sorted, the latest first
 		if i < 0 || v.held[id][i].end <= max(firstKept, v.gone[id]) {

@@ -49,7 +49,7 @@ type rewrite struct {
 
 // findRewrites returns nil if the nodes cannot be told of some run.
 func (v *survey) findRewrites() (all []*rewrite) {
-	if !v.mayLeaveGaps || !v.damage.allListed() {
+	if !v.damage.allListed() {
 		return nil
 	}
 	copies := run.Join(v.readable.copies)

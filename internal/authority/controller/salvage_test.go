@@ -57,7 +57,7 @@ func TestAGapEndsInTheLastPieceThatMayHaveHeldItsEvents(t *testing.T) {
 		"a run and then bundles": {[]lostPiece{lostRun(1), bundle(20, 0), bundle(25, 0)}, [][]run.Span{gap(12), nil, marks(12)}},
 		"a run of version 1":     {[]lostPiece{lostRun(0), bundle(25, 0)}, [][]run.Span{nil, nil}},
 	} {
-		v := &survey{ends: []wire.Seq{13}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{30}, lost: c.lost, mayLeaveGaps: true}
+		v := &survey{ends: []wire.Seq{13}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{30}, lost: c.lost}
 		v.add(0, storage.Holding{Extent: run.Extent{After: 1, Through: 10}, Spans: []run.Span{{First: 1, End: 8}}})
 		after := v.leaveGaps(unmoved, 1)
 		if (after == 13) != (len(slices.Concat(c.want...)) > 0) || !slices.EqualFunc(v.lost, c.want, func(p lostPiece, want []run.Span) bool { return slices.Equal(p.Spans, want) }) {
@@ -68,7 +68,7 @@ func TestAGapEndsInTheLastPieceThatMayHaveHeldItsEvents(t *testing.T) {
 
 // withAGap returns a survey of a stream that has events 1 to 7, and has lost those from 8 up to end with three bundles.
 func withAGap(end wire.Seq) *survey {
-	v := &survey{ends: []wire.Seq{end}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{30}, mayLeaveGaps: true}
+	v := &survey{ends: []wire.Seq{end}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{30}}
 	for index := uint64(20); index < 23; index++ {
 		v.lost = append(v.lost, lostPiece{Holding: storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}})
 	}
@@ -142,7 +142,7 @@ func TestAGapOfAMovedStreamLiesWhereTheStreamWas(t *testing.T) {
 		"away before the gap":     {run.Extent{After: 1, Through: 50}, run.Extent{After: 55, Through: 60}, nil, []lostPiece{lostRun(0, 50, 55), lostRun(1, 1, 50)}, [][]run.Span{gapAt(55), nil}},
 		"events that do not read": {run.Extent{After: 1, Through: 60}, run.Extent{After: 1, Through: 60}, nil, []lostPiece{lostRun(1, 1, 50)}, [][]run.Span{nil}},
 	} {
-		v := &survey{ends: []wire.Seq{15}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{60}, lost: c.lost, mayLeaveGaps: true}
+		v := &survey{ends: []wire.Seq{15}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{60}, lost: c.lost}
 		v.add(0, storage.Holding{Extent: c.earlier, Spans: []run.Span{{First: 1, End: 8}}})
 		v.add(0, storage.Holding{Extent: c.later, Spans: []run.Span{{First: 13, End: 15}}})
 		after := v.leaveGaps(streamIn(c.indexes, stays...), 1)

@@ -77,6 +77,9 @@ func (r *Replica) ownProblem(node consensus.Status, stored monitor.Stored) strin
 	if node.StuckFor > sets.DiskHangsAfter {
 		return sets.DiskHangs
 	}
+	if node.Leader == 0 && node.Problem != "" && r.checkVersion() != nil {
+		return node.Problem + "; its data is of an earlier version, and it refuses any node that still runs at that version, as its log then says"
+	}
 	return cmp.Or(node.Problem, stored.Problem)
 }
 

@@ -27,7 +27,7 @@ func TestHandshakesPassOnTheVersionAndStopAnOutdatedNode(t *testing.T) {
 		"the caller learns":             {from: end{c, 3, 4, false}, to: end{b, 4, 4, false}},
 		"the caller is outdated":        {from: end{a, 3, 3, true}, to: end{b, 4, 4, false}, refusal: "run release B"},
 		"the callee is outdated":        {from: end{b, 4, 4, false}, to: end{a, 3, 3, true}, refusal: "run release B"},
-		"a version was skipped":         {from: end{c, 3, 3, false}, to: end{a, 3, 3, false}, refusal: "stop every node and start them all on release C"},
+		"a version was skipped":         {from: end{c, 3, 3, false}, to: end{a, 3, 3, false}, refusal: "stop every node and start them all on the later release"},
 		"an upgrade was not finished":   {from: end{c, 3, 3, false}, to: end{b, 3, 3, false}, refusal: "run `driftproof upgrade finish`"},
 		"both have old data, or none":   {from: end{c, 3, 3, false}, to: end{c, 3, 3, false}},
 		"the earlier release is empty":  {from: end{b, 3, 4, false}, to: end{c, 4, 4, false}},
