@@ -48,7 +48,7 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 		}
 	}
 	for began, behind, first, pin := a.cfg.Clock.Now(), 0, true, false; ; first = false {
-		grew, leader := a.grew.Wait(), a.server.UnderLeader()
+		grew := a.grew.Wait()
 		f := &feedPage{Call: a, group: group, pin: pin, current: !stale, inherited: group == nil && req.GetPrefix() != given}
 		if err := f.begin(req); errors.Is(err, errOvertaken) {
 			continue
@@ -69,7 +69,7 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 			}
 			if a.packed && len(p.body) > 0 {
 				if p.packHeads(f.events, a.cfg.ID); a.isEarly && !f.careful { // a client joins early pages, and a careful one must stay small
-					p.setEarlyID(a.rememberEarly(&earlyPage{index: f.index, leader: leader, streams: f.firsts, authorize: unchanged(group, authorize)}))
+					p.setEarlyID(a.rememberEarly(&earlyPage{mark: f.log.MarkAt(f.index), streams: f.firsts, authorize: unchanged(group, authorize)}))
 				}
 			}
 			p.body = wire.AppendMessage(p.body, rest)

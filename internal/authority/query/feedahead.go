@@ -23,6 +23,7 @@ const (
 
 // aheadKey has all that decides which events a fetched page holds.
 type aheadKey struct {
+	epoch  uint64
 	set    wire.SetID
 	from   place
 	share  storage.Share
@@ -31,7 +32,7 @@ type aheadKey struct {
 }
 
 type pageAhead struct {
-	ctx    context.Context // ends when the leader changes, since a vouch can change history
+	ctx    context.Context
 	cancel context.CancelFunc
 	goal   uint64
 	// fetched is set before done is closed, or stays nil after a failure. The feed meets that again by itself.
@@ -45,7 +46,7 @@ type pagesAhead struct {
 }
 
 func (f *feedPage) aheadKey(set wire.SetID, query storage.PageQuery) aheadKey {
-	return aheadKey{set, placeOf(query.From), query.Share, f.prefix, query.Refs}
+	return aheadKey{f.log.Epochs.ID(), set, placeOf(query.From), query.Share, f.prefix, query.Refs}
 }
 
 // fetchAhead sees to it that so many pages from a place on are fetched, unless too many wait already.

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,7 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// A client that is behind asks for pages before its program wants them, and a trim, a skip or the end of its key may come between.
+// A client that is behind asks for pages before its program wants them, and a trim, a skip, a recovery or the end of its key may come between.
 // So just before it yields such a page, it has the server confirm that the page could still be sent. For that the server
 // remembers the page's streams for rememberEarlyFor, and at most maxEarlyStreams for all pages.
 const rememberEarlyFor, maxEarlyStreams = 3 * time.Second, 4 << 20
@@ -25,8 +24,7 @@ type firstEvent struct {
 }
 
 type earlyPage struct {
-	index     uint64          // of the state that it was made from
-	leader    context.Context // ends when the leader changes, since a vouch can change history
+	mark      *pb.LogMark // of the state that it was made from
 	streams   []firstEvent
 	authorize func() error
 	expiry    clock.Timer
@@ -91,13 +89,13 @@ func unchanged(group *state.Group, authorize func() error) func() error {
 // ConfirmPage fails unless an early page's events are all still kept and wanted, and its key is still good. It comes after a barrier.
 func (a Call) ConfirmPage(id uint64) error {
 	p := a.early.take(id)
-	if p == nil || p.leader.Err() != nil || p.authorize() != nil {
+	if p == nil || p.authorize() != nil {
 		return errOutdated
 	}
 	const streamsAtOnce = 1 << 10
 	for some := range slices.Chunk(p.streams, streamsAtOnce) {
 		if _, err := a.server.View(func(m *state.Machine) error {
-			if m.LastTrim() > p.index && slices.ContainsFunc(some, func(e firstEvent) bool {
+			if !m.Keeps(p.mark) || m.LastTrim() > p.mark.GetIndex() && slices.ContainsFunc(some, func(e firstEvent) bool {
 				first, _ := m.Bounds(e.shard)
 				return e.seq < first
 			}) {

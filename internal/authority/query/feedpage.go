@@ -1,7 +1,9 @@
 package query
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -61,7 +63,7 @@ type feedPage struct {
 	moves   []uint64
 	ranges  []wire.ShardID
 	memory  *memory
-	lineage state.Lineage
+	log     state.LogView
 	// For a share that was moved to a time: where events that are late enough may lie, and how far those stretches cover the freed ones.
 	stretches []state.Stretch
 	accounted uint64
@@ -101,7 +103,8 @@ func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) 
 	if f.careful && f.events == 0 { // the holder has come no nearer to the event at fault
 		f.at.Caution.Pages++
 	}
-	f.at.Lineage, f.at.OwnPrefix = f.lineage.Sum(f.at.highest()), !f.inherited
+	reached := f.log.MarkAt(f.at.highest())
+	f.at.Epoch, f.at.Lineage, f.at.OwnPrefix = reached.GetEpoch(), reached.GetLineage(), !f.inherited
 	rest := &pb.FeedResponse{Position: f.at.encode(), CaughtUp: f.caughtUp(), Missed: f.named(f.missed), Skipped: f.named(f.skipped)}
 	if !rest.CaughtUp {
 		rest.LagMs = uint64(max(f.nowMs-f.at.oldestMilli(), 0))
@@ -121,7 +124,7 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 	f.at, f.prefix = newPosition(f.cfg.Cluster, req), prefix.Parse(req.GetPrefix())
 	var share state.Share
 	f.index, err = f.server.View(func(m *state.Machine) (err error) {
-		f.memory, f.lineage = f.memoryOf(m), m.Lineage()
+		f.memory, f.log = f.memoryOf(m), m.Log()
 		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), AllSources(m), m.Moves(), m.Ranges(req.GetPrefix())
 		if f.group != nil {
 			if *f.group, err = m.Group(f.key, req.GetGroup()); err != nil { // it may skip more than it did before a wait
@@ -148,12 +151,6 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 		return err
 	}
 	f.setLimit(share, int(req.GetLimit()))
-	switch highest := f.at.highest(); {
-	case highest > f.index || int(f.at.Set) >= len(f.sources):
-		return f.notReached()
-	case f.lineage.Contradicts(highest, f.at.Lineage):
-		return errLostPosition
-	}
 	for _, src := range f.sources {
 		f.nodes.AwaitOwn(f.ctx, src)
 	}
@@ -181,6 +178,39 @@ func (f *feedPage) notReached() error {
 	return f.unavailable("has not reached the feed's position yet")
 }
 
+// checkKept fails if the position comes after events that the cluster may have lost.
+func (f *feedPage) checkKept(req *pb.FeedRequest) error {
+	mark := f.at.mark()
+	switch fork, recovered := f.log.Shares(mark); {
+	case int(f.at.Set) >= len(f.sources):
+		return f.notReached()
+	case f.log.Keeps(mark) && !f.wasOlder(mark), f.log.Fits(mark) && f.isSaved(req):
+		return nil
+	case f.log.Precedes(mark):
+		return f.notReached()
+	case recovered && !f.wasOlder(mark) && f.at.cutAt(fork):
+		return nil
+	}
+	return errLostPosition
+}
+
+// wasOlder reports whether a position's log had a version before 4 where this one had a later one.
+func (f *feedPage) wasOlder(mark *pb.LogMark) bool {
+	return mark.GetEpoch() == 0 && mark.GetLineage() == 0 && f.log.MarkAt(mark.GetIndex()).GetLineage() != 0
+}
+
+// isSaved reports whether the state has the position as its share's cursor. It is then of this history, even if its epoch
+// has been forgotten, or the fork had to be guessed and lies before it.
+func (f *feedPage) isSaved(req *pb.FeedRequest) (saved bool) {
+	if f.group != nil {
+		f.server.Peek(func(m *state.Machine) {
+			id, ok := m.Lookup(fmt.Sprintf("%s/%d", req.GetGroup(), req.GetPart()))
+			saved = ok && bytes.Equal(m.Cursor(id), req.GetPosition())
+		})
+	}
+	return saved
+}
+
 // locate finds where the page begins. f.at has the request's streams, and no place yet.
 func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
 	start, sought := state.ParseStart(req.GetPosition())
@@ -193,8 +223,8 @@ func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
 		if err == nil && split.Of > 1 && f.at.Share != split {
 			err = pb.Errorf(pb.Code_CODE_INVALID, "the position comes from a feed that splits its streams in another way, and would skip events: "+
 				"a consumer group's positions are good only for that group, and it takes no others")
-		} else if err == nil && f.at.Lineage == 0 && f.lineage.Sum(f.at.highest()) != 0 { // its log had an earlier version there than this one
-			err = errLostPosition
+		} else if err == nil {
+			err = f.checkKept(req)
 		}
 		return err
 	case f.group != nil:

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"context"
 	"slices"
 	"sync"
 
@@ -27,17 +26,16 @@ type prefixRanges struct {
 
 // narrowed has ranges that hold every stream under a prefix whose id is below checked.
 type narrowed struct {
-	ctx     context.Context // ends when the leader changes, since a vouch can give an id to another name
 	mu      sync.Mutex
 	ranges  []wire.ShardID
 	checked wire.ShardID
 }
 
-func (p *prefixRanges) of(ctx context.Context, want prefix.Prefix) *narrowed {
+func (p *prefixRanges) of(want prefix.Prefix) *narrowed {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	n := p.byPrefix[want]
-	if n == nil || n.ctx.Err() != nil {
+	if n == nil {
 		if p.byPrefix == nil {
 			p.byPrefix = map[prefix.Prefix]*narrowed{}
 		}
@@ -47,7 +45,7 @@ func (p *prefixRanges) of(ctx context.Context, want prefix.Prefix) *narrowed {
 			}
 			delete(p.byPrefix, other)
 		}
-		n = &narrowed{ctx: ctx}
+		n = new(narrowed)
 		p.byPrefix[want] = n
 	}
 	return n
@@ -60,7 +58,7 @@ func (r *Readers) narrow(known *memory, want prefix.Prefix, wide []wire.ShardID,
 	if behind {
 		budget = namesIfBehind
 	}
-	return known.prefixes.of(r.server.UnderLeader(), want).extend(wide, budget, func(first, end wire.ShardID, yield func(wire.ShardID)) {
+	return known.prefixes.of(want).extend(wide, budget, func(first, end wire.ShardID, yield func(wire.ShardID)) {
 		r.server.Peek(func(m *state.Machine) {
 			var name []byte
 			for id := first; id < end; id++ {

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -40,8 +39,7 @@ type bareServer struct {
 	m *state.Machine
 }
 
-func (s bareServer) Peek(f func(*state.Machine))  { f(s.m) }
-func (s bareServer) UnderLeader() context.Context { return context.Background() }
+func (s bareServer) Peek(f func(*state.Machine)) { f(s.m) }
 
 func TestAPrefixIsNarrowedByTheNamesInTheState(t *testing.T) {
 	m := state.New(nil)

@@ -24,6 +24,8 @@ type stream struct {
 	eventSources []Source
 	// lastVerdicts is set for a stale read, by set. See readFarBehind.
 	lastVerdicts map[wire.SetID]*pb.Verdict
+	// log is set for a read.
+	log state.LogView
 }
 
 func streamOf(m *state.Machine, id wire.ShardID) stream {

@@ -8,7 +8,7 @@ import (
 )
 
 // memory is what a server's readers have learnt about one state machine. A snapshot that replaces the machine may be of another
-// history, after a vouch, and then an id can have another name and an index other events. So each machine gets its own.
+// history, after a recovery, and then an id can have another name and an index other events. So each machine gets its own.
 type memory struct {
 	machine  weak.Pointer[state.Machine]
 	deleted  uint64 // the machine's count of deleted pools, since each frees ids for other names

@@ -25,6 +25,8 @@ type position struct {
 	At       place
 	Pace     pace // version 2 lacks it
 	positionTail
+	// Epoch is that of the state which gave the position out. Version 5 has it, and is written only if it is not 0.
+	Epoch uint64
 }
 
 // positionTail came with version 4, which is written only if there is a Lineage, and so once the cluster has version 4.
@@ -38,6 +40,21 @@ type positionTail struct {
 
 // highest returns the highest log index that the position refers to.
 func (p *position) highest() uint64 { return max(p.Began, p.At.After, p.At.Through, p.To.Index) }
+
+func (p *position) mark() *pb.LogMark {
+	return &pb.LogMark{Epoch: p.Epoch, Index: p.highest(), Lineage: p.Lineage}
+}
+
+// cutAt drops what only aims past the fork of the position's epoch. It reports false if the feed has already come past it.
+func (p *position) cutAt(fork uint64) bool {
+	if p.Set > 0 && p.To.Index > fork || max(p.At.After, p.At.Through) > fork {
+		return false
+	}
+	if p.Began = min(p.Began, fork); p.To.Index > fork {
+		p.To = mark{fork, p.From.Milli}
+	}
+	return true
+}
 
 // fixes reports whether a set's event of some log index lies in the stretch that the position has begun in the order of streams. That
 // order never changes. Beyond the stretch, which event comes next depends on what has been sealed or appended by then.
@@ -88,12 +105,13 @@ type firstPosition struct {
 	Began   uint64
 }
 
-const positionVersion = 4
+const positionVersion = 5
 
-// Version 4 has only the low byte of Set, so that it still fits in a cursor. It leaves out setPad bytes at setPadAt.
-const setPad, _ = 3, uint8(sets.Max - 1)
+// omitted has, by version, the offsets of the bytes that are left out so that a position still fits in a cursor. They are 0.
+// Version 4 has only the low byte of Set. Version 5 also lacks the high byte of each log index and service time.
+var omitted = [positionVersion + 1][]int{4: {71, 72, 73}, 5: {12, 45, 53, 61, 69, 71, 72, 73, 81, 89, 97}}
 
-var setPadAt = binary.Size(positionHead{}) + 2*binary.Size(mark{}) + 1
+const _ = uint8(sets.Max - 1)
 
 func (p place) message() *pb.FeedPlace {
 	return &pb.FeedPlace{After: p.After, Milli: p.Milli, Through: p.Through, Shard: uint32(p.Shard), Seq: uint64(p.Seq)}
@@ -111,10 +129,14 @@ func newPosition(cluster string, req *pb.FeedRequest) position {
 
 func (p *position) encode() []byte {
 	b, _ := binary.Append(nil, binary.LittleEndian, p) // a value of a fixed size cannot fail
-	if p.Lineage == 0 {
-		b[0], b = 3, b[:len(b)-lacking(3)]
-	} else {
-		b = slices.Delete(b, setPadAt, setPadAt+setPad)
+	if p.Epoch == 0 && p.Lineage == 0 {
+		b[0] = 3
+	} else if p.Epoch == 0 {
+		b[0] = 4
+	}
+	b = b[:len(b)-lacking(b[0])]
+	for _, at := range slices.Backward(omitted[b[0]]) {
+		b = slices.Delete(b, at, at+1)
 	}
 	return binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 }
@@ -122,7 +144,7 @@ func (p *position) encode() []byte {
 var errNoPosition = pb.Errorf(pb.Code_CODE_INVALID, "that is not a position that the feed gave out: pass one unchanged, or none")
 
 var errLostPosition = pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from a part of the log that the cluster has lost, "+
-	"as after a vouch, and would skip events: start the feed again, or move the group with `driftproof group seek`")
+	"as in a recovery, and would skip events: start the feed again, or move the group with `driftproof group seek`")
 
 // parsePosition reads a request's position. It binds one of version 1 to the request's streams.
 func parsePosition(cluster string, req *pb.FeedRequest) (position, error) {
@@ -159,14 +181,11 @@ func (p *position) read(b []byte) error {
 }
 
 // lacking returns how many bytes at the end of a position an earlier version does not have.
-func lacking(version uint8) int {
-	switch version {
-	case 2:
-		return binary.Size(pace{}) + binary.Size(positionTail{})
-	case 3:
-		return binary.Size(positionTail{})
+func lacking(version uint8) (n int) {
+	for _, size := range []int{0, 0, binary.Size(pace{}), binary.Size(positionTail{}), binary.Size(position{}.Epoch)}[version:] {
+		n += size
 	}
-	return 0
+	return n
 }
 
 func (p *position) decode(b []byte) bool {
@@ -174,8 +193,9 @@ func (p *position) decode(b []byte) bool {
 		n, err := binary.Decode(b, binary.LittleEndian, fields)
 		return err == nil && n == len(b)
 	}
-	if b[0] >= 4 && len(b) >= setPadAt {
-		b = slices.Concat(b[:setPadAt], make([]byte, setPad), b[setPadAt:])
+	b = slices.Clone(b)
+	for _, at := range omitted[b[0]] {
+		b = slices.Insert(b, min(at, len(b)), 0)
 	}
 	if b[0] == 1 {
 		var first firstPosition
@@ -183,10 +203,10 @@ func (p *position) decode(b []byte) bool {
 			return false
 		}
 		p.Cluster, p.Began, p.Share.InBlocks, p.At = first.Cluster, first.Began, true, first.Place
-	} else if !whole(append(slices.Clip(b), make([]byte, lacking(b[0]))...), p) {
+	} else if !whole(append(b, make([]byte, lacking(b[0]))...), p) {
 		return false
 	}
-	if p.Version = positionVersion; p.Lineage == 0 {
+	if p.Version = positionVersion; p.Lineage == 0 && p.Epoch == 0 {
 		p.positionTail = positionTail{}
 	}
 	if p.At.After < state.Origin || p.At.Through != 0 && p.At.Through <= p.At.After {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
@@ -9,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 )
 
-func (a Call) lookUp(req *pb.ReadRequest) (s stream, err error) {
+func (a Call) lookUp(req *pb.ReadRequest, mark *pb.LogMark) (s stream, err error) {
 	name := req.GetShard()
 	s.first, s.end = 1, 1
 	_, err = a.server.View(func(m *state.Machine) error {
@@ -18,9 +19,13 @@ func (a Call) lookUp(req *pb.ReadRequest) (s stream, err error) {
 				s.noteLastVerdict(m)
 			}
 		}
+		s.log = m.Log()
 		return m.Authorize(a.key, pb.Role_ROLE_READ, name)
 	})
-	return s, err
+	if err != nil {
+		return s, err
+	}
+	return s, a.checkMark(req, mark, s)
 }
 
 // Read sends a page of a stream.
@@ -28,10 +33,14 @@ func (a Call) Read(id uint64, req *pb.ReadRequest) error {
 	if err := checkRead(req); err != nil {
 		return err
 	}
-	if err := a.freshen(req.GetStale()); err != nil {
+	mark, err := parseMark(req)
+	if err != nil {
 		return err
 	}
-	s, err := a.lookUp(req)
+	if err := a.freshen(req.GetStale() && !a.lacksEpoch(mark.GetEpoch())); err != nil {
+		return err
+	}
+	s, err := a.lookUp(req, mark)
 	if err != nil {
 		return err
 	}
@@ -43,18 +52,18 @@ func (a Call) Read(id uint64, req *pb.ReadRequest) error {
 		if err := a.freshen(a.waitForEvent(req, s, from) || req.GetStale()); err != nil {
 			return err
 		}
-		if s, err = a.lookUp(req); err == nil && req.GetSinceUnixMs() != 0 {
+		if s, err = a.lookUp(req, mark); err == nil && req.GetSinceUnixMs() != 0 {
 			from, err = a.start(req, s) // what came during the wait may still be too early
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if err = a.sendEvents(id, s, from, req.GetLimit()); err == nil {
+	if err = a.sendEvents(id, s, from, req); err == nil {
 		return nil
 	}
 	// A trim may also have overtaken the read.
-	if now, lookErr := a.lookUp(req); lookErr == nil && from < now.first {
+	if now, lookErr := a.lookUp(req, mark); lookErr == nil && from < now.first {
 		trimmed := pb.Errorf(pb.Code_CODE_TRIMMED, "event %d of %q was trimmed: the first one kept is %d", from, req.GetShard(), now.first)
 		trimmed.First = uint64(now.first)
 		return trimmed
@@ -111,28 +120,33 @@ func (a Call) waitForEvent(req *pb.ReadRequest, s stream, seq wire.Seq) bool {
 	return s.exists && a.AwaitEvent(ctx, s.id, seq)
 }
 
-func (a Call) sendEvents(id uint64, s stream, from wire.Seq, limit uint32) error {
+func (a Call) sendEvents(id uint64, s stream, from wire.Seq, req *pb.ReadRequest) error {
 	if from < s.first {
 		return pb.Errorf(pb.Code_CODE_TRIMMED, "event %d was trimmed", from)
 	}
 	next, end := from, s.end
 	if from >= end {
-		a.door.SendCall(wire.TypeReply, id, &pb.Response{Body: &pb.Response_Read{Read: &pb.ReadResponse{Next: uint64(next), End: uint64(end)}}})
+		page := &pb.ReadResponse{Next: uint64(next), End: uint64(end), Mark: s.markAt(s.index)}
+		if from > end { // the reader may have had more from a server that is not so far behind
+			page.Mark = cmp.Or(req.GetMark(), page.Mark)
+		}
+		a.door.SendCall(wire.TypeReply, id, &pb.Response{Body: &pb.Response_Read{Read: page}})
 		return nil
 	}
-	if limit > 0 {
+	index := s.index // of the page's last event
+	if limit := req.GetLimit(); limit > 0 {
 		end = min(end, from+wire.Seq(limit))
 	}
 	a.nodes.AwaitOwn(a.ctx, s.eventSources[0])
 	_, err := a.admittedTo(s.eventSources).sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
 		err := a.readEvents(ctx, s, from, end, func(e storage.Event) bool {
-			p.body, next = appendEvent(p.body, readEvents, e), e.Seq+1
+			p.body, next, index = appendEvent(p.body, readEvents, e), e.Seq+1, e.Index
 			return len(p.body) < a.pageBytes
 		})
 		if code := pb.CodeOf(err); next > from && (code == pb.Code_CODE_TRIMMED || code == pb.Code_CODE_UNAVAILABLE) {
 			err = nil // the page ends at a gap, or at events that no node can give, and the next read meets that again
 		}
-		p.body = wire.AppendMessage(p.body, &pb.ReadResponse{Next: uint64(next), End: uint64(s.end)})
+		p.body = wire.AppendMessage(p.body, &pb.ReadResponse{Next: uint64(next), End: uint64(s.end), Mark: s.markAt(index)})
 		return true, err
 	})
 	return err

@@ -31,6 +31,10 @@ func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 	if len(leases) > wire.MaxShardsPerCall {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "one request settles at most %d leases, and this one has %d", wire.MaxShardsPerCall, len(leases))
 	}
+	epochs := req.GetEpochs()
+	if len(epochs) != 0 && len(epochs) != len(leases) {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "the request has %d leases and %d epochs: give an epoch for each lease, or none", len(leases), len(epochs))
+	}
 	settlements := make([]*pb.Settlement, len(leases))
 	bySets := map[string][]olderToken{}
 	anyEnded, anyKnown := false, false
@@ -38,7 +42,7 @@ func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 		id, token := wire.ShardID(l.GetShardId()), wire.Token(l.GetToken())
 		settlements[i] = &pb.Settlement{}
 		_, err := a.server.View(func(m *state.Machine) error {
-			if m.Deleted(id, token) {
+			if m.Deleted(id, token) || len(epochs) > 0 && m.LostGrant(epochs[i], id, token) {
 				settlements[i], anyEnded, anyKnown = &pb.Settlement{Ended: true}, true, true
 				return nil
 			} else if int(id) >= m.Shards() {

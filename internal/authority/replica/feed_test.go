@@ -175,10 +175,10 @@ func TestAFeedsLagFallsStepByStepAndIsZeroOnlyOnceItHasCaughtUp(t *testing.T) {
 func TestAFeedRefusesForeignPositions(t *testing.T) {
 	r := startAlone(t)
 	coded := func(cluster string, after uint64) []byte {
-		const afterAt = 71 // in a position's bytes
+		const afterAt, size = 66, 7 // in a position's bytes
 		p := r.call(feed(&pb.FeedRequest{})).GetFeed().GetPosition()
 		p = p[:len(p)-crc32.Size]
-		binary.LittleEndian.PutUint64(p[afterAt:], after)
+		copy(p[afterAt:afterAt+size], binary.LittleEndian.AppendUint64(nil, after))
 		return query.MovePosition(binary.LittleEndian.AppendUint32(p, crc32.ChecksumIEEE(p)), "test", cluster)
 	}
 	flipped := coded("test", 1)

@@ -38,11 +38,8 @@ func (m *Machine) Mark() *pb.LogMark {
 	return mark
 }
 
-// Keeps reports whether a mark, whose index the log has reached, is of this history. The lineage is needed besides the
-// epochs, since a fork may lie past entries that only the vouched servers had.
-func (m *Machine) Keeps(mark *pb.LogMark) bool {
-	return m.epochs.Keeps(mark.GetEpoch(), mark.GetIndex()) && !m.lineage.Contradicts(mark.GetIndex(), mark.GetLineage())
-}
+// Keeps is LogView.Keeps for the log as it is now.
+func (m *Machine) Keeps(mark *pb.LogMark) bool { return m.Log().Keeps(mark) }
 
 // Lacks reports whether a mark is of a commit that this log should have, and has not. What a recovery has given up does not
 // count. The state must be at least as new as the mark, as a confirmed leader's is.

@@ -198,7 +198,7 @@ func (m *Machine) openSession(key uint64, r *pb.OpenSessionRequest) (*pb.Respons
 			return nil, err
 		}
 		m.noteCompared(s)
-		return m.update(s, 0, m.holdMillis(s)), nil
+		return m.opened(s), nil
 	}
 	k, err := m.useKey(key, pb.Role_ROLE_WRITE)
 	switch {
@@ -225,7 +225,15 @@ func (m *Machine) openSession(key uint64, r *pb.OpenSessionRequest) (*pb.Respons
 	m.editSession(s)
 	s.secret, s.opened, s.key, s.worker, s.lease, s.renewed = secret, m.index, k.GetId(), r.GetWorker(), lease, m.clock.now
 	m.sessions[s.id], m.bySecret[secret], s.compared = s, s, m.lastVouch
-	return m.update(s, 0, m.holdMillis(s)), nil
+	return m.opened(s), nil
+}
+
+func (m *Machine) opened(s *session) *pb.Response {
+	resp := m.update(s, 0, m.holdMillis(s))
+	if u := resp.GetUpdate(); u != nil { // only the leader makes one
+		u.Epoch = m.epochs.ID()
+	}
+	return resp
 }
 
 func (s *session) ref() *pb.Session { return &pb.Session{Secret: uint64(s.secret), Opened: s.opened} }

@@ -1,0 +1,78 @@
+package query
+
+import (
+	"context"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage"
+)
+
+// Whatever a reader keeps between two requests names the log that it came from. See journal/epochs-for-readers.md.
+
+// parseMark returns the mark of a read, or nil if it has none.
+func parseMark(req *pb.ReadRequest) (*pb.LogMark, error) {
+	if req.GetMark() == "" {
+		return nil, nil
+	}
+	mark, ok := epoch.ParseMark(req.GetMark())
+	if !ok {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "%.60q is not a mark that a read gave out: pass one unchanged, or none", req.GetMark())
+	} else if req.GetFrom() == 0 {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a mark goes with the number to read from: give that too")
+	}
+	return mark, nil
+}
+
+// lacksEpoch reports whether the server needs a barrier to tell an epoch that was given up from one that it has yet to apply.
+func (r *Readers) lacksEpoch(id uint64) (lacks bool) {
+	_, _ = r.server.View(func(m *state.Machine) error {
+		lacks = !m.Epochs().Has(id)
+		return nil
+	})
+	return lacks
+}
+
+// checkMark fails if a reader may have had events that the cluster has lost, since it would skip those that have taken their numbers.
+func (a Call) checkMark(req *pb.ReadRequest, mark *pb.LogMark, s stream) error {
+	if mark == nil || s.log.Keeps(mark) || req.GetStale() && s.log.Epochs.Has(mark.GetEpoch()) && s.log.Precedes(mark) {
+		return nil
+	}
+	lost, err := a.firstLost(s, mark)
+	switch {
+	case err != nil || req.GetFrom() <= uint64(lost): // only the rest of its last page was lost
+		return err
+	case lost == 0:
+		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the reader's place in %q comes from another cluster, or from a part of the log that this one has lost, "+
+			"so numbers below %d may now belong to other events: discard what you have read, and read the stream again with no mark", req.GetShard(), req.GetFrom())
+	}
+	refusal := pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "a recovery has lost events of %q that the reader has had, and numbers from %d on may now belong to others: "+
+		"discard those, and read on from %d with no mark", req.GetShard(), lost, lost)
+	refusal.First = uint64(lost)
+	return refusal
+}
+
+// firstLost returns the stream's next number where a mark's log may have parted from this one, or 0 if nothing says what that was.
+func (a Call) firstLost(s stream, mark *pb.LogMark) (next wire.Seq, _ error) {
+	fork, known := s.log.Shares(mark)
+	switch {
+	case !known:
+		return 0, nil
+	case s.index <= fork:
+		return s.end, nil
+	}
+	a.nodes.AwaitOwn(a.ctx, s.eventSources[0])
+	err := a.admittedTo(s.eventSources).InTurn(responseRead, func(ctx context.Context) (err error) {
+		next, err = a.search(ctx, s, s.first, s.end, func(e storage.Event) bool { return e.Index <= fork })
+		return err
+	})
+	if err != nil || next > 1 && next <= a.firstKept(s.id) { // the events that were trimmed may be of either epoch
+		return 0, err
+	}
+	return next, nil
+}
+
+// markAt returns the mark of a page whose last event is of a log index.
+func (s stream) markAt(index uint64) string { return epoch.FormatMark(s.log.MarkAt(index)) }

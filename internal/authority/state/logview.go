@@ -1,0 +1,64 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// LogView names the log as far as it had been applied at one moment. It stays valid without the machine's lock.
+type LogView struct {
+	Epochs  epoch.Chain
+	Index   uint64
+	lineage Lineage
+}
+
+// Log returns the present view.
+func (m *Machine) Log() LogView { return LogView{m.epochs, m.index, m.lineage} }
+
+// MarkAt names the log through an index that it has reached.
+func (l LogView) MarkAt(index uint64) *pb.LogMark {
+	return &pb.LogMark{Epoch: l.Epochs.ID(), Index: index, Lineage: l.lineage.Sum(index)}
+}
+
+// Keeps reports whether a mark is of this log. The lineage is needed besides the epochs, since a fork may lie past
+// entries that only the vouched servers had.
+func (l LogView) Keeps(mark *pb.LogMark) bool {
+	return l.Epochs.Keeps(mark.GetEpoch(), mark.GetIndex()) && l.Fits(mark)
+}
+
+// Fits is the part of Keeps that needs no epoch. It notices a log that has gone back with no recovery, or with an earlier release's vouch.
+func (l LogView) Fits(mark *pb.LogMark) bool {
+	return mark.GetIndex() <= l.Index && !l.lineage.Contradicts(mark.GetIndex(), mark.GetLineage())
+}
+
+// Precedes reports whether a mark may be of this log once more of it has been applied.
+func (l LogView) Precedes(mark *pb.LogMark) bool {
+	return !l.Epochs.Has(mark.GetEpoch()) || mark.GetEpoch() == l.Epochs.ID() && mark.GetIndex() > l.Index
+}
+
+// Shares returns an index through which a mark's log, which a recovery has left, is known to be the same as this one.
+func (l LogView) Shares(mark *pb.LogMark) (index uint64, known bool) {
+	later, known := l.Epochs.Since(mark.GetEpoch())
+	if !known || !l.Epochs.RecoveredSince(mark.GetEpoch()) {
+		return 0, false
+	}
+	index, _ = l.Epochs.End(mark.GetEpoch())
+	if l.lineage.Sum(index) != mark.GetLineage() { // a later leader of that log may have replaced what was not yet committed
+		for _, e := range later {
+			if epoch.IsRecovery(e) {
+				index = min(index, e.GetCommitted())
+			}
+		}
+	}
+	return index, index < mark.GetIndex()
+}
+
+// LostGrant reports whether a recovery has lost a grant of some epoch, although its shard's id or its token may have been used again.
+func (m *Machine) LostGrant(of uint64, id wire.ShardID, token wire.Token) bool {
+	later, known := m.epochs.Since(of)
+	first := slices.IndexFunc(later, epoch.IsRecovery)
+	return !known || first >= 0 && (int(id) >= m.shardCount || uint64(token) > later[first].GetTokenFloor())
+}
