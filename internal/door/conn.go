@@ -46,9 +46,10 @@ type conn struct {
 	key     *pb.Key // set by the handshake
 	full    error   // the refusal, if it came while the door was full
 
-	dropAt     atomic.Int64 // the beat by which more of the frame being read must come, or 0
-	unanswered atomic.Int32 // requests
-	hasRoom    atomic.Bool  // in Door.frameRoom
+	dropAt     atomic.Int64  // the beat by which more of the frame being read must come, or 0
+	unanswered atomic.Int32  // requests
+	hasRoom    atomic.Bool   // in Door.frameRoom
+	founding   atomic.Uint64 // that the client expects, or 0
 	load       load
 
 	welcomed    bool                     // guarded by Door.mu
@@ -153,8 +154,8 @@ func (c *conn) handshake() error {
 	if id := hello.GetCluster(); id != "" && id != d.cfg.Cluster {
 		return WrongCluster(d.cfg.Cluster, id)
 	}
-	if c.full != nil {
-		return c.full
+	if err := cmp.Or(c.expectFounding(hello.GetFounding()), c.full); err != nil {
+		return err
 	}
 	ctx, cancel := clock.WithTimeout(d.ctx, d.cfg.Clock, time.Duration(helloBeats)*beat)
 	defer cancel()

@@ -44,7 +44,7 @@ func (d *Door) learnPassSecrets(t *pb.Topology) {
 	for _, secret := range t.GetKeptPassSecrets() {
 		d.passes.Learn(secret, false)
 	}
-	d.passes.Learn(t.GetPassSecret(), t.GetLeading())
+	d.passes.Learn(t.GetPassSecret(), false)
 	if d.cfg.Voter != nil {
 		d.cfg.Voter.KeepPassSecret(t.GetPassSecret())
 	}

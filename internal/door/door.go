@@ -120,7 +120,7 @@ func Start(cfg Config) *Door {
 	d.poller = socket.NewPoller(socket.PollerConfig{Period: bundler.RoundPeriod, AfterRound: d.bundler.SendDue})
 	d.keys, d.claims.Claims = &keys{door: d}, remote.NewClaims(cfg.Net, cfg.Clock)
 	d.announce(&pb.Topology{Members: cfg.Seeds})
-	d.upstream.Start(cfg.Seeds, upstream.Events{Topology: d.onTopology, Members: d.announce, RolledBack: d.bundler.RollBack,
+	d.upstream.Start(cfg.Seeds, upstream.Events{Topology: d.learnPassSecrets, Members: d.announce, Leader: d.onLeader, Epoch: d.onEpoch,
 		Notices: d.sessions.notify, Shed: d.shed})
 	d.tasks.Go(func() { clock.Every(d.ctx, cfg.Clock, beat, d.onBeat) })
 	return d
@@ -175,8 +175,8 @@ func (d *Door) Close() {
 	d.poller.Close()
 }
 
-func (d *Door) onTopology(t *pb.Topology) {
-	d.learnPassSecrets(t)
+func (d *Door) onLeader(t *pb.Topology) {
+	d.passes.Learn(t.GetPassSecret(), true)
 	d.bundler.OnTopology(t)
 	d.claims.onTopology(t)
 }

@@ -132,6 +132,12 @@ func (k *keys) forget(hash [sha256.Size]byte) {
 	delete(k.known, hash)
 }
 
+func (k *keys) forgetAll() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	clear(k.known)
+}
+
 func (k *keys) expire(now int64) {
 	inTouch := k.door.InTouch()
 	k.mu.Lock()

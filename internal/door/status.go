@@ -39,7 +39,9 @@ func (d *Door) status(of *pb.Request) *pb.Response {
 			ctx, cancel := clock.WithTimeout(d.ctx, d.cfg.Clock, timeout)
 			defer cancel()
 			resp, err := d.await(ctx, func(reply upstream.Reply) { d.upstream.Queries.AddFor(m.GetId(), req, reply) })
-			views[i], errs[i] = resp.GetStatus(), err
+			if views[i], errs[i] = resp.GetStatus(), err; views[i] != nil && known.HasLeft(m.GetId()) {
+				views[i].Leader = 0 // its term says nothing in the present epoch
+			}
 		})
 	}
 	asking.Wait()

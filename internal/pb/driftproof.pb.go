@@ -5286,9 +5286,7 @@ type ClusterStatus struct {
 	// The cluster's version, which decides the formats that its nodes speak and write.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// What each server, storage node and gateway that answered is running.
-	Programs []*NodeProgram `protobuf:"bytes,31,rep,name=programs,proto3" json:"programs,omitempty"`
-	// Names the cluster's first epoch, for the header Driftproof-Founding. It is empty while the door knows of none.
-	Founding      string `protobuf:"bytes,40,opt,name=founding,proto3" json:"founding,omitempty"`
+	Programs      []*NodeProgram `protobuf:"bytes,31,rep,name=programs,proto3" json:"programs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5433,13 +5431,6 @@ func (x *ClusterStatus) GetPrograms() []*NodeProgram {
 		return x.Programs
 	}
 	return nil
-}
-
-func (x *ClusterStatus) GetFounding() string {
-	if x != nil {
-		return x.Founding
-	}
-	return ""
 }
 
 // NodeProgram says which release a node runs.
@@ -6253,7 +6244,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fsealed_bytes\x18\t \x01(\x04R\vsealedBytes\x12#\n" +
 	"\rsealed_events\x18\n" +
 	" \x01(\x04R\fsealedEvents\x12\x18\n" +
-	"\aversion\x18\v \x01(\tR\aversion\"\xa6\x04\n" +
+	"\aversion\x18\v \x01(\tR\aversion\"\x8a\x04\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x18\n" +
@@ -6271,8 +6262,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x04sets\x18\r \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\x12\x12\n" +
 	"\x04slow\x18\x0e \x03(\tR\x04slow\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x126\n" +
-	"\bprograms\x18\x1f \x03(\v2\x1a.driftproof.v1.NodeProgramR\bprograms\x12\x1a\n" +
-	"\bfounding\x18( \x01(\tR\bfounding\"b\n" +
+	"\bprograms\x18\x1f \x03(\v2\x1a.driftproof.v1.NodeProgramR\bprograms\"b\n" +
 	"\vNodeProgram\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12%\n" +

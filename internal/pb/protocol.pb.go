@@ -27,8 +27,10 @@ const (
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster that the client has talked to before, if any.
-	Cluster       string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Cluster string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Key     string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The last Welcome.founding that it has had, if any.
+	Founding      uint64 `protobuf:"fixed64,3,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,6 +79,13 @@ func (x *Hello) GetKey() string {
 	return ""
 }
 
+func (x *Hello) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
+}
+
 // Welcome is sent again whenever the set of doors changes.
 type Welcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -98,7 +107,9 @@ type Welcome struct {
 	// The storage set of each slot, or empty if set 0 has them all. A client keeps each set's appends apart.
 	SlotSets []byte `protobuf:"bytes,8,opt,name=slot_sets,json=slotSets,proto3" json:"slot_sets,omitempty"`
 	// A door with less load, to which this one client should move now.
-	MoveTo        string `protobuf:"bytes,9,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
+	MoveTo string `protobuf:"bytes,9,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
+	// The cluster's first epoch, which tells it from one that is founded again under its id. It is 0 while the door knows of none.
+	Founding      uint64 `protobuf:"fixed64,10,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +205,13 @@ func (x *Welcome) GetMoveTo() string {
 		return x.MoveTo
 	}
 	return ""
+}
+
+func (x *Welcome) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
 }
 
 // Shed is the leader's request that a busy door send one of its connections to another door.
@@ -339,6 +357,7 @@ type Request struct {
 	//	*Request_CheckAdmin
 	//	*Request_Compare
 	//	*Request_Screen
+	//	*Request_ConfirmEpoch
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -985,6 +1004,15 @@ func (x *Request) GetScreen() []byte {
 	return nil
 }
 
+func (x *Request) GetConfirmEpoch() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ConfirmEpoch); ok {
+			return x.ConfirmEpoch
+		}
+	}
+	return 0
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -1223,6 +1251,10 @@ type Request_Screen struct {
 	Screen []byte `protobuf:"bytes,132,opt,name=screen,proto3,oneof"` // screened
 }
 
+type Request_ConfirmEpoch struct {
+	ConfirmEpoch uint64 `protobuf:"fixed64,250,opt,name=confirm_epoch,json=confirmEpoch,proto3,oneof"` // no body; fails unless the server is of that epoch, and has a majority now
+}
+
 func (*Request_OpenSession) isRequest_Body() {}
 
 func (*Request_Renew) isRequest_Body() {}
@@ -1336,6 +1368,8 @@ func (*Request_CheckAdmin) isRequest_Body() {}
 func (*Request_Compare) isRequest_Body() {}
 
 func (*Request_Screen) isRequest_Body() {}
+
+func (*Request_ConfirmEpoch) isRequest_Body() {}
 
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2969,7 +3003,9 @@ type LinkHello struct {
 	// Set by a gateway, so that clients learn of it.
 	GatewayAddr string `protobuf:"bytes,1,opt,name=gateway_addr,json=gatewayAddr,proto3" json:"gateway_addr,omitempty"`
 	// What that gateway runs.
-	Program       *NodeProgram `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
+	Program *NodeProgram `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
+	// The latest commit that a leader has told that gateway of.
+	Seen          *LogMark `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3018,6 +3054,13 @@ func (x *LinkHello) GetProgram() *NodeProgram {
 	return nil
 }
 
+func (x *LinkHello) GetSeen() *LogMark {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 // Topology is what a server tells its links whenever it changes.
 type Topology struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3051,8 +3094,10 @@ type Topology struct {
 	// Only a leader sends these: the version of its state, and the ids of the keys that will never be good again.
 	AppliedVersion uint32   `protobuf:"varint,90,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
 	BarredKeys     []uint64 `protobuf:"varint,91,rep,packed,name=barred_keys,json=barredKeys,proto3" json:"barred_keys,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Those of the sender's state, oldest first. Terms and indexes can be compared only up to a recovery.
+	Epochs        []*Epoch `protobuf:"bytes,100,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -3207,6 +3252,13 @@ func (x *Topology) GetAppliedVersion() uint32 {
 func (x *Topology) GetBarredKeys() []uint64 {
 	if x != nil {
 		return x.BarredKeys
+	}
+	return nil
+}
+
+func (x *Topology) GetEpochs() []*Epoch {
+	if x != nil {
+		return x.Epochs
 	}
 	return nil
 }
@@ -3402,10 +3454,11 @@ var File_driftproof_internal_protocol_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
-	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a!driftproof/internal/archive.proto\x1a\x1fdriftproof/internal/epoch.proto\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"3\n" +
+	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a!driftproof/internal/archive.proto\x1a\x1fdriftproof/internal/epoch.proto\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"O\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xe6\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
+	"\bfounding\x18\x03 \x01(\x06R\bfounding\"\x82\x02\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
@@ -3415,10 +3468,12 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tspread_ms\x18\x06 \x01(\rR\bspreadMs\x12\x12\n" +
 	"\x04slow\x18\a \x03(\tR\x04slow\x12\x1b\n" +
 	"\tslot_sets\x18\b \x01(\fR\bslotSets\x12\x17\n" +
-	"\amove_to\x18\t \x01(\tR\x06moveTo\"@\n" +
+	"\amove_to\x18\t \x01(\tR\x06moveTo\x12\x1a\n" +
+	"\bfounding\x18\n" +
+	" \x01(\x06R\bfounding\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x85\x1f\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xad\x1f\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3506,7 +3561,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\vcheck_admin\x187 \x01(\v2\x13.driftproof.v1.DoneH\x00R\n" +
 	"checkAdmin\x12?\n" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompare\x12\x19\n" +
-	"\x06screen\x18\x84\x01 \x01(\fH\x00R\x06screenB\x06\n" +
+	"\x06screen\x18\x84\x01 \x01(\fH\x00R\x06screen\x12&\n" +
+	"\rconfirm_epoch\x18\xfa\x01 \x01(\x06H\x00R\fconfirmEpochB\x06\n" +
 	"\x04body\"\xd2\t\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
@@ -3622,10 +3678,11 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\"N\n" +
 	"\aGenesis\x12\x1b\n" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
-	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\"d\n" +
+	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\"\x96\x01\n" +
 	"\tLinkHello\x12!\n" +
 	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\x124\n" +
-	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\"\x92\x05\n" +
+	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\x120\n" +
+	"\x04seen\x18\x03 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seen\"\xc6\x05\n" +
 	"\bTopology\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
@@ -3647,7 +3704,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\aversion\x18P \x01(\v2#.driftproof.internal.ClusterVersionR\aversion\x12'\n" +
 	"\x0fapplied_version\x18Z \x01(\rR\x0eappliedVersion\x12\x1f\n" +
 	"\vbarred_keys\x18[ \x03(\x04R\n" +
-	"barredKeysJ\x04\b\x01\x10\x02\"g\n" +
+	"barredKeys\x122\n" +
+	"\x06epochs\x18d \x03(\v2\x1a.driftproof.internal.EpochR\x06epochsJ\x04\b\x01\x10\x02\"g\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -3763,8 +3821,10 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*ArchiveStatus)(nil),          // 89: driftproof.internal.ArchiveStatus
 	(*Recovery)(nil),               // 90: driftproof.internal.Recovery
 	(*NodeProgram)(nil),            // 91: driftproof.v1.NodeProgram
-	(*Member)(nil),                 // 92: driftproof.v1.Member
-	(*Layout)(nil),                 // 93: driftproof.internal.Layout
+	(*LogMark)(nil),                // 92: driftproof.internal.LogMark
+	(*Member)(nil),                 // 93: driftproof.v1.Member
+	(*Layout)(nil),                 // 94: driftproof.internal.Layout
+	(*Epoch)(nil),                  // 95: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	31, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
@@ -3854,16 +3914,18 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	23, // 84: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
 	45, // 85: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
 	91, // 86: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	92, // 87: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	93, // 88: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	15, // 89: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	92, // 90: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	28, // 91: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	92, // 87: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	93, // 88: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	94, // 89: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	15, // 90: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	95, // 91: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	93, // 92: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	28, // 93: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -3933,6 +3995,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_CheckAdmin)(nil),
 		(*Request_Compare)(nil),
 		(*Request_Screen)(nil),
+		(*Request_ConfirmEpoch)(nil),
 	}
 	file_driftproof_internal_protocol_proto_msgTypes[4].OneofWrappers = []any{
 		(*Response_Error)(nil),

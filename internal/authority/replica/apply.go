@@ -89,6 +89,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 	r.leader.shortestLease.Store(int64(r.machine.ShortestLease()))
 	r.lastTrim.Store(r.machine.LastTrim())
 	r.remember(r.machine)
+	newEpoch := r.noteReached()
 	var erasureCut bool
 	if setsChanged {
 		layout := r.machine.Layout()
@@ -108,7 +109,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		r.fail(err)
 		return false
 	}
-	if raised != nil || (setsChanged || barred) && r.raft.Load().Leading {
+	if raised != nil || newEpoch || (setsChanged || barred) && r.raft.Load().Leading {
 		r.announce()
 		r.controller.Wake()
 	}
@@ -144,7 +145,11 @@ func (a app) Restore(index uint64, snapshot io.Reader) error {
 	a.lastTrim.Store(machine.LastTrim())
 	a.layout.Store(machine.Layout())
 	a.logNeededAfter.Store(machine.LogNeededAfter())
+	newEpoch := a.noteReached()
 	a.mu.Unlock()
+	if newEpoch {
+		a.announce()
+	}
 	a.controller.SendLedgers()
 	a.applied.Fire()
 	a.readers.WakeAll()

@@ -33,6 +33,7 @@ type doors struct {
 	slow      []string    // see judgeDoors
 	carrying  atomic.Bool // see tellOfCarrying
 	diskHangs atomic.Bool // see tellOfHang
+	reached   atomic.Pointer[reached]
 }
 
 type doorLink struct {
@@ -45,6 +46,7 @@ type doorLink struct {
 	trips   outlier.Trips
 	load    atomic.Uint64                // see wire.LinkProbe
 	blocked atomic.Pointer[wire.Blocked] // nil until the door has said
+	sighting
 }
 
 func (l *doorLink) answers() bool { return l.silent.Load() <= outlier.Kept }
@@ -139,7 +141,7 @@ func (r *Replica) announce() {
 	s := r.raft.Load()
 	t := &pb.Topology{Term: s.Term, Leading: s.Leading && r.checkVersion() == nil, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.diskFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(),
-		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all(), Version: r.clusterVersion()}
+		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all(), Version: r.clusterVersion(), Epochs: r.doors.reached.Load().chain()}
 	if t.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
 		if !slices.ContainsFunc(t.Gateways, func(addr string) bool { return !slices.Contains(t.SlowDoors, addr) }) {
@@ -189,6 +191,9 @@ func (r *Replica) serveLink(conn net.Conn, server uint64) {
 		return
 	}
 	l, d := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend), gateway: hello.GetGatewayAddr(), program: hello.GetProgram(), server: server}, &r.doors
+	if l.seen.Store(hello.GetSeen()); r.isAhead(l) {
+		return
+	}
 	link, remove := d.add(&d.links, l)
 	r.announce()
 	if r.raft.Load().Leading {

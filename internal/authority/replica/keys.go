@@ -34,7 +34,7 @@ func (b *barredKeys) list() []uint64 {
 // not know that key. Clients take the refusal of a key as final, so it must never come from a server that is only behind.
 func (a asked) settleKey(req *pb.Request) error {
 	needsLeader := req.GetAuthenticate() == nil && req.GetMemberStatus() == nil && req.GetIncarnation() == nil && req.GetCheckAdmin() == nil &&
-		req.GetScreen() == nil && !wire.IsVouch(req)
+		req.GetScreen() == nil && req.GetConfirmEpoch() == 0 && !wire.IsVouch(req)
 	settle := func(m *state.Machine) error {
 		req.KeyId = m.KeyOf(req)
 		return m.Authorize(req.GetKeyId(), pb.Role_ROLE_UNSPECIFIED, "")

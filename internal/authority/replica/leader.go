@@ -148,6 +148,7 @@ func (r *Replica) answer(applied consensus.Entry, out *state.Outcome, behind boo
 	if err != nil {
 		// Raft's own entry, which begins each term. The last leader's final notices may never have left.
 		r.doors.notify(r.unacked())
+		r.checkGateways()
 		return
 	}
 	l := &r.leader
@@ -159,12 +160,13 @@ func (r *Replica) answer(applied consensus.Entry, out *state.Outcome, behind boo
 	}
 	l.mu.Unlock()
 
-	switch door := r.doors.get(e.Link); {
-	case door == nil, !answerable: // a door sends what is unanswered to the next leader
-	case e.Kind != wire.KindAppends && e.Kind != wire.KindHeads:
-		door.out.SendCall(wire.TypeResults, e.Number, &pb.Responses{Responses: responses})
-	default:
-		door.sendStatuses(e.Number, out.Statuses, behind)
+	// A door sends what is unanswered to the next leader.
+	if door := r.doors.get(e.Link); door != nil && answerable && !r.isAhead(door) {
+		if r.stageReached(door); e.Kind != wire.KindAppends && e.Kind != wire.KindHeads {
+			door.out.SendCall(wire.TypeResults, e.Number, &pb.Responses{Responses: responses})
+		} else {
+			door.sendStatuses(e.Number, out.Statuses, behind)
+		}
 	}
 	r.doors.notify(out.Notices)
 }

@@ -139,6 +139,8 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		return &pb.Response{}, call.ConfirmPage(body.ConfirmPage)
 	case *pb.Request_Compare:
 		return call.Compare(body.Compare)
+	case *pb.Request_ConfirmEpoch:
+		return a.confirmEpoch(body.ConfirmEpoch)
 	case *pb.Request_Screen:
 		return a.screen(body.Screen)
 	case *pb.Request_DescribeArchive:

@@ -162,6 +162,7 @@ func Start(cfg Config) (*Replica, error) {
 			r.controller.OnBeat()
 			r.doors.dropSilent()
 			r.tellOfCarrying()
+			r.checkGateways()
 			r.judgeDoors()
 			r.balanceDoors()
 		})

@@ -44,8 +44,7 @@ type Bundler struct {
 	waits      metrics.Durations
 	busy, full atomic.Uint64 // appends pushed back
 
-	mu   sync.Mutex // orders the changes of layout
-	term uint64     // of the leader who told the last
+	mu sync.Mutex // orders the changes of layout
 }
 
 // layout is immutable.
@@ -76,11 +75,11 @@ func New(ctx context.Context, cfg Config) *Bundler {
 
 func (s *Bundler) queues() []*queue { return s.layout.Load().queues }
 
-// OnTopology follows the latest leader's layout.
+// OnTopology takes the layout of the leader whom the door follows.
 func (s *Bundler) OnTopology(t *pb.Topology) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t.GetLayout() == nil || t.GetTerm() < s.term || s.ctx.Err() != nil {
+	if t.GetLayout() == nil || s.ctx.Err() != nil {
 		return
 	}
 	old := s.layout.Load()
@@ -101,25 +100,22 @@ func (s *Bundler) OnTopology(t *pb.Topology) {
 			}
 		}
 	}
-	s.term, next.doubted = t.GetTerm(), next.doubtedLinks(t)
+	next.doubted = next.doubtedLinks(t)
 	s.layout.Store(next)
 	for id, set := range t.GetLayout().GetSets() {
 		next.queues[id].setView(set, slices.Contains(t.GetFullSets(), uint32(id)))
 		next.queues[id].setBacklogs(t, id)
 		next.queues[id].setClosed(slices.Contains(next.stopped, uint32(id)) || len(next.Owners) > 0 && !slices.Contains(next.Owners, wire.SetID(id)))
 	}
+	for _, q := range next.queues[max(len(t.GetLayout().GetSets()), 1):] { // a recovery has lost these sets
+		q.setView(nil, false)
+		q.setClosed(true)
+	}
 	for id, n := range old.nodes {
 		if next.nodes[id] != n {
 			s.closing.Go(n.Close)
 		}
 	}
-}
-
-// RollBack follows the leaders from an earlier term on, since the cluster has gone back to it.
-func (s *Bundler) RollBack(term uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.term = term
 }
 
 func (s *Bundler) link(m *pb.SetMember) *nodeLink {

@@ -17,7 +17,7 @@ func start(t *testing.T) (*Bundler, doortest.Servers) {
 	servers, network, timers := doortest.Start(t), doortest.Network(t, 0), doortest.Clock{Never: []time.Duration{upstream.DialTimeout}}
 	u := upstream.New(t.Context(), upstream.Config{Net: network, Clock: timers, Logger: slog.New(slog.DiscardHandler)})
 	s := New(t.Context(), Config{Upstream: u, Net: network, Clock: timers})
-	u.Start(servers.Members(), upstream.Events{Topology: s.OnTopology, Members: func(*pb.Topology) {}})
+	u.Start(servers.Members(), upstream.Events{Topology: func(*pb.Topology) {}, Leader: s.OnTopology, Members: func(*pb.Topology) {}})
 	t.Cleanup(u.Wait)
 	t.Cleanup(s.Close)
 	servers.Lead(t, servers[0], 1, func() uint64 { return u.View().Term })

@@ -41,12 +41,12 @@ type link struct {
 	renewalsSilent atomic.Int64
 	// lastTrip is that of the latest probe among the bundles. By these the leader tells a slow door from the others.
 	lastTrip atomic.Int64
+	proving  atomic.Bool // see askForProofs
 
 	// Guarded by Upstream.mu, and nil while the link is down.
 	bundles, queries, renewals *wire.Outbox
 	hangUp                     context.CancelFunc
 	topology                   *pb.Topology
-	dialledIn                  uint64 // Upstream.term before the connections were made
 }
 
 func startLink(u *Upstream, m *pb.Member) *link {
@@ -113,9 +113,6 @@ func (l *link) connect(ctx context.Context) error {
 	defer hangUp()
 	readers, ctx := errgroup.WithContext(ctx)
 	u := l.upstream
-	u.mu.Lock()
-	l.dialledIn = u.term
-	u.mu.Unlock()
 	bundleConn, err := l.dial(ctx, transport.Link)
 	if err != nil {
 		return err
@@ -134,9 +131,10 @@ func (l *link) connect(ctx context.Context) error {
 		hello.GatewayAddr, hello.Program = u.cfg.Addr, &pb.NodeProgram{Release: p.Release, NewestVersion: uint32(p.Newest)}
 	}
 	bundles := wire.NewOutbox(bundleConn, MaxLinkSend)
-	bundles.SendMessage(wire.TypeLinkHello, &hello)
 
 	u.mu.Lock()
+	hello.Seen = u.seen
+	bundles.SendMessage(wire.TypeLinkHello, &hello)
 	l.bundles, l.queries, l.hangUp = bundles, wire.NewOutbox(queryConn, MaxLinkSend), hangUp
 	l.renewals = wire.NewOutbox(renewalConn, MaxLinkSend)
 	l.silent.Store(0)
@@ -173,6 +171,8 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 		switch t {
 		case wire.TypeResults:
 			err = u.onResults(l, body)
+		case wire.TypeCommitted:
+			err = u.onCommitted(l, body)
 		case wire.TypeReply:
 			err = u.Queries.onReply(l, body)
 		case wire.TypeNotices:
@@ -183,9 +183,7 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 				err = u.cfg.Net.Versions().Learn(wire.ClusterVersion(topology.GetVersion().GetVersion()), topology.GetVersion().GetRelease())
 			}
 			if err == nil {
-				u.events.Topology(topology)
 				u.onTopology(l, topology)
-				u.followRollback()
 				u.Queries.reroute(nil)
 				if topology.GetLagging() {
 					u.Queries.relieve(l)

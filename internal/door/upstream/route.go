@@ -14,6 +14,8 @@ type route struct {
 	// prefer is a server that has state for the query. It is taken while it is well and does not lead, or with insist while it is alive.
 	prefer uint64
 	insist bool
+	// current leaves out the servers that have yet to join a recovery, and may have events that it lost.
+	current bool
 }
 
 func (r route) allowsAny() bool { return !r.leader && r.server == 0 && !r.insist }
@@ -31,7 +33,7 @@ func (u *Upstream) routeFor(req *pb.Request) route {
 	case req.GetLocal():
 		return route{server: u.cfg.Server}
 	}
-	return route{prefer: req.GetPreferServer(), insist: req.GetConfirmPage() != 0}
+	return route{prefer: req.GetPreferServer(), insist: req.GetConfirmPage() != 0, current: req.GetRead().GetStale()}
 }
 
 // pick returns a live link on the route, other than those tried, and its outbox for queries.
@@ -45,7 +47,7 @@ func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 	bestRank := 0
 	for i := range u.links {
 		l := u.links[(i+u.turn)%len(u.links)]
-		if !l.alive() || slices.Contains(tried, l) || (r.leader && l != u.leader) || (r.server != 0 && l.id != r.server) {
+		if !l.alive() || slices.Contains(tried, l) || (r.leader && l != u.leader) || (r.server != 0 && l.id != r.server) || (r.current && u.hasLeft(l.topology)) {
 			continue
 		}
 		rank := 1

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -38,8 +39,10 @@ type Events struct {
 	Topology func(*pb.Topology)
 	// Members is called with each topology whose members the Upstream adopts. It must not call the Upstream.
 	Members func(*pb.Topology)
-	// RolledBack says that the cluster has gone back to an earlier term.
-	RolledBack func(term uint64)
+	// Leader is called after that with each topology of the leader whom the Upstream follows, or is about to. Calls do not overlap.
+	Leader func(*pb.Topology)
+	// Epoch is called before that if the leader is of another epoch than the last. lost says that the door may have seen what a recovery has lost.
+	Epoch func(lost bool)
 	// Notices is given the body of a frame of notices.
 	Notices func(body []byte) error
 	// Shed asks the door to send a connection elsewhere.
@@ -73,16 +76,21 @@ type Upstream struct {
 	// barredKeys are those of the latest leader.
 	barredKeys atomic.Pointer[[]uint64]
 
+	// epochs are those of the latest leader. They, and term, change only under hearing, which comes before mu.
+	epochs  atomic.Pointer[epoch.Chain]
+	hearing sync.Mutex
+
 	mu      priority.Mutex
 	links   []*link
 	members []*pb.Member
 	// membersIndex is the log entry that set members, or 0 while they are the seeds.
 	membersIndex uint64
-	term         uint64 // the highest in which a server has said that it leads
-	leader       *link  // nil if it has stepped down or its link is broken
-	sentTo       *link  // the last leader, even then
-	inFlight     []sent // in the order sent
-	turn         int    // spreads queries over the servers
+	term         uint64      // the highest in which a server has said that it leads, since the last recovery
+	seen         *pb.LogMark // the latest commit that a leader has told of
+	leader       *link       // nil if it has stepped down or its link is broken
+	sentTo       *link       // the last leader, even then
+	inFlight     []sent      // in the order sent
+	turn         int         // spreads queries over the servers
 }
 
 // Bundle is what waits for the results of an entry.
@@ -99,6 +107,7 @@ type sent struct {
 // New returns an Upstream with no links yet. It works until ctx ends.
 func New(ctx context.Context, cfg Config) *Upstream {
 	u := &Upstream{cfg: cfg, ctx: ctx}
+	u.epochs.Store(new(epoch.Chain))
 	u.Renewals = newRenewalQueue(u)
 	u.Opens, u.Commands = newCommandQueue(u, wire.KindRenewals), newCommandQueue(u, wire.KindCommands)
 	u.Queries = &Queries{upstream: u, pending: map[uint64]*query{}}
@@ -158,11 +167,19 @@ func (u *Upstream) onResults(from *link, body []byte) error {
 }
 
 func (u *Upstream) onTopology(l *link, t *pb.Topology) {
+	u.events.Topology(t)
+	u.hearing.Lock()
+	defer u.hearing.Unlock()
+	follows := u.isLatestLeader(t)
+	if follows {
+		u.enter(t.GetEpochs())
+		u.events.Leader(t)
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	l.topology = t
 	switch {
-	case t.GetLeading() && t.GetTerm() >= u.term:
+	case follows:
 		u.barredKeys.Store(&t.BarredKeys)
 		if u.leader != l || u.term != t.GetTerm() {
 			u.leader, u.sentTo, u.term = l, l, t.GetTerm()
@@ -175,7 +192,9 @@ func (u *Upstream) onTopology(l *link, t *pb.Topology) {
 	case u.leader == l:
 		u.leader = nil
 	}
-	switch {
+	switch same := epochOf(t) == u.Epochs().ID(); {
+	case u.leader == nil && !same && u.term != 0:
+		u.addLinks(t.GetMembers()) // indexes and terms say nothing across epochs, and the next leader may be among these
 	case u.leader == l || (u.leader == nil && t.GetServing() && t.GetTerm() > u.term):
 		u.setMembers(t.GetMembers())
 		u.membersIndex = t.GetMembersIndex()
@@ -234,6 +253,7 @@ func (u *Upstream) OnBeat(now int64) {
 		l.onBeat()
 	}
 	u.mu.Unlock()
+	u.askForProofs()
 	u.Queries.onBeat(now)
 }
 

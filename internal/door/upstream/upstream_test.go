@@ -17,7 +17,7 @@ func start(t *testing.T) (*Upstream, doortest.Servers) {
 	t.Parallel()
 	servers := doortest.Start(t)
 	u := New(t.Context(), Config{Net: doortest.Network(t, 0), Clock: doortest.Clock{Never: []time.Duration{DialTimeout}}, Logger: slog.New(slog.DiscardHandler)})
-	u.Start(servers.Members(), Events{Topology: func(*pb.Topology) {}, Members: func(*pb.Topology) {}})
+	u.Start(servers.Members(), Events{Topology: func(*pb.Topology) {}, Leader: func(*pb.Topology) {}, Members: func(*pb.Topology) {}})
 	t.Cleanup(u.Wait)
 	servers.Lead(t, servers[0], 1, func() uint64 { return u.View().Term })
 	return u, servers

@@ -8,7 +8,7 @@ import (
 
 // View is what a door knows of the servers at one moment.
 type View struct {
-	// Term is the highest in which a server has said that it leads.
+	// Term is the highest in which a server has said that it leads, since the last recovery.
 	Term uint64
 	// Leader is 0 if that server has stepped down, or its link is broken.
 	Leader  uint64
@@ -21,6 +21,8 @@ type LinkView struct {
 	Server uint64
 	// Alive says that the server has been heard lately.
 	Alive bool
+	// Left says that it has yet to join the latest recovery.
+	Left bool
 	// Topology is the server's latest, or nil while the link is down.
 	Topology *pb.Topology
 }
@@ -34,7 +36,7 @@ func (u *Upstream) View() View {
 		v.Leader = u.leader.id
 	}
 	for _, l := range u.links {
-		v.Links = append(v.Links, LinkView{l.id, l.alive(), l.topology})
+		v.Links = append(v.Links, LinkView{l.id, l.alive(), l.topology != nil && u.hasLeft(l.topology), l.topology})
 	}
 	return v
 }
@@ -47,6 +49,11 @@ func (v View) Reaches(server uint64) bool {
 // Serves reports whether a server has said that it answers queries.
 func (v View) Serves(server uint64) bool {
 	return slices.ContainsFunc(v.Links, func(l LinkView) bool { return l.Server == server && l.Topology.GetServing() })
+}
+
+// HasLeft reports whether a server is of a history that a recovery has left.
+func (v View) HasLeft(server uint64) bool {
+	return slices.ContainsFunc(v.Links, func(l LinkView) bool { return l.Server == server && l.Left })
 }
 
 // DiskFull reports whether the servers have too little disk space to take appends.

@@ -94,7 +94,7 @@ func (s service) Follow(ctx context.Context, req *pb.ReadRequest, pages *connect
 				return err
 			}
 			failures, sent = 0, min(sent+proto.Size(page), math.MaxInt32)
-			req = &pb.ReadRequest{Shard: req.GetShard(), From: page.GetNext(), Limit: req.GetLimit(), Stale: req.GetStale(),
+			req = &pb.ReadRequest{Shard: req.GetShard(), From: page.GetNext(), Mark: page.GetMark(), Limit: req.GetLimit(), Stale: req.GetStale(),
 				WaitMs: uint32(wire.MaxWait.Milliseconds())}
 		}
 		if page.GetNext() >= page.GetEnd() {

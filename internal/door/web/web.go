@@ -58,7 +58,7 @@ func (c Config) start(mux *http.ServeMux) *Site {
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	s.server = &http.Server{
-		Handler: guard(c.LocalOnly, onlyFor(c.Cluster, unlessFull(askingToLeave(c.Door, mux)))), Protocols: &protocols, MaxHeaderBytes: 16 << 10,
+		Handler: guard(c.LocalOnly, onlyFor(c.Cluster, c.Door, unlessFull(askingToLeave(c.Door, mux)))), Protocols: &protocols, MaxHeaderBytes: 16 << 10,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: bodySilence + time.Second, IdleTimeout: time.Minute,
 		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
 		ConnContext: withConn,

@@ -22,6 +22,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.Request.describe_archive": 5,
 	"driftproof.internal.Request.begin_epoch":      5,
 	"driftproof.internal.Request.delete_pool":      5,
+	"driftproof.internal.Request.confirm_epoch":    5,
 	"driftproof.internal.Request.halt":             5,
 	"driftproof.internal.Request.end_grant":        5,
 	"driftproof.internal.Request.key_binding":      4,

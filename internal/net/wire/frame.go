@@ -58,6 +58,7 @@ const (
 	TypeResults                    // bundle number u64, then a Status for each append, or pb.Responses
 	TypeShed                       // pb.Shed
 	TypeCarrying                   // empty: the leader's answers wait for a large entry, which is still on its way to its followers
+	TypeCommitted                  // pb.LogMark, from version 5: how far the log has come. It precedes the results that a gateway is sent
 )
 
 // TypePeer and the types above it belong to the services that servers offer each other.

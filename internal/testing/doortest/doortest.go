@@ -74,6 +74,7 @@ func Until(t *testing.T, what string, holds func() bool) {
 type Server struct {
 	Member  *pb.Member
 	link    atomic.Pointer[net.Conn]
+	latest  atomic.Pointer[wire.Outbox]
 	Network *transport.Network
 	Linked  chan struct{} // closed once Out is set
 	Out     *wire.Outbox
@@ -224,8 +225,12 @@ func (s *Server) Restart(t *pb.Topology) {
 	s.Network.Handle(transport.Link, func(conn net.Conn, _ uint64) {
 		s.link.Store(&conn)
 		out := wire.NewOutbox(conn, maxSend)
+		s.latest.Store(out)
 		out.SendMessage(wire.TypeTopology, t)
 		s.takeBundles(conn, out, &s.Clogged)
 	})
 	_ = (*s.link.Load()).Close()
 }
+
+// Latest is Out for the link that came after a Restart.
+func (s *Server) Latest() *wire.Outbox { return s.latest.Load() }
