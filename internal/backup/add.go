@@ -135,7 +135,7 @@ func (a *adding) try(ctx context.Context, l *listing, source Source) error {
 			return err
 		}
 	}
-	t := &taking{adding: a, tips: l.tips(a.ID), latest: l.latest}
+	t := &taking{adding: a, tips: l.tips(a.ID), listed: l}
 	var has Reach
 	for _, tip := range t.tips {
 		has = append(has, tip.Index)
@@ -151,6 +151,7 @@ func (a *adding) try(ctx context.Context, l *listing, source Source) error {
 		return err
 	}
 	a.Bytes += t.state.size
+	t.dropCut(ctx)
 	return a.checkAll(ctx)
 }
 
@@ -189,7 +190,8 @@ func (a *adding) checkAll(ctx context.Context) error {
 // taking is one try.
 type taking struct {
 	*adding
-	latest ID // in the repository, before the server was asked
+	listed *listing // before the server was asked
+	cut    string   // the suffix of the mark that names its epoch, or ""
 	// tips has where each set's next run must begin.
 	tips []run.Cut
 	// state becomes the backup's object, and backup is set once it is whole.
@@ -219,8 +221,6 @@ func (t *taking) receive(ctx context.Context, stream io.Reader) error {
 		return fmt.Errorf("the server is of cluster %q", s.Cluster)
 	} else if s.Sets == 0 {
 		return errors.New("the server runs an earlier release, whose backups can only go to a file")
-	} else if t.latest.sameChain(t.ID) && t.latest.Index >= s.Index {
-		return fmt.Errorf("%w: its log has not reached index %d", errDiverged, t.latest.Index)
 	}
 	s.Erasure = max(s.Erasure, t.inherited, min(s.RestoredErasure, inheritedErasure))
 	t.Manifest, t.ID.Index = s.Manifest, s.Index
@@ -268,6 +268,7 @@ func (t *taking) take(ctx context.Context, r record) (err error) {
 	for int(r.set) >= len(t.tips) {
 		t.tips = append(t.tips, run.Cut{Index: state.Origin})
 	}
+	// The epochs have agreed, so this is left for an accepted loss to cause, and for a log that went back before version 4.
 	if tip := t.tips[r.set]; r.run.After != tip.Index || r.run.AfterDigest != tip.Digest && tip.Index != state.Origin {
 		return fmt.Errorf("%w: set %d has other events through log index %d", errDiverged, r.set, tip.Index)
 	}
@@ -293,7 +294,7 @@ func (t *taking) endState(ctx context.Context) (err error) {
 	if s := t.overtaken; t.backup.firstKept(s.Shard) < s.End {
 		return fmt.Errorf("%w: events of %q below %d are on no disk: see `driftproof set accept-loss`", errLostTrim, t.backup.State.AppendName(nil, s.Shard), s.End)
 	}
-	return nil
+	return t.joinChain(ctx)
 }
 
 // store checks a run, and puts it in the repository.

@@ -75,6 +75,8 @@ func damaged(format string, args ...any) error {
 type Manifest struct {
 	Cluster string `json:"cluster"`
 	Index   uint64 `json:"index"`
+	// Mark names the epoch and the log at that index, from version 5 of the cluster on. See epoch.FormatMark.
+	Mark string `json:"mark,omitempty"`
 	// Time is the server's wall clock.
 	Time   time.Time `json:"time"`
 	Shards int       `json:"shards"`

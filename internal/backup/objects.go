@@ -21,9 +21,10 @@ import (
 //	v1.CHAIN.CLUSTER.INDEX.SET.RUN.run    a run, without the events that were trimmed as of the log index INDEX
 //	v1.CHAIN.CLUSTER.INDEX.oldest         a prune's empty mark, before which no state counts as a backup any more
 //
-// Two more empty marks are named as unfinished uploads are, so that every release counts and prunes them alike:
+// Three more empty marks are named as unfinished uploads are, so that every release counts and prunes them alike:
 //
 //	v1.CHAIN.CLUSTER.0.oldest.begun       stored before a later chain's first cut
+//	v1.CHAIN.CLUSTER.INDEX.oldest.of-MARK after a recovery, names the epoch of a backup's runs until its state is stored
 //	v1.CHAIN.CLUSTER.INDEX.oldest.clean   stored once a prune has removed all that was erased before INDEX
 //
 // A state is stored last, and makes the backup. A backup may use any run of its chain whose INDEX is no higher than its

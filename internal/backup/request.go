@@ -72,7 +72,7 @@ func ParseReach(text string) (r Reach, _ error) {
 	return r, nil
 }
 
-// errDiverged says that the caller's runs are not the start of the cluster's history, as after a vouch.
+// errDiverged says that the caller's runs are not the start of the cluster's history, as after a recovery or an accepted loss.
 var errDiverged = errors.New("the cluster's history does not go on from the last backup")
 
 // ReadAnswer gives read the stream in a door's answer, and returns the door's own reason if it has failed.

@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
@@ -43,6 +44,7 @@ type taking struct {
 
 	// These are set when the cut is applied, and then reached is closed.
 	reached     chan struct{}
+	at          *pb.LogMark
 	manifest    backup.Manifest
 	snapshot    *state.Snapshot
 	trims       *state.Snapshot // of the same state, to learn each stream's first kept number
@@ -165,7 +167,22 @@ func (r *Replica) takeBackup(ctx context.Context, commit func(context.Context, *
 	if copying.Wait() != nil {
 		return context.Cause(ctx)
 	}
+	if err := r.checkNotOvertaken(ctx, t.at); err != nil {
+		return err
+	}
 	return out.Finish()
+}
+
+// checkNotOvertaken fails if a recovery has come since a backup's cut. It may have lost the cut, and in any case has
+// changed which events the sets keep.
+func (r *Replica) checkNotOvertaken(ctx context.Context, cut *pb.LogMark) error {
+	_ = r.barrier(ctx) // a backup that ends while the cluster is down is the one that is needed most
+	return r.peek(func(m *state.Machine) error {
+		if !m.Keeps(cut) || m.Epochs().RecoveredSince(cut.GetEpoch()) {
+			return r.unavailable("has been through a recovery since the backup began: take it again")
+		}
+		return nil
+	})
 }
 
 func (r *Replica) beginBackup(ctx context.Context, t *taking) error {
@@ -196,6 +213,9 @@ func (r *Replica) reachCut(marks []uint64) {
 	totals := r.machine.Stats()
 	t.manifest = backup.Manifest{Cluster: r.cfg.Cluster, Index: r.index, Time: r.cfg.Clock.Wall().UTC(), Shards: totals.Shards, Events: totals.Events,
 		Sets: r.machine.SetCount(), Erasure: r.machine.ErasureAsked(), RestoredErasure: r.machine.RestoredErasure(), FanIn: r.storage.FanIn()}
+	if t.at = r.machine.Log().MarkAt(r.index); t.at.GetEpoch() != 0 {
+		t.manifest.Mark = epoch.FormatMark(t.at)
+	}
 	t.snapshot, t.trims = r.machine.BeginBackup(), r.machine.BeginBackup()
 	t.sources, t.dropTrimmed = query.AllSources(r.machine), r.controller.HoldTrimmed()
 	close(t.reached)
