@@ -29,13 +29,13 @@ var (
 // Causes, to be matched with errors.Is.
 var (
 	// ErrLost means that the service has ended the lease: it was revoked, or its session ended. The client also gives up
-	// a lease whose confirmed appends a vouch has lost.
+	// a lease whose confirmed appends are gone from the service.
 	ErrLost = holder.ErrLost
 	// ErrReleased means that the holder has begun to release the lease.
 	ErrReleased = holder.ErrReleased
 	// ErrRecalled is the cause of Lease.Draining when the pool wants the shard back.
 	ErrRecalled = errors.New("the pool has recalled the shard")
-	// ErrSessionEnded means that the service has ended the session, as it does when renewals stop.
+	// ErrSessionEnded means that the service has ended the session, as it does when renewals stop, and in a recovery.
 	ErrSessionEnded = errors.New("the session has ended")
 	// ErrConflict means that an append's numbers hold other bytes. The client gives up the lease.
 	ErrConflict = holder.ErrConflict
@@ -57,7 +57,8 @@ var (
 	ErrUnauthenticated = errors.New("the key was not accepted")
 	// ErrDenied means that the key's role or prefix does not allow the call.
 	ErrDenied = errors.New("the key does not allow this")
-	// ErrWrongCluster means that the door belongs to another cluster, such as a restored one.
+	// ErrWrongCluster means that the door belongs to another cluster, such as a restored one, or that a mark or a position
+	// comes from a part of the log that a recovery has lost.
 	ErrWrongCluster = errors.New("wrong cluster")
 	// ErrVersion means that the door speaks a protocol version that this client does not.
 	ErrVersion = errors.New("unsupported protocol version")
@@ -99,6 +100,19 @@ type TrimmedError struct {
 
 func (e *TrimmedError) Error() string { return e.message }
 
+// LostEventsError means that a reader has had events which a recovery may have lost. It matches ErrWrongCluster,
+// which comes by itself if the cluster cannot tell which events those are.
+type LostEventsError struct {
+	// First is where to read again, with no mark, after discarding the events from there on.
+	First   Seq
+	message string
+}
+
+func (e *LostEventsError) Error() string { return e.message }
+
+// Unwrap returns ErrWrongCluster.
+func (e *LostEventsError) Unwrap() error { return ErrWrongCluster }
+
 // refusal is a full explanation that matches one of the causes.
 type refusal struct {
 	cause   error
@@ -131,6 +145,8 @@ func public(err error) error {
 		return err
 	case e.Code == pb.Code_CODE_TRIMMED:
 		return &TrimmedError{First: Seq(e.First), message: err.Error()}
+	case e.Code == pb.Code_CODE_WRONG_CLUSTER && e.First != 0:
+		return &LostEventsError{First: Seq(e.First), message: err.Error()}
 	}
 	return &refusal{errors.Join(causeOfCode[e.Code], err), err.Error()}
 }

@@ -82,6 +82,8 @@ func (h host) Happened(e holder.Event) {
 	switch e.Kind {
 	case holder.Opened:
 		close(s.opened)
+	case holder.Postponed:
+		h.hooks.add(func() { h.config.Logger.Warn("driftproof: waiting for a session", "reason", e.Err) })
 	case holder.Suspended:
 		s.leasesChanged()
 		h.hooks.add(s.hooks.Suspended)

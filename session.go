@@ -80,6 +80,9 @@ func (s *Session) awaitOpen(ctx context.Context) error {
 	case <-ctx.Done():
 		s.client.lock()
 		defer s.client.unlock()
+		if why := s.core.Postponed(); why != nil {
+			return fmt.Errorf("%w: %w", context.Cause(ctx), public(why))
+		}
 		return s.client.withObstacles(fmt.Errorf("the cluster has not yet opened a session: %w", context.Cause(ctx)))
 	}
 }

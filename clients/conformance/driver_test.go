@@ -25,6 +25,7 @@ type command struct {
 	Cursor   string         `json:"cursor"`
 	Events   []string       `json:"events,omitempty"`
 	From     driftproof.Seq `json:"from"`
+	Mark     string         `json:"mark"`
 	Prefix   string         `json:"prefix"`
 	Position []byte         `json:"position,omitempty"`
 	Own      bool           `json:"own"`
@@ -51,6 +52,7 @@ type reply struct {
 	Held     bool             `json:"held"`
 	Events   []string         `json:"events"`
 	Position []byte           `json:"position"`
+	Mark     string           `json:"mark"`
 	Missed   []string         `json:"missed"`
 	CaughtUp bool             `json:"caught_up"`
 }

@@ -69,6 +69,8 @@ func failureOf(err error) reply {
 	r := reply{Error: "other", Message: err.Error()}
 	if _, ok := errors.AsType[*driftproof.TrimmedError](err); ok {
 		r.Error = "trimmed"
+	} else if lost, ok := errors.AsType[*driftproof.LostEventsError](err); ok {
+		r.Seq = lost.First
 	}
 	for _, kind := range errorKinds {
 		if r.Error == "other" && errors.Is(err, kind.cause) {
@@ -157,12 +159,16 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, _ error) {
 		}
 	case "release":
 		err = lease.Release(ctx)
-	case "read":
-		for e, err := range client.Read(ctx, c.Shard, driftproof.ReadOptions{From: c.From}) {
+	case "read", "follow":
+		for e, err := range client.Read(ctx, c.Shard, driftproof.ReadOptions{From: c.From, Mark: c.Mark, Follow: c.Op == "follow"}) {
 			if err != nil {
 				return r, err
 			}
-			r.Events = append(r.Events, string(e.Data))
+			if r.Events, r.Mark = append(r.Events, string(e.Data)), e.Mark; len(r.Events) == c.Items {
+				break
+			} else if c.Op == "follow" {
+				d.say(reply{Stored: c.Shard, Seq: e.Seq})
+			}
 		}
 	case "feed":
 		for page, err := range client.Feed(ctx, driftproof.FeedOptions{Prefix: c.Prefix, Position: c.Position}) {

@@ -63,6 +63,8 @@ var rules = []struct {
 	{"AStoppedSetHoldsUpNoOtherSettling", single, aStoppedSetHoldsUpNoOtherSettling},
 	{"ASaveWhoseRecordWasLostHasAnUnknownOutcome", single, aSaveWhoseRecordWasLostHasAnUnknownOutcome},
 	{"ALeaseEndsIfItsConfirmedAppendsAreGone", single, aLeaseEndsIfItsConfirmedAppendsAreGone},
+	{"ARecoveryEndsLeasesAndTellsReaders", single, aRecoveryEndsLeasesAndTellsReaders},
+	{"AClusterThatIsFoundedAgainIsNotUsed", single, aClusterThatIsFoundedAgainIsNotUsed},
 	{"ASilentDoorIsLeft", driftprooftest.Options{}, aSilentDoorIsLeft},
 	{"SilentGatewaysCostNoLease", single, silentGatewaysCostNoLease},
 	{"AnOutageCostsNoLease", single, anOutageCostsNoLease},

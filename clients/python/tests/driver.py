@@ -112,9 +112,16 @@ class Driver:
                 return {"next": await lease.flush()}
             case "release":
                 await self.leases[shard].release()
-            case "read":
-                read = (await self.client()).read(shard, start=c.get("from", 0))
-                return {"events": [e.data.decode() async for e in read]}
+            case "read" | "follow":
+                events, mark, follow = [], c.get("mark", ""), c["op"] == "follow"
+                async for e in (await self.client()).read(shard, start=c.get("from", 0), mark=mark, follow=follow):
+                    events.append(e.data.decode())
+                    mark = e.mark
+                    if len(events) == c.get("items"):
+                        break
+                    if follow:
+                        say(stored=shard, seq=e.seq)
+                return {"events": events, "mark": mark}
             case "feed":
                 feed = (await self.client()).feed(c.get("prefix", ""), position=base64.b64decode(c.get("position", "")))
                 pages = [page async for page in feed]
@@ -154,7 +161,8 @@ class Driver:
                 reason = error.reason
                 outcome = "not_stored" if isinstance(error, driftproof.NotStoredError) else "unknown"
             kind = next((name for cls, name in KINDS.items() if isinstance(reason, cls)), "other")
-            say(id=command["id"], error=kind, message=str(error), outcome=outcome)
+            first = error.first if isinstance(error, driftproof.LostEventsError) else 0
+            say(id=command["id"], error=kind, message=str(error), outcome=outcome, seq=first)
 
 
 async def main() -> None:

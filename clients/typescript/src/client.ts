@@ -108,7 +108,7 @@ export class Client implements AsyncDisposable {
   }
 
   /** Yields a stream's events in order, including every append that was confirmed before the read began. */
-  read(shard: string, options: reads.ReadOptions = {}): AsyncGenerator<reads.StoredEvent, void> {
+  read(shard: string, options: reads.ReadOptions = {}): AsyncGenerator<reads.MarkedEvent, void> {
     return reads.read(this.#doors, shard, options);
   }
 

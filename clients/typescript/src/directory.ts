@@ -3,6 +3,7 @@ import { names } from "./names.js";
 import type { Settings } from "./settings.js";
 
 export const CLUSTER_HEADER = "driftproof-cluster";
+export const FOUNDING_HEADER = "driftproof-founding";
 const GATEWAYS_IN_A_ROUND = 3;
 const MOST_SERVERS = 5;
 
@@ -10,6 +11,8 @@ const MOST_SERVERS = 5;
 export class Directory {
   readonly settings: Settings;
   cluster: string;
+  /** Tells the cluster from one that is founded again under its id. */
+  founding = "";
   gateways: string[] = [];
   /** The addresses at which another cluster last answered. */
   readonly strangers = new Set<string>();
@@ -21,7 +24,11 @@ export class Directory {
   }
 
   headers(): Record<string, string> {
-    return { ...this.settings.authorization(), ...(this.cluster && { [CLUSTER_HEADER]: this.cluster }) };
+    return {
+      ...this.settings.authorization(),
+      ...(this.cluster && { [CLUSTER_HEADER]: this.cluster }),
+      ...(this.founding && { [FOUNDING_HEADER]: this.founding }),
+    };
   }
 
   /** Notes that another cluster has answered at the address, and says whether that is so of every address. */

@@ -1,7 +1,15 @@
 import { type CallOptions, Code, ConnectError } from "@connectrpc/connect";
 import { Connection, type Service } from "./connection.js";
-import { CLUSTER_HEADER, type Directory } from "./directory.js";
-import { type DriftproofError, fromService, invalid, isTemporary, messageOf, NoAnswerError } from "./errors.js";
+import { CLUSTER_HEADER, type Directory, FOUNDING_HEADER } from "./directory.js";
+import {
+  type DriftproofError,
+  fromService,
+  invalid,
+  isTemporary,
+  messageOf,
+  NoAnswerError,
+  PostponedError,
+} from "./errors.js";
 import { ErrorSchema } from "./gen/driftproof/v1/driftproof_pb.js";
 import { onAbort, sharedController, unlessAborted } from "./waiting.js";
 
@@ -65,7 +73,12 @@ export class Door {
         ...(outlastMs && { timeoutMs: Math.ceil(outlastMs) }),
         headers: this.#directory.headers(),
         signal: call.signal,
-        onHeader: (headers) => this.#heard(headers.get(LEAVE_HEADER)),
+        onHeader: (headers) => {
+          this.#heard(headers.get(LEAVE_HEADER));
+          const directory = this.#directory;
+          if (headers.get(CLUSTER_HEADER) !== directory.cluster) return;
+          directory.founding = headers.get(FOUNDING_HEADER) ?? directory.founding;
+        },
       });
     } catch (failure) {
       signal?.throwIfAborted();
@@ -104,11 +117,12 @@ export class Door {
     }
   }
 
-  #verdict(failure: unknown): DriftproofError | NoAnswerError {
+  #verdict(failure: unknown): DriftproofError | NoAnswerError | PostponedError {
     const error = ConnectError.from(failure);
     const [reason] = error.findDetails(ErrorSchema);
     const cluster = error.metadata.get(CLUSTER_HEADER);
     this.obstacle = error.rawMessage;
+    if (reason?.retryAfterMs) return new PostponedError(reason.message, reason.retryAfterMs);
     if (!reason || isTemporary(reason.code)) {
       this.#directory.strangers.delete(this.addr);
       // A connection that breaks can cause any status, so one counts only if the door sent it.

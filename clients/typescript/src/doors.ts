@@ -1,6 +1,6 @@
 import { Directory } from "./directory.js";
 import type { Door, Request, RequestOptions } from "./door.js";
-import { NoAnswerError } from "./errors.js";
+import { NoAnswerError, PostponedError } from "./errors.js";
 import type { Settings } from "./settings.js";
 import { jitter, pause } from "./waiting.js";
 import { Watch } from "./watch.js";
@@ -9,6 +9,8 @@ import { Watch } from "./watch.js";
 export const FIRST_PAUSE_MS = 10;
 export const LONGEST_PAUSE_MS = 500;
 export const POLL_MS = 3000;
+/** A call that is postponed for longer asks again meanwhile, since an operator can shorten the wait. */
+const LONGEST_POSTPONEMENT_MS = 3000;
 
 /** Calls one cluster, at whichever of its doors works. */
 export class Doors {
@@ -42,11 +44,16 @@ export class Doors {
 
   /** Sends a request, unchanged, until it is answered. Every call of the service is safe to repeat. */
   async call<T>(request: Request<T>, options: RequestOptions = {}): Promise<T> {
-    for (let pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
+    for (let pauseMs = FIRST_PAUSE_MS, told = false; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       try {
         return await this.ask(await this.watch.door(options.signal), request, options);
       } catch (error) {
-        if (!(error instanceof NoAnswerError)) throw error;
+        if (error instanceof PostponedError) {
+          const { logger } = this.directory.settings;
+          if (!told) logger.warn("driftproof: waiting for a session", { reason: error.message });
+          [pauseMs, told] = [LONGEST_PAUSE_MS, true];
+          await pause(Math.min(error.ms, LONGEST_POSTPONEMENT_MS), options.signal);
+        } else if (!(error instanceof NoAnswerError)) throw error;
       }
       await pause(jitter(pauseMs), options.signal);
     }

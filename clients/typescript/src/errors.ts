@@ -10,7 +10,8 @@ import * as pb from "./gen/driftproof/v1/driftproof_pb.js";
  * - `released`: the holder has released the lease. `draining`, only as the reason of `lease.signal`: it is asked to.
  * - `trimmed`: the events were deleted. Go on from the `TrimmedError`'s `first`, or in a feed set `skipTrimmed`.
  * - `unauthenticated`, `denied`: use another key.
- * - `wrong_cluster`: the doors, or a feed's position, belong to another cluster.
+ * - `wrong_cluster`: the doors belong to another cluster, or a position or a mark to a part of the log that a recovery
+ *   has lost. A `LostEventsError` says where to read again.
  * - `source_changed`: going on from a source's cursor could skip items. See `resumeSource`.
  * - `unavailable`: no door answered while the client connected, or for a whole lease while it stopped.
  * - `closed`: the client was closed. `other`: the message says what happened.
@@ -45,7 +46,7 @@ export class DriftproofError extends Error {
   }
 }
 
-/** The service has ended the session, as it does when renewals stop. */
+/** The service has ended the session, as it does when renewals stop, and in a recovery. */
 export class SessionEndedError extends DriftproofError {
   constructor(message: string) {
     super("lost", message);
@@ -62,6 +63,19 @@ export class TrimmedError extends DriftproofError {
     readonly first: number,
   ) {
     super("trimmed", message);
+  }
+}
+
+/** A reader has had events that a recovery may have lost. */
+export class LostEventsError extends DriftproofError {
+  override readonly name = "LostEventsError";
+
+  constructor(
+    message: string,
+    /** Discard the events from this number on, and read again from it with no mark. */
+    readonly first: number,
+  ) {
+    super("wrong_cluster", message);
   }
 }
 
@@ -93,6 +107,16 @@ export class AppendError extends DriftproofError {
 /** One copy of a request got no verdict. It may have taken effect, and is safe to send again. */
 export class NoAnswerError extends Error {}
 
+/** The service is well, and will take the request after about so long. */
+export class PostponedError extends Error {
+  constructor(
+    message: string,
+    readonly ms: number,
+  ) {
+    super(message);
+  }
+}
+
 export const invalid = (message: string) => new DriftproofError("invalid", message);
 export const closed = () => new DriftproofError("closed", "the client is closed");
 
@@ -111,6 +135,9 @@ const codes: Partial<Record<pb.Code, ErrorCode>> = {
 export function fromService(error: pb.Error | undefined): DriftproofError {
   if (!error) return new DriftproofError("other", "the service gave no reason");
   if (error.code === pb.Code.TRIMMED) return new TrimmedError(error.message, Number(error.first));
+  if (error.code === pb.Code.WRONG_CLUSTER && error.first) {
+    return new LostEventsError(error.message, Number(error.first));
+  }
   if (error.code === pb.Code.SESSION_ENDED) return new SessionEndedError(error.message);
   return new DriftproofError(codes[error.code] ?? "other", error.message);
 }

@@ -4,9 +4,9 @@
 export { type Data, limits } from "./checks.js";
 export { type AcquireOptions, Client, type WorkOptions } from "./client.js";
 export type { Block, Item, PageOptions, Share } from "./dealt.js";
-export { AppendError, DriftproofError, type ErrorCode, TrimmedError } from "./errors.js";
+export { AppendError, DriftproofError, type ErrorCode, LostEventsError, TrimmedError } from "./errors.js";
 export type { AppendOptions, Lease } from "./lease.js";
-export type { Abortable, FeedOptions, FeedPage, ReadOptions, ShardInfo, StoredEvent } from "./reads.js";
+export type { Abortable, FeedOptions, FeedPage, MarkedEvent, ReadOptions, ShardInfo, StoredEvent } from "./reads.js";
 export type { ClientOptions, Logger } from "./settings.js";
 export { type Appender, resumeSource, type Source, type SourceInfo } from "./source.js";
 export { type Handler, shutdownSignal } from "./worker.js";

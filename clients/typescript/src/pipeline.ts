@@ -23,7 +23,7 @@ const STOPPED_SET_PAUSE_MS = 500;
 /** A batch is out of order, though all earlier ones were confirmed before it was sent. */
 export const CONFIRMED_IS_GONE = new DriftproofError(
   "lost",
-  "the service no longer has appends that it confirmed, as after a vouch for an old disk",
+  "the service no longer has appends that it confirmed, so its disks have gone back",
 );
 
 /** The batches of one request. `first` says that all earlier ones of the lease were confirmed when this copy was sent. */

@@ -22,10 +22,18 @@ export interface StoredEvent {
   readonly data: Buffer;
 }
 
+/** An event that a read yields. */
+export interface MarkedEvent extends StoredEvent {
+  /** Names the history that it comes from. Save it with `seq`, and give it to the read that resumes after it. */
+  readonly mark: string;
+}
+
 /** Give at most one of `from`, `last` and `since`. With none, the read starts at the first event that is kept. */
 export interface ReadOptions extends Abortable {
   /** The first number to read. */
   from?: number | undefined;
+  /** With `from`: that of the event before. If a recovery has since lost an earlier event, it throws LostEventsError. */
+  mark?: string | undefined;
   /** Start this many events before the end. */
   last?: number | undefined;
   since?: Date | undefined;
@@ -86,7 +94,7 @@ function stored(shard: string, { seq, token, timeUnixMs, data }: Event): StoredE
 }
 
 /** @internal */
-export async function* read(doors: Doors, shard: string, options: ReadOptions): AsyncGenerator<StoredEvent, void> {
+export async function* read(doors: Doors, shard: string, options: ReadOptions): AsyncGenerator<MarkedEvent, void> {
   const { signal, follow } = options;
   const stale = Boolean(options.stale);
   checkName(shard);
@@ -95,14 +103,17 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
   let since = BigInt(checkInteger("the time in since", options.since?.getTime() ?? 0, 0));
   if ([from, last, since].filter(Boolean).length > 1) throw invalid("a read takes at most one of from, last and since");
 
+  let mark = options.mark ?? "";
+  if (typeof mark !== "string") throw invalid(`a mark must be a string, not ${typeof mark}`);
   let start = { from, last, sinceUnixMs: since };
   let waitMs = 0;
   let end: bigint | undefined;
   for (;;) {
-    const request = { ...start, shard, stale, waitMs };
+    const request = { ...start, shard, mark, stale, waitMs };
     const page = await doors.call((service, call) => service.read(request, call), { signal, waitMs, traffic: "reads" });
     // A page may stop inside a batch, and an end never does.
     end ??= page.end;
+    mark = page.mark || mark;
     for (const event of page.events) {
       if (!follow && event.seq >= end) return;
       if (event.timeUnixMs < since) continue;
@@ -110,7 +121,7 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
       const turn = turnIfDue();
       if (turn) await turn;
       signal?.throwIfAborted();
-      yield stored(shard, event);
+      yield Object.assign(stored(shard, event), { mark });
     }
     if (!follow && page.next >= end) return;
     // A stale server's end may lie before the position that another has reached.

@@ -101,6 +101,7 @@ export class Session {
     const session = update.session;
     if (!session) throw new Error("the door returned no session");
     this.#id = session;
+    this.holdings.settling.epoch = update.epoch;
     await this.#confirm(session, sent, update);
     this.#start(this.#keepRenewing(session, sent.at));
     this.#start(this.#watch(session));

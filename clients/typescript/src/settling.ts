@@ -13,6 +13,8 @@ const ASK_AGAIN_MS = 25;
  * to one batch, so a batch is stored exactly if it lies below the token's end.
  */
 export class Settling {
+  /** The one in which the session was opened. */
+  epoch = 0n;
   readonly #doors: Doors;
   readonly #abandoned = new AbortController();
   #outboxes: Outbox[] = [];
@@ -49,7 +51,7 @@ export class Settling {
           // If a try has failed, the set of its leases may have stopped. So those that it left out go first.
           this.#outboxes.push(...this.#outboxes.splice(0, leases.length));
           leases = this.#outboxes.slice(0, SHARDS_PER_CALL).map((outbox) => outbox.ref);
-          return service.settle({ leases }, options);
+          return service.settle({ leases, epochs: leases.map(() => this.epoch) }, options);
         };
         const reply = await this.#doors.call(settle, { signal });
         for (const [index, outbox] of this.#outboxes.splice(0, leases.length).entries()) {

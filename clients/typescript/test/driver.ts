@@ -2,7 +2,7 @@
 
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
-import { AppendError, type Block, Client, DriftproofError, type Lease, type Share } from "driftproof";
+import { AppendError, type Block, Client, DriftproofError, type Lease, LostEventsError, type Share } from "driftproof";
 
 interface Command {
   id: number;
@@ -12,6 +12,7 @@ interface Command {
   cursor?: string;
   events?: string[];
   from?: number;
+  mark?: string;
   prefix?: string;
   position?: string;
   own: boolean;
@@ -40,6 +41,17 @@ function connect(): Promise<Client> {
   const clock = () => Number(DRIVER_CLOCK_RATE) * performance.now() + offset;
   connecting ??= Client.connect({ discover: Boolean(DRIVER_DISCOVER), leaseMs: Number(DRIVER_LEASE_MS), clock });
   return connecting;
+}
+
+async function read(c: Command, follow: boolean): Promise<object> {
+  const events = [];
+  let { mark } = c;
+  for await (const event of (await connect()).read(c.shard, { from: c.from, mark, follow })) {
+    mark = event.mark;
+    if (events.push(event.data.toString()) === c.items) break;
+    if (follow) say({ stored: c.shard, seq: event.seq });
+  }
+  return { events, mark };
 }
 
 function leaseOf({ shard }: Command): Lease {
@@ -106,11 +118,8 @@ const operations: Record<string, (c: Command) => Promise<object | undefined>> = 
   async release(c): Promise<undefined> {
     await leaseOf(c).release();
   },
-  async read(c) {
-    const events = [];
-    for await (const event of (await connect()).read(c.shard, { from: c.from })) events.push(event.data.toString());
-    return { events };
-  },
+  read: (c) => read(c, false),
+  follow: (c) => read(c, true),
   async feed(c) {
     const events = [];
     let position: Buffer = Buffer.from(c.position ?? "", "base64");
@@ -148,6 +157,7 @@ async function answer(command: Command): Promise<void> {
       error: error instanceof DriftproofError ? error.code : "other",
       message: String(error),
       outcome: error instanceof AppendError ? error.outcome : "",
+      seq: error instanceof LostEventsError ? error.first : 0,
     });
   }
 }

@@ -77,7 +77,7 @@ func (f *Finder) shakeHands(ctx context.Context, addr string, raw, stream net.Co
 
 	stop := context.AfterFunc(ctx, c.Close)
 	wide := f.inDoubt()
-	err := c.greet(&pb.Hello{Cluster: f.Cluster(), Key: f.config.Key}, needLeader, wide)
+	err := c.greet(f.hello(), needLeader, wide)
 	if !stop() {
 		if err = context.Cause(ctx); wide && c.welcome != nil {
 			err = errNarrow

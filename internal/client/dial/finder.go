@@ -65,6 +65,7 @@ type Finder struct {
 
 	mu             sync.Mutex
 	cluster        string
+	founding       uint64                   // of the cluster, once a door has told it
 	doors, servers []string                 // from the latest Welcome that had any
 	spared         string                   // the leader's door, as of the latest connection
 	listedAt       map[string]clock.Instant // when each recent door was last among them
@@ -92,6 +93,12 @@ func (f *Finder) Cluster() string {
 	return f.cluster
 }
 
+func (f *Finder) hello() *pb.Hello {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return &pb.Hello{Cluster: f.cluster, Founding: f.founding, Key: f.config.Key}
+}
+
 // Learn takes a Welcome, and returns the reason to leave its sender, or "" if there is none.
 func (f *Finder) Learn(w *pb.Welcome) Reason {
 	f.mu.Lock()
@@ -99,6 +106,7 @@ func (f *Finder) Learn(w *pb.Welcome) Reason {
 	if f.cluster == "" {
 		f.cluster = w.Cluster
 	}
+	f.founding = cmp.Or(w.Founding, f.founding)
 	if doors := f.preferred(w); len(doors) > 0 && !f.config.NoDiscovery {
 		f.drawLots(doors)
 		f.losses.note(len(f.doors), len(doors), f.config.Clock.Now())

@@ -16,6 +16,8 @@ const (
 
 	firstRetry   = 10 * time.Millisecond
 	longestRetry = 400 * time.Millisecond
+	// A call that is postponed for longer asks again meanwhile, since an operator can shorten the wait.
+	longestPostponement = 3 * time.Second
 
 	// With this many copies of sessions' requests unanswered, none is sent again on a timeout. An outage
 	// thus cannot fill the door's allowance of 32,768.
@@ -33,6 +35,8 @@ type Call struct {
 	reply func(*pb.Response, error) (again bool)
 	// refused, unless it is nil, hears when the service asks for the request to be sent again. It may cancel the call.
 	refused func()
+	// postponed, unless it is nil, hears the first time that the service names a time to ask again.
+	postponed func(*pb.Error)
 	// wait is how long the server may rightly hold the request.
 	wait time.Duration
 	// resendAfter is 0 for a call that is sent only once.
@@ -106,7 +110,10 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 	}
 	call.atDoor = false
 	var err error
-	if e := r.GetError(); e != nil {
+	if e := r.GetError(); e.GetRetryAfterMs() > 0 {
+		c.postpone(call, e)
+		return
+	} else if e != nil {
 		if e.Code == pb.Code_CODE_UNAVAILABLE || e.Code == pb.Code_CODE_OUT_OF_ORDER {
 			call.lastRefusal = e
 			c.markOverdue(call, true)
@@ -122,6 +129,17 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 	if call.reply(r, err) {
 		c.calls.byID[id] = call
 		c.retry(call)
+	}
+}
+
+// postpone follows a refusal by a service that is well. It is no reason to doubt the door, and a whole fleet may get it.
+func (c *Core) postpone(call *Call, why *pb.Error) {
+	c.watch.progressAt, call.lastRefusal = c.now, why
+	c.markOverdue(call, false)
+	c.resendIn(call, min(time.Duration(why.RetryAfterMs)*time.Millisecond, longestPostponement)+longestRetry)
+	if tell := call.postponed; tell != nil {
+		call.postponed = nil
+		tell(why)
 	}
 }
 

@@ -63,6 +63,7 @@ const (
 	ReleaseBegun      // with Lease
 	Released          // with Lease
 	Lost              // with Lease; the answers to its pending appends follow
+	Postponed         // with Err, once: the service will open the session later
 )
 
 // Event is something that happened in a session.

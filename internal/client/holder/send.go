@@ -19,7 +19,7 @@ const (
 	sweepEvery     = time.Second
 )
 
-var errConfirmedIsGone = errors.New("the service no longer has appends that it confirmed, as after a vouch for an old disk")
+var errConfirmedIsGone = errors.New("the service no longer has appends that it confirmed, so its disks have gone back")
 
 // Outcome is what became of an append.
 type Outcome uint8

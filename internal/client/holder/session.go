@@ -19,6 +19,7 @@ type Session struct {
 	core     *Core
 	secret   wire.Secret
 	id       *pb.Session // nil until the service has opened it
+	epoch    uint64      // in which it was opened
 	duration time.Duration
 	openedAt clock.Instant
 	phase    sessionPhase
@@ -78,13 +79,22 @@ func (c *Core) Open(secret wire.Secret, duration time.Duration, worker string, o
 		if u.GetSession() == nil {
 			return true
 		}
-		s.id, s.phase, s.command = u.Session, open, nil
+		s.id, s.epoch, s.phase, s.command = u.Session, u.Epoch, open, nil
 		s.tell(Event{Kind: Opened})
 		s.confirmConnected(sent, u)
 		s.sendCommand()
 		return false
 	})
+	s.command.postponed = func(why *pb.Error) { s.tell(Event{Kind: Postponed, Err: why}) }
 	return s
+}
+
+// Postponed returns the service's reason if it has last said that it will open the session later, or else nil.
+func (s *Session) Postponed() *pb.Error {
+	if s.phase != opening || s.command.lastRefusal.GetRetryAfterMs() == 0 {
+		return nil
+	}
+	return s.command.lastRefusal
 }
 
 // Err returns why the session ended, or nil if it has not. After Close, that is ErrClosed.

@@ -41,6 +41,7 @@ func (c *Core) settle() {
 	r := &pb.SettleRequest{}
 	for _, l := range st.leases[:min(len(st.leases), wire.MaxShardsPerCall)] {
 		r.Leases = append(r.Leases, &pb.LeaseRef{ShardId: uint32(l.ID), Token: uint64(l.Token)})
+		r.Epochs = append(r.Epochs, l.session.epoch)
 	}
 	st.call = c.start(&Call{
 		request: &pb.Request{Body: &pb.Request_Settle{Settle: r}}, resendAfter: resendCommandAfter,

@@ -11,6 +11,7 @@ from ._errors import (
     DriftproofError,
     InvalidError,
     LostError,
+    LostEventsError,
     NotFoundError,
     NotStoredError,
     OutcomeUnknownError,
@@ -22,7 +23,7 @@ from ._errors import (
     WrongClusterError,
 )
 from ._lease import Lease
-from ._reads import Event, FeedPage, Missed, ShardInfo
+from ._reads import Event, FeedPage, MarkedEvent, Missed, ShardInfo
 from ._source import Source, SourceInfo, resume_source
 from ._work import stop_on_signals
 
@@ -40,6 +41,8 @@ __all__ = [
     "InvalidError",
     "Lease",
     "LostError",
+    "LostEventsError",
+    "MarkedEvent",
     "Missed",
     "NotFoundError",
     "NotStoredError",

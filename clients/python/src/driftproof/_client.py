@@ -14,7 +14,7 @@ from ._errors import ClosedError, InvalidError
 from ._forks import claim_grpc
 from ._lease import Lease
 from ._named import Named
-from ._reads import Event, FeedPage, ShardInfo
+from ._reads import FeedPage, MarkedEvent, ShardInfo
 from ._session import SessionSettings, Takes, giving_up_if_cut_off
 from ._settings import Access, boot_clock, check_name
 from ._work import Handler, Worker
@@ -176,21 +176,25 @@ class Client:
         shard: str,
         *,
         start: int = 0,
+        mark: str = "",
         last: int = 0,
         since: datetime | None = None,
         follow: bool = False,
         stale: bool = False,
-    ) -> AsyncIterator[Event]:
+    ) -> AsyncIterator[MarkedEvent]:
         """Yield a stream's events in order, including every append that was confirmed before the read began.
 
         It begins at the number `start`, at the `last` so many events, at the time `since`, or else at the first
         event that is kept. `follow` waits for new events. `stale` reads what one server has, even with no quorum.
+
+        If a recovery loses events that it has yielded, it raises LostEventsError. To have the same check when you
+        resume at `start`, give the `mark` of the event before.
         """
         check_name(shard)
         if bool(start) + bool(last) + bool(since) > 1 or min(start, last) < 0:
             raise InvalidError("a read takes at most one of start, last and since, and no negative number")
         since_ms = int(since.timestamp() * 1000) if since else 0
-        request = pb.ReadRequest(shard=shard, last=last, since_unix_ms=since_ms, stale=stale)
+        request = pb.ReadRequest(shard=shard, mark=mark, last=last, since_unix_ms=since_ms, stale=stale)
         setattr(request, "from", start)
         return _reads.read(self._doors, request, follow)
 

@@ -20,6 +20,7 @@ def _shuffled(addrs: Iterable[str]) -> list[str]:
 class Directory:
     def __init__(self, access: Access, discover: bool) -> None:
         self.access, self.discover, self.cluster = access, discover, access.cluster
+        self.founding = ""  # tells the cluster from one that is founded again under its id
         self.gateways: set[str] = set()
         self.strangers: set[str] = set()  # the addresses at which another cluster last answered
         self.names = Names()
@@ -28,8 +29,9 @@ class Directory:
 
     @property
     def metadata(self) -> tuple[tuple[str, str], ...]:
-        key = (("authorization", f"Bearer {self.access.key}"),) if self.access.key else ()
-        return (*key, ("driftproof-cluster", self.cluster)) if self.cluster else key
+        key = self.access.key and f"Bearer {self.access.key}"
+        headers = ("authorization", key), ("driftproof-cluster", self.cluster), ("driftproof-founding", self.founding)
+        return tuple((name, value) for name, value in headers if value)
 
     @property
     def addrs(self) -> set[str]:

@@ -41,24 +41,35 @@ class _TryAgainError(NoAnswerError):
     """The door itself has said so."""
 
 
+class PostponedError(Exception):
+    """The service is well, and will take the request after about so many seconds."""
+
+    def __init__(self, message: str, seconds: float) -> None:
+        super().__init__(message)
+        self.seconds = seconds
+
+
 class Health(enum.Enum):
     WELL = enum.auto()
     LEADERLESS = enum.auto()
     DEAD = enum.auto()
 
 
-def _refusal(error: Any) -> DriftproofError | None:
+def _refusal(error: Any) -> DriftproofError | PostponedError | None:
     """Say why the service refused a call, or None if it is worth sending again."""
     trailers = dict(tuple(error.trailing_metadata() or ()))
     # With no code the service has not spoken, and a door that dies can cause any status.
-    if (code := trailers.get("driftproof-code")) in (None, "UNAVAILABLE"):
+    if (code := trailers.get("driftproof-code")) is None:
         return InvalidError(error.details()) if error.code() == grpc.StatusCode.INVALID_ARGUMENT else None
     # The details are field 3 of a google.rpc.Status, which is not worth a dependency.
     fields: Any = UnknownFieldSet(Empty.FromString(trailers.get("grpc-status-details-bin", b"")))
     for field in fields:
         if field.field_number == 3:
-            return exception_for(pb.Error.FromString(Packed.FromString(field.data).value))
-    return DriftproofError(f"{code}: {error.details()}")
+            reason = pb.Error.FromString(Packed.FromString(field.data).value)
+            if reason.retry_after_ms:
+                return PostponedError(reason.message, reason.retry_after_ms / 1000)
+            return None if code == "UNAVAILABLE" else exception_for(reason)
+    return None if code == "UNAVAILABLE" else DriftproofError(f"{code}: {error.details()}")
 
 
 class Door:
@@ -100,6 +111,8 @@ class Door:
         self.answers += 1
         self.leave_within = int(headers.get("driftproof-leave-ms", 0)) / 1000
         self._directory.strangers.discard(self.addr)
+        if headers.get("driftproof-cluster") == self._directory.cluster:
+            self._directory.founding = headers.get("driftproof-founding", self._directory.founding)
         return reply
 
     async def probe(self) -> Health:

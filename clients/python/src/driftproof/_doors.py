@@ -8,16 +8,17 @@ from typing import TypeVar
 from google.protobuf.message import Message
 
 from ._directory import Directory
-from ._door import SERVICE, Door, NoAnswerError
+from ._door import SERVICE, Door, NoAnswerError, PostponedError
 from ._errors import DriftproofError, UnavailableError, WrongClusterError
 from ._settings import Access
-from ._tasks import Tasks, now
+from ._tasks import Tasks, log, now
 from ._watch import Watch
 from .v1 import driftproof_pb2 as pb
 
 POLL_MS = 3000
 FIRST_PAUSE, LONGEST_PAUSE = 0.01, 0.5  # between the tries of a call that fails
 _IDENTIFY_LIMIT, _LONGEST_IDENTIFY_PAUSE = 10.0, 2.0
+_LONGEST_POSTPONEMENT = 3.0  # a call then asks again, since an operator can shorten the wait
 _DISCOVER_EVERY = 30.0
 _DOORS = pb.StatusRequest(doors_only=True)
 
@@ -51,11 +52,18 @@ class Doors:
 
     async def call(self, name: str, request: Message, reply: type[Reply], wait_ms: int = 0) -> Reply:
         """Send a request, unchanged, until it is answered. Every call is safe to repeat."""
-        pause = FIRST_PAUSE
+        pause, told = FIRST_PAUSE, False
         while True:
             door = await self.watch.door()
-            with contextlib.suppress(NoAnswerError):
+            try:
                 return reply.FromString(await self.ask(door, name, request, wait_ms))
+            except NoAnswerError:
+                pass
+            except PostponedError as why:
+                if not told:
+                    log.warning("waiting for a session: %s", why)
+                pause, told = LONGEST_PAUSE, True
+                await asyncio.sleep(min(why.seconds, _LONGEST_POSTPONEMENT))
             await asyncio.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, LONGEST_PAUSE)
 

@@ -24,7 +24,7 @@ class LostError(DriftproofError):
 
 
 class SessionEndedError(LostError):
-    """The service has ended the session, as it does when renewals stop."""
+    """The service has ended the session, as it does when renewals stop, and in a recovery."""
 
 
 class ReleasedError(DriftproofError):
@@ -52,7 +52,15 @@ class DeniedError(DriftproofError):
 
 
 class WrongClusterError(DriftproofError):
-    """The doors, or a feed's position, belong to another cluster."""
+    """The doors belong to another cluster, or a position or a mark to a part of the log that a recovery has lost."""
+
+
+class LostEventsError(WrongClusterError):
+    """A reader has had events that a recovery may have lost. Discard those from `first` on, and read from there."""
+
+    def __init__(self, message: str, first: int = 0) -> None:
+        super().__init__(message)
+        self.first = first
 
 
 class SourceChangedError(DriftproofError):
@@ -115,4 +123,6 @@ _BY_CODE: dict[int, type[DriftproofError]] = {
 def exception_for(error: pb.Error) -> DriftproofError:
     if error.code == pb.CODE_TRIMMED:
         return TrimmedError(error.message, error.first)
+    if error.code == pb.CODE_WRONG_CLUSTER and error.first:
+        return LostEventsError(error.message, error.first)
     return _BY_CODE.get(error.code, DriftproofError)(error.message)

@@ -21,7 +21,7 @@ _REQUESTS_IN_FLIGHT = 4
 _IDLE = 30.0  # the door would end the stream after a minute
 _STOPPED_SET_PAUSE = 0.5
 
-_CONFIRMED_IS_GONE = "the service no longer has appends that it confirmed, as after a vouch for an old disk"
+_CONFIRMED_IS_GONE = "the service no longer has appends that it confirmed, so its disks have gone back"
 
 # With each batch goes whether all earlier ones of its lease were confirmed when this copy was sent.
 Request = list[tuple[Outbox, Batch, bool]]

@@ -29,6 +29,13 @@ class Event(NamedTuple):
         return datetime.fromtimestamp(self.time_unix_ms / 1000, UTC)
 
 
+class MarkedEvent(Event):
+    """An event that `Client.read` yields."""
+
+    mark: str = ""
+    """Names the history that it comes from. Save it with `seq`, and give it to the read that resumes after it."""
+
+
 class Missed(NamedTuple):
     """A feed passed over deleted events of a stream, all with numbers below `before`."""
 
@@ -63,12 +70,12 @@ class ShardInfo:
     cursor: bytes
 
 
-async def read(doors: Doors, request: pb.ReadRequest, follow: bool) -> AsyncIterator[Event]:
+async def read(doors: Doors, request: pb.ReadRequest, follow: bool) -> AsyncIterator[MarkedEvent]:
     shard, since, end = request.shard, request.since_unix_ms, 0
     turn = Slice()
     while True:
         page = await doors.call("Read", request, pb.ReadResponse, request.wait_ms)
-        end = end or page.end
+        end, mark = end or page.end, page.mark or request.mark
         for e in page.events:
             if not follow and e.seq >= end:
                 return
@@ -76,12 +83,14 @@ async def read(doors: Doors, request: pb.ReadRequest, follow: bool) -> AsyncIter
                 since = 0
                 if turn.is_over():
                     await asyncio.sleep(0)
-                yield Event(shard, e.seq, e.token, e.time_unix_ms, e.data)
+                event = MarkedEvent(shard, e.seq, e.token, e.time_unix_ms, e.data)
+                event.mark = mark
+                yield event
         if not follow and page.next >= end:
             return
         # A stale server's end may lie before the position that another has reached.
         start = max(getattr(request, "from"), page.next)
-        request = pb.ReadRequest(shard=shard, stale=request.stale)
+        request = pb.ReadRequest(shard=shard, stale=request.stale, mark=mark)
         setattr(request, "from", start)
         if page.next >= page.end:
             request.wait_ms = POLL_MS

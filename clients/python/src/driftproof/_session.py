@@ -139,7 +139,7 @@ class Session:
             secret=secrets.randbits(64) | 1, lease_ms=round(settings.lease * 1000), worker=settings.worker
         )
         update = await self._doors.call("OpenSession", request, pb.SessionUpdate)
-        self._id = update.session
+        self._id, self._settling.epoch = update.session, update.epoch
         await self._catch_up(update)
         self.term.confirm(sent, update.hold_ms / 1000)
         for part in self._keep_renewing(), self._watch(), self._send_commands():

@@ -18,6 +18,7 @@ class Settling:
 
     def __init__(self, doors: Doors) -> None:
         self.tasks = Tasks()
+        self.epoch = 0  # in which the session was opened
         self._doors = doors
         self._outboxes: list[Outbox] = []
 
@@ -43,6 +44,7 @@ class Settling:
         pause = FIRST_PAUSE
         while asked := self._outboxes[:MAX_SHARDS_PER_CALL]:
             request = pb.SettleRequest(leases=[pb.LeaseRef(shard_id=o.shard_id, token=o.token) for o in asked])
+            request.epochs.extend([self.epoch] * len(asked))
             try:
                 door = await self._doors.watch.door()
                 reply = pb.SettleResponse.FromString(await self._doors.ask(door, "Settle", request))
