@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -74,6 +75,8 @@ func (w *world) acceptUnconfirmed(d dice) {
 			return
 		} else if w.lacksOverwritten(status) {
 			break
+		} else if strings.Contains(strings.Join(status.Reasons, "\n"), "vouch for a majority") {
+			w.vouchForAll(c)
 		}
 	}
 	var loss driftproof.Loss
@@ -106,8 +109,18 @@ func (w *world) acceptUnconfirmed(d dice) {
 	}
 }
 
-// loseLogs puts every server's log back, and leaves the events on the disks. That is beyond the fault model, and
-// cannot be told from a reboot. The cluster must go on from the old log, and never serve an event of the history that it gave up.
+func (w *world) vouchForAll(c *driftproof.Client) {
+	ctx, cancel := clock.WithTimeout(context.Background(), w.observer, 5*time.Second)
+	defer cancel()
+	options := keepAll
+	options.LongestLease = &w.setup.Lease // the clients that had longer ones have ended
+	for _, n := range w.cluster.serversNow() {
+		w.notef("as the status asks, vouch for %v: %v", n, c.Admin().VouchWith(ctx, n.id, options))
+	}
+}
+
+// loseLogs puts every server's log back, and leaves the events on the disks. The nodes know better, so the cluster halts until
+// the operator vouches. It must then go on from the old log, and never serve an event of the history that it gave up.
 func (w *world) loseLogs(d dice) {
 	w.notef("the servers' logs go back")
 	w.locked(func() {
