@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -120,7 +121,11 @@ func nodeOf(set driftproof.StorageSet, id uint64) *driftproof.StorageNodeStatus 
 }
 
 func lacksCopy(n driftproof.StorageNodeStatus) bool {
-	return n.Problem != "" || n.DiskFreeBytes == 0 // unless the leader has asked the node, it knows neither
+	return n.Problem != "" && !missesArchive(n) || n.DiskFreeBytes == 0 // unless the leader has asked the node, it knows neither
+}
+
+func missesArchive(n driftproof.StorageNodeStatus) bool {
+	return strings.HasSuffix(n.Problem, sets.OnlyArchive)
 }
 
 // waitOf says in words what is not yet well with a set.
@@ -143,7 +148,7 @@ func (a *app) awaitSet(id int, freed freedNodes, line string, waits func(driftpr
 	return a.withClient(func(client *driftproof.Client) error {
 		told, toldAt := "", a.clock.Now()
 		for clock.Sleep(a.ctx, a.clock, 4*statusEvery) == nil {
-			why := "no leader answers: see `driftproof status`"
+			why, caveat := "no leader answers: see `driftproof status`", ""
 			if s, err := client.Admin().Status(a.ctx); err == nil && s.Totals == driftproof.TotalsCurrent && id < len(s.Sets) {
 				why = ""
 				for _, set := range s.Sets {
@@ -154,9 +159,12 @@ func (a *app) awaitSet(id int, freed freedNodes, line string, waits func(driftpr
 					}
 				}
 				why = cmp.Or(why, stillNeeded(s.Sets, id, freed(s.Sets)))
+				if slices.ContainsFunc(s.Sets[id].Nodes, missesArchive) {
+					caveat = " The archive has a problem, so delete no folder until `driftproof status` shows that it has lost nothing."
+				}
 			}
 			if now := a.clock.Now(); why == "" {
-				a.out.printf("%s\n", line)
+				a.out.printf("%s%s\n", line, caveat)
 				return nil
 			} else if why != told && now.Sub(toldAt) >= tellWaitEvery {
 				told, toldAt = why, now

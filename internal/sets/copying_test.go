@@ -97,3 +97,21 @@ func TestALostObjectHoldsUpTheReplacementOfASilentNodeToo(t *testing.T) {
 	reports[2].Sets[0].Copied, reports[3].Sets[0].Copied = 10, 10
 	check("while the others lack events that were on disks", 1)
 }
+
+func TestAnArchiveThatIsDownKeepsOnlyANodeThatAnswers(t *testing.T) {
+	v := View{ID: 1, SetState: &pb.SetState{Members: listed(1, 2, 4), Next: listed(1, 2, 3)}, ChangeBegan: 50, Due: 40}
+	reports := completeThrough(10, 10, 10, 10)
+	ends := func() bool { return len(Decide([]View{v}, nil, reports).GetCopied()) > 0 }
+	for _, r := range reports {
+		r.Sets[0].Copied, r.Sets[0].ArchiveDown = 50, true
+	}
+	if ends() {
+		t.Error("a node that answers was dropped, and it may be the only one that reaches the archive")
+	}
+	if reports[4] = (Report{}); !ends() {
+		t.Error("a silent node stays")
+	}
+	if reports[2].Sets[0].Copied, reports[3].Sets[0].Copied = 10, 10; ends() {
+		t.Error("it was dropped while the others lack events that were on disks")
+	}
+}

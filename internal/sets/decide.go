@@ -127,6 +127,8 @@ func (v View) Trouble(m *pb.SetMember, r Report) string {
 	switch own := r.Of(v.ID); {
 	case r.NodeReport == nil:
 		return "does not answer at " + m.GetPeerAddr()
+	case v.onlyArchiveFails(m, r):
+		return own.GetProblem() + OnlyArchive
 	case r.GetProblem() != "":
 		return r.GetProblem()
 	case own.GetProblem() != "":

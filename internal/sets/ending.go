@@ -12,7 +12,7 @@ import (
 // endingChanges returns a step for each change of members that can end now.
 func endingChanges(views []View, reports map[uint64]Report) (steps []*pb.SetSteps_Reached) {
 	var ending, staying []View
-	copied := func(v View) *pb.SetSteps_Reached { return v.reached(v.ChangeBegan, reports, v.hasCopied) }
+	copied := func(v View) *pb.SetSteps_Reached { return v.reached(v.ChangeBegan, reports, v.hasCopiedFor(reports)) }
 	for _, v := range views {
 		switch {
 		case len(v.GetNext()) == 0:

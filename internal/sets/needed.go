@@ -27,7 +27,7 @@ func CopiesOf(views []View, reports map[uint64]Report) (all []Copies) {
 		}
 		for _, m := range v.GetMembers() {
 			c.Members = append(c.Members, m.GetId())
-			if r := reports[m.GetId()]; v.HasCopy(m, r) && v.hasCopied(r.Of(v.ID)) {
+			if r := reports[m.GetId()]; v.HasCopy(m, r) && (v.hasCopied(r.Of(v.ID)) || v.waitsOnlyForArchive(r.Of(v.ID))) {
 				c.Whole = append(c.Whole, m.GetId())
 			}
 		}

@@ -42,7 +42,7 @@ const (
 var activityNames = [activities]string{
 	logging: sets.StoreBundles, indexing: sets.ReadHistory, sealing: sets.SealHistory, abandoning: "set aside a run that the log has lost",
 	copying: "copy history", finding: "complete its history", refilling: "repair its bundle log", repairing: "repair its history",
-	fetching: "read its archived history", archiving: "archive old history", droppingLog: "free its bundle log", merging: "merge runs",
+	fetching: sets.ReadArchive, archiving: sets.WriteArchive, droppingLog: "free its bundle log", merging: "merge runs",
 	findingFreed: "serve all the events that the cluster counts", mergingRuns: "merge runs further",
 	erasingRuns: "erase trimmed events", reclaiming: "free the space of trimmed events", expiring: "apply the retention rules",
 }

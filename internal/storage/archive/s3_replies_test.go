@@ -95,3 +95,24 @@ func TestPutNewReplacesNothingWhereTheStoreCanTell(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErrorWithStatus200IsNoSuccess(t *testing.T) {
+	for _, wrong := range []string{`<Error><Code>InternalError</Code></Error>`, "<html><body>Try later</body></html>", "Try later"} {
+		b := archiveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			fmt.Fprint(w, wrong)
+		}).bucket.(*s3)
+		ctx, data := t.Context(), section([]byte("events"))
+		_, begun := b.beginParts(ctx, "run")
+		_, sent := b.putPart(ctx, "run", "upload", 1, data)
+		for what, err := range map[string]error{"an upload": b.Put(ctx, "run", data), "a deletion": b.Delete(ctx, "run"), "a beginning": begun, "a part": sent,
+			"a join": b.joinParts(ctx, "run", "upload", []string{"tag"}), "an abort": b.abortParts(ctx, "run", "upload")} {
+			if err == nil {
+				t.Errorf("%q passed for %s", wrong, what)
+			}
+		}
+		if copied, _ := b.copyIntoUpload(ctx, "run", "upload", "claim"); copied {
+			t.Errorf("%q passed for a copy", wrong)
+		}
+	}
+}
