@@ -45,7 +45,7 @@ func newConn(p *process, local, remote net.Addr) *conn {
 
 func (c *conn) send(data []byte) {
 	w := c.process.w
-	delay := w.latency(c.process.host)
+	delay := w.latency(c.process.host, c.peer.process.host)
 	c.flying, c.unread = append(c.flying, packet{w.now() + delay, data}), c.unread+len(data)
 	if len(c.flying) == 1 {
 		w.after(delay, c.deliver)
@@ -67,7 +67,7 @@ func (c *conn) deliver() {
 		case data == nil:
 			peer.hungUp = true
 		case peer.closed:
-			w.after(w.latency(peer.process.host), c.abort)
+			w.after(w.latency(peer.process.host, c.process.host), c.abort)
 		case c.process.host.starves(data), w.withholds(c.process.host, data):
 			c.flying = nil
 			c.abort()
@@ -101,7 +101,7 @@ func (c *conn) close() {
 	c.closed = true
 	c.process.conns = slices.DeleteFunc(c.process.conns, func(o *conn) bool { return o == c })
 	if w := c.process.w; c.peer.room() == 0 { // it cannot send, and so would never be refused
-		w.after(w.latency(c.process.host), c.peer.abort)
+		w.after(w.latency(c.process.host, c.peer.process.host), c.peer.abort)
 	}
 	c.send(nil)
 	c.changed.Broadcast()

@@ -55,7 +55,7 @@ func (u *port) send(data []byte, to *port) {
 	}
 	d := datagram{bytes.Clone(data), u, to}
 	for range pick(from.dice, 0, 1, 1, 1, 1, 2) {
-		w.after(w.latency(from)+from.dice.upTo(time.Microsecond, time.Microsecond, 3*time.Second), func() {
+		w.after(w.latency(from, to.process.host)+from.dice.upTo(time.Microsecond, time.Microsecond, 3*time.Second), func() {
 			to.queue = append(to.queue, d)
 			to.changed.Broadcast()
 		})

@@ -139,7 +139,11 @@ func (s storm) until(what string, t *time.Duration) {
 
 func (s storm) blackout() {
 	power := s.chance(0.7)
-	for _, n := range pick(s.dice, s.victims(), s.someSet()) {
+	nodes := pick(s.dice, s.victims(), s.someSet())
+	if s.strikesZone() {
+		nodes = s.zoneOfVictims()
+	}
+	for _, n := range nodes {
 		n.crash(s.dice, power, func() {})
 	}
 }
@@ -228,6 +232,10 @@ func (s storm) isolateFor(d time.Duration, way string, inside ...*host) {
 }
 
 func (s storm) partition() {
+	if s.strikesZone() {
+		s.cutZone()
+		return
+	}
 	first := s.anyNode().host
 	s.isolate(append(slices.DeleteFunc(s.hosts(), func(h *host) bool { return h == first || s.chance(0.75) }), first)...)
 }

@@ -14,6 +14,7 @@ import (
 type host struct {
 	name      string
 	ip        netip.Addr
+	zone      int
 	dice      dice
 	process   *process
 	wallError time.Duration
@@ -64,14 +65,15 @@ func (w *world) newHost(name string) *host {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	h := &host{name: name, ip: netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + len(w.net.hosts))}), dice: newDice(w.seed, name)}
+	h.zone = len(w.net.hosts) % zones
 	w.net.hosts = append(w.net.hosts, h)
 	return h
 }
 
 func (n *network) blocked(from, to *host) bool { return n.cuts[[2]*host{from, to}] > 0 }
 
-func (w *world) latency(from *host) time.Duration {
-	d := from.delay + w.setup.Latency/2 + from.dice.upTo(w.setup.Latency)
+func (w *world) latency(from, to *host) time.Duration {
+	d := from.delay + w.distance(from, to) + w.setup.Latency/2 + from.dice.upTo(w.setup.Latency)
 	if from.dice.chance(w.net.loss) {
 		d += retransmitAfter
 	}
@@ -130,7 +132,7 @@ func (p *process) DialContext(ctx context.Context, _, addr string) (net.Conn, er
 	}
 	w.locked(func() {
 		p.awake()
-		w.after(2*w.latency(p.host), try)
+		w.after(2*w.latency(p.host, w.net.route(p.host, to.Addr())), try)
 	})
 	select {
 	case c := <-answer:

@@ -24,6 +24,7 @@ var (
 	stories   = flag.String("stories", "", "the folder for the stories of failed seeds (default: a new temporary one)")
 	with      = flag.String("with", "", "run only the seeds whose setup, as the story's first line gives it, matches this regular expression")
 	story     = flag.Bool("story", false, "print the story of each seed, even if it passes")
+	roundTrip = flag.Duration("round-trip", 0, "spread the hosts over three zones that are this far apart")
 )
 
 // seedVar makes the test program play one seed and exit.
@@ -31,7 +32,7 @@ const seedVar = "DRIFTPROOF_NODESIM_SEED"
 
 func TestSeeds(t *testing.T) {
 	if seed, isChild := childSeed(t); isChild {
-		report(t, Run(seed, t.TempDir(), os.Stdout)) // the story goes out as it happens, so that a panic leaves it whole
+		report(t, Run(seed, *roundTrip, t.TempDir(), os.Stdout)) // the story goes out as it happens, so that a panic leaves it whole
 		return
 	}
 	count := *seedCount
@@ -67,8 +68,8 @@ func TestSeeds(t *testing.T) {
 					continue
 				}
 				failed.Add(1)
-				t.Errorf("seed %d: %s\n  its story: %s\n  to look for it again: go test ./internal/testing/nodesim -seed %[1]d -seeds 1 -repeat 50",
-					seed, verdict(string(output), err), keep(t, seed, output))
+				t.Errorf("seed %d: %s\n  its story: %s\n  to look for it again: go test ./internal/testing/nodesim -seed %[1]d -seeds 1 -repeat 50 -round-trip %[4]v",
+					seed, verdict(string(output), err), keep(t, seed, output), *roundTrip)
 			}
 		})
 	}
@@ -78,7 +79,7 @@ func TestSeeds(t *testing.T) {
 
 // child returns the process in which a test plays one seed.
 func child(test string, seed uint64) *exec.Cmd {
-	cmd := exec.Command(os.Args[0], "-test.run=^"+test+"$", "-test.timeout=30m")
+	cmd := exec.Command(os.Args[0], "-test.run=^"+test+"$", "-test.timeout=30m", fmt.Sprint("-round-trip=", *roundTrip))
 	if dir := flag.Lookup("test.gocoverdir").Value.String(); dir != "" {
 		cmd.Args = append(cmd.Args, "-test.gocoverdir="+dir)
 	}

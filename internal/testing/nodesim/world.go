@@ -31,6 +31,7 @@ type setup struct {
 	FaultGap      time.Duration
 	Length        time.Duration // of the time with faults
 	Latency, Sync time.Duration
+	RoundTrip     time.Duration // between zones; no seed draws it
 	SocketBytes   int
 	Hiccups       float64
 	// Twitchy is the chance that a node has a fault as it logs something.
@@ -194,8 +195,10 @@ type world struct {
 // command, and all that the nodes log.
 //
 // It takes over the Go runtime and leaves goroutines behind, so give each seed a process of its own.
-func Run(seed uint64, dir string, story io.Writer) error {
-	return simulate(seed, newSetup(newDice(seed, "setup")), dir, story, (*world).play)
+func Run(seed uint64, roundTrip time.Duration, dir string, story io.Writer) error {
+	s := newSetup(newDice(seed, "setup"))
+	s.RoundTrip = roundTrip
+	return simulate(seed, s, dir, story, (*world).play)
 }
 
 func simulate(seed uint64, s setup, dir string, story io.Writer, play func(*world)) error {
