@@ -40,7 +40,7 @@ func startBatchers(ctx context.Context, s *site, write func(ctx context.Context,
 				}
 				at := now()
 				for _, e := range batch {
-					s.tallies[conn].acknowledge(e.due, at)
+					s.tallies.acknowledge(conn, e.due, at)
 				}
 			}
 		}()

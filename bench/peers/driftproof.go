@@ -22,7 +22,7 @@ const (
 )
 
 // driftproofCluster makes one append for each event. Every connection has a session, which is the
-// only worker of a pool of its shards.
+// only worker of a pool of its shards. A cluster cannot have thousands of pools, so a large fleet acquires its shards by name.
 type driftproofCluster struct {
 	*site
 	addrs   []string
@@ -54,7 +54,7 @@ func startDriftproof(ctx context.Context, s *site) (cluster, error) {
 		s.pids, s.logs = append(s.pids, node.PID()), append(s.logs, node.LogFile)
 	}
 	d := &driftproofCluster{site: s, addrs: nodes.Addrs(), workers: make([]driftproofWorker, s.conns)}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, patience*time.Duration(1+s.conns/5000))
 	defer cancel()
 	clients := make([]*driftproof.Client, s.conns)
 	for conn := range clients {
@@ -63,7 +63,11 @@ func startDriftproof(ctx context.Context, s *site) (cluster, error) {
 		}
 	}
 	d.admin = clients[0].Admin()
-	return d, s.eachConn(func(conn int) error { return d.takeShards(ctx, clients[conn], conn) })
+	take := d.takePool
+	if s.conns > fewConns {
+		take = d.takeNames
+	}
+	return d, s.eachConn(func(conn int) error { return take(ctx, clients[conn], conn) })
 }
 
 func (d *driftproofCluster) dial(ctx context.Context, dialer func(context.Context, string) (net.Conn, error)) (*driftproof.Client, error) {
@@ -78,7 +82,27 @@ func (d *driftproofCluster) dial(ctx context.Context, dialer func(context.Contex
 	return client, err
 }
 
-func (d *driftproofCluster) takeShards(ctx context.Context, client *driftproof.Client, conn int) error {
+func (d *driftproofCluster) hooks(conn int) driftproof.Hooks {
+	return driftproof.Hooks{
+		Lost:     func(l *driftproof.Lease) { d.fail(l.Err()) },
+		Appended: func(r driftproof.Result) { d.appended(conn, r) },
+	}
+}
+
+func (d *driftproofCluster) takeNames(ctx context.Context, client *driftproof.Client, conn int) error {
+	session, err := client.NewSession(ctx, driftproof.SessionConfig{Hooks: d.hooks(conn)})
+	if err != nil {
+		return err
+	}
+	names := make([]string, d.owned(conn))
+	for index := range names {
+		names[index] = fmt.Sprint("scan-", d.shardAt(conn, index))
+	}
+	d.workers[conn].leases, err = session.AcquireAll(ctx, names...)
+	return err
+}
+
+func (d *driftproofCluster) takePool(ctx context.Context, client *driftproof.Client, conn int) error {
 	pool := driftproof.Pool{Name: fmt.Sprint("scans-", conn), Shards: d.owned(conn)}
 	if err := client.Admin().PutPool(ctx, pool); err != nil {
 		return err
@@ -86,16 +110,14 @@ func (d *driftproofCluster) takeShards(ctx context.Context, client *driftproof.C
 	leases := make([]*driftproof.Lease, pool.Shards)
 	d.workers[conn].leases = leases
 	missing, complete := pool.Shards, make(chan struct{})
-	session, err := client.NewSession(ctx, driftproof.SessionConfig{Hooks: driftproof.Hooks{
-		Granted: func(l *driftproof.Lease) {
-			leases[l.Index()] = l
-			if missing--; missing == 0 {
-				close(complete)
-			}
-		},
-		Lost:     func(l *driftproof.Lease) { d.fail(l.Err()) },
-		Appended: func(r driftproof.Result) { d.appended(conn, r) },
-	}})
+	hooks := d.hooks(conn)
+	hooks.Granted = func(l *driftproof.Lease) {
+		leases[l.Index()] = l
+		if missing--; missing == 0 {
+			close(complete)
+		}
+	}
+	session, err := client.NewSession(ctx, driftproof.SessionConfig{Hooks: hooks})
 	if err != nil {
 		return err
 	}
@@ -133,7 +155,7 @@ func (d *driftproofCluster) appended(conn int, r driftproof.Result) {
 	case uint64(r.Seq)&tagSeqMask != r.Tag&tagSeqMask:
 		d.fail(fmt.Errorf("event %d of %s was given the number %d", r.Tag&tagSeqMask, r.Lease.Shard(), r.Seq))
 	default:
-		d.tallies[conn].acknowledge(time.Duration(r.Tag>>tagSeqBits)*time.Microsecond, now())
+		d.tallies.acknowledge(conn, time.Duration(r.Tag>>tagSeqBits)*time.Microsecond, now())
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,26 +29,34 @@ const (
 	openPace, closedPace = 250 * time.Microsecond, time.Millisecond
 	// generatorRate is the load of one generator, in events a second. It leaves room to catch up.
 	generatorRate = 150_000
+	// With more than fewConns, each event meets a cold connection, and a generator takes only coldGeneratorRate.
+	fewConns, coldGeneratorRate = 64, 25_000
 	// maxDraws bounds a generator's pass, so that it sends as it catches up.
 	maxDraws = 16384
 	// An open loop gives up when the system is this far behind.
 	maxBehind = time.Second
 )
 
-// tally counts one connection's acknowledgements.
-type tally struct {
-	acked atomic.Int64
-	// The driver touches these only while every event is acknowledged.
-	timedFrom time.Duration
-	waits     record.Histogram
-	_         cpu.CacheLinePad
-}
+// tallies count acknowledgements. Thousands of connections share a few, so that they are quick to add up.
+type tallies [fewConns]tally
 
-func (t *tally) acknowledge(due, at time.Duration) {
+func (all *tallies) acknowledge(conn int, due, at time.Duration) {
+	t := &all[conn%len(all)]
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if due >= t.timedFrom {
 		t.waits.Add(at - due)
 	}
 	t.acked.Add(1)
+}
+
+type tally struct {
+	acked atomic.Int64
+	mu    sync.Mutex
+	// The driver touches these only while every event is acknowledged.
+	timedFrom time.Duration
+	waits     record.Histogram
+	_         cpu.CacheLinePad
 }
 
 type driver struct {
@@ -67,7 +76,7 @@ func newDriver(s *site, c cluster, warmup, duration time.Duration) *driver {
 }
 
 func (d *driver) acked() (sum int64) {
-	for i := range d.tallies {
+	for i := range min(d.conns, len(d.tallies)) {
 		sum += d.tallies[i].acked.Load()
 	}
 	return sum
@@ -89,7 +98,9 @@ type run struct {
 func (d *driver) measure(ctx context.Context, l load) (point, error) {
 	runtime.GC() // the driver's own garbage should not fall in the timed part
 	r := &run{driver: d, load: l, generators: runtime.GOMAXPROCS(0) / 2, start: now(), ackedBefore: d.acked()}
-	if l.rate > 0 {
+	if l.rate > 0 && d.conns > fewConns {
+		r.generators = min(r.generators, 1+l.rate/coldGeneratorRate)
+	} else if l.rate > 0 {
 		r.generators = min(r.generators, 1+l.rate/generatorRate)
 	}
 	r.generators = max(1, min(r.generators, d.conns))
@@ -134,6 +145,7 @@ func (d *driver) measure(ctx context.Context, l load) (point, error) {
 		ServerCores: (last.servers.cpuSeconds - first.servers.cpuSeconds) / seconds,
 		DriverCores: (last.driver.cpuSeconds - first.driver.cpuSeconds) / seconds,
 		ServerGiB:   float64(last.servers.residentBytes) / (1 << 30),
+		StolenCores: (last.stolen - first.stolen) / seconds,
 	}, nil
 }
 
@@ -143,13 +155,14 @@ type sample struct {
 	at              time.Duration
 	acked           int64
 	servers, driver usage
+	stolen          float64 // seconds
 }
 
 func (r *run) sampleAt(ctx context.Context, at time.Duration) sample {
 	for now() < at && ctx.Err() == nil && !r.overloaded.Load() {
 		time.Sleep(min(at-now(), 50*time.Millisecond))
 	}
-	return sample{at: now(), acked: r.acked(), servers: usageOf(r.pids...), driver: usageOf(os.Getpid())}
+	return sample{at: now(), acked: r.acked(), servers: usageOf(r.pids...), driver: usageOf(os.Getpid()), stolen: stolenSeconds()}
 }
 
 // dueBy returns how many events are due at a time, and whether more will be.
@@ -182,6 +195,7 @@ func (r *run) generate(ctx context.Context, id int) (lag record.Histogram) {
 		mine[conn] = true
 	}
 	backlogs := make([][]event, r.conns)
+	var waiting []int // the connections that have one
 	picker := r.picker(uint64(r.rate))
 	for drawn := int64(0); ctx.Err() == nil; {
 		at := now()
@@ -195,15 +209,17 @@ func (r *run) generate(ctx context.Context, id int) (lag record.Histogram) {
 				}
 				r.seqs[conn][index]++
 				e.seq = r.seqs[conn][index]
-				backlogs[conn] = append(backlogs[conn], e)
+				if backlogs[conn] = append(backlogs[conn], e); len(backlogs[conn]) == 1 {
+					waiting = append(waiting, int(conn))
+				}
 			}
 		}
-		for conn := id; conn < r.conns; conn += r.generators {
+		waiting = slices.DeleteFunc(waiting, func(conn int) bool {
 			backlogs[conn] = r.send(conn, backlogs[conn], &lag)
-			more = more || len(backlogs[conn]) > 0
-		}
+			return len(backlogs[conn]) == 0
+		})
 		if drawn >= due {
-			if !more {
+			if !more && len(waiting) == 0 {
 				break
 			}
 			nap(at + pace - now())
@@ -214,9 +230,6 @@ func (r *run) generate(ctx context.Context, id int) (lag record.Histogram) {
 
 // send offers a connection's backlog, and returns what is left of it.
 func (r *run) send(conn int, backlog []event, lag *record.Histogram) []event {
-	if len(backlog) == 0 {
-		return backlog
-	}
 	taken := r.cluster.offer(conn, backlog)
 	r.offered.Add(int64(taken))
 	at := now()

@@ -22,7 +22,7 @@ type fakeCluster struct {
 }
 
 func newFake(conns int) *fakeCluster {
-	return &fakeCluster{site: &site{workload: newWorkload(1, 1000, conns), tallies: make([]tally, conns)}, last: map[uint32]uint32{}}
+	return &fakeCluster{site: &site{workload: newWorkload(1, 1000, conns)}, last: map[uint32]uint32{}}
 }
 
 func (f *fakeCluster) offer(conn int, events []event) int {
@@ -35,7 +35,7 @@ func (f *fakeCluster) offer(conn int, events []event) int {
 		if f.last[e.shard]++; f.last[e.shard] != e.seq {
 			f.misnumbered++
 		}
-		f.tallies[conn].acknowledge(e.due, now())
+		f.tallies.acknowledge(conn, e.due, now())
 	}
 	return len(events)
 }
@@ -69,7 +69,7 @@ func mustMeasure(t *testing.T, f *fakeCluster, duration time.Duration, l load) (
 }
 
 func TestEveryConnectionCountGetsTheSameEvents(t *testing.T) {
-	few, many := newFake(2), newFake(12)
+	few, many := newFake(2), newFake(500)
 	for _, f := range []*fakeCluster{few, many} {
 		if acked := mustMeasure(t, f, 125*time.Millisecond, load{rate: 400_000}); acked != 50_000 {
 			t.Fatalf("%d events were acknowledged, want 50000", acked)
@@ -180,11 +180,18 @@ func TestDriftproofTrial(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-C", "../..", "-o", p.Bin, "./cmd/driftproof").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	result := trial{Conns: 3}
-	if err := result.run(t.Context(), system{name: "driftproof", window: 100, start: startDriftproof}, p); err != nil {
+	sys := system{name: "driftproof", conns: []int{3}, window: 100, start: startDriftproof}
+	result := p.trials(sys)[0]
+	if err := result.run(t.Context(), sys, p); err != nil {
 		t.Fatal(err)
 	}
 	if result.Events <= 250 {
 		t.Errorf("only %d events were stored", result.Events)
+	}
+
+	p.PerWorker = 12.5
+	result = p.trials(sys)[0]
+	if err := result.run(t.Context(), sys, p); err != nil || result.Conns != 80 || result.Events != 250 {
+		t.Errorf("a connection for each worker gave %+v, %v", result, err)
 	}
 }

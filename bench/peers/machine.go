@@ -64,3 +64,13 @@ func usageOf(pids ...int) (sum usage) {
 	}
 	return sum
 }
+
+// stolenSeconds returns how long the machine's cores have waited for the hypervisor, or 0 if it cannot tell.
+func stolenSeconds() float64 {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat()
+	return stat.CPUTotal.Steal
+}

@@ -30,18 +30,19 @@ func main() {
 }
 
 type plan struct {
-	Systems []string         `default:"driftproof,nats,etcd" enum:"driftproof,nats,etcd" help:"What to measure."`
-	Rates   []int            `default:"1000,3000,10000,30000,100000,200000,500000,1000000,2000000,3000000,4000000,5000000" help:"Events a second to offer. A system stops at the first that it falls behind."`
-	Seconds float64          `default:"3" help:"Timed part of each run."`
-	Warmup  time.Duration    `default:"500ms" help:"Untimed part before it."`
-	Seed    uint64           `default:"1" help:"Decides the shards and payloads."`
-	Shards  int              `default:"2000000" help:"How many shards have an owner."`
-	Conns   map[string][]int `placeholder:"SYSTEM=N,N" help:"Connection counts to try instead of a system's own."`
-	Window  map[string]int   `placeholder:"SYSTEM=N" help:"Events in flight at the peak, instead of a system's own."`
-	Quick   bool             `help:"Try only each system's first connection count."`
-	Bin     string           `required:"" type:"existingdir" help:"Folder with driftproof, nats-server and etcd."`
-	Data    string           `required:"" type:"existingdir" help:"Folder for the servers' data, on the disk to measure."`
-	Out     string           `required:"" type:"path" help:"Folder for results.json, table.txt and chart.svg."`
+	Systems   []string         `default:"driftproof,nats,etcd" enum:"driftproof,nats,etcd" help:"What to measure."`
+	Rates     []int            `default:"1000,3000,10000,30000,100000,200000,500000,1000000,2000000,3000000,4000000,5000000" help:"Events a second to offer. A system stops at the first that it falls behind."`
+	Seconds   float64          `default:"3" help:"Timed part of each run."`
+	Warmup    time.Duration    `default:"500ms" help:"Untimed part before it."`
+	Seed      uint64           `default:"1" help:"Decides the shards and payloads."`
+	Shards    int              `default:"2000000" help:"How many shards have an owner."`
+	Conns     map[string][]int `placeholder:"SYSTEM=N,N" help:"Connection counts to try instead of a system's own."`
+	Window    map[string]int   `placeholder:"SYSTEM=N" help:"Events in flight at the peak, instead of a system's own."`
+	PerWorker float64          `placeholder:"RATE" help:"Give each worker a connection, 50 shards and this many events a second, with a fresh cluster for each rate. It replaces --shards and --conns."`
+	Quick     bool             `help:"Try only each system's first connection count."`
+	Bin       string           `required:"" type:"existingdir" help:"Folder with driftproof, nats-server and etcd."`
+	Data      string           `required:"" type:"existingdir" help:"Folder for the servers' data, on the disk to measure."`
+	Out       string           `required:"" type:"path" help:"Folder for results.json, table.txt and chart.svg."`
 }
 
 // chosen returns the systems to measure, with the plan's settings.
@@ -71,10 +72,27 @@ func (p *plan) Validate() error {
 	if p.Seconds <= 0 || p.Warmup < 0 {
 		return errors.New("--seconds must be positive, and --warmup not negative")
 	}
+	if p.PerWorker != 0 {
+		return p.validateWorkers()
+	}
 	for _, sys := range p.chosen() {
 		if slices.Min(sys.conns) < 2 || slices.Max(sys.conns) > p.Shards || sys.window < 1 {
 			return fmt.Errorf("%s needs a positive --window, and --conns from 2 to --shards", sys.name)
 		}
+	}
+	return nil
+}
+
+// validateWorkers sees to it that the driver, and any one server, can hold every connection.
+func (p *plan) validateWorkers() error {
+	const otherFiles = 500
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return err
+	}
+	least, most := natsStreams*p.PerWorker, (float64(files.Cur)-otherFiles)*p.PerWorker
+	if !(p.PerWorker > 0) || float64(p.Rates[0]) < least || float64(slices.Max(p.Rates)) > most {
+		return fmt.Errorf("--per-worker must be positive, and --rates then from %.0f to %.0f, as a process may have %d open files", least, most, files.Cur)
 	}
 	return nil
 }
@@ -91,19 +109,21 @@ func (p *plan) Run() error {
 	if err != nil {
 		return err
 	}
-	r := results{Machine: host, Shards: p.Shards, Seconds: p.Seconds, Seed: p.Seed}
+	r := results{Machine: host, Shards: p.Shards, Seconds: p.Seconds, Seed: p.Seed, PerWorker: p.PerWorker}
 	var failed error
 	for _, sys := range p.chosen() {
-		for _, conns := range sys.conns {
-			t := trial{System: sys.name, Conns: conns}
+		for _, t := range p.trials(sys) {
 			if err := t.run(ctx, sys, p); ctx.Err() != nil {
 				return context.Cause(ctx)
 			} else if err != nil {
-				log.Printf("%s@%d FAILED %v", sys.name, conns, err)
+				log.Printf("%s@%d FAILED %v", sys.name, t.Conns, err)
 				t.Failure, failed = err.Error(), errors.New("a trial failed")
 			}
 			r.Trials = append(r.Trials, t)
 			syscall.Sync() // the next cluster should not wait for this one's writes
+			if p.PerWorker > 0 && t.isPastKnee() {
+				break
+			}
 		}
 	}
 	return errors.Join(failed, r.report(p.Out))

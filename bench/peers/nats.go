@@ -76,16 +76,18 @@ func startNATS(ctx context.Context, s *site) (cluster, error) {
 	if err := n.createStreams(ctx, addrs[0]); err != nil {
 		return nil, err
 	}
+	leaders := make([]int, natsStreams)
+	for stream := range leaders {
+		if _, leaders[stream], err = n.describe(ctx, stream); err != nil {
+			return nil, err
+		}
+	}
 	for conn := range n.writers {
 		w := natsWriter{tokens: make([]uint64, s.owned(conn)), fenced: map[uint32]bool{}, message: nats.Msg{Header: nats.Header{}}}
 		if conn > 0 {
 			w.stream = 1 + (conn-1)%(natsStreams-1)
 		}
-		_, leader, err := n.describe(ctx, w.stream)
-		if err != nil {
-			return nil, err
-		}
-		if w.conn, err = n.dial(ctx, addrs[leader]); err != nil {
+		if w.conn, err = n.dial(ctx, addrs[leaders[w.stream]]); err != nil {
 			return nil, err
 		}
 		n.writers[conn] = w

@@ -3,6 +3,7 @@
 #
 #   run.sh [FLAGS]        every system with each of its connection counts (--help lists the flags)
 #   run.sh quick [FLAGS]  every system with one connection count, in shorter runs
+#   run.sh fleet [FLAGS]  a connection for each worker, at 12.5 events a second
 #   run.sh build          only install and build
 #   run.sh chart FILE     draw results.json or a printed table again, as SVG on standard output
 set -euo pipefail
@@ -40,5 +41,9 @@ fi
 case ${1:-} in
 build) ;;
 quick) exec "$PEERS_BIN/peers" --quick --seconds "${PEERS_SECONDS:-2}" "${@:2}" ;;
+fleet)
+  export PEERS_RATES=${PEERS_RATES:-1250,2500,5000,10000,20000,40000,80000,120000,160000,200000,240000}
+  exec "$PEERS_BIN/peers" --per-worker 12.5 "${@:2}"
+  ;;
 *) exec "$PEERS_BIN/peers" "$@" ;;
 esac

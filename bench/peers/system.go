@@ -44,7 +44,7 @@ var systems = []system{
 // A cluster is a running system with its connections.
 type cluster interface {
 	// offer sends the first events without waiting, and says how many it took. Each is later counted
-	// by the connection's tally. One goroutine at a time offers on a connection.
+	// in the site's tallies. One goroutine at a time offers on a connection.
 	offer(conn int, events []event) int
 	// appendStale sends an event under a token that has been replaced. The servers must refuse it,
 	// which is errFenced. Nothing is offered afterwards.
@@ -57,7 +57,7 @@ type cluster interface {
 type site struct {
 	*workload
 	bin, dir string
-	tallies  []tally // by connection
+	tallies  tallies
 	// fail ends the trial, from any goroutine.
 	fail     context.CancelCauseFunc
 	pids     []int
@@ -106,9 +106,10 @@ func (s *site) spawn(program string, args ...string) error {
 	return nil
 }
 
-// eachConn calls f for all connections at once.
+// eachConn calls f for all connections, up to fewConns of them at once.
 func (s *site) eachConn(f func(conn int) error) error {
 	var group errgroup.Group
+	group.SetLimit(fewConns)
 	for conn := range s.conns {
 		group.Go(func() error { return f(conn) })
 	}

@@ -67,8 +67,12 @@ func (c *column) servedWell() (highest int) {
 
 func (r *results) table() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s%d shards, %g s a run, seed %d, %d cores (%s), sync %.2f ms\n",
-		tableTitle, r.Shards, r.Seconds, r.Seed, r.Machine.Cores, r.Machine.CPU, r.Machine.SyncMs)
+	shape := fmt.Sprint(r.Shards, " shards")
+	if r.PerWorker > 0 {
+		shape = fmt.Sprintf("A connection for each %g events/s", r.PerWorker)
+	}
+	fmt.Fprintf(&text, "%s%s, %g s a run, seed %d, %d cores (%s), sync %.2f ms\n",
+		tableTitle, shape, r.Seconds, r.Seed, r.Machine.Cores, r.Machine.CPU, r.Machine.SyncMs)
 	columns := r.columns()
 	grid := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	row := func(label string, cell func(*column) string) {
@@ -95,11 +99,13 @@ func (r *results) table() string {
 		})
 	}
 	row(fmt.Sprintf("p99<=%d up to", targetP99), func(c *column) string { return strconv.Itoa(c.servedWell()) })
-	row(peakLabel, func(c *column) string { return fmt.Sprintf("%d@%d", c.peak.Achieved, c.peak.conns) })
-	row(" its p99", func(c *column) string { return fmt.Sprintf("%.0f", c.peak.P99) })
-	row(" server cores", func(c *column) string { return fmt.Sprintf("%.1f", c.peak.ServerCores) })
-	row(" server GiB", func(c *column) string { return fmt.Sprintf("%.1f", c.peak.ServerGiB) })
-	row(" driver cores", func(c *column) string { return fmt.Sprintf("%.1f", c.peak.DriverCores) })
+	if r.PerWorker == 0 {
+		row(peakLabel, func(c *column) string { return fmt.Sprintf("%d@%d", c.peak.Achieved, c.peak.conns) })
+		row(" its p99", func(c *column) string { return fmt.Sprintf("%.0f", c.peak.P99) })
+		row(" server cores", func(c *column) string { return fmt.Sprintf("%.1f", c.peak.ServerCores) })
+		row(" server GiB", func(c *column) string { return fmt.Sprintf("%.1f", c.peak.ServerGiB) })
+		row(" driver cores", func(c *column) string { return fmt.Sprintf("%.1f", c.peak.DriverCores) })
+	}
 	grid.Flush()
 
 	var passed, failed []string

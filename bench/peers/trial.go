@@ -15,7 +15,9 @@ type results struct {
 	Shards  int     `json:"shards"`
 	Seconds float64 `json:"seconds"`
 	Seed    uint64  `json:"seed"`
-	Trials  []trial `json:"trials"`
+	// PerWorker is set if each trial had one rate, and a connection for each worker with so many events a second.
+	PerWorker float64 `json:"per_worker,omitempty"`
+	Trials    []trial `json:"trials"`
 }
 
 // A trial is one system with one connection count, on a fresh cluster.
@@ -28,6 +30,32 @@ type trial struct {
 	Events int64 `json:"events"`
 	// Failure says why the trial's figures do not count.
 	Failure string `json:"failure,omitempty"`
+
+	rates  []int
+	shards int
+}
+
+// shardsPerWorker is Harborline's.
+const shardsPerWorker = 50
+
+// trials returns those that the plan has for a system, in order.
+func (p *plan) trials(sys system) (trials []trial) {
+	if p.PerWorker == 0 {
+		for _, conns := range sys.conns {
+			trials = append(trials, trial{System: sys.name, Conns: conns, rates: p.Rates, shards: p.Shards})
+		}
+		return trials
+	}
+	for _, rate := range p.Rates {
+		workers := int(float64(rate) / p.PerWorker)
+		trials = append(trials, trial{System: sys.name, Conns: workers, rates: []int{rate}, shards: workers * shardsPerWorker})
+	}
+	return trials
+}
+
+// isPastKnee reports whether more workers could not be served well either.
+func (t *trial) isPastKnee() bool {
+	return t.Failure != "" || t.Ladder[0].Overloaded || t.Ladder[0].P50 > 2*targetP99
 }
 
 // A point is the outcome of one run. Rates are in events a second, and times in milliseconds.
@@ -44,14 +72,15 @@ type point struct {
 	ServerCores float64 `json:"server_cores"`
 	DriverCores float64 `json:"driver_cores"`
 	ServerGiB   float64 `json:"server_gib"`
+	StolenCores float64 `json:"stolen_cores"`
 }
 
 func (p point) String() string {
 	if p.Overloaded {
 		return "fell " + maxBehind.String() + " behind"
 	}
-	return fmt.Sprintf("%d/s, p50 %.4g ms, p99 %.4g ms (send lag %.3g), servers %.1f cores and %.1f GiB, driver %.1f cores",
-		p.Achieved, p.P50, p.P99, p.SendLagP99, p.ServerCores, p.ServerGiB, p.DriverCores)
+	return fmt.Sprintf("%d/s, p50 %.4g ms, p99 %.4g ms (send lag %.3g), servers %.1f cores and %.1f GiB, driver %.1f cores, %.2f stolen",
+		p.Achieved, p.P50, p.P99, p.SendLagP99, p.ServerCores, p.ServerGiB, p.DriverCores, p.StolenCores)
 }
 
 // run climbs the ladder until the system falls behind, and only then finds its peak, so that the
@@ -64,7 +93,7 @@ func (t *trial) run(ctx context.Context, sys system, p *plan) (err error) {
 	defer os.RemoveAll(dir)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	s := &site{workload: newWorkload(p.Seed, p.Shards, t.Conns), bin: p.Bin, dir: dir, tallies: make([]tally, t.Conns), fail: fail}
+	s := &site{workload: newWorkload(p.Seed, t.shards, t.Conns), bin: p.Bin, dir: dir, fail: fail}
 	defer s.close()
 	logger := log.New(os.Stderr, fmt.Sprintf("%s@%d ", sys.name, t.Conns), 0)
 	defer func() {
@@ -78,9 +107,9 @@ func (t *trial) run(ctx context.Context, sys system, p *plan) (err error) {
 	if err != nil {
 		return fmt.Errorf("starting: %w", err)
 	}
-	logger.Printf("owns %d shards after %.1f s", p.Shards, (now() - began).Seconds())
+	logger.Printf("owns %d shards after %.1f s", t.shards, (now() - began).Seconds())
 	d := newDriver(s, c, p.Warmup, time.Duration(p.Seconds*float64(time.Second)))
-	for _, rate := range p.Rates {
+	for _, rate := range t.rates {
 		result, err := d.measure(ctx, load{rate: rate})
 		if err != nil {
 			return fmt.Errorf("at %d events/s: %w", rate, err)
@@ -90,10 +119,12 @@ func (t *trial) run(ctx context.Context, sys system, p *plan) (err error) {
 			break
 		}
 	}
-	if t.Peak, err = d.measure(ctx, load{window: sys.window}); err != nil {
-		return fmt.Errorf("at its peak: %w", err)
+	if p.PerWorker == 0 {
+		if t.Peak, err = d.measure(ctx, load{window: sys.window}); err != nil {
+			return fmt.Errorf("at its peak: %w", err)
+		}
+		logger.Printf("peak: %v", t.Peak)
 	}
-	logger.Printf("peak: %v", t.Peak)
 	t.Events = d.acked()
 	return check(ctx, c, t.Events)
 }
