@@ -180,7 +180,7 @@ func (h *host) prepareInjector(p *process) (err error) {
 // readerThreads keeps the readers' garbage collector, which takes every idle thread, from filling the host.
 const readerThreads = 4
 
-// machineThreads keeps many machines on one host from spending its cores on waking threads. A
+// machineThreads is the most that a machine may use. It keeps many machines on one host from spending its cores on waking threads. A
 // machine with one connection has work for only one.
 func machineThreads(machines int, shareConnection bool) int {
 	cores := runtime.GOMAXPROCS(0)
