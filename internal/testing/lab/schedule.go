@@ -39,6 +39,7 @@ func rolesOf(kind scenario.TargetKind) []role {
 type occurrence struct {
 	*scenario.Fault
 	number int // its place in the run, the same on every host
+	repeat int // how often its fault has started before
 	// from and until are when it is due to start and be undone, in the timed part.
 	from, until time.Duration
 
@@ -51,9 +52,9 @@ type occurrence struct {
 func occurrences(s *scenario.Scenario) (all []*occurrence) {
 	for i := range s.Faults {
 		f := &s.Faults[i]
-		for _, at := range f.Starts(s.Duration.Duration) {
+		for repeat, at := range f.Starts(s.Duration.Duration) {
 			at += time.Duration(draw(s, "jitter", i, at).Float64() * float64(f.Jitter.Duration))
-			o := &occurrence{Fault: f, from: at, until: never}
+			o := &occurrence{Fault: f, repeat: repeat, from: at, until: never}
 			if f.For.Duration > 0 {
 				o.until = min(at+f.For.Duration, s.Duration.Duration)
 			}
@@ -160,7 +161,11 @@ func (s *scheduler) candidates(kind scenario.TargetKind, o *occurrence, random *
 	all := s.with(rolesOf(kind)...)
 	leader, hot := s.view.leader(), s.view.hotOwner()
 	if kind == scenario.Machines || kind == scenario.Gateways {
-		for _, i := range sample(random, len(all), o.Target.Count(len(all))) {
+		count := o.Target.Count(len(all))
+		for n, i := range sample(random, len(all), count) {
+			if o.InTurn {
+				i = (o.repeat*count + n) % len(all)
+			}
 			chosen = append(chosen, all[i])
 		}
 		return chosen

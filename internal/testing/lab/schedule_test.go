@@ -80,3 +80,10 @@ func TestBothEndsHeedACutBetweenZones(t *testing.T) {
 		}
 	}
 }
+
+func TestADeployTakesTheMachinesInTurn(t *testing.T) {
+	hit := choices(t, "a", "machines=5", "fault=[{at='0s', do='stop', target='machines:2', every='1s', until='3s', in_turn=true}]")
+	if want := []string{"machine-0 machine-1", "machine-2 machine-3", "machine-4 machine-0"}; !slices.Equal(hit, want) {
+		t.Errorf("hit %q, want %q", hit, want)
+	}
+}

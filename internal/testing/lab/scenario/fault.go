@@ -22,6 +22,8 @@ type Fault struct {
 	// Until, if set, is when the repeats end. Each start is put off by a random part of Jitter.
 	Until  Duration `toml:"until,omitempty"`
 	Jitter Duration `toml:"jitter,omitempty"`
+	// InTurn has the repeats go through the machines or gateways in order, as a rolling deploy does.
+	InTurn bool `toml:"in_turn,omitempty"`
 
 	// Each of the rest belongs to some actions only: see the table of actions.
 	FreezeClock bool     `toml:"freeze_clock,omitempty"`
@@ -161,6 +163,8 @@ func (f *Fault) validate() error {
 	switch {
 	case f.From != "" && !slices.Contains(sides, f.From):
 		return unknown("from", f.From, sides)
+	case f.InTurn && f.Target.Kind != Machines && f.Target.Kind != Gateways:
+		return errors.New("in_turn needs the target machines:N or gateways:N")
 	case f.From == "zones" && f.Target.Kind != Zone:
 		return errors.New(`from = "zones" needs the target zone`)
 	case !(f.Share >= 0 && f.Share < 1):
