@@ -211,14 +211,14 @@ func (m *Machine) extendRecalls(s *session) {
 // failing handler attracts no other shards.
 func (m *Machine) rest(h *holding, id wire.ShardID) {
 	sh := m.setPhase(h, id, resting)
-	pause := firstRest << sh.strikes
+	pause := firstRest << min(sh.strikes, maxStrikes)
 	if m.heldFor(sh) >= forgiveSeconds*time.Second {
 		if pause = firstRest; !m.has(slowFailures) || !m.storedNothing(id) {
-			sh.strikes = 0
+			h.pool.setStrikes(sh, 0)
 		}
 	}
 	m.setTimer(h.session, id, m.clock.now+pause)
-	sh.strikes = min(sh.strikes+1, maxStrikes)
+	m.strike(h.pool, id)
 	m.noteFailure(h, id)
 }
 
@@ -226,19 +226,20 @@ func (m *Machine) rest(h *holding, id wire.ShardID) {
 // goes to the same member again, or else they are recalled.
 func (m *Machine) returnToPool(h *holding, id wire.ShardID) {
 	if sh := m.shard(id); m.has(slowFailures) && sh.phase != resting && m.heldFor(sh) >= forgiveSeconds*time.Second {
-		m.editShard(id).strikes = 0
+		h.pool.setStrikes(m.editShard(id), 0)
 	}
 	if h.session.ended {
 		m.vacate(h, id)
 		return
 	}
 	if h.penalized() {
-		m.editShard(id).strikes = 0 // they were the member's fault
+		h.pool.setStrikes(m.editShard(id), 0) // they were the member's fault
 	}
 	p, index := m.poolOf(id)
 	block := index / p.block
 	others := int(p.blocks.peek(block).held) - one(m.shard(id).phase == held)
-	if others > 0 && h.member && m.fit(h.session) && p.active() && p.byName == 0 && !h.penalized() {
+	moves := m.dueToMove(id) && m.mayMoveFrom(h)
+	if others > 0 && h.member && m.fit(h.session) && p.active() && p.byName == 0 && !h.penalized() && !moves {
 		m.grant(h, id)
 		p.grants++
 		return
@@ -247,4 +248,5 @@ func (m *Machine) returnToPool(h *holding, id wire.ShardID) {
 	if others > 0 {
 		m.recall(p, block)
 	}
+	m.moveIfDue(h, block)
 }

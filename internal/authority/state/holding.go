@@ -128,6 +128,9 @@ func (m *Machine) grant(h *holding, id wire.ShardID) {
 	}
 	sh.token, sh.before, sh.granted = max(sh.token, m.grantsAbove())+1, sh.last, m.seconds()
 	m.totals.Grants++
+	if sh.strikes == everywhere {
+		m.setTimer(h.session, id, m.clock.now+curedAfter)
+	}
 	byName := sh.byName() || h.pool == nil && m.has(grantsByName) // a pool may adopt the shard before the worker has fetched this
 	m.record(h.session, change{kind: pb.Change_KIND_GRANTED, shard: id, token: sh.token, next: sh.last + 1, cursor: string(m.cursors.get(sh)), byName: byName})
 }

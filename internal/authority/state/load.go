@@ -101,6 +101,11 @@ func (m *Machine) rebuildHoldings(d *decoder) {
 	const empty = math.MaxUint32
 	for id := range wire.ShardID(m.shardCount) {
 		sh := m.shard(id)
+		if sh.strikes == everywhere {
+			if p, _ := m.poolOf(id); d.require(p != nil, "a shard outside the pools has failed in one") {
+				p.failing++
+			}
+		}
 		if sh.phase == vacant {
 			continue
 		}

@@ -17,7 +17,7 @@ func (sh *shard) byName() bool { return sh.strikes == byNameStrikes }
 
 func (m *Machine) markByName(p *pool, sh *shard, byName bool) {
 	p.byName += one(byName) - one(sh.byName())
-	sh.strikes = byNameStrikes * uint8(one(byName))
+	p.setStrikes(sh, byNameStrikes*uint8(one(byName)))
 }
 
 func (p *pool) active() bool { return p.state == pb.PoolState_POOL_STATE_ACTIVE }

@@ -66,6 +66,7 @@ type pool struct {
 	extents []extent
 	members int
 	byName  int         // shards that are held by name
+	failing int         // shards that fail everywhere
 	inPhase [phases]int // the count of vacant shards is not kept
 	blocks  table[blockCount]
 	busy    bitmap // blocks with a shard that is not vacant

@@ -158,7 +158,7 @@ func (m *Machine) readShard(d *decoder, id wire.ShardID) {
 		m.loadTrim(id, trimmed, 0)
 	}
 	marked := phase(d.below(int(phases) * (1 + one(d.version >= 2)))) // it is raised by phases if a save follows
-	sh.phase, sh.strikes = marked%phases, uint8(d.upTo(byNameStrikes))
+	sh.phase, sh.strikes = marked%phases, uint8(d.upTo(everywhere))
 	if d.version >= 2 {
 		sh.earlier = earlierTokens(d.upTo(math.MaxUint8))
 	}
@@ -250,7 +250,7 @@ func (m *Machine) readSession(d *decoder, at sessionID) *session {
 		if d.version >= 4 {
 			t.extended = time.Duration(d.upTo(uint64(longestFlush * s.lease)))
 		}
-		d.require(t.phase > held && !s.ended && (!m.pending(t) || m.shard(t.shard).holder == at), "a timer is not valid")
+		d.require(t.phase >= held && !s.ended && (!m.pending(t) || m.shard(t.shard).holder == at), "a timer is not valid")
 		s.timers.add(t)
 	}
 	if d.version >= 4 {

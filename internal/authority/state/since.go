@@ -19,6 +19,8 @@ const (
 	wholeAdoptedRuns applyRule = 3 // the tokens of a block that was added to an adopted pool are recorded in one piece
 	grantsByName     applyRule = 3 // a grant says that it was asked for by name, even if a pool has adopted the shard since
 
+	movedFailures applyRule = version.V5 // a shard that keeps failing is tried at other members
+
 	// Of sessions and leases.
 	earlierTokenBits applyRule = 2          // a shard remembers which of its latest tokens stored events
 	severalPlaces    applyRule = version.V4 // a session may stand in one queue more than once

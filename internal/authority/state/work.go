@@ -97,7 +97,7 @@ func (m *Machine) sweep(s *session, budget int) int {
 	return budget
 }
 
-// timer ends a phase that waits: recalled, revoked or resting. It is never cancelled, but does
+// timer ends a phase that waits: recalled, revoked or resting. For a held shard it ends a trial. It is never cancelled, but does
 // nothing once its shard has moved on.
 type timer struct {
 	at    time.Duration
@@ -144,6 +144,8 @@ func (m *Machine) setTimer(s *session, id wire.ShardID, at time.Duration) {
 func (m *Machine) fire(t timer) {
 	switch {
 	case !m.pending(t):
+	case t.phase == held:
+		m.cure(t.shard)
 	case t.phase == recalled:
 		m.revoke(m.holdingOf(t.shard), t.shard)
 	default:
