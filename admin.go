@@ -60,6 +60,8 @@ type PoolInfo struct {
 	State  PoolState
 	// OnProbation counts the workers that are dealt nothing for now, as their handlers fail or they may be crashing in a loop.
 	OnProbation int
+	// Failing counts the shards, blocks or shares whose handlers keep failing at each worker that was tried.
+	Failing int
 	// Group is set for a consumer group, and Lag is then the age of the oldest position that its shares have saved.
 	Group *Group
 	Lag   time.Duration
@@ -114,7 +116,7 @@ func (a Admin) pools(ctx context.Context, name string) ([]PoolInfo, error) {
 				MaxPerWorker: int(s.GetMaxPerWorker()), RebalanceDelay: millis(s.GetRebalanceDelayMs()), Partitions: int(s.GetPartitions())},
 			Workers: int(p.Workers), Held: int(p.Held), Recalling: int(p.Recalling),
 			LeastPerWorker: int(p.LeastPerWorker), MostPerWorker: int(p.MostPerWorker), Grants: p.Grants,
-			State: poolStates[p.State], OnProbation: int(p.OnProbation), Lag: millis(p.LagMs),
+			State: poolStates[p.State], OnProbation: int(p.OnProbation), Failing: int(p.Failing), Lag: millis(p.LagMs),
 			SkipsTrimmed: p.SkipsTrimmed, CursorAge: millis(p.CursorAgeMs),
 		})
 		if g, info := s.GetGroup(), &pools[len(pools)-1]; g != nil {

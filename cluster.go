@@ -69,6 +69,8 @@ type Status struct {
 	// Slow names the nodes that are much slower than their peers, such as "server 2". Work has moved
 	// away from them, and they do not make the cluster degraded.
 	Slow []string
+	// FailingShards sums up PoolInfo.Failing over the active pools. They do not make the cluster degraded either.
+	FailingShards uint64
 	// Leader is a member's id, or 0 if there is none.
 	Leader, Term             uint64
 	Members                  []MemberStatus
@@ -92,7 +94,7 @@ func (a Admin) Status(ctx context.Context) (Status, error) {
 	s := reply.GetStatus()
 	status := Status{
 		Cluster: s.GetCluster(), Health: Health(s.GetHealth()), Reasons: s.GetReasons(), Leader: s.GetLeader(), Term: s.GetTerm(),
-		Gateways: s.GetGateways(), Sessions: s.GetSessions(), Shards: s.GetShards(), Events: s.GetEvents(),
+		Gateways: s.GetGateways(), Sessions: s.GetSessions(), Shards: s.GetShards(), Events: s.GetEvents(), FailingShards: s.GetFailingShards(),
 		ServiceTime: millis(s.GetServiceTimeMs()), Totals: Totals(s.GetTotals()), Slow: s.GetSlow(), ClusterVersion: int(s.GetClusterVersion()),
 	}
 	for _, p := range s.GetPrograms() {

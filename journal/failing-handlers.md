@@ -33,4 +33,24 @@ Four workers and 12 shards in the state machine, for 600 s, looked at each secon
 | Three workers | 0, 0, 0, 12 | 595 s |
 | Every worker, or one shard everywhere | 3, 3, 3, 3 | 600 s |
 
-A worker that fails on fewer than half of its shards is taken for one with bad shards, and keeps them.
+## A worker that fails on a few shards
+
+At first such a worker was taken for one with bad shards, and kept them. One shard in fifty could then store nothing for good.
+
+From version 5 the shard is tried elsewhere. At its third, fifth and seventh strike, its block goes to the member with the next
+higher session id that is not failing. The ninth strike, about 25 s after the first, marks it as failing everywhere.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| Where it goes | The least loaded other member: two would pass it back and forth. A random place in the heap: the heap's order differs after a snapshot | The next session id, which needs no new state |
+| Evenness | The new holder has one too many, and rebalancing takes its latest shard, which would send the same one back | The shard goes to the other end of its holder's list, so a healthy one goes back in its place |
+| A shard that fails everywhere | Moving it for ever costs a healthy shard's handover every 25 s, and a source can fail for a large part of the pool | It stays, but for one move in 32 grants, in case the fault has become the worker's |
+| Counting them | A walk over two million shards for each status holds up apply. Counting the resting ones flickers | A counter for each pool, and a timer that clears the mark once a grant has lasted a minute |
+| The cluster's health | "Degraded" would make `status --wait`, and so every rolling restart, hang on one bad item | A line of its own in the status, a metric and an alert |
+
+In the state machine, a shard that fails at one worker settles at another within 3 s and keeps its token. One that fails everywhere
+causes no grant of another shard in the five minutes after it is marked.
+
+**What is left.** If a worker has only one shard, that is most of its shards, so it goes on probation and the shard's strikes are cleared.
+A bad shard then moves, but is never reported. Keeping the strikes would let a broken worker mark a sound shard in its next trial.
+The status also only counts the shards: their names are in the workers' logs.

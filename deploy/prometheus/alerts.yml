@@ -200,6 +200,14 @@ groups:
           summary: "{{ $value }} shards of {{ $labels.pool }} have no owner."
           runbook: docs/runbook.md#driftproofshardsunowned
 
+      - alert: DriftproofShardsFailing
+        expr: max by (job, pool) (driftproof_pool_shards_failing and driftproof_pool_paused == 0 and on (job, instance) driftproof_leader == 1) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Handlers keep failing for {{ $value }} shards of {{ $labels.pool }}."
+          runbook: docs/runbook.md#driftproofshardsfailing
+
       - alert: DriftproofPoolsHidden
         expr: max by (job) (driftproof_series_hidden) == 1
         for: 10m

@@ -520,6 +520,22 @@ tests:
               summary: "The consumer group billing is more than five minutes behind."
               runbook: docs/runbook.md#driftproofconsumersbehind
 
+  - name: ShardsFailing
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_leader{job="driftproof",instance="a"}', values: '1x30'}
+      - {series: 'driftproof_pool_paused{job="driftproof",instance="a",pool="scans"}', values: '0x30'}
+      - {series: 'driftproof_pool_shards_failing{job="driftproof",instance="a",pool="scans"}', values: '0x9 2x20'}
+    alert_rule_test:
+      - {alertname: DriftproofShardsFailing, eval_time: 12m}
+      - alertname: DriftproofShardsFailing
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: driftproof, pool: scans, severity: ticket}
+            exp_annotations:
+              summary: "Handlers keep failing for 2 shards of scans."
+              runbook: docs/runbook.md#driftproofshardsfailing
+
   - name: PoolsHidden
     interval: 1m
     input_series:

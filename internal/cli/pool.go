@@ -138,11 +138,12 @@ type poolView struct {
 	Partitions       int    `json:"partitions"`
 	State            string `json:"state"`
 	OnProbation      int    `json:"on_probation"`
+	Failing          int    `json:"failing"`
 }
 
 func viewPool(p driftproof.PoolInfo) poolView {
 	return poolView{p.Name, p.Shards, p.Block, p.MaxPerWorker, p.RebalanceDelay.Milliseconds(), p.Workers, p.Held, p.Recalling, p.LeastPerWorker, p.MostPerWorker, p.Grants,
-		p.Partitions, string(p.State), p.OnProbation}
+		p.Partitions, string(p.State), p.OnProbation, p.Failing}
 }
 
 func (p poolView) cells() []any { return []any{p.Name, p.Shards, p.Held, p.Workers, p.State} }
@@ -178,7 +179,7 @@ func (c poolDescribeCmd) Run(a *app) error {
 			{"max per worker", orDash(p.MaxPerWorker)}, {"rebalance delay", p.RebalanceDelay},
 			{"workers", p.Workers}, {"held", p.Held}, {"recalling", p.Recalling},
 			{"per worker", fmt.Sprintf("%d to %d", p.LeastPerWorker, p.MostPerWorker)}, {"grants so far", p.Grants},
-			{"state", p.State}, {"on probation", p.OnProbation},
+			{"state", p.State}, {"on probation", p.OnProbation}, {"failing everywhere", p.Failing},
 		})
 		return nil
 	})

@@ -85,6 +85,9 @@ func printStatus(out *output, s driftproof.Status) error {
 	if len(s.Slow) > 0 {
 		out.printf("Much slower than their peers: %s\n", strings.Join(s.Slow, ", "))
 	}
+	if s.FailingShards > 0 {
+		out.printf("Handlers keep failing for %s, at each worker that was tried: see `driftproof pool describe` and the workers' logs.\n", counted(s.FailingShards, "shard"))
+	}
 	totals := fmt.Sprintf("Sessions: %d. Shards: %d. Events: %d.", s.Sessions, s.Shards, s.Events)
 	switch s.Totals {
 	case driftproof.TotalsUnknown:
@@ -110,6 +113,7 @@ type statusView struct {
 	Health         driftproof.Health `json:"health"`
 	Reasons        []string          `json:"reasons"`
 	Slow           []string          `json:"slow"`
+	FailingShards  uint64            `json:"failing_shards"`
 	Leader         uint64            `json:"leader"`
 	Term           uint64            `json:"term"`
 	Members        []memberView      `json:"members"`
@@ -129,7 +133,7 @@ func viewStatus(s driftproof.Status) statusView {
 	v := statusView{
 		Cluster: s.Cluster, Health: s.Health, Reasons: append([]string{}, s.Reasons...), Leader: s.Leader, Term: s.Term,
 		Members: []memberView{}, Gateways: append([]string{}, s.Gateways...), Totals: s.Totals, Sets: []setView{},
-		Slow: append([]string{}, s.Slow...), ClusterVersion: s.ClusterVersion, Programs: []programView{},
+		Slow: append([]string{}, s.Slow...), FailingShards: s.FailingShards, ClusterVersion: s.ClusterVersion, Programs: []programView{},
 	}
 	if s.Totals != driftproof.TotalsUnknown {
 		v.Sessions, v.Shards, v.Events, v.ServiceTimeMs = &s.Sessions, &s.Shards, &s.Events, new(s.ServiceTime.Milliseconds())

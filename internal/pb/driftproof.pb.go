@@ -3135,6 +3135,8 @@ type PoolInfo struct {
 	State          PoolState              `protobuf:"varint,8,opt,name=state,proto3,enum=driftproof.v1.PoolState" json:"state,omitempty"`
 	// Workers that are dealt nothing for now, because their handlers fail or because they may be crashing in a loop.
 	OnProbation uint32 `protobuf:"varint,9,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
+	// Shards, blocks or shares whose handlers keep failing at each worker that was tried.
+	Failing uint32 `protobuf:"varint,39,opt,name=failing,proto3" json:"failing,omitempty"`
 	// For a consumer group: the age, in service time, of the oldest position that its shares have saved.
 	LagMs uint64 `protobuf:"varint,10,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// For a pool with partitions: the greatest cursor_age_ms among its blocks.
@@ -3234,6 +3236,13 @@ func (x *PoolInfo) GetState() PoolState {
 func (x *PoolInfo) GetOnProbation() uint32 {
 	if x != nil {
 		return x.OnProbation
+	}
+	return 0
+}
+
+func (x *PoolInfo) GetFailing() uint32 {
+	if x != nil {
+		return x.Failing
 	}
 	return 0
 }
@@ -5283,6 +5292,8 @@ type ClusterStatus struct {
 	// The nodes that are much slower than their peers, such as "server 2". Work has moved away from them,
 	// and they do not make the cluster degraded.
 	Slow []string `protobuf:"bytes,14,rep,name=slow,proto3" json:"slow,omitempty"`
+	// The sum of PoolInfo.failing over the active pools. These shards do not make the cluster degraded.
+	FailingShards uint64 `protobuf:"varint,39,opt,name=failing_shards,json=failingShards,proto3" json:"failing_shards,omitempty"`
 	// The cluster's version, which decides the formats that its nodes speak and write.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// What each server, storage node and gateway that answered is running.
@@ -5417,6 +5428,13 @@ func (x *ClusterStatus) GetSlow() []string {
 		return x.Slow
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetFailingShards() uint64 {
+	if x != nil {
+		return x.FailingShards
+	}
+	return 0
 }
 
 func (x *ClusterStatus) GetClusterVersion() uint32 {
@@ -6052,7 +6070,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0eTRIMMED_ALWAYS\x10\x02B\x06\n" +
 	"\x04what\"&\n" +
 	"\x10ListPoolsRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xa0\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xba\x03\n" +
 	"\bPoolInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.driftproof.v1.PoolSpecR\x04spec\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x12\n" +
@@ -6062,7 +6080,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0fmost_per_worker\x18\x06 \x01(\rR\rmostPerWorker\x12\x16\n" +
 	"\x06grants\x18\a \x01(\x04R\x06grants\x12.\n" +
 	"\x05state\x18\b \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\x12!\n" +
-	"\fon_probation\x18\t \x01(\rR\vonProbation\x12\x15\n" +
+	"\fon_probation\x18\t \x01(\rR\vonProbation\x12\x18\n" +
+	"\afailing\x18' \x01(\rR\afailing\x12\x15\n" +
 	"\x06lag_ms\x18\n" +
 	" \x01(\x04R\x05lagMs\x12\"\n" +
 	"\rcursor_age_ms\x18\x1e \x01(\x04R\vcursorAgeMs\x12#\n" +
@@ -6244,7 +6263,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fsealed_bytes\x18\t \x01(\x04R\vsealedBytes\x12#\n" +
 	"\rsealed_events\x18\n" +
 	" \x01(\x04R\fsealedEvents\x12\x18\n" +
-	"\aversion\x18\v \x01(\tR\aversion\"\x8a\x04\n" +
+	"\aversion\x18\v \x01(\tR\aversion\"\xb1\x04\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x18\n" +
@@ -6260,7 +6279,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0fservice_time_ms\x18\v \x01(\x04R\rserviceTimeMs\x12\x16\n" +
 	"\x06totals\x18\f \x01(\tR\x06totals\x12-\n" +
 	"\x04sets\x18\r \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\x12\x12\n" +
-	"\x04slow\x18\x0e \x03(\tR\x04slow\x12'\n" +
+	"\x04slow\x18\x0e \x03(\tR\x04slow\x12%\n" +
+	"\x0efailing_shards\x18' \x01(\x04R\rfailingShards\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x126\n" +
 	"\bprograms\x18\x1f \x03(\v2\x1a.driftproof.v1.NodeProgramR\bprograms\"b\n" +
 	"\vNodeProgram\x12\x12\n" +

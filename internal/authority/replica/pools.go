@@ -29,6 +29,7 @@ func (r *Replica) reportPools(m metrics.Sink) {
 		m.Flag("pool_paused", "1 while the pool or consumer group is paused.", p.GetState() == pb.PoolState_POOL_STATE_PAUSED, "pool", spec.GetName())
 		gauge("pool_shards", "The pool's shards, or the consumer group's shares.", float64(spec.GetShards()))
 		gauge("pool_shards_unowned", "Those of them that have no holder.", float64(spec.GetShards()-p.GetHeld()))
+		gauge("pool_shards_failing", "Those of them whose handlers keep failing at each worker that was tried.", float64(p.GetFailing()))
 		gauge("pool_workers", "Workers that have joined.", float64(p.GetWorkers()))
 		gauge("pool_workers_on_probation", "Workers that are dealt nothing for now, as their handlers fail or they may be crashing in a loop.", float64(p.GetOnProbation()))
 		m.Counter("pool_grants_total", "Grants that the pool has dealt.", p.GetGrants(), "pool", spec.GetName())

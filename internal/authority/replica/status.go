@@ -64,7 +64,7 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	return &pb.Response{Body: &pb.Response_Status{Status: &pb.ClusterStatus{
 		Reasons: health.Reasons, Leader: node.Leader, Term: node.Term, Members: members, Gateways: r.doors.gatewaysLocked(),
 		Sessions: uint64(totals.Sessions), Shards: uint64(totals.Shards), Events: totals.Events,
-		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: health.Sets, Slow: slow,
+		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: health.Sets, Slow: slow, FailingShards: uint64(totals.Failing),
 		ClusterVersion: r.clusterVersion().GetVersion(), Programs: programs,
 	}}}
 }

@@ -102,8 +102,8 @@ func (m *Machine) nextServing(from *holding) (next *holding) {
 	return next
 }
 
-// FailingShards counts the shards, blocks and shares of active pools whose handlers have failed at each worker that was tried.
-func (m *Machine) FailingShards() (n int) {
+// failingShards counts the shards, blocks and shares of active pools whose handlers have failed at each worker that was tried.
+func (m *Machine) failingShards() (n int) {
 	for _, p := range m.pools {
 		n += p.failing * one(p.active())
 	}

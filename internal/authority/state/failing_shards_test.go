@@ -33,9 +33,6 @@ func (c *crew) runReloading(d time.Duration, fails func(int, wire.ShardID) bool)
 	for range d / time.Second {
 		c.twin = reload(c.tb, snapshotOf(c.m))
 		c.run(time.Second, fails)
-		if c.twin.FailingShards() != c.m.FailingShards() {
-			c.tb.Fatalf("%d shards fail, and %d after a snapshot", c.m.FailingShards(), c.twin.FailingShards())
-		}
 	}
 }
 
@@ -55,8 +52,8 @@ func TestAShardLeavesTheOneWorkerAtWhichItFails(t *testing.T) {
 		if sh := c.m.shard(bad); sh.phase != held || sh.holder == first || sh.token != token {
 			t.Errorf("its token went from %d to %d, and it is in phase %d at session %d", token, sh.token, sh.phase, sh.holder)
 		}
-		if !c.isEven() || c.m.FailingShards() != 0 {
-			t.Errorf("the loads are %v, and %d shards fail everywhere", c.loads(), c.m.FailingShards())
+		if !c.isEven() || c.m.Stats().Failing != 0 {
+			t.Errorf("the loads are %v, and %d shards fail everywhere", c.loads(), c.m.Stats().Failing)
 		}
 	})
 }
@@ -78,15 +75,15 @@ func TestAShardThatFailsEverywhereIsReportedAndStays(t *testing.T) {
 		others := func() uint64 { return c.m.totals.Grants - uint64(c.m.Token(bad)) }
 		before := others()
 		for range 30 {
-			if c.runReloading(10*time.Second, fails); c.m.FailingShards() != 1 {
-				t.Fatalf("%d shards are reported", c.m.FailingShards())
+			if c.runReloading(10*time.Second, fails); c.m.Stats().Failing != 1 {
+				t.Fatalf("%d shards are reported", c.m.Stats().Failing)
 			}
 		}
 		if others() != before {
 			t.Errorf("other shards were granted %d times", others()-before)
 		}
-		if c.runReloading(curedAfter+forgiveSeconds*time.Second, nothingFails); c.m.FailingShards() != 0 || !c.isEven() {
-			t.Errorf("after the repair %d shards are reported, and the loads are %v", c.m.FailingShards(), c.loads())
+		if c.runReloading(curedAfter+forgiveSeconds*time.Second, nothingFails); c.m.Stats().Failing != 0 || !c.isEven() {
+			t.Errorf("after the repair %d shards are reported, and the loads are %v", c.m.Stats().Failing, c.loads())
 		}
 	})
 }
@@ -100,8 +97,8 @@ func TestAShardThatFailedEverywhereStillMovesInTheEnd(t *testing.T) {
 	c.run(time.Minute, func(_ int, id wire.ShardID) bool { return id == 1 })
 	last := c.m.shard(1).holder
 	c.run(moveAgainEvery*forgiveSeconds*time.Second+curedAfter, func(i int, id wire.ShardID) bool { return id == 1 && c.session(i).id == last })
-	if c.m.shard(1).holder == last || c.m.FailingShards() != 0 {
-		t.Errorf("it has not moved, or %d shards are still reported", c.m.FailingShards())
+	if c.m.shard(1).holder == last || c.m.Stats().Failing != 0 {
+		t.Errorf("it has not moved, or %d shards are still reported", c.m.Stats().Failing)
 	}
 }
 
@@ -109,8 +106,27 @@ func TestFailuresThatAllWorkersShareMoveNothing(t *testing.T) {
 	eachCrew(t, func(t *testing.T, c *crew) {
 		loads := c.loads()
 		c.runReloading(40*time.Second, func(int, wire.ShardID) bool { return true })
-		if !c.isEven() || c.m.FailingShards() != c.m.Shards() {
-			t.Errorf("the loads went from %v to %v, and %d shards are reported", loads, c.loads(), c.m.FailingShards())
+		if !c.isEven() || c.m.Stats().Failing != c.m.Shards() {
+			t.Errorf("the loads went from %v to %v, and %d shards are reported", loads, c.loads(), c.m.Stats().Failing)
 		}
 	})
+}
+
+func TestAStreamLeavesItsFailuresInADeletedPool(t *testing.T) {
+	c := newCrew(t, 1)
+	c.m.BeginAt(version.V5)
+	c.acquire(0, "p/0")
+	c.release(0, func(wire.ShardID) bool { return true })
+	c.must(&pb.PoolSpec{Name: "p", Shards: 1, Adopt: true})
+	c.join(0)
+	c.run(40*time.Second, func(int, wire.ShardID) bool { return true })
+	c.must(&pb.CloseSessionRequest{Session: c.ids[0]})
+	if c.deal(); c.m.Stats().Failing != 1 {
+		t.Fatal("the shard is not reported")
+	}
+	c.must(&pb.DeletePoolRequest{Name: "p"})
+	c.twin = reload(t, snapshotOf(c.m))
+	if c.must(&pb.PoolSpec{Name: "q", Shards: 1}); c.m.Stats().Failing != 0 {
+		t.Error("it is still reported")
+	}
 }

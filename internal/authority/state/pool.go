@@ -207,6 +207,7 @@ func (p *pool) info() *pb.PoolInfo {
 			RebalanceDelayMs: uint32(p.delay.Milliseconds())},
 		Workers: uint32(p.members), Held: uint32(p.inPhase[held] + p.inPhase[recalled]),
 		Recalling: uint32(p.inPhase[recalled]), Grants: p.grants, State: p.state, OnProbation: uint32(p.probation.Len()),
+		Failing: uint32(p.failing),
 	}
 	if p.group != nil {
 		info.Spec.Group = &pb.GroupSpec{Prefix: p.group.Prefix, FromNow: p.group.FromNow}

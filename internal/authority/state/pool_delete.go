@@ -120,6 +120,9 @@ func (m *Machine) giveBack(e extent) {
 			if _, _, known := m.names.find(name); !known { // a snapshot leaves it out
 				m.names.add(e.id+wire.ShardID(i), name)
 			}
+			if id := e.id + wire.ShardID(i); m.shard(id).strikes == everywhere {
+				e.pool.setStrikes(m.editShard(id), 0)
+			}
 		}
 		return
 	}

@@ -25,6 +25,7 @@ type Stats struct {
 	Shards    int
 	Held      int // shards; those of an ended session count until they are swept, a moment later
 	Waiters   int
+	Failing   int // shards that fail at each worker that was tried
 
 	Totals
 }
@@ -33,7 +34,7 @@ type Stats struct {
 func (m *Machine) Stats() Stats {
 	return Stats{Index: m.index, ServiceTime: m.clock.now, InGrace: m.clock.inGrace(), Drift: float64(m.drift) / million,
 		Sessions: len(m.bySecret), Overdue: m.overdue, OddClocks: m.oddClocks,
-		Shards: m.LivingShards(), Held: m.leases, Waiters: m.waiters, Totals: m.totals}
+		Shards: m.LivingShards(), Held: m.leases, Waiters: m.waiters, Failing: m.failingShards(), Totals: m.totals}
 }
 
 // ClockRate is a worker's clock as measured against service time, over ten seconds or more.

@@ -84,3 +84,28 @@ func TestShardsLeaveAWorkerWhoseHandlersFail(t *testing.T) {
 	}
 	awaitPool(ctx, t, c, "p", "the healthy worker has every shard", func(p driftproof.PoolInfo) bool { return p.OnProbation == 1 && served.Load() == 8 })
 }
+
+func TestAShardLeavesAWorkerThatFailsOnlyOnIt(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c := cluster.Client(quiet, func(c *driftproof.Config) { c.Lease = 3 * time.Second })
+	check(t, c.Admin().PutPool(ctx, driftproof.Pool{Name: "p", Shards: 16}))
+	var first atomic.Int32
+	moved := make(chan struct{}, 1)
+	for worker := range int32(2) {
+		inBackground(ctx, t, func(ctx context.Context) error {
+			return c.Work(ctx, "p", func(l *driftproof.Lease) error {
+				if l.Shard() == "p/0" {
+					if first.CompareAndSwap(0, worker+1); first.Load() == worker+1 {
+						return errors.New("this machine cannot reach this shard's source")
+					}
+					select {
+					case moved <- struct{}{}:
+					default:
+					}
+				}
+				return holdUntilDrained(l)
+			})
+		})
+	}
+	receive(ctx, t, moved)
+}
