@@ -16,7 +16,7 @@ Only the making of a page took a turn. The door then parsed it, sized it and cod
 
 A server's door does those three steps in the readers' turns, for pages of 16 KiB or more, over HTTP and gRPC alike
 (`door/turns.go`, `door/web/turns.go`). JSON goes into reused buffers. The same load now keeps 1.34 to 1.39 cores busy. Encryption, the writes to sockets and the garbage
-collector still run outside turns.
+collector still run outside turns, which [now rest for them](../eased-promises.md#readers-half-of-the-cores).
 
 ## Cost
 

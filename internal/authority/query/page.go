@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -24,6 +25,8 @@ const (
 	refsPageBytes = 4 << 20
 	// A door that has this much unread gets no more pages until it catches up.
 	doorBacklog = 16 << 20
+	// sendingKiB is what copying, encrypting and writing a page cost after its turn. See journal/eased-promises.md.
+	sendingKiB = 1500 * time.Nanosecond
 )
 
 // TurnsAtOnce leaves cores for appends however many reads there are.
@@ -47,9 +50,14 @@ func (a Call) InTurn(kind protowire.Number, work func(context.Context) error) er
 	return a.admitting.Do(a.ctx, f, func(ctx context.Context) error { return a.reading.Do(ctx, f, work) })
 }
 
-// InDoorsTurn runs work that the server's own door does on a page for one of its readers.
+// InDoorsTurn runs work that the server's own door does on a page for one of its readers. Encrypting and writing what that
+// makes, and collecting its garbage, take three quarters as long again. See journal/eased-promises.md.
 func (r *Readers) InDoorsTurn(ctx context.Context, reader any, work func() error) error {
-	return r.reading.Do(ctx, flow{atDoor: reader}, func(context.Context) error { return work() })
+	return r.reading.Do(ctx, flow{atDoor: reader}, func(context.Context) error {
+		began := r.cfg.Clock.Now()
+		defer func() { r.reading.Charge(r.cfg.Clock.Now().Sub(began) * 3 / 4) }()
+		return work()
+	})
 }
 
 func field(m proto.Message, name protoreflect.Name) protowire.Number {
@@ -170,6 +178,7 @@ func (a Call) sendPage(id uint64, n protowire.Number, fill func(context.Context,
 			ready, err := fill(ctx, p)
 			err = cmp.Or(err, ctx.Err()) // a withdrawal ends a wait too, and must not pass for its end
 			if sent = ready && err == nil; sent {
+				a.reading.Charge(time.Duration((len(p.body)+len(p.packed))>>10) * sendingKiB)
 				a.door.Send(wire.TypeReply, func(b []byte) []byte {
 					if b = appendBytes(wire.AppendID(b, id), n, p.body); len(p.packed) > 0 {
 						b = appendBytes(b, responsePacked, p.packed)

@@ -32,6 +32,10 @@ type Scheduler[K comparable] struct {
 	now     time.Duration // the use of the flow that was served last
 	flows   map[K]*flow
 	waiting flowHeap
+	owed    time.Duration // what has been charged, and not yet rested for
+	// rests has the timer of each slot that rests. askedAt is when a turn was last asked for during one.
+	rests   map[*clock.Timer]struct{}
+	askedAt clock.Instant
 }
 
 type flow struct {
@@ -43,7 +47,7 @@ type flow struct {
 
 // New returns a Scheduler that runs so many turns at a time.
 func New[K comparable](c clock.Clock, slots int) *Scheduler[K] {
-	return &Scheduler[K]{clock: c, free: slots, flows: map[K]*flow{}}
+	return &Scheduler[K]{clock: c, free: slots, flows: map[K]*flow{}, rests: map[*clock.Timer]struct{}{}}
 }
 
 // Do runs work in a turn of the flow, unless ctx ends first. The work should be short, and must
@@ -70,6 +74,17 @@ func (s *Scheduler[K]) Do(ctx context.Context, key K, work func(context.Context)
 		return err
 	}
 	return work(context.WithValue(ctx, turnInContext{}, t))
+}
+
+// A slot rests only for so much at a time: timers are too coarse for less, and a clock that jumps must not stop the readers.
+const shortestRest, longestRest = 2 * time.Millisecond, 100 * time.Millisecond
+
+// Charge counts processor time that a turn causes outside any turn, as by encrypting its page and collecting its garbage.
+// One of the turns that end next leaves its slot unused for that long.
+func (s *Scheduler[K]) Charge(d time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.owed = min(s.owed+max(d, 0), longestRest)
 }
 
 type turnInContext struct{}
@@ -159,6 +174,7 @@ func (t *turn[K]) resume(ctx context.Context) error {
 		f.used = max(f.used, t.now)
 		heap.Push(&t.waiting, f)
 	}
+	t.checkRests()
 	t.grant()
 	t.mu.Unlock()
 	select {
@@ -185,14 +201,47 @@ func (t *turn[K]) pause() {
 	}
 	t.running = false
 	// A clock that stands still or jumps must not let one flow keep its place, or lose it for long.
-	took := min(max(t.clock.Now().Sub(t.began), time.Microsecond), time.Second)
+	now := t.clock.Now()
+	took := min(max(now.Sub(t.began), time.Microsecond), time.Second)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.flow.used += took; t.flow.waiters.Len() > 0 {
 		heap.Fix(&t.waiting, t.flow.at)
 	}
-	t.free++
-	t.grant()
+	if t.owed < shortestRest || now == t.began { // a clock that stands still would never end the rest
+		t.free++
+		t.grant()
+		return
+	}
+	rest := new(clock.Timer)
+	t.rests[rest], *rest = struct{}{}, t.clock.AfterFunc(t.owed, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.endRest(rest)
+	})
+	t.owed = 0
+}
+
+func (s *Scheduler[K]) endRest(rest *clock.Timer) {
+	if _, resting := s.rests[rest]; resting {
+		delete(s.rests, rest)
+		(*rest).Stop()
+		s.free++
+		s.grant()
+	}
+}
+
+// checkRests ends them all if the clock has stopped since they began.
+func (s *Scheduler[K]) checkRests() {
+	if len(s.rests) == 0 {
+		return
+	}
+	last := s.askedAt
+	if s.askedAt = s.clock.Now(); s.askedAt == last {
+		for rest := range s.rests {
+			s.endRest(rest)
+		}
+	}
 }
 
 func (s *Scheduler[K]) grant() {

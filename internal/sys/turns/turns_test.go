@@ -5,7 +5,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -77,4 +79,33 @@ func TestWorkThatWaitsAsideHoldsNoTurnAndIsBounded(t *testing.T) {
 	if all.Wait(); s.free != 1 || s.aside != 0 {
 		t.Errorf("%d slots are free, and %d aside", s.free, s.aside)
 	}
+}
+
+func TestASlotRestsForWhatWasChargedUnlessTheClockStops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clk := new(clock.Manual)
+		s := New[string](clk, 1)
+		var ran atomic.Int32
+		ask := func(charge time.Duration, want int32) {
+			t.Helper()
+			go func() {
+				_ = s.Do(t.Context(), "reader", func(context.Context) error {
+					ran.Add(1)
+					s.Charge(charge)
+					clk.Advance(time.Millisecond)
+					return nil
+				})
+			}()
+			if synctest.Wait(); ran.Load() != want {
+				t.Fatalf("%d turns have run, and not %d", ran.Load(), want)
+			}
+		}
+		ask(10*time.Millisecond, 1)
+		clk.Advance(9 * time.Millisecond)
+		ask(10*time.Millisecond, 1)
+		clk.Advance(time.Millisecond)
+		synctest.Wait()
+		ask(0, 2) // the second turn has run, and its slot rests
+		ask(0, 4) // with no time gone by
+	})
 }
