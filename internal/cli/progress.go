@@ -89,7 +89,7 @@ type groupPeekCmd struct {
 }
 
 func (groupPeekCmd) Help() string {
-	return `Prints shard, number and payload, as feed does. A share's first page has one event, so a share that fails again and again comes to rest just before the event that it cannot handle.
+	return `Prints shard, number and payload, as feed does. A share that fails again and again comes to rest just before the event that it cannot handle. That can take four failures, so peek twice before you skip.
 
 Example:
 

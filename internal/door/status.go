@@ -53,7 +53,14 @@ func (d *Door) status(of *pb.Request) *pb.Response {
 	if of.GetKeyId() != 0 && !slices.ContainsFunc(views, func(v *pb.ClusterStatus) bool { return v != nil }) {
 		return pb.Failure(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the door %s reaches no server, and so cannot check the key", d.cfg.Addr))
 	}
+	var unreached []string
+	if !asked.GetDoorsOnly() {
+		unreached = d.askThroughOthers(of, members, views)
+	}
 	status := judge(members, views, d.upstream.DiskFull())
+	if status.Reasons = append(status.Reasons, unreached...); len(unreached) > 0 && status.GetHealth() == "healthy" {
+		status.Health = "degraded"
+	}
 	if status.Cluster = d.cfg.Cluster; asked.GetDoorsOnly() {
 		status.Health, status.Reasons, status.Programs = "", nil, nil
 	}

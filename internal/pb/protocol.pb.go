@@ -354,6 +354,7 @@ type Request struct {
 	//	*Request_Claim
 	//	*Request_Authenticate
 	//	*Request_MemberStatus
+	//	*Request_StatusOf
 	//	*Request_CheckAdmin
 	//	*Request_Compare
 	//	*Request_Screen
@@ -977,6 +978,15 @@ func (x *Request) GetMemberStatus() *StatusRequest {
 	return nil
 }
 
+func (x *Request) GetStatusOf() *Member {
+	if x != nil {
+		if x, ok := x.Body.(*Request_StatusOf); ok {
+			return x.StatusOf
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetCheckAdmin() *Done {
 	if x != nil {
 		if x, ok := x.Body.(*Request_CheckAdmin); ok {
@@ -1238,6 +1248,10 @@ type Request_MemberStatus struct {
 	MemberStatus *StatusRequest `protobuf:"bytes,51,opt,name=member_status,json=memberStatus,proto3,oneof"` // status, as that one server sees it
 }
 
+type Request_StatusOf struct {
+	StatusOf *Member `protobuf:"bytes,438,opt,name=status_of,json=statusOf,proto3,oneof"` // the member_status of the server with that id, or no body if it gives none
+}
+
 type Request_CheckAdmin struct {
 	CheckAdmin *Done `protobuf:"bytes,55,opt,name=check_admin,json=checkAdmin,proto3,oneof"` // verdict
 }
@@ -1362,6 +1376,8 @@ func (*Request_Claim) isRequest_Body() {}
 func (*Request_Authenticate) isRequest_Body() {}
 
 func (*Request_MemberStatus) isRequest_Body() {}
+
+func (*Request_StatusOf) isRequest_Body() {}
 
 func (*Request_CheckAdmin) isRequest_Body() {}
 
@@ -3473,7 +3489,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	" \x01(\x06R\bfounding\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xad\x1f\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xe4\x1f\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3557,7 +3573,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\fconfirm_page\x18` \x01(\x06H\x00R\vconfirmPage\x127\n" +
 	"\x05claim\x18^ \x01(\v2\x1f.driftproof.internal.PayloadRefH\x00R\x05claim\x12N\n" +
 	"\fauthenticate\x182 \x01(\v2(.driftproof.internal.AuthenticateRequestH\x00R\fauthenticate\x12C\n" +
-	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatus\x126\n" +
+	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatus\x125\n" +
+	"\tstatus_of\x18\xb6\x03 \x01(\v2\x15.driftproof.v1.MemberH\x00R\bstatusOf\x126\n" +
 	"\vcheck_admin\x187 \x01(\v2\x13.driftproof.v1.DoneH\x00R\n" +
 	"checkAdmin\x12?\n" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompare\x12\x19\n" +
@@ -3801,28 +3818,28 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*ArchiveRequest)(nil),         // 69: driftproof.internal.ArchiveRequest
 	(*DescribeArchiveRequest)(nil), // 70: driftproof.internal.DescribeArchiveRequest
 	(*ActivityRequest)(nil),        // 71: driftproof.v1.ActivityRequest
-	(*Done)(nil),                   // 72: driftproof.v1.Done
-	(*CompareRequest)(nil),         // 73: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 74: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 75: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 76: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 77: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 78: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 79: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 80: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 81: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 82: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 83: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 84: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 85: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 86: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 87: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 88: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 89: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 90: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 91: driftproof.v1.NodeProgram
-	(*LogMark)(nil),                // 92: driftproof.internal.LogMark
-	(*Member)(nil),                 // 93: driftproof.v1.Member
+	(*Member)(nil),                 // 72: driftproof.v1.Member
+	(*Done)(nil),                   // 73: driftproof.v1.Done
+	(*CompareRequest)(nil),         // 74: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 75: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 76: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 77: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 78: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 79: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 80: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 81: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 82: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 83: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 84: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 85: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 86: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 87: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 88: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 89: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 90: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 91: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 92: driftproof.v1.NodeProgram
+	(*LogMark)(nil),                // 93: driftproof.internal.LogMark
 	(*Layout)(nil),                 // 94: driftproof.internal.Layout
 	(*Epoch)(nil),                  // 95: driftproof.internal.Epoch
 }
@@ -3880,52 +3897,53 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	6,  // 50: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
 	10, // 51: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
 	64, // 52: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	72, // 53: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	73, // 54: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	74, // 55: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	75, // 56: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	76, // 57: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	77, // 58: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	78, // 59: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	79, // 60: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	80, // 61: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	81, // 62: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	82, // 63: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	45, // 64: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	83, // 65: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	84, // 66: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	23, // 67: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	85, // 68: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	86, // 69: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	11, // 70: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	87, // 71: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	88, // 72: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	89, // 73: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
-	7,  // 74: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	5,  // 75: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	6,  // 76: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,  // 77: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,  // 78: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	74, // 79: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	90, // 80: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	30, // 81: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	18, // 82: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	24, // 83: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	23, // 84: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	45, // 85: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	91, // 86: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	92, // 87: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	93, // 88: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	94, // 89: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	15, // 90: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	95, // 91: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	93, // 92: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	28, // 93: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	72, // 53: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	73, // 54: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	74, // 55: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	75, // 56: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	76, // 57: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	77, // 58: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	78, // 59: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	79, // 60: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	80, // 61: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	81, // 62: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	82, // 63: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	83, // 64: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	45, // 65: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	84, // 66: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	85, // 67: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	23, // 68: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	86, // 69: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	87, // 70: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	11, // 71: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	88, // 72: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	89, // 73: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	90, // 74: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	7,  // 75: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	5,  // 76: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	6,  // 77: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,  // 78: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,  // 79: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	75, // 80: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	91, // 81: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	30, // 82: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	18, // 83: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	24, // 84: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	23, // 85: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	45, // 86: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	92, // 87: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	93, // 88: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	72, // 89: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	94, // 90: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	15, // 91: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	95, // 92: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	72, // 93: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	28, // 94: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -3992,6 +4010,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Claim)(nil),
 		(*Request_Authenticate)(nil),
 		(*Request_MemberStatus)(nil),
+		(*Request_StatusOf)(nil),
 		(*Request_CheckAdmin)(nil),
 		(*Request_Compare)(nil),
 		(*Request_Screen)(nil),

@@ -39,6 +39,8 @@ type View struct {
 	Lagging bool
 	// Slow says that most other voters find this server much slower than its peers.
 	Slow bool
+	// SlowItself says that it is Slow because of its own disk or CPU, and not because it is far away.
+	SlowItself bool
 	// Members is sorted by id, and must not be changed.
 	Members []*pb.Member
 	// MembersIndex is the committed entry that set Members, or 0 while they are only the seeds.

@@ -50,6 +50,15 @@ type peerSpeed struct {
 
 	// The peer's probe of round owed is answered once the log is synced and applied this far.
 	owed, toSync, toApply uint64
+	owedSince             time.Duration
+}
+
+// ownDelay is how long this server has kept its peers' probes waiting, which distance does not add to.
+type ownDelay struct {
+	waited  time.Duration // in this period
+	answers int
+	// late says that, in the last period with answers, this was over twice what the peers' answers took to come.
+	late bool
 }
 
 // speed finds the servers that are much slower than their peers.
@@ -71,6 +80,7 @@ type speed struct {
 	weight         uint64 // of the log when the period began
 	leaderOverhead leaderOverhead
 	excuse         excuse
+	own            ownDelay
 	// rating is that of most other voters on this server.
 	rating Rating
 }
@@ -122,6 +132,7 @@ func (s *speed) takeProbe(c *Core, m *Message) {
 	p := &c.peer(m.From).speed
 	last := c.log.last().index
 	p.silent, p.owed, p.toSync, p.toApply = 0, m.Round, last, min(c.state.Commit, last)
+	p.owedSince = s.elapsed
 }
 
 // answer answers the probes for which the server has come far enough.
@@ -136,7 +147,7 @@ func (s *speed) answer(c *Core) {
 				p.ours = Rating{}
 			}
 			c.send(Message{Kind: KindProbeReply, To: m.Id, Round: p.owed, Rating: p.ours, Busy: s.busy})
-			p.owed = 0
+			p.owed, s.own.waited, s.own.answers = 0, s.own.waited+s.elapsed-p.owedSince, s.own.answers+1
 		}
 	}
 }
@@ -165,6 +176,9 @@ func (s *speed) endPeriod(c *Core) {
 	slices.Sort(means)
 	// The measure is the slowest of the peers that this server would need for a majority.
 	needed := (len(others) + 1) / 2
+	if s.own.answers > 0 && needed > 0 && len(means) >= needed {
+		s.own = ownDelay{late: s.own.waited/time.Duration(s.own.answers) > 2*means[needed-1]}
+	}
 	for _, id := range others {
 		p := &c.peer(id).speed
 		switch {

@@ -82,6 +82,9 @@ func TestASlowFollowerIsNamedAndPassedOver(t *testing.T) {
 		if w.expectSlow(first); !first.core.View().Lagging {
 			t.Error("reads still go to the slow follower")
 		}
+		if itself := first.core.View().SlowItself; itself != (first.delay == 0) {
+			t.Errorf("behind a delay of %v, it blames itself: %v", first.delay, itself)
+		}
 		w.leader().kill()
 		if w.run(time.Second); w.leader() == nil || w.leader() == first {
 			t.Error("no quick server took over")

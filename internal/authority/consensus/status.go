@@ -19,6 +19,7 @@ func (c *Core) View() View {
 		Behind: c.behind() || c.stalled(),
 		Slow:   c.speed.rating.Slow, Lagging: c.time.age < c.lag.until || c.speed.rating.Slow,
 		Members: c.knownMembers(), MembersIndex: c.members.GetIndex(),
+		SlowItself: c.speed.rating.Slow && c.speed.own.late,
 	}
 }
 
@@ -30,7 +31,7 @@ func (c *Core) publishView() {
 	c.catchUp.measure(c.applier.applied)
 	v, old := c.View(), c.view
 	if v.Term != old.Term || v.Leader != old.Leader || v.Leading != old.Leading || v.Sure != old.Sure || v.ServesFrom != old.ServesFrom || v.Left != old.Left ||
-		v.Lagging != old.Lagging || v.Slow != old.Slow || v.Behind != old.Behind || !slices.Equal(v.Members, old.Members) {
+		v.Lagging != old.Lagging || v.Slow != old.Slow || v.SlowItself != old.SlowItself || v.Behind != old.Behind || !slices.Equal(v.Members, old.Members) {
 		c.view = v
 		c.proposer.Changed(v)
 	}

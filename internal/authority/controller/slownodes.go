@@ -23,6 +23,8 @@ type nodeSpeed struct {
 	// trips and judged are the leader's. A trip is that of a poll, with the time that the node's latest write took.
 	trips  outlier.Trips
 	judged atomic.Bool
+	// byDisk says that the write was most of the latest trip that had one, so that distance does not explain it.
+	byDisk atomic.Bool
 	// said is the node's own word, from beat askedAt.
 	said    atomic.Bool
 	askedAt atomic.Int64
@@ -33,8 +35,11 @@ type nodeSpeed struct {
 func (s *nodeSpeed) note(report *pb.NodeReport, took time.Duration) {
 	if report == nil {
 		s.trips.Clear()
-	} else {
-		s.trips.Add(took + time.Duration(report.GetWriteMicros())*time.Microsecond)
+		return
+	}
+	write := time.Duration(report.GetWriteMicros()) * time.Microsecond
+	if s.trips.Add(took + write); write > 0 {
+		s.byDisk.Store(write > 2*took)
 	}
 }
 
@@ -81,4 +86,14 @@ func (c *Controller) SlowNodes() (names []string) {
 		}
 	}
 	return names
+}
+
+// SlowDisks gives a reason for each of the SlowNodes that is slow because of its disk.
+func (c *Controller) SlowDisks() (reasons []string) {
+	for _, n := range *c.managed.Load() {
+		if n.speed.judged.Load() && n.speed.byDisk.Load() {
+			reasons = append(reasons, fmt.Sprintf("storage node %d: is much slower than its peers: check its disk", n.id))
+		}
+	}
+	return reasons
 }

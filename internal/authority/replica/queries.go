@@ -113,6 +113,8 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 			return &pb.Response{}, a.barredDurably()
 		}
 		return a.status(a.ctx, body.MemberStatus), a.barred()
+	case *pb.Request_StatusOf:
+		return a.statusOf(body.StatusOf.GetId()), a.barred()
 	case *pb.Request_Incarnation:
 		return &pb.Response{Body: &pb.Response_Stamp{Stamp: &pb.StampResponse{Stamp: a.incarnation}}}, nil
 	case *pb.Request_Activity:

@@ -51,6 +51,12 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 		health.Reasons = append(health.Reasons, fmt.Sprintf("the cluster has %d shards, and can never have more than %d: "+
 			"`driftproof pool delete` gives back those of a pool that has stored nothing", totals.Shards, state.MaxShards))
 	}
+	if node.SlowItself && own.GetProblem() == "" {
+		own.Problem = "is much slower than its peers: check its disk and CPU"
+	}
+	if node.Leading {
+		health.Reasons = append(health.Reasons, r.controller.SlowDisks()...)
+	}
 	members := []*pb.MemberStatus{own}
 	if node.Leading {
 		for _, m := range node.Members {

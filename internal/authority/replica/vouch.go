@@ -10,7 +10,6 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/epoch"
-	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -98,22 +97,5 @@ func (a asked) checkKey() (*pb.Response, error) {
 
 // askKeyCheck returns another server's answer, or nil if it gives none.
 func (a asked) askKeyCheck(ctx context.Context, m *pb.Member) *pb.KeyVerdict {
-	conn, err := a.cfg.Net.Dial(ctx, m, transport.Query)
-	if err != nil {
-		return nil
-	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	req := &pb.Request{KeyId: a.key, KeyBinding: a.binding, Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.Done{}}}
-	if _, err := conn.Write(wire.AppendFrame(nil, wire.TypeRequest, wire.AppendMessage(wire.AppendID(nil, 1), req))); err != nil {
-		return nil
-	}
-	t, body, err := wire.NewReader(conn).Next()
-	if err != nil || t != wire.TypeReply {
-		return nil
-	}
-	var resp pb.Response
-	if _, body, err = wire.SplitID(body); err != nil || wire.ParseMessage(body, &resp) != nil {
-		return nil
-	}
-	return resp.GetVerdict()
+	return a.askServer(ctx, m, &pb.Request{Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.Done{}}}).GetVerdict()
 }

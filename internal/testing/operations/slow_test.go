@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/sys/fault"
 )
@@ -54,6 +55,7 @@ func TestASlowStorageNodeIsNamed(t *testing.T) {
 	busy, name := c.load(1, shard), fmt.Sprint("storage node ", slow.ID)
 	faults.SetSyncDelay(150 * time.Millisecond)
 	c.namesSlow(name, true)
+	c.says(driftproof.Degraded, name+": is much slower")
 	busy.advance(10)
 	faults.SetSyncDelay(0)
 	c.namesSlow(name, false)
