@@ -38,7 +38,7 @@ The position is saved each second and at the end, and only after the events befo
 
 Examples:
 
-    driftproof feed scans/ --follow --json --position-file analytics.pos >>scans.jsonl
+    driftproof feed scans/ --follow --json --position-file analytics.pos
     driftproof feed scans/ --share 0 --shares 4`
 }
 
