@@ -102,9 +102,16 @@ does not revoke the fleet's keys.
 
 ## Tokens
 
-The floor is the time, as in [a restore](token-floor.md), and has no margin while the clock is ahead of every known token. A
-restore refuses when the clock is behind. A vouch instead adds 2^30 to the highest floor that any server remembers, since the
-cluster is down meanwhile and the record covers what a refusal would ask about. The leap of 65,536 is gone, but for replay.
+| Floor | Why not |
+| --- | --- |
+| The highest token plus 65,536, as released | A busy lock passes that in four minutes, and two vouches from one disk give the same tokens |
+| The highest token plus 2^30 | The second fault stays, if the servers' records go back too |
+| The time in microseconds, as in [a restore](token-floor.md) | This was built first. The audit then vouched on a server whose clock was 4 hours ahead, and restored an earlier backup, and tokens went down |
+| **Halfway from the last restore's floor to the time** | Chosen |
+
+Half the time still rises twice as fast as any shard is granted, so it orders two vouches. In a cluster that was never restored it
+is 28 years below a restore's floor. A restore refuses when the clock is behind. A vouch instead adds 2^30 to the highest floor that any
+server remembers, since the cluster is down meanwhile and the record covers what a refusal would ask about.
 
 ## A node that knows better
 

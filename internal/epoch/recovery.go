@@ -17,6 +17,8 @@ func Merge(a, b *pb.Recovery) *pb.Recovery {
 	both := &pb.Recovery{
 		Vouches:       union(a.GetVouches(), b.GetVouches()),
 		TokenFloor:    max(a.GetTokenFloor(), b.GetTokenFloor()),
+		Above:         max(a.GetAbove(), b.GetAbove()),
+		UnixMicro:     max(a.GetUnixMicro(), b.GetUnixMicro()),
 		KnownLeaseMs:  max(a.GetKnownLeaseMs(), b.GetKnownLeaseMs()),
 		KeepKeys:      union(a.GetKeepKeys(), b.GetKeepKeys()),
 		KeepAllKeys:   a.GetKeepAllKeys() || b.GetKeepAllKeys(),

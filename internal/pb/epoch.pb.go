@@ -126,8 +126,11 @@ func (x *Epoch) GetCommitted() uint64 {
 type Recovery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Vouches []uint64               `protobuf:"fixed64,1,rep,packed,name=vouches,proto3" json:"vouches,omitempty"`
-	// Every later token is above this.
+	// The floor of the latest recovery that any server remembers, and the operator's word on the highest token.
 	TokenFloor uint64 `protobuf:"varint,2,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
+	Above      uint64 `protobuf:"varint,8,opt,name=above,proto3" json:"above,omitempty"`
+	// When the vouch was given, by its server's clock.
+	UnixMicro uint64 `protobuf:"varint,9,opt,name=unix_micro,json=unixMicro,proto3" json:"unix_micro,omitempty"`
 	// The longest lease that any server remembers, and the operator's word on that, which overrules it.
 	KnownLeaseMs   uint32  `protobuf:"varint,3,opt,name=known_lease_ms,json=knownLeaseMs,proto3" json:"known_lease_ms,omitempty"`
 	LongestLeaseMs *uint32 `protobuf:"varint,4,opt,name=longest_lease_ms,json=longestLeaseMs,proto3,oneof" json:"longest_lease_ms,omitempty"`
@@ -179,6 +182,20 @@ func (x *Recovery) GetVouches() []uint64 {
 func (x *Recovery) GetTokenFloor() uint64 {
 	if x != nil {
 		return x.TokenFloor
+	}
+	return 0
+}
+
+func (x *Recovery) GetAbove() uint64 {
+	if x != nil {
+		return x.Above
+	}
+	return 0
+}
+
+func (x *Recovery) GetUnixMicro() uint64 {
+	if x != nil {
+		return x.UnixMicro
 	}
 	return 0
 }
@@ -429,11 +446,14 @@ const file_driftproof_internal_epoch_proto_rawDesc = "" +
 	"\avouches\x18\x05 \x03(\x06R\avouches\x12\x1f\n" +
 	"\vtoken_floor\x18\x06 \x01(\x04R\n" +
 	"tokenFloor\x12\x1c\n" +
-	"\tcommitted\x18\a \x01(\x04R\tcommitted\"\x97\x02\n" +
+	"\tcommitted\x18\a \x01(\x04R\tcommitted\"\xcc\x02\n" +
 	"\bRecovery\x12\x18\n" +
 	"\avouches\x18\x01 \x03(\x06R\avouches\x12\x1f\n" +
 	"\vtoken_floor\x18\x02 \x01(\x04R\n" +
-	"tokenFloor\x12$\n" +
+	"tokenFloor\x12\x14\n" +
+	"\x05above\x18\b \x01(\x04R\x05above\x12\x1d\n" +
+	"\n" +
+	"unix_micro\x18\t \x01(\x04R\tunixMicro\x12$\n" +
 	"\x0eknown_lease_ms\x18\x03 \x01(\rR\fknownLeaseMs\x12-\n" +
 	"\x10longest_lease_ms\x18\x04 \x01(\rH\x00R\x0elongestLeaseMs\x88\x01\x01\x12\x1b\n" +
 	"\tkeep_keys\x18\x05 \x03(\x04R\bkeepKeys\x12\"\n" +

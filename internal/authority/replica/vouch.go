@@ -64,7 +64,8 @@ func (a asked) vouch(incarnation uint64, options *pb.VouchOptions) error {
 
 // recoveryFor returns what a vouch asks of the next epoch, given what the other servers remember.
 func (a asked) recoveryFor(options *pb.VouchOptions, verdicts []*pb.KeyVerdict) *pb.Recovery {
-	r := &pb.Recovery{KeepKeys: append(options.GetKeepKeys(), a.key), KeepAllKeys: options.GetKeepAllKeys(), KeepRetention: options.GetKeepRetention()}
+	r := &pb.Recovery{KeepKeys: append(options.GetKeepKeys(), a.key), KeepAllKeys: options.GetKeepAllKeys(), KeepRetention: options.GetKeepRetention(),
+		Above: options.GetAbove(), UnixMicro: uint64(backup.ClockToken(a.cfg.Clock.Wall()))}
 	if options != nil {
 		r.LongestLeaseMs = options.LongestLeaseMs
 	}
@@ -72,7 +73,6 @@ func (a asked) recoveryFor(options *pb.VouchOptions, verdicts []*pb.KeyVerdict) 
 	for _, v := range verdicts {
 		r = epoch.Merge(r, v.GetRemembered())
 	}
-	r.TokenFloor = max(uint64(state.FloorAbove(wire.Token(r.GetTokenFloor()), backup.ClockToken(a.cfg.Clock.Wall()))), options.GetAbove())
 	return r
 }
 

@@ -66,7 +66,7 @@ func (m *Machine) beginEpoch(h *pb.History) {
 		}
 		return
 	}
-	m.raiseTokens(wire.Token(h.GetBegunWith().GetTokenFloor()))
+	m.raiseTokens(h.GetBegunWith())
 	// The servers may have entered epochs whose first entry was never committed. Their forks hold all the same.
 	for _, e := range proposed {
 		if epoch.IsRecovery(e) && !m.epochs.Has(e.GetId()) {

@@ -69,18 +69,27 @@ func TestARecoveryEndsEverySessionAndOutwaitsItsLease(t *testing.T) {
 
 func TestARecoveryRaisesTokensWhateverTheClockSays(t *testing.T) {
 	r := newRigWithEpoch(t)
-	grant := func(secret uint64, floor uint64) wire.Token {
-		r.recover(&pb.Recovery{TokenFloor: floor, LongestLeaseMs: new(uint32(0))})
-		_, s := r.untilOpen(secret)
+	grant := func(with *pb.Recovery) wire.Token {
+		with.LongestLeaseMs = new(uint32(0))
+		r.recover(with)
+		_, s := r.untilOpen(r.index)
 		r.must(&pb.AcquireRequest{Session: s, Counter: 1, Shards: []string{"a"}})
 		return r.m.Token(0)
 	}
-	const now = 1 << 50
-	if token := grant(1, now); token != now+1 {
-		t.Errorf("with a right clock the token is %d", token)
+	const now, second, year = 1 << 50, 1_000_000, 365 * 24 * 3600 * 1_000_000
+	first := grant(&pb.Recovery{UnixMicro: now + year})
+	if first >= now {
+		t.Errorf("with a clock that is a year ahead the token is %d, which a restore at %d would not pass", first, now)
 	}
-	if token := grant(2, now-1000); token <= now+unknownGrants {
+	later := grant(&pb.Recovery{UnixMicro: now + year + second})
+	if later < first+second/4 {
+		t.Errorf("a second after token %d comes token %d, which a lost grant may have had", first, later)
+	}
+	if token := grant(&pb.Recovery{UnixMicro: now, TokenFloor: uint64(later) + year}); token <= later+year+unknownGrants {
 		t.Errorf("with a clock that is behind the token is %d", token)
+	}
+	if token := grant(&pb.Recovery{Above: now}); token != now+1 {
+		t.Errorf("above %d the token is %d", now, token)
 	}
 }
 

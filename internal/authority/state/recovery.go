@@ -78,19 +78,16 @@ const HighestFloor wire.Token = tokenLimit - tokenSpan
 // unknownGrants is how often one shard is taken to have been granted in a lost history, if no clock tells: 12 days of 1,000 a second.
 const unknownGrants = 1 << 30
 
-// FloorAbove returns a floor that is above a known token, and above those that came after it and were lost. now is the time in
-// microseconds, which rises faster than any shard is granted. If it is not even above that token, the clock is behind, and
-// a margin must do. None is added otherwise, since a later restore relies on tokens not being ahead of the time.
-func FloorAbove(known, now wire.Token) wire.Token {
-	if now > known {
-		return now
+// raiseTokens puts every later token above those that were lost, and leaves room below the next restore's floor, which is the
+// time in microseconds. So the floor is halfway from the last restore's to the time. That still rises faster than any shard is
+// granted. If it is not even above the tokens that are known, the clock is behind, and a margin must do. See journal/epochs.md.
+func (m *Machine) raiseTokens(r *pb.Recovery) {
+	highest, now := m.HighestToken(), max(wire.Token(r.GetUnixMicro()), m.floor)
+	known, floor := max(highest, wire.Token(r.GetTokenFloor())), m.floor+(now-m.floor)/2
+	if floor <= known {
+		floor = known + unknownGrants
 	}
-	return known + unknownGrants
-}
-
-func (m *Machine) raiseTokens(asked wire.Token) {
-	highest := m.HighestToken()
-	m.recoveryFloor = max(min(FloorAbove(highest, asked), HighestFloor), highest)
+	m.recoveryFloor = max(min(max(floor, wire.Token(r.GetAbove())), HighestFloor), highest)
 }
 
 func (m *Machine) beginRecovery(r *pb.Recovery) {
