@@ -9,7 +9,7 @@ describe today's product.
 | To learn | Read, in this order |
 | --- | --- |
 | Why leases are safe under bad clocks | [leases-and-fencing](leases-and-fencing.md), [service-time](service-time.md), [failover](failover.md) |
-| Why a bad disk loses nothing | [unsure-servers](unsure-servers.md), [log-repair](log-repair.md), [deletion-gate](deletion-gate.md) |
+| Why a bad disk loses nothing | [unsure-servers](unsure-servers.md), [epochs](epochs.md), [log-repair](log-repair.md), [deletion-gate](deletion-gate.md) |
 | How events reach the disk | [storage-sets-authority](storage-sets-authority.md), [storage-node](storage-node.md), [events-in-the-log](events-in-the-log.md) |
 | Why overload costs no lease | [renewal-path](renewal-path.md), [delay-creates-no-work](delay-creates-no-work.md), [credit](credit.md) |
 | Who found each bug, its cause and its fix | The files in [bugs](bugs) |
@@ -46,7 +46,8 @@ The last column marks each entry whose design has been replaced since.
 | [consensus-core](consensus-core.md) | A Raft core that never touches the disk | |
 | [consensus-parts](consensus-parts.md) | Splitting that core by job | |
 | [elections](elections.md) | Elections, handover and timers | |
-| [unsure-servers](unsure-servers.md) | Keeping a server with an old disk from voting | |
+| [unsure-servers](unsure-servers.md) | Keeping a server with an old disk from voting | What follows a vouch, by [epochs](epochs.md) |
+| [epochs](epochs.md) | Naming each history, so that a recovery is a restore in place | |
 | [node-identity](node-identity.md) | Checking which server answered, and what a clone can do | |
 | [founding-once](founding-once.md) | Who may found a cluster, founding it again, and each server's record of the members | |
 | [barred-certificates](barred-certificates.md) | Refusing the certificates of nodes that have left | |

@@ -72,8 +72,7 @@ groups:
           runbook: docs/runbook.md#driftproofdoorcutoff
 
       - alert: DriftproofFrequentElections
-        # A vouch raises the term by a million or more.
-        expr: max by (job) (driftproof_terms_total) - max by (job) (driftproof_terms_total offset 15m) > 8 < 1e6
+        expr: max by (job) (driftproof_terms_total) - max by (job) (driftproof_terms_total offset 15m) > 8
         labels: {severity: ticket}
         annotations:
           summary: "Leadership keeps moving."

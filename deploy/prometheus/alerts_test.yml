@@ -220,13 +220,6 @@ tests:
               summary: "Leadership keeps moving."
               runbook: docs/runbook.md#driftprooffrequentelections
 
-  - name: AVouchIsNoElection
-    interval: 1m
-    input_series:
-      - {series: 'driftproof_terms_total{job="driftproof",instance="a"}', values: '1x19 1048578x40'}
-    alert_rule_test:
-      - {alertname: DriftproofFrequentElections, eval_time: 33m}
-
   - name: DiskFull
     interval: 1m
     input_series:
