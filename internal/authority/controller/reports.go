@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,7 @@ func (c *Controller) pollAfresh(ctx context.Context) (findings, error) {
 		q.at = clk.Now()
 		if q.found.views, q.err = c.viewSets(c.server.Raft()); q.err == nil {
 			q.found.reports = c.askAll(q.found.views)
+			q.found.views = slices.Clone(q.found.views) // a call that askAll has given up on may still read them
 			for i, v := range q.found.views {
 				q.found.views[i].Due = v.Latest
 			}
