@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
+	"math"
 	"reflect"
 	"testing"
 
@@ -93,6 +94,32 @@ func TestAPositionHasVersion4OnlyWithALineage(t *testing.T) {
 		coded := p.encode()
 		if got, err := parsePosition("test", &pb.FeedRequest{Position: coded}); err != nil || got != p || coded[0] != version || len(coded) > wire.MaxCursorBytes {
 			t.Errorf("%+v came back as %+v, from %d bytes of version %d: %v", p, got, len(coded), coded[0], err)
+		}
+	}
+}
+
+func TestAPositionWithAnEpochKeepsEveryField(t *testing.T) {
+	const high = 1<<56 - 1
+	p := newPosition("test", nil)
+	p.Began, p.From, p.To, p.Set = high-9, mark{high - 8, high - 7}, mark{high - 1, high - 2}, 15
+	p.At, p.Pace = place{high - 6, high - 5, high - 4, math.MaxUint32, math.MaxUint64}, pace{1, 2, 3, 4}
+	p.positionTail, p.Epoch = positionTail{Lineage: 9, OwnPrefix: true, Caution: caution{3, 2}}, math.MaxUint64
+	coded := p.encode()
+	if got, err := parsePosition("test", &pb.FeedRequest{Position: coded}); err != nil || got != p || coded[0] != 5 || len(coded) > wire.MaxCursorBytes {
+		t.Errorf("%+v came back as %+v, from %d bytes of version %d: %v", p, got, len(coded), coded[0], err)
+	}
+}
+
+func TestOnlyAPositionThatHasNotPassedTheForkIsCutThere(t *testing.T) {
+	const fork = 20
+	for _, c := range []struct {
+		set  wire.SetID
+		at   place
+		cuts bool
+	}{{0, place{After: 5, Through: 20}, true}, {0, place{After: 5, Through: 21}, false}, {0, place{After: 21}, false}, {1, place{After: 5}, false}} {
+		p := position{positionHead: positionHead{Began: 25}, From: mark{Index: 1}, To: mark{Index: 30}, Set: c.set, At: c.at}
+		if cut := p.cutAt(fork); cut != c.cuts || cut && (p.highest() != fork || p.At != c.at) {
+			t.Errorf("%+v gave %v and %+v", c, cut, p)
 		}
 	}
 }

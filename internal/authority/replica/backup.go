@@ -178,8 +178,8 @@ func (r *Replica) takeBackup(ctx context.Context, commit func(context.Context, *
 func (r *Replica) checkNotOvertaken(ctx context.Context, cut *pb.LogMark) error {
 	_ = r.barrier(ctx) // a backup that ends while the cluster is down is the one that is needed most
 	return r.peek(func(m *state.Machine) error {
-		if !m.Keeps(cut) || m.Epochs().RecoveredSince(cut.GetEpoch()) {
-			return r.unavailable("has been through a recovery since the backup began: take it again")
+		if r.raft.Load().Left || !m.Keeps(cut) || m.Epochs().RecoveredSince(cut.GetEpoch()) {
+			return r.unavailable("has heard of a recovery since the backup began: take it again")
 		}
 		return nil
 	})
