@@ -48,6 +48,8 @@ The last column marks each entry whose design has been replaced since.
 | [elections](elections.md) | Elections, handover and timers | |
 | [unsure-servers](unsure-servers.md) | Keeping a server with an old disk from voting | What follows a vouch, by [epochs](epochs.md) |
 | [epochs](epochs.md) | Naming each history, so that a recovery is a restore in place | |
+| [epochs-for-readers](epochs-for-readers.md) | Marks, positions, settling and backups after a recovery | |
+| [epochs-for-doors](epochs-for-doors.md) | Which leader a door follows, and a gateway as a witness | |
 | [node-identity](node-identity.md) | Checking which server answered, and what a clone can do | |
 | [founding-once](founding-once.md) | Who may found a cluster, founding it again, and each server's record of the members | |
 | [barred-certificates](barred-certificates.md) | Refusing the certificates of nodes that have left | |

@@ -17,14 +17,13 @@ from the lost history is still on its way.
 
 ## Fix
 
-None: the bug is open. The earlier fix was a real attempt, and this is what it leaves. The service could withhold the
-new changes for one more renewal, which narrows the case and does not close it. Changes would have to name their history
-for that, in every client.
+It was first left open, since changes would have had to name their history in every client. Now [a recovery](../epochs.md) ends every
+session, and pools, blocks and groups rejoin.
 
 ## Cost
 
-None.
+A vouch that loses nothing ends every lease too.
 
 ## Test
 
-The trial of the same name in `knownbugs`.
+`ARecoveryEndsLeasesAndTellsReaders` in `clients/conformance`.
