@@ -8,8 +8,8 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// VouchOptions say what a recovery may take over from a log that has perhaps lost its end. What is given with any of
-// the vouches that lead to one recovery counts.
+// VouchOptions say what a recovery may take over from a log that has perhaps lost its end. Give them with every
+// vouch. The recovery begins as soon as enough servers can elect a leader, and one that comes later is refused.
 type VouchOptions struct {
 	// KeepKeys are the ids of the API keys that stay valid, besides the caller's. Without KeepAllKeys, all others are
 	// revoked, as they may have been in the lost part.

@@ -127,3 +127,18 @@ folders and witnesses in two runs. In one, the entry was never committed. In the
 and that server came up on an old image. No server can tell the runs apart, so going on unaided loses a confirmed event in the second,
 while waiting lets the right disk be brought back. Beginning an epoch without an operator would make the loss visible, and still be a loss.
 The simulation vouches only if the drives show that case, and then allows no loss.
+
+## A history that an earlier release gave up
+
+Release b4c77bc did not even raise the term at a vouch. If a server has been away ever since such a vouch, and first returns on this
+program, its log has the later terms, and a recovery copies it over the history that the others kept. The first epoch ends that for good, since
+the folder can never enter it. But the time before `upgrade finish` remains, and three designs for it were given up.
+
+| Design | Why not |
+| --- | --- |
+| Count a disk whose incarnation the freshest log has replaced as one that lost writes, and wait if most have | The incarnations are the same unless the machines rebooted before the vouch |
+| Refuse a longer log whose last time label is earlier than one's own | It misses a shorter log with the same terms, and a clock that stepped back would shut out a sound server |
+| Compare the bytes of the last committed entry before any election at version 3 | That entry is gone if the log begins at a later snapshot, which is the case that loses data |
+
+In that last case the three folders are just what they would be if one server had lagged and another's disk had gone back, and then copying is
+right. So the upgrade steps say to empty such a folder. This program cannot make one.

@@ -60,7 +60,9 @@ func TestServerThatWasAwayEntersAnEpochThatLostNothingOfItsOwn(t *testing.T) {
 	w := newWorld(t, 3, 21)
 	w.blackout()
 	each(w.all()[:2], (*server).start)
-	w.must(w.servers[1].core.Vouch(&pb.Recovery{KeepKeys: []uint64{2}, TokenFloor: 9}))
+	w.must(w.servers[1].core.Vouch(&pb.Recovery{KeepKeys: []uint64{2}}))
+	w.until("the first vouch takes effect", w.servers[1].core.sure)
+	w.must(w.servers[1].core.Vouch(&pb.Recovery{TokenFloor: 9}))
 	w.must(w.servers[2].core.Vouch(&pb.Recovery{KeepKeys: []uint64{1}, KeepRetention: true}))
 	w.until("an epoch begins", func() bool { return w.leader() != nil })
 	if asked := w.leader().core.history.GetBegunWith(); len(asked.KeepKeys) != 2 || !asked.KeepRetention || asked.TokenFloor != 9 || len(asked.Vouches) != 2 {
@@ -175,5 +177,46 @@ func TestFirstEpochSpreadsWithoutAnElection(t *testing.T) {
 	}
 	if other := (&pb.Epoch{Id: 8, Fork: at - 1, Index: at, Term: term + 1}); away.core.fits(other) {
 		t.Error("a log fits an epoch whose first entry it has passed")
+	}
+}
+
+// An earlier release's vouch began no epoch, so the history that it gave up has the later terms and the longer log.
+func TestFirstEpochKeepsOutAHistoryThatAnEarlierReleaseGaveUp(t *testing.T) {
+	for name, snapshots := range map[string]bool{"with its whole log": false, "from a snapshot": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, 27)
+			kept, away := w.all()[:2], w.servers[3]
+			w.load = 0
+			w.run(100 * ms)
+			old, parted := w.images(), w.committed
+			w.load = 1
+			for range 4 {
+				w.settle()
+				each([]*server{w.leader()}, (*server).kill, (*server).start)
+			}
+			if w.run(5 * time.Second); snapshots {
+				each(w.all(), (*server).takeSnapshot)
+				w.until("the log begins late", func() bool { return away.core.log.base.index > parted+3000 })
+				w.run(100 * ms)
+			}
+			away.kill()
+			each(kept, (*server).losePower, old)
+			w.run(10 * ms)
+			w.giveUpHistory(parted)
+			each(kept, (*server).start, func(s *server) {
+				s.core.incarnations.enterByVouch(s.core)
+				s.core.trust.begin(s.core, "an earlier release was vouched for")
+			})
+			w.settle()
+			leader := w.leader()
+			leader.epochs = epoch.Chain{{Id: 7, Fork: leader.applied - 1, Index: leader.applied, Term: leader.core.state.Term}}
+			w.run(100 * ms)
+
+			w.blackout()
+			away.ownHistory = true
+			each(w.all(), (*server).start)
+			w.settle()
+			away.expectKeptOut()
+		})
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -62,6 +64,8 @@ func (c *Core) Vouch(asked *pb.Recovery) error {
 	}
 	if v := &c.recovery.vouch; c.trust.doubting() {
 		v.asked = epoch.Merge(v.asked, asked)
+	} else if c.history.GetVouched() != nil && !proto.Equal(c.history.GetVouched(), epoch.Merge(c.history.GetVouched(), asked)) {
+		c.history.mark(asked) // the operator has more to say before the epoch begins
 	}
 	return nil
 }

@@ -75,7 +75,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		r.readers.Watchers.OnEntry(r.machine, out)
 		if out.Epoch {
 			r.noteEpochs()
-			r.logDropped(out.DroppedRules)
+			r.noteRecovery(out)
 		}
 		if out.Verify {
 			r.beginVerification()

@@ -19,6 +19,8 @@ type epochs struct {
 	// proposedIn is the latest term in which this server has proposed the first. It needs the leader's lock.
 	proposedIn uint64
 	checking   atomic.Bool // NoteSeen is at work
+	// recovered is what the latest recovery that this process has applied was begun with, or nil.
+	recovered atomic.Pointer[pb.Recovery]
 	// remembered is what remembered.go keeps, or nil. unsaved rings when it changes.
 	remembered atomic.Pointer[pb.Recovery]
 	unsaved    wake.Bell
@@ -27,9 +29,12 @@ type epochs struct {
 // noteEpochs follows each change of the machine's epochs. It needs r.mu.
 func (r *Replica) noteEpochs() { r.epochs.named.Store(r.machine.Epochs().ID() != 0) }
 
-// logDropped leaves the operator what is needed to set the rules again.
-func (r *Replica) logDropped(rules []*pb.RetentionRule) {
-	for _, rule := range rules {
+// noteRecovery leaves the operator what is needed to set the rules again.
+func (r *Replica) noteRecovery(out *state.Outcome) {
+	if out.Recovered != nil {
+		r.epochs.recovered.Store(out.Recovered)
+	}
+	for _, rule := range out.DroppedRules {
 		r.cfg.Logger.Warn("the recovery has removed a retention rule", "name", rule.GetName(), "prefix", rule.GetIsPrefix(),
 			"max_age", time.Duration(rule.GetMaxAgeMs())*time.Millisecond, "max_bytes", rule.GetMaxBytes())
 	}

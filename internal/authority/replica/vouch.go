@@ -59,7 +59,27 @@ func (a asked) vouch(incarnation uint64, options *pb.VouchOptions) error {
 			return pb.Errorf(pb.Code_CODE_INVALID, "key %d cannot be kept, since the log has no such key, or has revoked it. The valid keys are %v", id, best.GetValidKeys())
 		}
 	}
-	return a.node.Vouch(a.recoveryFor(options, checks))
+	if err := a.node.Vouch(a.recoveryFor(options, checks)); err != nil {
+		return err
+	}
+	return a.checkInTime(options)
+}
+
+// checkInTime fails if the cluster has a leader, whose recovery began without some of the options.
+func (a asked) checkInTime(options *pb.VouchOptions) error {
+	s := a.raft.Load()
+	if s.Leader == 0 || options == nil {
+		return nil
+	} else if err := a.waitApplied(a.ctx, s.ServesFrom); err != nil {
+		return err
+	}
+	had := a.epochs.recovered.Load()
+	if had == nil || options.GetAbove() <= had.GetAbove() && (!options.GetKeepAllKeys() || had.GetKeepAllKeys()) && (!options.GetKeepRetention() || had.GetKeepRetention()) &&
+		(options.LongestLeaseMs == nil || had.LongestLeaseMs != nil && options.GetLongestLeaseMs() <= had.GetLongestLeaseMs()) {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_REFUSED, "the cluster has already recovered, and some of these options came too late to count: "+
+		"check `driftproof key list`, `driftproof retention list` and your workers' tokens")
 }
 
 // recoveryFor returns what a vouch asks of the next epoch, given what the other servers remember.

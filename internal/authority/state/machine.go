@@ -103,6 +103,8 @@ type Outcome struct {
 	Raised *pb.ClusterVersion
 	// Epoch says that the result of Epochs or Halted changed.
 	Epoch bool
+	// Recovered is what a recovery's epoch was begun with, or nil.
+	Recovered *pb.Recovery
 	// DroppedRules are the retention rules that a recovery has removed.
 	DroppedRules []*pb.RetentionRule
 	// Verify says that an operator wants the servers compared at this index.

@@ -108,7 +108,7 @@ func (m *Machine) beginRecovery(r *pb.Recovery) {
 		m.DropRules()
 	}
 	m.rulesVersion++
-	m.lastGap, m.out.Sets = m.index, true
+	m.lastGap, m.out.Sets, m.out.Recovered = m.index, true, r
 	m.cutAll()
 	m.recoverSets()
 }

@@ -60,6 +60,8 @@ func TestARecoveryRevivesNoKeyAndNoRule(t *testing.T) {
 	})
 	c.vouch("--keep-keys", fmt.Sprint(kept), "--longest-lease", "0s")
 	c.healthy()
+	fails(t, c.command("member", "vouch", "3", "--accept-risk", "--retention", "keep"), "too late")
+	succeeds(t, c.command("member", "vouch", "3", "--accept-risk", "--keep-keys", fmt.Sprint(kept), "--longest-lease", "0s"))
 
 	config := c.config()
 	config.Key = secret
