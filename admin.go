@@ -373,6 +373,17 @@ func (a Admin) DeletePool(ctx context.Context, name string) error {
 	return a.do(ctx, &pb.Request{Body: &pb.Request_DeletePool{DeletePool: &pb.DeletePoolRequest{Name: name}}})
 }
 
+// ShrinkPool undoes a growth: the pool keeps its first shards, and gives back the rest as DeletePool does. It returns ErrRefused
+// if one of those has ever stored an event, or is held, so pause the pool first.
+func (a Admin) ShrinkPool(ctx context.Context, name string, shards int) error {
+	if err := checkNames(name); err != nil {
+		return err
+	} else if !fitsUint32(shards) {
+		return invalid(fmt.Errorf("a pool cannot keep %d shards", shards))
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_ShrinkPool{ShrinkPool: &pb.ShrinkPoolRequest{Name: name, Shards: uint32(shards)}}})
+}
+
 func (a Admin) setPoolState(ctx context.Context, name string, state pb.PoolState) error {
 	if err := checkNames(name); err != nil {
 		return err

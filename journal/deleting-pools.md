@@ -59,5 +59,5 @@ all granted is read and cleared in one entry, which was not measured.
 A range of spare ids below a living shard still counts in the arrays above until it is used again. With 60 million spare, `verify`
 took 12.6 s and a backup 2.2 s. Sparse arrays would end that.
 
-A pool that has stored even one event cannot shrink. Its workers choose shards by the pool's size, so its events are scattered
-over all of it.
+A mistyped `pool grow` is the same slip in a pool that has events, so `pool shrink` gives back a pool's last shards by the same steps. It helps only
+until one of those stores an event. Giving back single shards between used ones would leave a pool whose numbers have gaps.

@@ -234,7 +234,13 @@ func TestPoolsAndRetention(t *testing.T) {
 	s.ok("pool", "create", "q", "--shards", "2", "--adopt", "--paused")
 	s.ok("pool", "retire", "p")
 	s.pipe("", "pool", "list").exits(0, "retired", "paused")
+	s.pipe("", "pool", "delete", "p").exits(1, `"p/0" has stored events`)
+	s.pipe("", "pool", "shrink", "p", "--shards", "3").exits(0, "p/0 to p/2")
+	s.pipe("", "pool", "shrink", "b", "--shards", "1").exits(1, "whole blocks of 5000")
+	s.pipe("", "pool", "delete", "b").exits(0, "is deleted")
+	s.pipe("", "pool", "delete", "b").exits(1, "no pool")
 	s.ok("group", "create", "g", "--prefix", "q/", "--shares", "3")
+	s.pipe("", "pool", "delete", "g").exits(1, "consumer group")
 	s.pipe("", "group", "list", "--json").exits(0, `{"name":"g","prefix":"q/","state":"active","shares":3,"held":0,`)
 
 	s.ok("retention", "set", "scans/", "--prefix", "--max-age", "7d", "--max-bytes", "1GiB")

@@ -17,12 +17,13 @@ type poolCmd struct {
 	Describe poolDescribeCmd `cmd:"" help:"Show how a pool is dealt."`
 	Blocks   poolBlocksCmd   `cmd:"" help:"Show each block's holder and cursor, and how long ago that was stored."`
 	Seek     poolSeekCmd     `cmd:"" help:"Set or clear the cursor of a block or a shard."`
+	Shrink   poolShrinkCmd   `cmd:"" help:"Give back a pool's last shards, if they have never stored an event."`
 	Delete   poolDeleteCmd   `cmd:"" help:"Delete a pool that has never stored an event."`
 	poolStateCmds
 }
 
 func (poolCmd) Help() string {
-	return `A pool's shards are named POOL/0, POOL/1 and so on. The cluster deals them evenly to the workers that join it. A pool never shrinks, and can be deleted only until it stores its first event.
+	return `A pool's shards are named POOL/0, POOL/1 and so on. The cluster deals them evenly to the workers that join it. A shard that has stored an event stays for good.
 
 Examples:
 
@@ -86,7 +87,7 @@ func (c poolGrowCmd) Run(a *app) error {
 			return err
 		}
 		if c.Shards < info.Shards {
-			return fmt.Errorf("the pool %q has %d shards and cannot shrink; --shards is the new total", c.Name, info.Shards)
+			return fmt.Errorf("the pool %q has %d shards and cannot shrink by growing; --shards is the new total", c.Name, info.Shards)
 		}
 		if info.Shards = c.Shards; info.Partitions > 0 {
 			if info.Partitions = c.Shards / info.Block; c.Shards%info.Block != 0 {
@@ -100,9 +101,28 @@ func (c poolGrowCmd) Run(a *app) error {
 func putPool(ctx context.Context, a *app, client *driftproof.Client, p driftproof.Pool) error {
 	err := client.Admin().PutPool(ctx, p)
 	if err == nil {
-		a.out.printf("The pool %[1]s has the shards %[1]s/0 to %[1]s/%[2]d.\n", p.Name, p.Shards-1)
+		printShardsOf(a, p.Name, p.Shards)
 	}
 	return err
+}
+
+type poolShrinkCmd struct {
+	Name   string `arg:"" help:"The pool's name."`
+	Shards int    `required:"" placeholder:"N" help:"How many shards it keeps. None of the others may be held, so pause the pool first."`
+}
+
+func (c poolShrinkCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		err := client.Admin().ShrinkPool(ctx, c.Name, c.Shards)
+		if err == nil {
+			printShardsOf(a, c.Name, c.Shards)
+		}
+		return err
+	})
+}
+
+func printShardsOf(a *app, pool string, shards int) {
+	a.out.printf("The pool %[1]s has the shards %[1]s/0 to %[1]s/%[2]d.\n", pool, shards-1)
 }
 
 type poolDeleteCmd struct {

@@ -310,6 +310,7 @@ type Request struct {
 	//	*Request_PutPool
 	//	*Request_SetPoolState
 	//	*Request_DeletePool
+	//	*Request_ShrinkPool
 	//	*Request_Seek
 	//	*Request_Skip
 	//	*Request_Trim
@@ -577,6 +578,15 @@ func (x *Request) GetDeletePool() *DeletePoolRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_DeletePool); ok {
 			return x.DeletePool
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetShrinkPool() *ShrinkPoolRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ShrinkPool); ok {
+			return x.ShrinkPool
 		}
 	}
 	return nil
@@ -1068,6 +1078,10 @@ type Request_DeletePool struct {
 	DeletePool *DeletePoolRequest `protobuf:"bytes,437,opt,name=delete_pool,json=deletePool,proto3,oneof"` // no body
 }
 
+type Request_ShrinkPool struct {
+	ShrinkPool *ShrinkPoolRequest `protobuf:"bytes,439,opt,name=shrink_pool,json=shrinkPool,proto3,oneof"` // no body
+}
+
 type Request_Seek struct {
 	Seek *SeekRequest `protobuf:"bytes,170,opt,name=seek,proto3,oneof"` // no body
 }
@@ -1288,6 +1302,8 @@ func (*Request_PutPool) isRequest_Body() {}
 func (*Request_SetPoolState) isRequest_Body() {}
 
 func (*Request_DeletePool) isRequest_Body() {}
+
+func (*Request_ShrinkPool) isRequest_Body() {}
 
 func (*Request_Seek) isRequest_Body() {}
 
@@ -3489,7 +3505,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	" \x01(\x06R\bfounding\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xe4\x1f\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xaa \n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3518,7 +3534,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	" \x01(\v2\x17.driftproof.v1.PoolSpecH\x00R\aputPool\x12K\n" +
 	"\x0eset_pool_state\x18\x96\x01 \x01(\v2\".driftproof.v1.SetPoolStateRequestH\x00R\fsetPoolState\x12D\n" +
 	"\vdelete_pool\x18\xb5\x03 \x01(\v2 .driftproof.v1.DeletePoolRequestH\x00R\n" +
-	"deletePool\x121\n" +
+	"deletePool\x12D\n" +
+	"\vshrink_pool\x18\xb7\x03 \x01(\v2 .driftproof.v1.ShrinkPoolRequestH\x00R\n" +
+	"shrinkPool\x121\n" +
 	"\x04seek\x18\xaa\x01 \x01(\v2\x1a.driftproof.v1.SeekRequestH\x00R\x04seek\x121\n" +
 	"\x04skip\x18\xab\x01 \x01(\v2\x1a.driftproof.v1.SkipRequestH\x00R\x04skip\x120\n" +
 	"\x04trim\x18\v \x01(\v2\x1a.driftproof.v1.TrimRequestH\x00R\x04trim\x12C\n" +
@@ -3787,61 +3805,62 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*PoolSpec)(nil),               // 38: driftproof.v1.PoolSpec
 	(*SetPoolStateRequest)(nil),    // 39: driftproof.v1.SetPoolStateRequest
 	(*DeletePoolRequest)(nil),      // 40: driftproof.v1.DeletePoolRequest
-	(*SeekRequest)(nil),            // 41: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),            // 42: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),            // 43: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),          // 44: driftproof.v1.RetentionRule
-	(*Key)(nil),                    // 45: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),       // 46: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),           // 47: driftproof.v1.StampRequest
-	(*SetRequest)(nil),             // 48: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),           // 49: driftproof.v1.EraseRequest
-	(*ArchivePlaces)(nil),          // 50: driftproof.internal.ArchivePlaces
-	(*SetSteps)(nil),               // 51: driftproof.internal.SetSteps
-	(*History)(nil),                // 52: driftproof.internal.History
-	(*Halt)(nil),                   // 53: driftproof.internal.Halt
-	(*LeaseRef)(nil),               // 54: driftproof.v1.LeaseRef
-	(*ChangesRequest)(nil),         // 55: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 56: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 57: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 58: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 59: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),            // 60: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 61: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 62: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 63: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 64: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 65: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 66: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 67: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 68: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 69: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 70: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 71: driftproof.v1.ActivityRequest
-	(*Member)(nil),                 // 72: driftproof.v1.Member
-	(*Done)(nil),                   // 73: driftproof.v1.Done
-	(*CompareRequest)(nil),         // 74: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 75: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 76: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 77: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 78: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 79: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 80: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 81: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 82: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 83: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 84: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 85: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 86: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 87: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 88: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 89: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 90: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 91: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 92: driftproof.v1.NodeProgram
-	(*LogMark)(nil),                // 93: driftproof.internal.LogMark
-	(*Layout)(nil),                 // 94: driftproof.internal.Layout
-	(*Epoch)(nil),                  // 95: driftproof.internal.Epoch
+	(*ShrinkPoolRequest)(nil),      // 41: driftproof.v1.ShrinkPoolRequest
+	(*SeekRequest)(nil),            // 42: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),            // 43: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),            // 44: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),          // 45: driftproof.v1.RetentionRule
+	(*Key)(nil),                    // 46: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),       // 47: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),           // 48: driftproof.v1.StampRequest
+	(*SetRequest)(nil),             // 49: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),           // 50: driftproof.v1.EraseRequest
+	(*ArchivePlaces)(nil),          // 51: driftproof.internal.ArchivePlaces
+	(*SetSteps)(nil),               // 52: driftproof.internal.SetSteps
+	(*History)(nil),                // 53: driftproof.internal.History
+	(*Halt)(nil),                   // 54: driftproof.internal.Halt
+	(*LeaseRef)(nil),               // 55: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 56: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 57: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 58: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 59: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 60: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),            // 61: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 62: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 63: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 64: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 65: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 66: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 67: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 68: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 69: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 70: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 71: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 72: driftproof.v1.ActivityRequest
+	(*Member)(nil),                 // 73: driftproof.v1.Member
+	(*Done)(nil),                   // 74: driftproof.v1.Done
+	(*CompareRequest)(nil),         // 75: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 76: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 77: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 78: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 79: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 80: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 81: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 82: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 83: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 84: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 85: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 86: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 87: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 88: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 89: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 90: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 91: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 92: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 93: driftproof.v1.NodeProgram
+	(*LogMark)(nil),                // 94: driftproof.internal.LogMark
+	(*Layout)(nil),                 // 95: driftproof.internal.Layout
+	(*Epoch)(nil),                  // 96: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	31, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
@@ -3854,96 +3873,97 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	38, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
 	39, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
 	40, // 9: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
-	41, // 10: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	42, // 11: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	43, // 12: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	44, // 13: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	45, // 14: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	46, // 15: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	20, // 16: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	21, // 17: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	47, // 18: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	48, // 19: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	49, // 20: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	12, // 21: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	19, // 22: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	50, // 23: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
-	14, // 24: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	51, // 25: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	15, // 26: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	13, // 27: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	52, // 28: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	53, // 29: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	54, // 30: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
-	55, // 31: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	56, // 32: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	57, // 33: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	58, // 34: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	59, // 35: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	60, // 36: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	61, // 37: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	62, // 38: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	63, // 39: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	64, // 40: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	65, // 41: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	66, // 42: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	67, // 43: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	68, // 44: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	69, // 45: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	70, // 46: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
-	22, // 47: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	71, // 48: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	16, // 49: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	6,  // 50: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	10, // 51: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	64, // 52: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	72, // 53: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
-	73, // 54: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	74, // 55: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	75, // 56: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	76, // 57: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	77, // 58: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	78, // 59: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	79, // 60: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	80, // 61: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	81, // 62: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	82, // 63: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	83, // 64: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	45, // 65: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	84, // 66: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	85, // 67: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	23, // 68: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	86, // 69: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	87, // 70: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	11, // 71: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	88, // 72: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	89, // 73: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	90, // 74: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
-	7,  // 75: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	5,  // 76: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	6,  // 77: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,  // 78: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,  // 79: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	75, // 80: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	91, // 81: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	30, // 82: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	18, // 83: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	24, // 84: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	23, // 85: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	45, // 86: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	92, // 87: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	93, // 88: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	72, // 89: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	94, // 90: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	15, // 91: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	95, // 92: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	72, // 93: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	28, // 94: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	95, // [95:95] is the sub-list for method output_type
-	95, // [95:95] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	41, // 10: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
+	42, // 11: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	43, // 12: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	44, // 13: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	45, // 14: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	46, // 15: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	47, // 16: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	20, // 17: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	21, // 18: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	48, // 19: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	49, // 20: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	50, // 21: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	12, // 22: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	19, // 23: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	51, // 24: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	14, // 25: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	52, // 26: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	15, // 27: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	13, // 28: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	53, // 29: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	54, // 30: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	55, // 31: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	56, // 32: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	57, // 33: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	58, // 34: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	59, // 35: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	60, // 36: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	61, // 37: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	62, // 38: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	63, // 39: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	64, // 40: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	65, // 41: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	66, // 42: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	67, // 43: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	68, // 44: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	69, // 45: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	70, // 46: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	71, // 47: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	22, // 48: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	72, // 49: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	16, // 50: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	6,  // 51: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	10, // 52: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	65, // 53: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	73, // 54: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	74, // 55: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	75, // 56: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	76, // 57: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	77, // 58: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	78, // 59: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	79, // 60: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	80, // 61: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	81, // 62: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	82, // 63: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	83, // 64: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	84, // 65: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	46, // 66: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	85, // 67: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	86, // 68: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	23, // 69: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	87, // 70: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	88, // 71: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	11, // 72: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	89, // 73: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	90, // 74: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	91, // 75: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	7,  // 76: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	5,  // 77: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	6,  // 78: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,  // 79: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,  // 80: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	76, // 81: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	92, // 82: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	30, // 83: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	18, // 84: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	24, // 85: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	23, // 86: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	46, // 87: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	93, // 88: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	94, // 89: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	73, // 90: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	95, // 91: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	15, // 92: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	96, // 93: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	73, // 94: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	28, // 95: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -3966,6 +3986,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_PutPool)(nil),
 		(*Request_SetPoolState)(nil),
 		(*Request_DeletePool)(nil),
+		(*Request_ShrinkPool)(nil),
 		(*Request_Seek)(nil),
 		(*Request_Skip)(nil),
 		(*Request_Trim)(nil),

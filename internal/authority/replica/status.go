@@ -49,7 +49,7 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	}
 	if node.Leading && totals.Shards >= state.MaxShards/10*9 {
 		health.Reasons = append(health.Reasons, fmt.Sprintf("the cluster has %d shards, and can never have more than %d: "+
-			"`driftproof pool delete` gives back those of a pool that has stored nothing", totals.Shards, state.MaxShards))
+			"`driftproof pool delete` or `pool shrink` gives back a pool's shards that have stored nothing", totals.Shards, state.MaxShards))
 	}
 	if node.SlowItself && own.GetProblem() == "" {
 		own.Problem = "is much slower than its peers: check its disk and CPU"

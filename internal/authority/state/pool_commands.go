@@ -113,8 +113,8 @@ func (m *Machine) resize(p *pool, shards, maxPerWorker uint32) {
 	}
 }
 
-// confirmPool answers a spec that a later one has replaced. A pool never shrinks, so one that is smaller
-// than the spec, or has other blocks, shows that the spec never took effect.
+// confirmPool answers a spec that a later one has replaced. A pool that is smaller
+// than the spec, or has other blocks, shows that the spec never took effect, or was undone.
 func (m *Machine) confirmPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 	p, err := m.findPool(key, pb.Role_ROLE_ADMIN, spec.GetName())
 	if err != nil {

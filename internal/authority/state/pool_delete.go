@@ -9,107 +9,160 @@ import (
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
-// A pool that never stored an event can be deleted. No event is filed under its shards' ids, so other shards may take them.
-// Whatever else names such an id comes with a token, and every later grant's is higher. journal/deleting-pools.md has the options.
+// A pool can give back shards that never stored an event: its last ones, or all of them and its name. No event is filed under their ids,
+// so other shards may take those. Whatever else names such an id comes with a token, and every later grant's is higher.
+// journal/deleting-pools.md has the options.
 
-const poolDeletion = "pool-delete"
+const poolDeletion, poolShrinking = "pool-delete", "pool-shrink"
 
 func (m *Machine) deleteCommand(key uint64, name string) adminCommand {
-	return adminCommand{kind: poolDeletion, name: name, follows: &subject{"pool", name}, marks: &subject{"pool", name},
-		run:       func() (*pb.Response, error) { return nil, m.deletePool(key, name) },
-		confirm:   func() (*pb.Response, error) { return nil, m.checkPoolAccess(key, pb.Role_ROLE_ADMIN, name) },
+	c := m.dropCommand(poolDeletion, key, name, 0)
+	c.confirm = func() (*pb.Response, error) { return nil, m.checkPoolAccess(key, pb.Role_ROLE_ADMIN, name) }
+	return c
+}
+
+func (m *Machine) dropCommand(kind string, key uint64, name string, keep uint32) adminCommand {
+	return adminCommand{kind: kind, name: name, follows: &subject{"pool", name}, marks: &subject{"pool", name},
+		run: func() (*pb.Response, error) {
+			if err := m.checkPoolAccess(key, pb.Role_ROLE_ADMIN, name); err != nil {
+				return nil, err
+			}
+			switch p := m.poolsBy[name]; {
+			case p == nil || p.outer != nil:
+				return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no pool %q", name)
+			case p.group != nil:
+				return nil, invalid("%q is a consumer group, whose shares stay: retire it", name)
+			case kind == poolDeletion:
+				return nil, m.deletePool(p)
+			default:
+				return nil, m.shrinkPool(p, keep)
+			}
+		},
 		overrides: func() bool { _, err := m.findPool(key, pb.Role_ROLE_ADMIN, name); return err == nil }}
 }
 
-// undoesDeletion says whether a spec would create a pool that was deleted.
-func (m *Machine) undoesDeletion(key uint64, name string) bool {
-	return m.poolsBy[name] == nil && m.stamps.about(poolDeletion, name).GetAccepted() != 0 && m.checkPoolAccess(key, pb.Role_ROLE_ADMIN, name) == nil
+// undoesDeletion says whether a spec would bring back a pool, or shards of one, after they were given back.
+func (m *Machine) undoesDeletion(key uint64, spec *pb.PoolSpec) bool {
+	name, kind := spec.GetName(), poolDeletion
+	p := m.poolsBy[name]
+	if p != nil {
+		kind = poolShrinking
+	}
+	return (p == nil || spec.GetShards() > p.size) && m.stamps.about(kind, name).GetAccepted() != 0 && m.checkPoolAccess(key, pb.Role_ROLE_ADMIN, name) == nil
+}
+
+func refused(format string, args ...any) error {
+	return pb.Errorf(pb.Code_CODE_REFUSED, format, args...)
 }
 
 // includes says whether another pool, which may be nil, is this one or its blocks.
 func (p *pool) includes(other *pool) bool { return other != nil && other.named() == p }
 
-func (ps *poolTable) isIn(p *pool, id wire.ShardID) bool {
-	of, _ := ps.poolOf(id)
-	return p.includes(of)
-}
-
-func (m *Machine) checkDeletion(p *pool) error {
-	refuse := func(format string, args ...any) error { return pb.Errorf(pb.Code_CODE_REFUSED, format, args...) }
-	if p.group != nil {
-		return invalid("%q is a consumer group, and only a pool can be deleted: retire it", p.name)
+func (m *Machine) deletePool(p *pool) error {
+	if members := p.dealt().members; members > 0 {
+		return refused("the pool %q still has workers (%d), which would wait for ever: stop them first", p.name, members)
+	} else if err := m.dropShards(p, 0); err != nil {
+		return err
 	}
-	for _, e := range p.extents {
-		for id, sh := range m.shards.written(uint32(e.id), e.count) {
-			if sh.last > 0 {
-				return refuse("the stream %q has stored events, whose numbers must never be used again: retire the pool instead", m.name(wire.ShardID(id)))
-			}
-		}
-		if e.adopted != 0 && m.names.full() {
-			return refuse("the cluster has no room for the names of the streams that %q has adopted", p.name)
-		}
-	}
-	switch dealt := p.dealt(); {
-	case dealt.members > 0:
-		return refuse("the pool %q still has workers (%d), which would wait for ever: stop them first", p.name, dealt.members)
-	case dealt.busy.count > 0:
-		return refuse("shards of the pool %q are still held: release them, or wait for their leases to end", p.name)
-	}
-	// A change gets its shard's name only when it is sent.
 	for _, s := range m.sessions {
-		if s != nil && slices.ContainsFunc(s.log.changes, func(c change) bool { return c.refusal == nil && m.isIn(p, c.shard) }) {
-			return refuse("the worker %q has yet to hear what became of its shards of %q: try again after its next renewal", s.worker, p.name)
+		if s != nil {
+			for _, snap := range m.snapshots {
+				snap.saveSession(s.id) // its record has the numbers of its pools, which are about to change
+			}
+			s.holdings = slices.DeleteFunc(s.holdings, func(h *holding) bool { return p.includes(h.pool) })
 		}
 	}
+	m.pools, m.nextPool = slices.DeleteFunc(m.pools, p.includes), 0
+	for number, other := range m.pools {
+		other.number = number
+	}
+	delete(m.poolsBy, p.name)
+	delete(m.poolsBy, p.dealt().name)
 	return nil
 }
 
-func (m *Machine) deletePool(key uint64, name string) error {
-	p, err := m.findPool(key, pb.Role_ROLE_ADMIN, name)
-	if err != nil {
-		return err
-	} else if err := m.checkDeletion(p); err != nil {
+func (m *Machine) shrinkPool(p *pool, keep uint32) error {
+	switch {
+	case keep == 0 || keep > p.size:
+		return invalid("the pool %q can keep from 1 to %d shards, and not %d", p.name, p.size, keep)
+	case p.inner != nil && keep%p.block != 0:
+		return invalid("the pool %q has partitions, so it shrinks by whole blocks of %d shards", p.name, p.block)
+	case slices.ContainsFunc(p.extents, func(e extent) bool { return e.adopted != 0 && e.index+e.count > keep }):
+		return refused("the pool %q has adopted streams past its first %d shards, and those stay", p.name, keep)
+	case len(m.extents)+len(m.spare)+2 > maxExtents: // it may split an extent of shards and one of blocks
+		return invalid("pools can be created or resized %d times in all, and this cluster has used them up", maxExtents)
+	}
+	return m.dropShards(p, keep)
+}
+
+// dropShards takes from a pool all but its first shards, and their blocks.
+func (m *Machine) dropShards(p *pool, keep uint32) error {
+	keeps := map[*pool]uint32{p: keep}
+	if p.inner != nil {
+		keeps[p.inner] = keep / p.block
+	}
+	var kept, gone []extent // open snapshots share the old list
+	for _, e := range m.extents {
+		stay := e.count
+		if end, shrinks := keeps[e.pool]; shrinks {
+			stay = min(end-min(end, e.index), e.count)
+		}
+		if stay < e.count {
+			gone = append(gone, extent{pool: e.pool, id: e.id + wire.ShardID(stay), index: e.index + stay, count: e.count - stay, adopted: e.adopted})
+		}
+		if e.count = stay; stay > 0 {
+			kept = append(kept, e)
+		}
+	}
+	if err := m.checkUnused(gone); err != nil {
 		return err
 	}
 	for _, other := range m.pools {
 		m.fixWidestRange(other)
 	}
 	for _, s := range m.sessions {
-		if s != nil {
-			m.forgetPool(s, p)
-		}
-	}
-	var kept, gone []extent // open snapshots share the old list
-	for _, e := range m.extents {
-		if p.includes(e.pool) {
-			gone = append(gone, e)
-		} else {
-			kept = append(kept, e)
+		if s != nil && slices.ContainsFunc(s.timers.items, func(t timer) bool { return findExtent(gone, t.shard) != nil }) {
+			m.editSession(s)
+			m.dropSpentTimers(s)
 		}
 	}
 	for _, e := range gone {
 		m.giveBack(e)
 	}
-	m.extents, m.pools, m.nextPool = kept, slices.DeleteFunc(m.pools, p.includes), 0
-	for number, other := range m.pools {
-		other.number = number
+	for of, size := range keeps { // in any order
+		of.extents = slices.DeleteFunc(slices.Clone(kept), func(e extent) bool { return e.pool != of })
+		slices.SortFunc(of.extents, func(a, b extent) int { return cmp.Compare(a.index, b.index) })
+		blocks := of.blocksOf(int(size))
+		of.size, of.toRecall, of.cursorTimes = size, min(of.toRecall, uint32(blocks)), of.cursorTimes[:min(len(of.cursorTimes), blocks)]
 	}
-	delete(m.poolsBy, p.name)
-	delete(m.poolsBy, p.dealt().name)
-	m.deletedPools, m.out.Sets = m.deletedPools+1, true
+	m.extents, m.deletedPools, m.out.Sets = kept, m.deletedPools+1, true
 	return nil
 }
 
-// forgetPool drops a session's empty holding of a pool, and the timers that have nothing left to do.
-func (m *Machine) forgetPool(s *session, p *pool) {
-	for _, snap := range m.snapshots {
-		snap.saveSession(s.id) // its record has the numbers of its pools, which are about to change
+func (m *Machine) checkUnused(extents []extent) error {
+	var held error
+	for _, e := range extents {
+		for id, sh := range m.shards.written(uint32(e.id), e.count) {
+			if sh.last > 0 {
+				return refused("the stream %q has stored events, whose numbers must never be used again, so it stays", m.name(wire.ShardID(id)))
+			} else if sh.phase != vacant && held == nil {
+				held = refused("%q is still held: pause the pool, and wait until its shards have been released", m.name(wire.ShardID(id)))
+			}
+		}
+		if e.adopted != 0 && m.names.full() {
+			return refused("the cluster has no room for the names of the streams that %q has adopted", e.pool.name)
+		}
 	}
-	s.holdings = slices.DeleteFunc(s.holdings, func(h *holding) bool { return p.includes(h.pool) })
-	if slices.ContainsFunc(s.timers.items, func(t timer) bool { return m.isIn(p, t.shard) }) {
-		m.editSession(s)
-		m.dropSpentTimers(s)
+	if held != nil {
+		return held
 	}
+	// A change gets its shard's name only when it is sent.
+	for _, s := range m.sessions {
+		if s != nil && slices.ContainsFunc(s.log.changes, func(c change) bool { return c.refusal == nil && findExtent(extents, c.shard) != nil }) {
+			return refused("the worker %q has yet to hear what became of some of those shards: try again after its next renewal", s.worker)
+		}
+	}
+	return nil
 }
 
 // giveBack frees an extent's ids. Streams that were adopted become named shards again, with their tokens.
@@ -139,10 +192,10 @@ func (m *Machine) giveBack(e extent) {
 	m.freeIDRange(idRange{e.id, e.count})
 }
 
-// DeletedPools counts the deletions since the machine was loaded. While it stays the same, no id that has a name gets another.
+// DeletedPools counts the deletions and shrinkings since the machine was loaded. While it stays the same, no id that has a name gets another.
 func (ps *poolTable) DeletedPools() uint64 { return ps.deletedPools }
 
-// Deleted reports whether a token can only be of a shard whose pool was deleted, and which thus stored nothing.
+// Deleted reports whether a token can only be of a shard that was given back, and which thus stored nothing.
 func (m *Machine) Deleted(id wire.ShardID, token wire.Token) bool {
 	return token != 0 && token <= m.deletedToken && !m.exists(id)
 }

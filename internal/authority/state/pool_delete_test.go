@@ -3,7 +3,9 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,6 +72,37 @@ func TestAPoolInUseIsNotDeleted(t *testing.T) {
 	refused("it once had an event")
 }
 
+func TestAPoolThatWasGrownByMistakeShrinksAndIsDealtAgain(t *testing.T) {
+	c := newCrewThatDeletes(t, 2)
+	c.must(&pb.PoolSpec{Name: "p", Shards: 4})
+	c.join(0)
+	c.join(1)
+	c.run(time.Second, nothingFails)
+	c.apply(bundleEntry(wire.Append{Shard: 3, Secret: c.m.Holder(3), Token: c.m.Token(3), Seq: 1, Count: 1}))
+	typo := request(&pb.PoolSpec{Name: "p", Shards: 400})
+	c.do(typo)
+	c.run(time.Second, nothingFails)
+	token := c.m.Token(399)
+	shrink := func(shards uint32, want pb.Code) {
+		t.Helper()
+		command := request(&pb.ShrinkPoolRequest{Name: "p", Shards: shards})
+		command.Stamp = c.must(&pb.StampRequest{}).GetStamp().GetStamp()
+		if got := c.do(command)[0].GetError(); got.GetCode() != want {
+			t.Fatalf("shrinking to %d shards gave %v", shards, got)
+		}
+	}
+	shrink(4, pb.Code_CODE_REFUSED)
+	c.must(&pb.SetPoolStateRequest{Name: "p", State: pb.PoolState_POOL_STATE_PAUSED})
+	c.run(time.Second, nothingFails)
+	shrink(3, pb.Code_CODE_REFUSED)
+	shrink(4, 0)
+	typo.Stamp, typo.StampedByDoor = c.must(&pb.StampRequest{}).GetStamp().GetStamp(), true
+	c.do(typo, request(&pb.SetPoolStateRequest{Name: "p", State: pb.PoolState_POOL_STATE_ACTIVE}))
+	if c.run(time.Second, nothingFails); c.m.Shards() != 4 || !slices.Equal(c.loads(), []int{2, 2}) || !c.m.Deleted(399, token) {
+		t.Errorf("there are %d shards, and the workers have %v", c.m.Shards(), c.loads())
+	}
+}
+
 func TestLateCommandsDoNotCrossADeletion(t *testing.T) {
 	c := newCrewThatDeletes(t, 0)
 	stamped := func(command *pb.Request) *pb.Request {
@@ -93,14 +126,14 @@ func TestLateCommandsDoNotCrossADeletion(t *testing.T) {
 
 // Whatever is created and deleted, no token of a name or of an id goes down, no living shard or group's split moves, and snapshots hold.
 func TestRandomDeletions(t *testing.T) {
-	deleted := 0
+	deleted, shrunk := 0, 0
 	for seed := range uint64(30) {
 		c, random := newCrewThatDeletes(t, 2), rand.New(rand.NewPCG(seed, 2))
 		byName, byID, slots, splits := map[string]wire.Token{}, map[wire.ShardID]wire.Token{}, map[string]int{}, map[string]idRange{}
 		for step := range 200 {
 			i, name := random.IntN(2), fmt.Sprint("p", random.IntN(4))
 			want, open := snapshotOf(c.m), c.m.BeginSnapshot()
-			switch n := random.IntN(12); n {
+			switch n := random.IntN(16); n {
 			case 0, 1:
 				partitions := 2 * random.Uint32N(2)
 				c.do(request(&pb.PoolSpec{Name: name, Shards: 2 + 2*random.Uint32N(4), Partitions: partitions, Adopt: true, StartPaused: n == 0}))
@@ -120,16 +153,19 @@ func TestRandomDeletions(t *testing.T) {
 				c.run(time.Second, func(int, wire.ShardID) bool { return random.IntN(4) == 0 })
 			case 8:
 				c.twin = reload(t, want)
+			case 9, 10:
+				if p := c.m.poolsBy[name]; p != nil && p.size > 1 {
+					shrunk += one(c.do(request(&pb.ShrinkPoolRequest{Name: name, Shards: 1 + random.Uint32N(p.size-1)}))[0].GetError() == nil)
+				}
+			case 11:
+				c.do(request(&pb.SetPoolStateRequest{Name: name, State: pb.PoolState(1 + random.IntN(2))}))
 			default:
 				if c.delete(name) == 0 {
 					deleted++
-					for shard := range slots {
-						if shard[:2] == name {
-							delete(slots, shard)
-						}
-					}
+					maps.DeleteFunc(slots, func(shard string, _ int) bool { return shard[:2] == name })
 				}
 			}
+			checkBlocks(t, c.m)
 			if got, _ := open.Next(nil); !bytes.Equal(got, want) {
 				t.Fatalf("seed %d: step %d changed an open snapshot", seed, step)
 			}
@@ -168,7 +204,7 @@ func TestRandomDeletions(t *testing.T) {
 			t.Fatalf("seed %d: the loaded machine has another state", seed)
 		}
 	}
-	if deleted < 100 {
-		t.Errorf("only %d pools were deleted", deleted)
+	if deleted < 100 || shrunk < 50 {
+		t.Errorf("only %d pools were deleted, and %d shrunk", deleted, shrunk)
 	}
 }

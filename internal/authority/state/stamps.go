@@ -174,7 +174,9 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 		c = adminCommand{kind: "pool", name: b.PutPool.GetName(),
 			run:       func() (*pb.Response, error) { return m.putPool(key, b.PutPool) },
 			confirm:   func() (*pb.Response, error) { return m.confirmPool(key, b.PutPool) },
-			overrides: func() bool { return m.changesSettings(key, b.PutPool) || m.undoesDeletion(key, b.PutPool.GetName()) }}
+			overrides: func() bool { return m.changesSettings(key, b.PutPool) || m.undoesDeletion(key, b.PutPool) }}
+	case *pb.Request_ShrinkPool:
+		c = m.dropCommand(poolShrinking, key, b.ShrinkPool.GetName(), b.ShrinkPool.GetShards())
 	case *pb.Request_DeletePool:
 		c = m.deleteCommand(key, b.DeletePool.GetName())
 	case *pb.Request_SetPoolState:

@@ -194,6 +194,10 @@ func (s service) DeletePool(ctx context.Context, req *pb.DeletePoolRequest) (*pb
 	return call(ctx, s, &pb.Request{Body: &pb.Request_DeletePool{DeletePool: req}}, done)
 }
 
+func (s service) ShrinkPool(ctx context.Context, req *pb.ShrinkPoolRequest) (*pb.Done, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_ShrinkPool{ShrinkPool: req}}, done)
+}
+
 func (s service) PutPool(ctx context.Context, req *pb.PoolSpec) (*pb.ListPoolsResponse, error) {
 	return call(ctx, s, &pb.Request{Body: &pb.Request_PutPool{PutPool: req}}, (*pb.Response).GetPools)
 }

@@ -80,6 +80,8 @@ const (
 	DriftproofSetPoolStateProcedure = "/driftproof.v1.Driftproof/SetPoolState"
 	// DriftproofDeletePoolProcedure is the fully-qualified name of the Driftproof's DeletePool RPC.
 	DriftproofDeletePoolProcedure = "/driftproof.v1.Driftproof/DeletePool"
+	// DriftproofShrinkPoolProcedure is the fully-qualified name of the Driftproof's ShrinkPool RPC.
+	DriftproofShrinkPoolProcedure = "/driftproof.v1.Driftproof/ShrinkPool"
 	// DriftproofSeekProcedure is the fully-qualified name of the Driftproof's Seek RPC.
 	DriftproofSeekProcedure = "/driftproof.v1.Driftproof/Seek"
 	// DriftproofSkipProcedure is the fully-qualified name of the Driftproof's Skip RPC.
@@ -137,6 +139,8 @@ type DriftproofClient interface {
 	SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error)
 	// DeletePool gives back the name and the shards of a pool that has never stored an event, and has no workers.
 	DeletePool(context.Context, *pb.DeletePoolRequest) (*pb.Done, error)
+	// ShrinkPool gives back a pool's last shards, if none of those is held or has ever stored an event.
+	ShrinkPool(context.Context, *pb.ShrinkPoolRequest) (*pb.Done, error)
 	// Seek sets where the next holder of a share or a block begins, and revokes the present one.
 	Seek(context.Context, *pb.SeekRequest) (*pb.Done, error)
 	// Skip lets a consumer group go on without some events.
@@ -304,6 +308,12 @@ func NewDriftproofClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(driftproofMethods.ByName("DeletePool")),
 			connect.WithClientOptions(opts...),
 		),
+		shrinkPool: connect.NewClient[pb.ShrinkPoolRequest, pb.Done](
+			httpClient,
+			baseURL+DriftproofShrinkPoolProcedure,
+			connect.WithSchema(driftproofMethods.ByName("ShrinkPool")),
+			connect.WithClientOptions(opts...),
+		),
 		seek: connect.NewClient[pb.SeekRequest, pb.Done](
 			httpClient,
 			baseURL+DriftproofSeekProcedure,
@@ -398,6 +408,7 @@ type driftproofClient struct {
 	putPool       *connect.Client[pb.PoolSpec, pb.ListPoolsResponse]
 	setPoolState  *connect.Client[pb.SetPoolStateRequest, pb.ListPoolsResponse]
 	deletePool    *connect.Client[pb.DeletePoolRequest, pb.Done]
+	shrinkPool    *connect.Client[pb.ShrinkPoolRequest, pb.Done]
 	seek          *connect.Client[pb.SeekRequest, pb.Done]
 	skip          *connect.Client[pb.SkipRequest, pb.Done]
 	revoke        *connect.Client[pb.RevokeRequest, pb.Done]
@@ -610,6 +621,15 @@ func (c *driftproofClient) DeletePool(ctx context.Context, req *pb.DeletePoolReq
 	return nil, err
 }
 
+// ShrinkPool calls driftproof.v1.Driftproof.ShrinkPool.
+func (c *driftproofClient) ShrinkPool(ctx context.Context, req *pb.ShrinkPoolRequest) (*pb.Done, error) {
+	response, err := c.shrinkPool.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Seek calls driftproof.v1.Driftproof.Seek.
 func (c *driftproofClient) Seek(ctx context.Context, req *pb.SeekRequest) (*pb.Done, error) {
 	response, err := c.seek.CallUnary(ctx, connect.NewRequest(req))
@@ -741,6 +761,8 @@ type DriftproofHandler interface {
 	SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error)
 	// DeletePool gives back the name and the shards of a pool that has never stored an event, and has no workers.
 	DeletePool(context.Context, *pb.DeletePoolRequest) (*pb.Done, error)
+	// ShrinkPool gives back a pool's last shards, if none of those is held or has ever stored an event.
+	ShrinkPool(context.Context, *pb.ShrinkPoolRequest) (*pb.Done, error)
 	// Seek sets where the next holder of a share or a block begins, and revokes the present one.
 	Seek(context.Context, *pb.SeekRequest) (*pb.Done, error)
 	// Skip lets a consumer group go on without some events.
@@ -904,6 +926,12 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(driftproofMethods.ByName("DeletePool")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftproofShrinkPoolHandler := connect.NewUnaryHandlerSimple(
+		DriftproofShrinkPoolProcedure,
+		svc.ShrinkPool,
+		connect.WithSchema(driftproofMethods.ByName("ShrinkPool")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftproofSeekHandler := connect.NewUnaryHandlerSimple(
 		DriftproofSeekProcedure,
 		svc.Seek,
@@ -1018,6 +1046,8 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 			driftproofSetPoolStateHandler.ServeHTTP(w, r)
 		case DriftproofDeletePoolProcedure:
 			driftproofDeletePoolHandler.ServeHTTP(w, r)
+		case DriftproofShrinkPoolProcedure:
+			driftproofShrinkPoolHandler.ServeHTTP(w, r)
 		case DriftproofSeekProcedure:
 			driftproofSeekHandler.ServeHTTP(w, r)
 		case DriftproofSkipProcedure:
@@ -1139,6 +1169,10 @@ func (UnimplementedDriftproofHandler) SetPoolState(context.Context, *pb.SetPoolS
 
 func (UnimplementedDriftproofHandler) DeletePool(context.Context, *pb.DeletePoolRequest) (*pb.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.DeletePool is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) ShrinkPool(context.Context, *pb.ShrinkPoolRequest) (*pb.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.ShrinkPool is not implemented"))
 }
 
 func (UnimplementedDriftproofHandler) Seek(context.Context, *pb.SeekRequest) (*pb.Done, error) {

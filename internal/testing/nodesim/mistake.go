@@ -22,6 +22,10 @@ func (o operator) mistypePool() {
 		return admin.Seek(ctx, name+"/0", driftproof.SeekOptions{Cursor: []byte("7")})
 	}, driftproof.ErrNotFound)
 	o.p.rest(o.w.stormy, o.upTo(time.Second))
-	// A cluster that has yet to be upgraded does not know the command.
+	// A cluster that has yet to be upgraded does not know these commands.
+	if keep := 1 + o.IntN(shards); o.chance(0.5) {
+		o.try("shrink the pool "+name, func(ctx context.Context) error { return admin.ShrinkPool(ctx, name, keep) }, driftproof.ErrInvalid, driftproof.ErrNotFound)
+		o.p.rest(o.w.stormy, o.upTo(time.Second))
+	}
 	o.try("delete the pool "+name, func(ctx context.Context) error { return admin.DeletePool(ctx, name) }, driftproof.ErrInvalid, driftproof.ErrNotFound)
 }
