@@ -115,9 +115,11 @@ func finish(argv []string) error {
 
 // client returns the command line of one of this program's own subcommands.
 func (c *cluster) client(name, key string, args ...string) []string {
+	if c.restoredID != "" { // an earlier release's audit lacks the flag
+		args = append(slices.Clip(args), "--cluster="+c.restoredID)
+	}
 	return slices.Concat([]string{c.self}, args, []string{"--name", name, "--addr", strings.Join(c.doors, ","),
-		"--ca", c.path("setup", "ca.pem"), "--key-file", c.path("setup", key+".key"), "--out", c.records, "--binary", c.binary, "--backup=" + c.rec.backup,
-		"--cluster=" + c.restoredID})
+		"--ca", c.path("setup", "ca.pem"), "--key-file", c.path("setup", key+".key"), "--out", c.records, "--binary", c.binary, "--backup=" + c.rec.backup})
 }
 
 // plan gives each node a loopback address of its own, which this process's id keeps apart from other runs'.

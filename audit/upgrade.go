@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// upgrade founds the cluster with the earlier release, loads it, and takes a backup. It then stops every node and
-// starts it on the new program, which is killed a few times as it opens the old folders. The earlier release's
+// upgrade founds the cluster with the earlier release, loads it, and takes a backup. It then moves the nodes to the
+// new program, which is killed a few times as it opens the old folders: one at a time if the upgrade is rolling, or else all at once. The earlier release's
 // clients keep running, so their leases, keys and feed position must all survive.
 func (r *runCmd) upgrade(c *cluster) error {
 	t, binary := c.track(r.Seed, "upgrade"), c.binary
@@ -53,19 +53,29 @@ func (r *runCmd) upgrade(c *cluster) error {
 	}
 	nodes := slices.Concat(c.servers, c.setNodes(), c.gateways)
 	t.note("upgrade")
-	stop([]syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[t.rng.IntN(2)], nodes...)
-	use(binary)
-	for range 3 {
-		start(nodes...)
-		time.Sleep(between(t.rng, 20, 500))
-		t.note("kill %v", names(nodes...))
-		stop(syscall.SIGKILL, nodes...)
+	together := [][]*process{nodes}
+	if said, _ := c.driftproof("status", "--no-discovery"); strings.Contains(said, "Cluster version 4") {
+		t.rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		together = slices.Collect(slices.Chunk(nodes, 1))
 	}
-	start(nodes...)
-	err := c.awaitHealth()
+	use(binary)
+	var err error
+	for i := 0; i < len(together) && err == nil; i++ {
+		stop([]syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[t.rng.IntN(2)], together[i]...)
+		for range 3 {
+			start(together[i]...)
+			time.Sleep(between(t.rng, 20, 500))
+			t.note("kill %v", names(together[i]...))
+			stop(syscall.SIGKILL, together[i]...)
+		}
+		start(together[i]...)
+		err = c.awaitHealth()
+	}
 	c.rec.probe("upgrade", err == nil, "%v", err)
 	said, _ := c.driftproof("status", "--no-discovery")
 	c.rec.probe("upgrade", strings.Contains(said, "Cluster version 4"), "the status says: %s", said)
+	said, _ = c.driftproof("upgrade", "finish", "--no-discovery")
+	c.rec.probe("upgrade", strings.Contains(said, "now at version 5"), "`upgrade finish` says: %s", said)
 	c.awaitRepair()
 	c.findLoss()
 	return err

@@ -53,6 +53,8 @@ promise to open them.
 - Two expected failures, `accept-loss` giving up bundles and `Settle` denying a save, passed unchanged once the new program committed version 4 by itself. The others need a mixed cluster that can no longer form.
 - `TestRollingUpgrade` now starts from 038032ff, with an archive, and with a writer and two readers of that release attached. At each mix of releases it runs most commands, has each set archive a run, and compares the
   servers' states byte for byte. In its first run, of 1.7 million events on a busy machine, no lease was lost and the longest wait of an append was 60 ms.
+- The audit now rolls a cluster of 038032ff too, in a random order, and kills each node three times as it opens its folder. That release's workers, consumer and reader ran on through the upgrade, `upgrade finish` and
+  the faults after it. In one run of 1.4 million events no check failed, and the steady workers kept their leases.
 
 ## What remains
 
