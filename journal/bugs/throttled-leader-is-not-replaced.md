@@ -28,10 +28,10 @@ only one or two probes.
 
 A round now waits up to 50 ms more once it has its entries, in steps of the golden ratio. Under load, rounds are as frequent as before.
 
-| On a busy machine | Runs | Seconds from the throttling to the handover |
+| Seconds from the throttling to the handover | Before | With the wait |
 | --- | --- | --- |
-| Before | 12 | 2.6 to 16.5, and over 5 in five runs |
-| With the wait | 8 | 2.4 to 3.5 |
+| Separate runs, under varying load | 2.6 to 16.5, and over 5 in five of twelve | 2.4 to 3.5, in eight |
+| Side by side, at a load of 89 on 32 cores | 3.2 to 11.2, and over 5 in four of eight | 2.8 to 6.8, and over 5 in one of eight |
 
 Averaging over several periods would also have hidden the lucky probes, but one long pause would then make a sound server slow.
 
