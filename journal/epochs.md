@@ -119,6 +119,9 @@ If every server goes back and loses its witness, only a storage node or a gatewa
 mark its disk as lost, but the other two would elect a leader, which would readmit it, and so on for ever. So the leader commits
 `halt`. Every server that applies it becomes unsure, and stays so until a vouch. There is thus one way into a new epoch.
 
+A vouch first raised its server to version 5 at once. A server that was vouched for while it was cut off, in the middle of an upgrade, then made the
+healthy servers of the earlier release exit when it met them. Now only the epoch raises the version.
+
 ## One bad disk and a reboot
 
 A server loses its disk but not its witness, with an entry that no other has, while the others reboot. The simulation once demanded

@@ -307,7 +307,9 @@ type LogMark struct {
 	// The sum of the log's lineage there, or 0 if that is not known.
 	Lineage uint32 `protobuf:"fixed32,3,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The latest epochs before that one.
-	Ancestors     []uint64 `protobuf:"fixed64,4,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Ancestors []uint64 `protobuf:"fixed64,4,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// The token floor of the latest recovery. It orders two epochs that know nothing of each other.
+	TokenFloor    uint64 `protobuf:"varint,5,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +370,13 @@ func (x *LogMark) GetAncestors() []uint64 {
 		return x.Ancestors
 	}
 	return nil
+}
+
+func (x *LogMark) GetTokenFloor() uint64 {
+	if x != nil {
+		return x.TokenFloor
+	}
+	return 0
 }
 
 // Halt says that a node has seen a commit which the log lacks. Only a recovery ends it.
@@ -464,12 +473,14 @@ const file_driftproof_internal_epoch_proto_rawDesc = "" +
 	"\x06epochs\x18\x01 \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\x12<\n" +
 	"\n" +
 	"begun_with\x18\x02 \x01(\v2\x1d.driftproof.internal.RecoveryR\tbegunWith\x127\n" +
-	"\avouched\x18\x03 \x01(\v2\x1d.driftproof.internal.RecoveryR\avouched\"m\n" +
+	"\avouched\x18\x03 \x01(\v2\x1d.driftproof.internal.RecoveryR\avouched\"\x8e\x01\n" +
 	"\aLogMark\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
 	"\alineage\x18\x03 \x01(\aR\alineage\x12\x1c\n" +
-	"\tancestors\x18\x04 \x03(\x06R\tancestors\"e\n" +
+	"\tancestors\x18\x04 \x03(\x06R\tancestors\x12\x1f\n" +
+	"\vtoken_floor\x18\x05 \x01(\x04R\n" +
+	"tokenFloor\"e\n" +
 	"\x04Halt\x12\x17\n" +
 	"\aseen_by\x18\x01 \x01(\tR\x06seenBy\x120\n" +
 	"\x04seen\x18\x02 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seen\x12\x12\n" +

@@ -2145,7 +2145,9 @@ type KeyVerdict struct {
 	// The token floor and the longest lease that the server remembers, for a vouch.
 	Remembered *Recovery `protobuf:"bytes,240,opt,name=remembered,proto3" json:"remembered,omitempty"`
 	// The ids of the keys that are not revoked.
-	ValidKeys     []uint64 `protobuf:"varint,241,rep,packed,name=valid_keys,json=validKeys,proto3" json:"valid_keys,omitempty"`
+	ValidKeys []uint64 `protobuf:"varint,241,rep,packed,name=valid_keys,json=validKeys,proto3" json:"valid_keys,omitempty"`
+	// The highest version that the server's program supports, from 5 on.
+	NewestVersion uint32 `protobuf:"varint,242,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2206,6 +2208,13 @@ func (x *KeyVerdict) GetValidKeys() []uint64 {
 		return x.ValidKeys
 	}
 	return nil
+}
+
+func (x *KeyVerdict) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
 }
 
 // TrimMany applies what the leader worked out from the retention rules.
@@ -3644,7 +3653,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tResponses\x12;\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1d.driftproof.internal.ResponseR\tresponses\")\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"\xb2\x01\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\"\xda\x01\n" +
 	"\n" +
 	"KeyVerdict\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
@@ -3653,7 +3662,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"remembered\x18\xf0\x01 \x01(\v2\x1d.driftproof.internal.RecoveryR\n" +
 	"remembered\x12\x1e\n" +
 	"\n" +
-	"valid_keys\x18\xf1\x01 \x03(\x04R\tvalidKeys\"\x9c\x01\n" +
+	"valid_keys\x18\xf1\x01 \x03(\x04R\tvalidKeys\x12&\n" +
+	"\x0enewest_version\x18\xf2\x01 \x01(\rR\rnewestVersion\"\x9c\x01\n" +
 	"\bTrimMany\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x16\n" +
 	"\x06before\x18\x02 \x03(\x04R\x06before\x12(\n" +

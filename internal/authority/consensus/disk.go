@@ -59,6 +59,9 @@ func (d *Disk) Write(w *Write) error {
 	if w.inspect {
 		w.damage = d.log.Damage()
 	}
+	if w.forgets && !w.witnessed {
+		return d.witness.forget()
+	}
 	if !w.save || !w.witnessed {
 		return nil
 	}

@@ -20,7 +20,7 @@ import (
 
 // history is a server's epochs. It is saved with each write of the log.
 type history struct {
-	// History is replaced and never changed. It is nil until there is an epoch or a vouch, as in a cluster of version 4.
+	// History is replaced and never changed. It is nil while there is no epoch and no vouch, as in a cluster of version 4.
 	*pb.History
 	// votes are the marks on this server's votes in the term votesIn.
 	votes   *pb.Recovery
@@ -37,7 +37,9 @@ func chainOf(h *pb.History) epoch.Chain { return h.GetEpochs() }
 func (h *history) chain() epoch.Chain { return h.GetEpochs() }
 
 func (h *history) set(chain epoch.Chain, begunWith, vouched *pb.Recovery) {
-	h.History = &pb.History{Epochs: chain, BegunWith: begunWith, Vouched: vouched}
+	if h.History = nil; len(chain) > 0 || vouched != nil {
+		h.History = &pb.History{Epochs: chain, BegunWith: begunWith, Vouched: vouched}
+	}
 }
 
 // mark is rule 1.
@@ -107,7 +109,12 @@ func (h *history) admits(c *Core, m *Message) bool {
 	if m.Kind == KindReport && m.Echo == c.nonce { // an answer, and so no late message
 		c.strangers.forget(m.From)
 	}
-	if (m.Kind == KindAppend || m.Kind == KindHeartbeat) && m.Term >= c.state.Term && h.GetVouched() != nil { // rule 4
+	fromLeader := m.Kind == KindAppend || m.Kind == KindHeartbeat
+	if fromLeader && h.halted() != "" { // that leader is about to halt too, or else has the right disk
+		c.strangers = strangers{ahead: m.From}
+		return false
+	}
+	if fromLeader && m.Term >= c.state.Term && h.GetVouched() != nil { // rule 4
 		c.logger.Warn("the others have a leader without this server's vouch, so it catches up instead")
 		h.set(h.chain(), h.GetBegunWith(), nil)
 		c.state.Lost = true // the vouch has wiped out what the witness knew
@@ -173,6 +180,7 @@ func (h *history) halted() string {
 func (h *history) tick(c *Core) {
 	if h.halted() != "" && !c.trust.doubting() {
 		c.distrust("the cluster has halted")
+		c.writer.next.forgets = true // or the witness would find fault with the right disk
 	}
 }
 

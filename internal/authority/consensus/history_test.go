@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -160,6 +161,34 @@ func TestHaltedClusterWaitsForAVouch(t *testing.T) {
 	if w.settle(); len(w.epochs()) != 1 {
 		t.Errorf("the epochs are %v", w.epochs())
 	}
+}
+
+// All disks go back, the cluster halts in later terms, and two servers then get their right disks again.
+func TestHaltedLogNeverReplacesTheRightOne(t *testing.T) {
+	w := newWorld(t, 3, 28)
+	w.load = 0
+	w.run(100 * ms)
+	old, parted := w.images(), w.committed
+	w.load = 1
+	w.run(time.Second)
+	w.blackout()
+	right, history, committed := w.images(), maps.Clone(w.history), w.committed
+	w.giveUpHistory(parted)
+	each(w.all(), old, (*server).start)
+	for range 3 {
+		w.settle()
+		each([]*server{w.leader()}, (*server).kill, (*server).start)
+	}
+	w.run(2 * time.Second)
+	each(w.all(), (*server).takeSnapshot, func(s *server) { s.halt = "a node knows better" })
+	w.run(time.Second)
+
+	each(w.all()[:2], (*server).kill, right, func(s *server) { s.halt = "" })
+	w.history, w.committed, w.servers[3].ownHistory = history, committed, true
+	clear(w.leaders)
+	each(w.all()[:2], (*server).start)
+	w.settle()
+	w.servers[3].expectKeptOut()
 }
 
 // The first epoch is committed like any entry. A server that has gone past it without it is of another founding or history.

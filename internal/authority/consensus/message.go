@@ -43,7 +43,7 @@ const (
 	KindNudge
 	// KindResign says that the sender no longer leads in Term.
 	KindResign
-	// KindRecovery asks for a KindReport with the same Echo and Round.
+	// KindRecovery asks for a KindReport with the same Echo and Round. Reject says that the sender has halted.
 	KindRecovery
 	// KindReport has the sender's Term, last entry (Index, LogTerm), Lost, and voters in Members. Matched
 	// is the name of the receiver's incarnation, once the sender has synced that.

@@ -124,7 +124,7 @@ func (n *Node) runLocked(input func(now clock.Instant)) bool {
 	n.catchUp(now)
 	input(now)
 	out := n.core.Advance(now)
-	if n.core.history.History != nil { // only a vouch gets here before the cluster has the version
+	if len(n.core.history.chain()) > 0 { // only a recovery gets here before the cluster has the version
 		if err := n.config.Net.Versions().Learn(version.V5, n.config.Net.Versions().Program.Release); err != nil {
 			out = Output{Err: err}
 		}

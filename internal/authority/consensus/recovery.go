@@ -95,7 +95,7 @@ func (s *recovery) ask(c *Core) {
 	s.askedAt = c.time.age
 	for _, m := range union(c.knownMembers(), s.expected(c, s.freshest(c))) {
 		if m.Id != c.id {
-			c.send(Message{Kind: KindRecovery, To: m.Id, Echo: c.nonce, Round: s.round})
+			c.send(Message{Kind: KindRecovery, To: m.Id, Echo: c.nonce, Round: s.round, Reject: c.history.halted() != ""})
 		}
 	}
 }
@@ -111,7 +111,9 @@ func (c *Core) report() Message {
 }
 
 func (c *Core) answerRecovery(m *Message) {
-	if !c.leading() || find(c.members.Members, m.From) == nil {
+	if c.history.halted() != "" && !m.Reject { // the asker may have its right disk again, which this log must not replace
+		c.send(Message{Kind: KindReport, To: m.From, Echo: m.Echo, Round: m.Round, Term: c.state.Term})
+	} else if !c.leading() || find(c.members.Members, m.From) == nil {
 		r := c.report()
 		r.To, r.Echo, r.Round, r.Reject = m.From, m.Echo, m.Round, c.leading()
 		r.Commit, r.Beat = c.state.FloorIndex, c.trust.floorTerm

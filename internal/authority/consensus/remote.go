@@ -318,10 +318,8 @@ func (s *sender) connect(ctx context.Context, end context.CancelFunc) error {
 				}
 				if m := &batch[i]; m.History == toldHistory {
 					m.History = nil
-				} else if m.History != nil {
-					toldHistory = m.History
 				} else {
-					continue // it is from before the hello's
+					toldHistory, m.History = m.History, cmp.Or(m.History, new(pb.History))
 				}
 				e.encode(&batch[i])
 			} else if !errors.Is(err, errReplaced) {

@@ -28,8 +28,10 @@ type Write struct {
 	// save asks for state and entries to be synced, and witnessed for the witness to be raised then.
 	// alone says that a commit may rest on this log only.
 	save, witnessed, alone bool
-	state                  wal.State
-	entries                []*raftpb.Entry
+	// forgets asks for the witness to be cleared.
+	forgets bool
+	state   wal.State
+	entries []*raftpb.Entry
 	// read holds one entry to read from the log, or none. The Disk empties it if that cannot be done.
 	read []*raftpb.Entry
 	// members, if set, go in the record, and the Disk fills in whether that failed.
@@ -127,7 +129,7 @@ func (w *writer) start(c *Core) {
 		// A new commit index alone is not worth a write. It goes with the next.
 		next.save = len(next.entries) > 0 || next.trusts || next.reset != position{} || w.voteUnsynced(c) || c.state.Lost != w.saved.Lost ||
 			!slices.Equal(c.incarnations.Known, w.savedRoster.Known) || c.history.History != w.savedHistory
-		if next.save || next.install != nil || next.discard != nil || next.compact != 0 || len(next.repairs) > 0 || len(next.read) > 0 {
+		if next.save || next.forgets || next.install != nil || next.discard != nil || next.compact != 0 || len(next.repairs) > 0 || len(next.read) > 0 {
 			break
 		}
 		if len(next.responses) == 0 {

@@ -18,7 +18,7 @@ type epochs struct {
 	named atomic.Bool // the machine has one
 	// proposedIn is the latest term in which this server has proposed the first. It needs the leader's lock.
 	proposedIn uint64
-	checking   atomic.Bool // NoteSeen is at work
+	halt       halting
 	// recovered is what the latest recovery that this process has applied was begun with, or nil.
 	recovered atomic.Pointer[pb.Recovery]
 	// remembered is what remembered.go keeps, or nil. unsaved rings when it changes.
@@ -86,30 +86,4 @@ func (a app) Epochs() (_ epoch.Chain, halt string) {
 		halt = state.HaltReason(m.Halted())
 	}
 	return m.Epochs(), halt
-}
-
-// NoteSeen takes a commit that another node has seen. If this server leads and its log lacks that, it halts the cluster. It
-// does not block, and may ignore the mark while it checks another, so the caller should say it again.
-func (r *Replica) NoteSeen(who string, seen *pb.LogMark) {
-	s := r.raft.Load()
-	lacks := func() (lacking bool) {
-		_, _ = r.viewAs(s, func(m *state.Machine) error {
-			lacking = m.Lacks(seen) && m.Halted() == nil
-			return nil
-		})
-		return lacking
-	}
-	if !s.Leading || !lacks() || !r.epochs.checking.CompareAndSwap(false, true) {
-		return
-	}
-	go func() {
-		defer r.epochs.checking.Store(false)
-		// The mark may be from a later leader, or from a server that has applied more than this one.
-		if r.barrier(s.Ctx) != nil || s.Ctx.Err() != nil || !lacks() {
-			return
-		}
-		halt := &pb.Halt{SeenBy: who, Seen: seen}
-		r.cfg.Logger.Error(state.HaltReason(halt), "entry", seen.GetIndex(), "epoch", epoch.Name(seen.GetEpoch()))
-		_ = r.submit(s.Ctx, s, &pb.Request{Body: &pb.Request_Halt{Halt: halt}}) // or else the next call does
-	}()
 }

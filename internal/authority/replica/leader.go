@@ -49,6 +49,9 @@ func (a app) Changed(v consensus.View) {
 		term = v.Term
 		a.leader.lastTerm.Store(term)
 	}
+	if v.Leader != 0 && !v.Leading {
+		a.epochs.halt.unproven.Store(false)
+	}
 	a.leader.mu.Lock()
 	a.leader.lanes.Lead(term)
 	a.leader.mu.Unlock()
@@ -70,6 +73,9 @@ func (a app) Propose(term uint64, now clock.Instant) [][]byte {
 	defer l.mu.Unlock()
 	if l.lanes.Term() != term {
 		return nil
+	}
+	if wait, entries := a.inquire(term, now); wait {
+		return entries
 	}
 	l.lanes.ShortestLease = time.Duration(l.shortestLease.Load())
 	next := l.lanes.Next(now, l.dealing.Load())
@@ -149,6 +155,7 @@ func (r *Replica) answer(applied consensus.Entry, out *state.Outcome, behind boo
 		// Raft's own entry, which begins each term. The last leader's final notices may never have left.
 		r.doors.notify(r.unacked())
 		r.checkGateways()
+		r.checkRecord(applied.Term)
 		return
 	}
 	l := &r.leader

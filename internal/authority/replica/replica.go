@@ -126,6 +126,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.passes = loadPassSecrets(cfg.FS, cfg.Logger)
 	r.space.recheck, r.epochs.unsaved = wake.NewBell(), wake.NewBell()
 	r.loadRemembered()
+	r.epochs.halt.unproven.Store(true)
 
 	var err error
 	r.blobs = blob.New(cfg.Net, cfg.Clock)
@@ -151,6 +152,9 @@ func Start(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.replayed.Store(r.node.Status().Commit)
+	if r.node.Status().Sure {
+		r.epochs.halt.unproven.Store(false)
+	}
 	close(r.started)
 	cfg.Net.Handle(transport.Link, r.serveLink)
 	cfg.Net.Handle(transport.Query, r.serveQueries)

@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // keyCheckTimeout is how long a vouch waits for another server to judge its key.
@@ -43,7 +44,10 @@ func (a asked) vouch(incarnation uint64, options *pb.VouchOptions) error {
 	asking.Wait()
 	own, _ := a.checkKey()
 	best := own.GetVerdict()
-	for _, v := range checks {
+	for i, v := range checks {
+		if v != nil && v.GetNewestVersion() < version.V5 {
+			return pb.Errorf(pb.Code_CODE_REFUSED, "a recovery raises the cluster to version %d, which server %d does not support: upgrade that server first", version.V5, members[i].GetId())
+		}
 		if v.GetIndex() > best.GetIndex() {
 			best = v
 		}
@@ -111,7 +115,7 @@ func (a asked) checkKey() (*pb.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	v.Index, v.Remembered = index, a.epochs.remembered.Load()
+	v.Index, v.Remembered, v.NewestVersion = index, a.epochs.remembered.Load(), uint32(a.versions().Program.Newest)
 	return &pb.Response{Body: &pb.Response_Verdict{Verdict: v}}, nil
 }
 

@@ -31,7 +31,7 @@ func (b *epochBook) Halted() *pb.Halt { return b.halt }
 
 // Mark names the log as of the last entry.
 func (m *Machine) Mark() *pb.LogMark {
-	mark := &pb.LogMark{Epoch: m.epochs.ID(), Index: m.index, Lineage: m.lineage.Sum(m.index)}
+	mark := &pb.LogMark{Epoch: m.epochs.ID(), Index: m.index, Lineage: m.lineage.Sum(m.index), TokenFloor: m.epochs.Last().GetTokenFloor()}
 	for i := max(len(m.epochs)-1-markedAncestors, 0); i < len(m.epochs)-1; i++ {
 		mark.Ancestors = append(mark.Ancestors, m.epochs[i].GetId())
 	}
@@ -47,6 +47,8 @@ func (m *Machine) Lacks(seen *pb.LogMark) bool {
 	switch id := seen.GetEpoch(); {
 	case seen == nil:
 		return false
+	case seen.GetTokenFloor() > uint64(m.recoveryFloor): // it is of a later recovery
+		return true
 	case !m.epochs.Has(id):
 		return !m.epochs.RecoveredSince(id) || slices.Contains(seen.GetAncestors(), m.epochs.ID())
 	case m.epochs.RecoveredSince(id):
@@ -87,7 +89,11 @@ func (m *Machine) haltFor(h *pb.Halt) {
 	if m.halt != nil {
 		return
 	}
-	m.halt = &pb.Halt{SeenBy: h.GetSeenBy(), Seen: h.GetSeen(), Fork: m.lineage.agreesThrough(h.GetSeen(), m.index)}
+	other := h.GetSeen()
+	if other.GetIndex() == 0 || other.GetEpoch() != m.epochs.ID() && other.GetEpoch() != 0 { // its index means nothing here
+		other = &pb.LogMark{Index: m.index}
+	}
+	m.halt = &pb.Halt{SeenBy: h.GetSeenBy(), Seen: h.GetSeen(), Fork: m.lineage.agreesThrough(other, m.index)}
 	m.out.Epoch = true
 	m.endSessions()
 }
@@ -130,5 +136,5 @@ func (m *Machine) readEpochs(d *decoder) {
 // HaltReason says in words why a halted cluster serves nothing, and what ends that.
 func HaltReason(h *pb.Halt) string {
 	return cmp.Or(h.GetSeenBy(), "a node") + " has seen a commit that the servers' log lacks, so their disks have gone back: " +
-		"stop the servers and bring back their right disks, or else vouch for a majority of them and accept the loss"
+		"stop the servers, bring back their right disks and empty the folder of any that has none, or else vouch for a majority of them and accept the loss"
 }

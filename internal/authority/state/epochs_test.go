@@ -146,4 +146,7 @@ func TestAHaltStopsWritesUntilARecoveryThatForksWhereTheLogsParted(t *testing.T)
 	if r.m.Lacks(&pb.LogMark{Epoch: 7, Ancestors: []uint64{1}}) || !r.m.Lacks(&pb.LogMark{Epoch: 7, Ancestors: []uint64{1, 2}}) {
 		t.Error("an epoch that was given up is not told from one that came later")
 	}
+	if later := (&pb.LogMark{Epoch: 7, Ancestors: []uint64{1}, TokenFloor: r.m.Mark().GetTokenFloor() + 1}); !r.m.Lacks(later) {
+		t.Error("the log does not lack a later recovery that gave its own epoch up")
+	}
 }

@@ -83,7 +83,7 @@ const unknownGrants = 1 << 30
 // granted. If it is not even above the tokens that are known, the clock is behind, and a margin must do. See journal/epochs.md.
 func (m *Machine) raiseTokens(r *pb.Recovery) {
 	highest, now := m.HighestToken(), max(wire.Token(r.GetUnixMicro()), m.floor)
-	known, floor := max(highest, wire.Token(r.GetTokenFloor())), m.floor+(now-m.floor)/2
+	known, floor := max(highest, wire.Token(max(r.GetTokenFloor(), m.halt.GetSeen().GetTokenFloor()))), m.floor+(now-m.floor)/2
 	if floor <= known {
 		floor = known + unknownGrants
 	}

@@ -154,3 +154,42 @@ func TestASecondRecoveryWithALateClockGivesUpTheFirstForGood(t *testing.T) {
 	check(t, errors.Join(os.RemoveAll(c.Servers[2].Dir), c.Servers[2].Start(deadline(t))))
 	c.healthy()
 }
+
+// The images are of an epoch that a later recovery gave up, and no node but the servers ever knew of that one.
+func TestServersThatGoBackPastARecoveryHaltBeforeTheyGrant(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{})
+	goBack := c.image()
+	put(t, c.client(), "s", 1)
+	goBack(c.Servers...)
+	c.vouch("--longest-lease", "0s")
+	c.healthy()
+	toFirst := c.image()
+	goBack(c.Servers...)
+	c.vouch("--longest-lease", "0s")
+	c.healthy()
+	highest := put(t, c.client(), "s", 1)
+
+	acquired := make(chan driftproof.Token, 1)
+	client := c.client()
+	for _, n := range c.Servers {
+		n.Kill()
+		check(t, os.RemoveAll(n.WitnessDir))
+	}
+	go func() {
+		defer close(acquired)
+		if lease, err := client.Acquire(deadline(t), "s"); err == nil {
+			acquired <- lease.Token()
+		}
+	}()
+	toFirst(c.Servers...)
+	eventually(t, func() error {
+		out, _ := c.command("status").CombinedOutput()
+		return contains(string(out), "there is no leader", "has seen a commit that the servers' log lacks")
+	})
+	c.vouch("--longest-lease", "0s")
+	if token, granted := <-acquired; granted && token <= highest {
+		t.Errorf("token %d came after token %d", token, highest)
+	}
+	c.healthy()
+}

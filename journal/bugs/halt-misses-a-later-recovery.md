@@ -1,0 +1,23 @@
+# Disks of an epoch that was given up passed for the latest
+
+## Found by
+
+An independent test of the epochs, before they were released.
+
+## How it showed
+
+A cluster was recovered twice from the same disks. All servers then rebooted on images of the first of those epochs. A gateway had seen the
+second, but the cluster did not halt. A number was confirmed twice, and the token fell.
+
+## Cause
+
+Two such epochs know nothing of each other, and a log that had any recovery took the other's for the one that was given up.
+
+## Fix
+
+A mark names its recovery's token floor, and the higher floor is the later recovery. A server's own record has that too, so no gateway is needed.
+The first leader after a start with no witness logs nothing until it has looked at its record and the gateways' marks, and has polled the storage nodes.
+
+## Test
+
+`TestServersThatGoBackPastARecoveryHaltBeforeTheyGrant` in `internal/testing/operations`.
