@@ -27,7 +27,10 @@ func (t *taking) joinChain(ctx context.Context) error {
 		return nil
 	}
 	t.cut = cutSuffix + t.Mark
-	return t.putMark(ctx, t.ID, t.cut)
+	if err := t.putMark(ctx, t.ID, t.cut); err != nil {
+		return err
+	}
+	return t.Objects.Sync() // or a power cut could keep a run without it
 }
 
 // latestCuts names the logs that the chain's latest objects are of.
