@@ -82,6 +82,11 @@ for flaw in DROP_WHEN_SEALED SPARE_OWN_NAMES BLANK_RESTART CLOSED_REPORT EARLY_D
   expect unsafe kept FLAW=$flaw WINDOWS=3
 done
 
+expect safe cut FLAW=NONE EVENTS=2
+for flaw in NO_ROLL PRESENT_END CUT_FIRST JOB_SURVIVES ANY_PEER OLD_RECEIPTS; do
+  expect unsafe cut FLAW=$flaw EVENTS=2
+done
+
 steady=(ENTRIES=4 VOTERS=3 WIPES=0) growing=(ENTRIES=3 VOTERS=1 WIPES=0) refilled=(ENTRIES=3 VOTERS=3 WIPES=1)
 expect safe logged FLAW=NONE "${steady[@]}"
 for flaw in DROP_AT_SNAPSHOT LATE_SNAPSHOT EAGER_SNAPSHOT; do

@@ -515,7 +515,8 @@ type SetsRecord struct {
 	Released *SetsRecord_ReleasedWindow `protobuf:"bytes,4,opt,name=released,proto3" json:"released,omitempty"`
 	Erasure  *ErasureState              `protobuf:"bytes,20,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	// The log index of the latest erasure that came before the backup from which this cluster was restored.
-	RestoredErasure uint64 `protobuf:"varint,30,opt,name=restored_erasure,json=restoredErasure,proto3" json:"restored_erasure,omitempty"`
+	RestoredErasure uint64        `protobuf:"varint,30,opt,name=restored_erasure,json=restoredErasure,proto3" json:"restored_erasure,omitempty"`
+	Recovery        *SetsRecovery `protobuf:"bytes,250,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -590,6 +591,13 @@ func (x *SetsRecord) GetRestoredErasure() uint64 {
 		return x.RestoredErasure
 	}
 	return 0
+}
+
+func (x *SetsRecord) GetRecovery() *SetsRecovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
 }
 
 // Layout is what a door needs to store bundles.
@@ -1351,7 +1359,7 @@ var File_driftproof_internal_sets_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\n" +
-	"\x1edriftproof/internal/sets.proto\x12\x13driftproof.internal\x1a!driftproof/internal/storage.proto\"\xbe\x02\n" +
+	"\x1edriftproof/internal/sets.proto\x12\x13driftproof.internal\x1a\"driftproof/internal/recovery.proto\x1a!driftproof/internal/storage.proto\"\xbe\x02\n" +
 	"\n" +
 	"SetRequest\x12>\n" +
 	"\x06action\x18\x01 \x01(\x0e2&.driftproof.internal.SetRequest.ActionR\x06action\x12\x10\n" +
@@ -1420,7 +1428,7 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"SlotOwners\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04sets\x18\x02 \x01(\fR\x04sets\x12\x16\n" +
-	"\x06shards\x18\x03 \x01(\rR\x06shards\"\xb1\x03\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\"\xf1\x03\n" +
 	"\n" +
 	"SetsRecord\x122\n" +
 	"\x04sets\x18\x01 \x03(\v2\x1e.driftproof.internal.SetRecordR\x04sets\x127\n" +
@@ -1428,7 +1436,8 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\fwindow_bytes\x18\x03 \x01(\x04R\vwindowBytes\x12J\n" +
 	"\breleased\x18\x04 \x01(\v2..driftproof.internal.SetsRecord.ReleasedWindowR\breleased\x12;\n" +
 	"\aerasure\x18\x14 \x01(\v2!.driftproof.internal.ErasureStateR\aerasure\x12)\n" +
-	"\x10restored_erasure\x18\x1e \x01(\x04R\x0frestoredErasure\x1a_\n" +
+	"\x10restored_erasure\x18\x1e \x01(\x04R\x0frestoredErasure\x12>\n" +
+	"\brecovery\x18\xfa\x01 \x01(\v2!.driftproof.internal.SetsRecoveryR\brecovery\x1a_\n" +
 	"\x0eReleasedWindow\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x04R\x06weight\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x12\x18\n" +
@@ -1501,6 +1510,7 @@ var file_driftproof_internal_sets_proto_goTypes = []any{
 	(*SetMember)(nil),                 // 16: driftproof.internal.SetMember
 	(*SetState)(nil),                  // 17: driftproof.internal.SetState
 	(*ErasureState)(nil),              // 18: driftproof.internal.ErasureState
+	(*SetsRecovery)(nil),              // 19: driftproof.internal.SetsRecovery
 }
 var file_driftproof_internal_sets_proto_depIdxs = []int32{
 	0,  // 0: driftproof.internal.SetRequest.action:type_name -> driftproof.internal.SetRequest.Action
@@ -1517,17 +1527,18 @@ var file_driftproof_internal_sets_proto_depIdxs = []int32{
 	4,  // 11: driftproof.internal.SetsRecord.owners:type_name -> driftproof.internal.SlotOwners
 	13, // 12: driftproof.internal.SetsRecord.released:type_name -> driftproof.internal.SetsRecord.ReleasedWindow
 	18, // 13: driftproof.internal.SetsRecord.erasure:type_name -> driftproof.internal.ErasureState
-	14, // 14: driftproof.internal.Layout.sets:type_name -> driftproof.internal.Layout.Set
-	15, // 15: driftproof.internal.Layout.extents:type_name -> driftproof.internal.Layout.Extent
-	8,  // 16: driftproof.internal.CompareRequest.save:type_name -> driftproof.internal.ComparedSave
-	16, // 17: driftproof.internal.SetSteps.Reached.nodes:type_name -> driftproof.internal.SetMember
-	16, // 18: driftproof.internal.Layout.Set.members:type_name -> driftproof.internal.SetMember
-	16, // 19: driftproof.internal.Layout.Set.next:type_name -> driftproof.internal.SetMember
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 14: driftproof.internal.SetsRecord.recovery:type_name -> driftproof.internal.SetsRecovery
+	14, // 15: driftproof.internal.Layout.sets:type_name -> driftproof.internal.Layout.Set
+	15, // 16: driftproof.internal.Layout.extents:type_name -> driftproof.internal.Layout.Extent
+	8,  // 17: driftproof.internal.CompareRequest.save:type_name -> driftproof.internal.ComparedSave
+	16, // 18: driftproof.internal.SetSteps.Reached.nodes:type_name -> driftproof.internal.SetMember
+	16, // 19: driftproof.internal.Layout.Set.members:type_name -> driftproof.internal.SetMember
+	16, // 20: driftproof.internal.Layout.Set.next:type_name -> driftproof.internal.SetMember
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_sets_proto_init() }
@@ -1535,6 +1546,7 @@ func file_driftproof_internal_sets_proto_init() {
 	if File_driftproof_internal_sets_proto != nil {
 		return
 	}
+	file_driftproof_internal_recovery_proto_init()
 	file_driftproof_internal_storage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -258,7 +258,9 @@ type SetState struct {
 	// The log index at which the sender had this state.
 	AsOf uint64 `protobuf:"varint,21,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// From version 5, where the archive is.
-	Archive       *ArchivePlaces `protobuf:"bytes,260,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive *ArchivePlaces `protobuf:"bytes,260,opt,name=archive,proto3" json:"archive,omitempty"`
+	// From version 5: the sender's epochs.
+	Epochs        []*Epoch `protobuf:"bytes,250,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +368,13 @@ func (x *SetState) GetAsOf() uint64 {
 func (x *SetState) GetArchive() *ArchivePlaces {
 	if x != nil {
 		return x.Archive
+	}
+	return nil
+}
+
+func (x *SetState) GetEpochs() []*Epoch {
+	if x != nil {
+		return x.Epochs
 	}
 	return nil
 }
@@ -490,7 +499,9 @@ type LedgerUpdate struct {
 	// From version 4: the sender does not lead, and answers this request of the node's.
 	Loan *LedgerLoan `protobuf:"bytes,10,opt,name=loan,proto3" json:"loan,omitempty"`
 	// The latest sums that came before `lineage`. Left out if that is as before.
-	Earlier       []*EarlierLineage `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*EarlierLineage `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// From version 5: the sender's epoch. The state comes with each new one.
+	Epoch         uint64 `protobuf:"fixed64,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +613,13 @@ func (x *LedgerUpdate) GetEarlier() []*EarlierLineage {
 	return nil
 }
 
+func (x *LedgerUpdate) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // EarlierLineage is a sum that a log's lineage had until just before an index.
 type EarlierLineage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -664,7 +682,9 @@ type LedgerLoan struct {
 	// How far the ledger goes that the node has borrowed already.
 	Known uint64 `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
 	// A server whose log ends where it had one of these will do too.
-	Earlier       []*EarlierLineage `protobuf:"bytes,4,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*EarlierLineage `protobuf:"bytes,4,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// Only in the file in which a node keeps the latest commit that it has seen.
+	Epoch         uint64 `protobuf:"fixed64,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +745,13 @@ func (x *LedgerLoan) GetEarlier() []*EarlierLineage {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *LedgerLoan) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // NodeReport is a storage node's account of itself.
@@ -904,6 +931,9 @@ type SetReport struct {
 	Erased        uint64      `protobuf:"varint,30,opt,name=erased,proto3" json:"erased,omitempty"`
 	ArchiveErased uint64      `protobuf:"varint,31,opt,name=archive_erased,json=archiveErased,proto3" json:"archive_erased,omitempty"`
 	Loan          *LedgerLoan `protobuf:"bytes,230,opt,name=loan,proto3" json:"loan,omitempty"`
+	// The epochs through the last recovery that its folder has entered, and the latest commit that it has seen.
+	Epochs        []*Epoch `protobuf:"bytes,250,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	Seen          *LogMark `protobuf:"bytes,251,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1115,20 @@ func (x *SetReport) GetLoan() *LedgerLoan {
 	return nil
 }
 
+func (x *SetReport) GetEpochs() []*Epoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *SetReport) GetSeen() *LogMark {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 // FeedPlace is a place in one set's part of the feed. It names no run, so it means the same on every node.
 type FeedPlace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1246,7 +1290,9 @@ type RunList struct {
 	Merging []uint64 `protobuf:"varint,4,rep,packed,name=merging,proto3" json:"merging,omitempty"`
 	Sum     uint64   `protobuf:"fixed64,5,opt,name=sum,proto3" json:"sum,omitempty"`
 	// The index of the latest erasure that it knows to have ended on every node's disk.
-	ErasedDisks   uint64 `protobuf:"varint,6,opt,name=erased_disks,json=erasedDisks,proto3" json:"erased_disks,omitempty"`
+	ErasedDisks uint64 `protobuf:"varint,6,opt,name=erased_disks,json=erasedDisks,proto3" json:"erased_disks,omitempty"`
+	// The last recovery that its folder has entered, or 0.
+	Epoch         uint64 `protobuf:"fixed64,250,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1319,6 +1365,13 @@ func (x *RunList) GetSum() uint64 {
 func (x *RunList) GetErasedDisks() uint64 {
 	if x != nil {
 		return x.ErasedDisks
+	}
+	return 0
+}
+
+func (x *RunList) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1593,7 +1646,7 @@ var File_driftproof_internal_storage_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\n" +
-	"!driftproof/internal/storage.proto\x12\x13driftproof.internal\x1a!driftproof/internal/archive.proto\"\xbd\x02\n" +
+	"!driftproof/internal/storage.proto\x12\x13driftproof.internal\x1a!driftproof/internal/archive.proto\x1a\x1fdriftproof/internal/epoch.proto\"\xbd\x02\n" +
 	"\aVerdict\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x1d\n" +
@@ -1613,7 +1666,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\tSetMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xc4\x03\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\xf9\x03\n" +
 	"\bSetState\x128\n" +
 	"\amembers\x18\x01 \x03(\v2\x1e.driftproof.internal.SetMemberR\amembers\x122\n" +
 	"\x04next\x18\x02 \x03(\v2\x1e.driftproof.internal.SetMemberR\x04next\x12\x16\n" +
@@ -1625,7 +1678,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x06spared\x18\a \x01(\x04R\x06spared\x12;\n" +
 	"\aerasure\x18\x14 \x01(\v2!.driftproof.internal.ErasureStateR\aerasure\x12\x13\n" +
 	"\x05as_of\x18\x15 \x01(\x04R\x04asOf\x12=\n" +
-	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesR\aarchive\"\xab\x01\n" +
+	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesR\aarchive\x123\n" +
+	"\x06epochs\x18\xfa\x01 \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\"\xab\x01\n" +
 	"\fErasureState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bbegan_ms\x18\x02 \x01(\x03R\abeganMs\x12\x10\n" +
@@ -1633,7 +1687,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x05disks\x18\x04 \x01(\x04R\x05disks\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\x04R\x04done\x12\x16\n" +
 	"\x06sealed\x18\x06 \x01(\x04R\x06sealed\x12\x16\n" +
-	"\x06queued\x18\a \x01(\x04R\x06queued\"\x94\x03\n" +
+	"\x06queued\x18\a \x01(\x04R\x06queued\"\xaa\x03\n" +
 	"\fLedgerUpdate\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x123\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x128\n" +
@@ -1647,16 +1701,18 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\alineage\x18\t \x01(\aR\alineage\x123\n" +
 	"\x04loan\x18\n" +
 	" \x01(\v2\x1f.driftproof.internal.LedgerLoanR\x04loan\x12=\n" +
-	"\aearlier\x18\v \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\"B\n" +
+	"\aearlier\x18\v \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\x12\x14\n" +
+	"\x05epoch\x18\f \x01(\x06R\x05epoch\"B\n" +
 	"\x0eEarlierLineage\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x18\n" +
-	"\alineage\x18\x02 \x01(\aR\alineage\"\x91\x01\n" +
+	"\alineage\x18\x02 \x01(\aR\alineage\"\xa7\x01\n" +
 	"\n" +
 	"LedgerLoan\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\aR\alineage\x12\x14\n" +
 	"\x05known\x18\x03 \x01(\x04R\x05known\x12=\n" +
-	"\aearlier\x18\x04 \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\"\xca\x03\n" +
+	"\aearlier\x18\x04 \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\"\xca\x03\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x122\n" +
@@ -1672,7 +1728,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12'\n" +
 	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\x12=\n" +
 	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesR\aarchive\x12(\n" +
-	"\x0farchive_setting\x18\x85\x02 \x01(\tR\x0earchiveSettingJ\x04\b\x01\x10\x02\"\xb8\x05\n" +
+	"\x0farchive_setting\x18\x85\x02 \x01(\tR\x0earchiveSettingJ\x04\b\x01\x10\x02\"\xa0\x06\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +
@@ -1697,7 +1753,9 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x0fonly_in_bundles\x18) \x03(\x04R\ronlyInBundles\x12\x16\n" +
 	"\x06erased\x18\x1e \x01(\x04R\x06erased\x12%\n" +
 	"\x0earchive_erased\x18\x1f \x01(\x04R\rarchiveErased\x124\n" +
-	"\x04loan\x18\xe6\x01 \x01(\v2\x1f.driftproof.internal.LedgerLoanR\x04loanJ\x04\b\x02\x10\x03\"y\n" +
+	"\x04loan\x18\xe6\x01 \x01(\v2\x1f.driftproof.internal.LedgerLoanR\x04loan\x123\n" +
+	"\x06epochs\x18\xfa\x01 \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\x121\n" +
+	"\x04seen\x18\xfb\x01 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seenJ\x04\b\x02\x10\x03\"y\n" +
 	"\tFeedPlace\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05milli\x18\x02 \x01(\x03R\x05milli\x12\x18\n" +
@@ -1708,14 +1766,15 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1b\n" +
-	"\tknown_sum\x18\x04 \x01(\x06R\bknownSum\"\x9c\x01\n" +
+	"\tknown_sum\x18\x04 \x01(\x06R\bknownSum\"\xb3\x01\n" +
 	"\aRunList\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\tR\x05files\x12\x12\n" +
 	"\x04able\x18\x02 \x01(\bR\x04able\x12\x18\n" +
 	"\asorting\x18\x03 \x03(\x04R\asorting\x12\x18\n" +
 	"\amerging\x18\x04 \x03(\x04R\amerging\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12!\n" +
-	"\ferased_disks\x18\x06 \x01(\x04R\verasedDisks\"\xe9\x05\n" +
+	"\ferased_disks\x18\x06 \x01(\x04R\verasedDisks\x12\x15\n" +
+	"\x05epoch\x18\xfa\x01 \x01(\x06R\x05epoch\"\xe9\x05\n" +
 	"\vHistoryCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x19\n" +
 	"\bat_index\x18\x02 \x01(\x04R\aatIndex\x12\x1b\n" +
@@ -1778,26 +1837,31 @@ var file_driftproof_internal_storage_proto_goTypes = []any{
 	(*RunList)(nil),        // 11: driftproof.internal.RunList
 	(*HistoryCall)(nil),    // 12: driftproof.internal.HistoryCall
 	(*ArchivePlaces)(nil),  // 13: driftproof.internal.ArchivePlaces
+	(*Epoch)(nil),          // 14: driftproof.internal.Epoch
+	(*LogMark)(nil),        // 15: driftproof.internal.LogMark
 }
 var file_driftproof_internal_storage_proto_depIdxs = []int32{
 	1,  // 0: driftproof.internal.SetState.members:type_name -> driftproof.internal.SetMember
 	1,  // 1: driftproof.internal.SetState.next:type_name -> driftproof.internal.SetMember
 	3,  // 2: driftproof.internal.SetState.erasure:type_name -> driftproof.internal.ErasureState
 	13, // 3: driftproof.internal.SetState.archive:type_name -> driftproof.internal.ArchivePlaces
-	2,  // 4: driftproof.internal.LedgerUpdate.state:type_name -> driftproof.internal.SetState
-	0,  // 5: driftproof.internal.LedgerUpdate.verdicts:type_name -> driftproof.internal.Verdict
-	6,  // 6: driftproof.internal.LedgerUpdate.loan:type_name -> driftproof.internal.LedgerLoan
-	5,  // 7: driftproof.internal.LedgerUpdate.earlier:type_name -> driftproof.internal.EarlierLineage
-	5,  // 8: driftproof.internal.LedgerLoan.earlier:type_name -> driftproof.internal.EarlierLineage
-	8,  // 9: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
-	13, // 10: driftproof.internal.NodeReport.archive:type_name -> driftproof.internal.ArchivePlaces
-	6,  // 11: driftproof.internal.SetReport.loan:type_name -> driftproof.internal.LedgerLoan
-	9,  // 12: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 4: driftproof.internal.SetState.epochs:type_name -> driftproof.internal.Epoch
+	2,  // 5: driftproof.internal.LedgerUpdate.state:type_name -> driftproof.internal.SetState
+	0,  // 6: driftproof.internal.LedgerUpdate.verdicts:type_name -> driftproof.internal.Verdict
+	6,  // 7: driftproof.internal.LedgerUpdate.loan:type_name -> driftproof.internal.LedgerLoan
+	5,  // 8: driftproof.internal.LedgerUpdate.earlier:type_name -> driftproof.internal.EarlierLineage
+	5,  // 9: driftproof.internal.LedgerLoan.earlier:type_name -> driftproof.internal.EarlierLineage
+	8,  // 10: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
+	13, // 11: driftproof.internal.NodeReport.archive:type_name -> driftproof.internal.ArchivePlaces
+	6,  // 12: driftproof.internal.SetReport.loan:type_name -> driftproof.internal.LedgerLoan
+	14, // 13: driftproof.internal.SetReport.epochs:type_name -> driftproof.internal.Epoch
+	15, // 14: driftproof.internal.SetReport.seen:type_name -> driftproof.internal.LogMark
+	9,  // 15: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_storage_proto_init() }
@@ -1806,6 +1870,7 @@ func file_driftproof_internal_storage_proto_init() {
 		return
 	}
 	file_driftproof_internal_archive_proto_init()
+	file_driftproof_internal_epoch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

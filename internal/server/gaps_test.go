@@ -109,7 +109,7 @@ func TestASkipOfAGapOutlastsAChangeOfLeaderButNoVouch(t *testing.T) {
 		c.start(n)
 	}
 	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
-	c.until("an empty disk is vouched for", func() bool { return c.client.Admin().Vouch(c.ctx, 2) == nil })
+	c.until("an empty disk is vouched for", func() bool { return c.client.Admin().VouchWith(c.ctx, 2, noWait) == nil })
 	c.wantGroupToStopAtGaps("idle")
 }
 

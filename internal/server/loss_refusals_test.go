@@ -6,34 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/version"
 )
-
-// The servers have not freed the streams' first events, since those are a small part of their run.
-func TestEventsThatALostTrimFreedAreNotGivenUpWithEarlierOnes(t *testing.T) {
-	c := startHistoryCluster(t, nil)
-	c.writeRun(10, "*-80e-*")
-	c.useStorageNodes()
-	_, ends := c.loseTrimsOf(lostTrims{events: 100, sealed: true, onServers: true})
-	c.wantLossRefused("a lost trim has freed")
-	for shard, end := range ends {
-		next := driftproof.Seq(1)
-		for e, err := range c.client.Read(c.ctx, shard, driftproof.ReadOptions{}) {
-			if c.check(err); e.Seq != next || e.Seq == 10 {
-				break
-			}
-			next++
-		}
-		if next != 10 {
-			t.Errorf("after the refusal %s lacks event %d", shard, next)
-		}
-		_, err := c.client.Admin().Trim(c.ctx, shard, end) // as the refusal says
-		c.check(err)
-	}
-	c.acceptLoss(ends)
-}
 
 // The format of such a run has no place for a gap.
 func TestALostRunOfTheFirstReleaseIsNotGivenUpWithEarlierEvents(t *testing.T) {

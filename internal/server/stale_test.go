@@ -219,7 +219,7 @@ func TestAStaleReadGivesNothingOfAHistoryThatTheNodesHaveLeft(t *testing.T) {
 		c.check(os.RemoveAll(n.WitnessDir))
 		c.start(n)
 	}
-	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+	c.vouchOnceHalted()
 	appendTo("other") // it gets the lost stream's id
 	c.until("every node follows the new history", func() bool {
 		status, err := c.client.Admin().Status(c.ctx)

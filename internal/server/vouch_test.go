@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof"
 )
@@ -39,7 +41,7 @@ func TestAppendsAfterALossOfTheLogAreNotTakenForOldRuns(t *testing.T) {
 		c.check(os.RemoveAll(n.WitnessDir))
 		c.start(n)
 	}
-	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+	c.vouchOnceHalted()
 	for i := range c.leases {
 		c.leases[i], err = c.client.Acquire(c.ctx, streamName(i))
 		c.check(err)
@@ -52,6 +54,26 @@ func TestAppendsAfterALossOfTheLogAreNotTakenForOldRuns(t *testing.T) {
 	c.wantAgreement()
 }
 
+// noWait has a recovery open sessions at once.
+var noWait = driftproof.VouchOptions{LongestLease: new(time.Duration)}
+
+// vouchOnceHalted requires that the nodes notice that the logs have gone back, and gives the operator's word for those logs.
+func (c *historyCluster) vouchOnceHalted() {
+	c.t.Helper()
+	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+	halted := func() bool {
+		status, err := c.client.Admin().Status(c.ctx)
+		return err != nil || strings.Contains(strings.Join(status.Reasons, "\n"), "vouch for a majority")
+	}
+	c.until("the status asks for a vouch", func() bool { _, err := c.client.Admin().Status(c.ctx); return err == nil && halted() })
+	c.until("the vouch is given", func() bool {
+		for _, n := range c.layout.Servers {
+			_ = c.client.Admin().VouchWith(c.ctx, n.ID, noWait) // or else the next try does
+		}
+		return !halted()
+	})
+}
+
 func (c *historyCluster) saveLogs(dir string) {
 	for _, n := range c.layout.Servers {
 		c.stop(n)
@@ -60,20 +82,16 @@ func (c *historyCluster) saveLogs(dir string) {
 	}
 }
 
-// loseTrims takes every log back to before two streams were written to again, trimmed, and had their space freed.
-func (c *historyCluster) loseTrims(sealed bool) (position []byte, ends map[string]driftproof.Seq) {
-	return c.loseTrimsOf(lostTrims{events: 100, sealed: sealed})
-}
-
 type lostTrims struct {
 	events driftproof.Seq // of each stream, in the log that is kept
 	sealed bool
 	// leaveDown has the storage nodes stay stopped.
 	leaveDown bool
-	// onServers says that set 0 has earlier events, which stay.
-	onServers bool
+	// onServers says that set 0 has earlier events, which it does not free. noNodes says that there is no other set.
+	onServers, noNodes bool
 }
 
+// loseTrimsOf takes every log back to before two streams were written to again, trimmed, and had their space freed.
 func (c *historyCluster) loseTrimsOf(o lostTrims) (position []byte, ends map[string]driftproof.Seq) {
 	for page, err := range c.client.Feed(c.ctx, driftproof.FeedOptions{}) {
 		c.check(err)
@@ -143,57 +161,53 @@ func (c *historyCluster) loseTrimsOf(o lostTrims) (position []byte, ends map[str
 		c.check(os.CopyFS(filepath.Join(n.Dir, "log"), os.DirFS(filepath.Join(saved, n.Name))))
 		c.start(n)
 	}
-	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+	c.vouchOnceHalted()
 	return position, ends
 }
 
-// The log says that the events exist, and no disk has them. The set must neither skip them nor stop for good.
-func TestEventsThatOnlyLostEntriesTrimmedCanBeGivenUp(t *testing.T) {
-	c := startHistoryCluster(t, nil)
-	c.useStorageNodes()
-	position, ends := c.loseTrims(false)
-	c.acceptLoss(ends)
-	c.wantMissed(position, ends)
+// The log counts events that the nodes have freed, for trims that it has lost. With no help from the operator, those trims hold.
+func TestTrimsThatWereCarriedOutRollForward(t *testing.T) {
+	for name, o := range map[string]lostTrims{
+		"in bundles":                 {events: 100},
+		"sealed":                     {events: 100, sealed: true},
+		"with earlier ones":          {events: 100, sealed: true, onServers: true},
+		"in the servers' log":        {events: 100, noNodes: true},
+		"sealed in the servers' own": {events: 100, sealed: true, noNodes: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startHistoryCluster(t, nil)
+			if o.onServers {
+				c.writeRun(10, "*-80e-*")
+			}
+			if !o.noNodes {
+				c.useStorageNodes()
+			}
+			position, ends := c.loseTrimsOf(o)
+			c.wantTrimmed(position, ends)
+		})
+	}
 }
 
-// On the servers' own set, a log that has the verdicts has their events too, so nothing is lost.
-func TestEventsThatOnlyLostEntriesTrimmedComeBackFromTheLog(t *testing.T) {
-	c := startHistoryCluster(t, nil)
-	position, _ := c.loseTrims(false)
-	c.acceptLoss(nil)
-	c.wantMissed(position, nil)
-}
-
-// No bundle or run is missing then, and yet the streams have holes.
-func TestSealedEventsThatOnlyLostEntriesTrimmedCanBeGivenUp(t *testing.T) {
-	c := startHistoryCluster(t, nil)
-	_, ends := c.loseTrims(true)
-	c.acceptLoss(ends)
-}
-
-// acceptLoss gives up the events below the ends and no others, and sees the cluster go on.
-func (c *historyCluster) acceptLoss(ends map[string]driftproof.Seq) {
-	c.until("the loss is accepted", func() bool {
-		_, err := c.client.Admin().AcceptLoss(c.ctx)
-		return err == nil
-	})
+// wantTrimmed requires that the streams start at the ends and no others are trimmed, that everyone says so, and that the cluster goes on.
+func (c *historyCluster) wantTrimmed(position []byte, ends map[string]driftproof.Seq) {
 	for i := range c.leases {
 		var err error
 		c.leases[i], err = c.client.Acquire(c.ctx, streamName(i))
 		if c.check(err); c.first(i) != max(ends[streamName(i)], 1) {
-			c.t.Fatalf("%s starts at %d, and %v were lost", streamName(i), c.first(i), ends)
+			c.t.Fatalf("%s starts at %d, and the trims were %v", streamName(i), c.first(i), ends)
 		}
 	}
+	c.wantMissed(position, ends)
+	c.addBackup(newBucket(c.t, c.t.TempDir()))
 	c.check(c.write(100))
 	c.until("the set seals", func() bool { return c.sealedEvents() >= 400 })
+	c.awaitHealth()
+	if loss := c.findLoss(); loss.Streams+loss.Missing > 0 {
+		c.t.Errorf("the loss is %+v", loss)
+	}
+	c.wantMissed(position, ends)
 	c.readBack()
 	c.wantAgreement()
-}
-
-func TestAFeedReportsSealedEventsThatOnlyLostEntriesTrimmed(t *testing.T) {
-	c := startHistoryCluster(t, nil)
-	position, ends := c.loseTrims(true)
-	c.wantMissed(position, ends)
 }
 
 func (c *historyCluster) wantMissed(position []byte, ends map[string]driftproof.Seq) {
@@ -209,11 +223,15 @@ func (c *historyCluster) wantMissed(position []byte, ends map[string]driftproof.
 	}
 }
 
-// The streams go on in another set, under the numbers of the lost entries' events, before their old set has heard of the loss.
-func TestAFeedReportsALostTrimOfAStreamThatMoved(t *testing.T) {
+// The set is gone during the recovery. The streams go on in another, under the numbers of the lost entries' events, before it is back.
+func TestASetThatWasAwayTrimsOnlyUpToTheFork(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	c.useStorageNodes()
 	position, ends := c.loseTrimsOf(lostTrims{events: 100, sealed: true, leaveDown: true})
+	status, err := c.client.Admin().Status(c.ctx)
+	if c.check(err); !strings.Contains(strings.Join(status.Reasons, "\n"), "of set 1 have cut their files") {
+		t.Errorf("the status says %q", status.Reasons)
+	}
 	c.check(c.client.Admin().ResumeSet(c.ctx, 0))
 	c.check(c.client.Admin().DrainSet(c.ctx, 1))
 	for shard, end := range ends {
@@ -225,6 +243,54 @@ func TestAFeedReportsALostTrimOfAStreamThatMoved(t *testing.T) {
 	for _, n := range c.layout.Storage {
 		c.start(n)
 	}
-	c.wantMissed(position, ends)
-	c.acceptLoss(ends)
+	c.awaitHealth()
+	c.wantTrimmed(position, ends)
+}
+
+// Nothing on the servers shows that they have gone back, and their log has passed the lost commit before a node that knows better starts.
+func TestANodeThatHasSeenALostCommitHaltsTheCluster(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.useStorageNodes()
+	c.check(errors.Join(c.write(10), c.client.Close()))
+	saved := t.TempDir()
+	for _, n := range c.layout.Servers {
+		c.stop(n)
+	}
+	for _, n := range c.layout.Servers {
+		c.check(os.CopyFS(filepath.Join(saved, n.Name), os.DirFS(n.Dir)))
+		c.start(n)
+	}
+	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+	l, err := c.client.Acquire(c.ctx, streamName(0))
+	c.check(err)
+	_, err = l.Append(nil, []byte("lost"))
+	c.check(errors.Join(err, c.client.Close()))
+	c.awaitHealthOfNewClient()
+	for n := range c.running {
+		c.stop(n)
+	}
+	for _, n := range c.layout.Servers {
+		c.check(errors.Join(os.RemoveAll(n.Dir), os.RemoveAll(n.WitnessDir)))
+		c.check(os.CopyFS(n.Dir, os.DirFS(filepath.Join(saved, n.Name))))
+		c.start(n)
+	}
+	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+	for range 500 {
+		_, err := c.client.Admin().Trim(c.ctx, streamName(0), 1)
+		c.check(err)
+	}
+	for _, n := range c.layout.Storage {
+		c.start(n)
+	}
+	c.vouchOnceHalted()
+	c.wantTrimmed(nil, nil)
+	if aside, _ := filepath.Glob(filepath.Join(c.holders[0].Dir, c.setDir, "abandoned", "*")); len(aside) == 0 {
+		t.Error("the lost event's bundle was not set aside")
+	}
+}
+
+func (c *historyCluster) awaitHealthOfNewClient() {
+	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+	c.awaitHealth()
+	c.check(c.client.Close())
 }

@@ -24,36 +24,12 @@ func (s *set) isReplaced(ctx context.Context, r catalog.Run) bool {
 	})
 }
 
-// noneAbandoned holds an erasure up while the disk has runs of a lost history. They may be last copies, and they may be copies of
-// erased events. That history gave its streams ids and numbers of its own, so only an operator can tell.
-//
-// A log that has gone back may also show an erasure from before the histories parted. The lost one has seen to that.
-func (s *set) noneAbandoned(index uint64) error {
-	endedSince := s.erasure.ended.Load() > index
-	if endedSince && s.layout.Load().state.GetErasure().GetDisks() == index {
-		return nil
+// noneAbandoned holds an erasure up while the disk has abandoned runs or bundles. They may be last copies, and they may be copies of
+// erased events. A lost history gave its streams ids and numbers of its own, so only an operator can tell.
+func (s *set) noneAbandoned() error {
+	count, err := s.catalog.CountAbandoned()
+	if err == nil && count > 0 {
+		err = fmt.Errorf("its folder %q has files (%d) that may hold both erased events and the last copy of others: move them off this disk, or delete them", catalog.AbandonedDir, count)
 	}
-	runs, err := s.catalog.Abandoned()
-	if err != nil {
-		return err
-	}
-	s.mu.Lock()
-	staleLedger := s.erasure.disowned // it may be the lost history's own
-	s.mu.Unlock()
-	cleanEnds, count := map[At]bool{}, 0
-	for _, r := range runs {
-		knewOfIt := slices.ContainsFunc(r.Cuts, func(c run.Cut) bool {
-			at := At{Index: c.Index, Digest: c.Digest}
-			return c.Index >= index && c.Digest != 0 && (cleanEnds[at] || !staleLedger && s.hasCut(at))
-		})
-		if knewOfIt && (endedSince || r.After >= index) {
-			cleanEnds[At{Index: r.Through, Digest: r.Digest}] = true
-		} else if r.Events > 0 && !r.Archived {
-			count++
-		}
-	}
-	if count > 0 {
-		return fmt.Errorf("its folder %q has runs (%d) that may hold both erased events and the last copy of others: move them off this disk, or delete them", catalog.AbandonedDir, count)
-	}
-	return nil
+	return err
 }

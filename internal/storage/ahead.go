@@ -72,7 +72,7 @@ func (l *layout) serve(ctx context.Context, read func(*layout) error) error {
 func (s *set) sealedEnd() sealedEnd {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	l, followed := s.layout.Load(), s.follower.log.Load()
+	l, followed := s.layout.Load(), s.follower.seen.Load()
 	for _, r := range slices.Backward(l.runs) {
 		if r.Through <= l.chain.Sealed && followed != nil && !s.borrowed {
 			return sealedEnd{followed.GetLineage(), r.Through, r.Digest}

@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
+	"github.com/driftproof/driftproof/internal/storage/recovery"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
@@ -25,6 +26,8 @@ type Host interface {
 	Report(context.Context) (*pb.NodeReport, error)
 	Set(wire.SetID) History
 	archiver.Finder
+	// Recover brings the node's folder of a set into the epoch of a recovery. Only a leader calls it.
+	Recover(context.Context, recovery.Order) error
 	Salvager
 }
 

@@ -29,16 +29,12 @@ const sparePause = 20 * time.Millisecond
 
 // erasure is a node's part in a set's erasures.
 type erasure struct {
-	// ended is as in erasedFile.
-	ended atomic.Uint64
-	// forgetArchive has the archiver forget that an erasure has ended in object storage.
-	forgetArchive func()
-	// endedBegan is as in beganFile.
-	endedBegan atomic.Uint64
+	// ended is as in erasedFile, and asked is the latest erasure in the ledger.
+	ended, asked atomic.Uint64
 	// ending is the erasure for whose last step the node takes only clean runs from its peers.
 	ending atomic.Uint64
 	// floor is the lowest window whose bundles are still stored. The log refuses older ones, which a paused door
-	// or a slow fetch from a peer may bring at any time. So may the doors of a cluster whose log has gone back.
+	// or a slow fetch from a peer may bring at any time.
 	floor atomic.Uint64
 	// forgotten is a cut through which the node needs no bundle. Together with floor, it changes under the set's lock.
 	forgotten uint64
@@ -51,9 +47,45 @@ type erasure struct {
 	readElsewhere catalog.Runs
 
 	mu      sync.Mutex
-	latest  *pb.ErasureState
 	cleanAt uint64
 	clean   map[run.Info]bool
+}
+
+// endedInLog returns the latest erasure that has ended on this disk, or 0 while a server replays an earlier part of the log.
+func (e *erasure) endedInLog() uint64 {
+	if ended := e.ended.Load(); ended <= e.asked.Load() {
+		return ended
+	}
+	return 0
+}
+
+func (e *erasure) markClean(index uint64, info run.Info) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.cleanAt != index {
+		e.cleanAt, e.clean = index, map[run.Info]bool{}
+	}
+	e.clean[info] = true
+}
+
+// isClean reports whether this process has found a run clean for an erasure.
+func (e *erasure) isClean(index uint64, info run.Info) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return info.After >= index || info.Events == 0 || e.cleanAt >= index && e.clean[info]
+}
+
+// passOnClean notes that a run is clean for an erasure under way, if it was made of clean ones.
+func (e *erasure) passOnClean(state *pb.ErasureState, parts catalog.Runs, made run.Info) {
+	index := state.GetIndex()
+	if index != state.GetDone() && !slices.ContainsFunc(parts, func(r catalog.Run) bool { return !e.isClean(index, r.Info) }) {
+		e.markClean(index, made)
+	}
+}
+
+// mayShare reports whether one of the node's runs may go to a disk or an archive where an erasure has ended.
+func (e *erasure) mayShare(index uint64, r catalog.Run) bool {
+	return r.Archived || e.endedInLog() >= index || e.isClean(index, r.Info)
 }
 
 // demand returns the erasure for which a peer's run must be clean.
@@ -81,7 +113,7 @@ func (s *set) erasing() bool {
 
 // noteDropped takes the planner's word on the bundles that are no longer needed. It needs s.mu.
 func (s *set) noteDropped(below uint64, current bool) {
-	if s.erasure.forgotten = 0; current { // only a current ledger can show that the log has gone back to earlier windows
+	if s.erasure.forgotten = 0; current {
 		s.erasure.forgotten = s.windows[0].After
 		s.setFloor(below)
 	}
@@ -219,7 +251,7 @@ func (s *set) purge(ctx context.Context, e *pb.ErasureState, below uint64, stays
 		err = s.removeReplaced(ctx, index)
 	}
 	if err == nil {
-		err = s.noneAbandoned(index)
+		err = s.noneAbandoned()
 	}
 	if err == nil {
 		err = disk.PurgeSpares(s.cfg.FS, func() error { return clock.Sleep(ctx, s.cfg.Clock, sparePause) })
@@ -228,13 +260,9 @@ func (s *set) purge(ctx context.Context, e *pb.ErasureState, below uint64, stays
 		err = disk.WriteNumber(s.fs, floorFile, below)
 	}
 	if err == nil {
-		err = disk.WriteNumber(s.fs, beganFile, beganMark(e))
-	}
-	if err == nil {
 		err = disk.WriteNumber(s.fs, erasedFile, index)
 	}
 	if err == nil {
-		s.erasure.endedBegan.Store(beganMark(e))
 		s.erasure.ended.Store(index)
 	}
 	return err

@@ -3,6 +3,7 @@ package storage
 import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/rebuilt"
 )
 
 // neededBundles returns the test for the bundles that an earlier incarnation stored. Such a bundle may be of a lost history,
@@ -23,7 +24,7 @@ func (s *set) neededBundles(e *pb.ErasureState) func(wire.BundleName) (bool, err
 		}
 		for _, w := range s.windows {
 			for _, v := range w.Verdicts(through, s.chain.Known) {
-				named[nameOf(v)], named[rebuiltName(v)] = true, true
+				named[nameOf(v)], named[rebuilt.Name(v)] = true, true
 			}
 		}
 		through = s.chain.Known

@@ -10,8 +10,8 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/remote"
 )
 
-// eraseLeft takes the state of a set that does not list this node. The node cannot learn which events are trimmed, and after a vouch
-// its files may be of a lost history, whatever their numbers. So it keeps only what its own ledger shows to be later than the erasure.
+// eraseLeft takes the state of a set that does not list this node. The node cannot learn which events are trimmed.
+// So it keeps only what its own ledger shows to be later than the erasure.
 // It first makes sure that the set's members have the rest.
 //
 // The state may be old, and the node listed again since. That does no harm if nothing has relied on these files after it:
@@ -23,8 +23,7 @@ func (s *set) eraseLeft(state *pb.SetState) {
 	if s.erasure.leaving || !s.node.current(state.GetAsOf()) {
 		return
 	}
-	own := s.state.GetErasure()
-	knew := !s.erasure.disowned && own.GetIndex() == e.GetIndex() && beganMark(own) == beganMark(e)
+	knew := !s.erasure.disowned && s.state.GetErasure().GetIndex() == e.GetIndex()
 	if !knew && !s.erasure.disowned && s.state != nil && e.GetSealed() != 0 && s.unlisted.Load() {
 		s.log.Disown()
 		s.node.drawIncarnation()
@@ -34,7 +33,7 @@ func (s *set) eraseLeft(state *pb.SetState) {
 	if !s.erasure.disowned && state.GetAsOf() < s.chain.Known {
 		return
 	}
-	if s.erasure.follow(e, false); e.GetSealed() == 0 || s.erasure.ended.Load() == e.GetIndex() || len(s.busy) > 0 {
+	if s.erasure.asked.Store(e.GetIndex()); e.GetSealed() == 0 || s.erasure.ended.Load() == e.GetIndex() || len(s.busy) > 0 {
 		return
 	}
 	var later catalog.Runs

@@ -23,18 +23,25 @@ func TestALostErasureDoesNotStandInForANewOne(t *testing.T) {
 	for _, lower := range []uint64{0, 1} {
 		for _, restart := range []bool{false, true} {
 			t.Run(fmt.Sprintf("lower by %d, restart=%v", lower, restart), func(t *testing.T) {
-				h := newHistory(1, 40)
-				n := newNode(t, h, newMem(1), small)
-				h.grow(400)
+				lost, kept := forked(100)
+				n := newNode(t, lost, newMem(1), small)
+				fork := lost.last()
+				lost.grow(300)
 				n.beginErasure()
 				n.eraseDisk()
-				if restart {
+				index := n.voter.erasure.GetIndex() - lower
+				n.goBack(kept, fork)
+				if n.voter.erasure = nil; restart {
 					n.shut()
 					n.open()
 				}
-				h.trimAll()
-				lost := n.voter.erasure
-				n.voter.erasure = &pb.ErasureState{Index: lost.Index - lower, BeganMs: 7, Cut: lost.Cut, Sealed: lost.Sealed}
+				kept.grow(400)
+				n.settle()
+				for _, name := range n.setAside() {
+					must(t, n.fs.Remove(catalog.AbandonedDir+"/"+name))
+				}
+				kept.trimAll()
+				n.voter.erasure = &pb.ErasureState{Index: index, Cut: n.sealed, Sealed: n.sealed}
 				n.apply()
 				if n.eraseDisk(); n.dirtyRuns() > 0 {
 					t.Errorf("the erasure has ended, and %d runs have trimmed events", n.dirtyRuns())

@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"path"
 	"slices"
 
@@ -39,6 +42,23 @@ func hasFiles(folder disk.FS) bool {
 	return slices.ContainsFunc(eventDirs, func(dir string) bool {
 		names, _ := folder.List(dir)
 		return len(names) > 0
+	})
+}
+
+// readChecked returns what replaceChecked has written, or nil if the file is missing or damaged.
+func readChecked(fs disk.FS, name string) []byte {
+	coded, _ := disk.ReadFile(fs, name)
+	if size := len(coded) - crc32.Size; size > 0 && binary.LittleEndian.Uint32(coded[size:]) == crc32.ChecksumIEEE(coded[:size]) {
+		return coded[:size]
+	}
+	return nil
+}
+
+// replaceChecked writes a small file, with a CRC-32 at its end.
+func replaceChecked(fs disk.FS, name string, coded []byte) error {
+	return disk.Replace(fs, name, func(w io.Writer) error {
+		_, err := w.Write(binary.LittleEndian.AppendUint32(coded, crc32.ChecksumIEEE(coded)))
+		return err
 	})
 }
 

@@ -124,9 +124,9 @@ func (s *set) purgeFiles(ctx context.Context, e *pb.ErasureState, below uint64) 
 func (s *set) removeReplaced(ctx context.Context, index uint64) error {
 	aside, err := s.catalog.Abandoned()
 	for _, r := range aside {
-		if err == nil && s.isReplaced(ctx, r.Run) {
+		if err == nil && s.isReplaced(ctx, r) {
 			if err = s.allowErasure(index); err == nil {
-				err = s.catalog.RemoveAbandoned(r.Run)
+				err = s.catalog.RemoveAbandoned(r)
 			}
 		}
 	}

@@ -16,11 +16,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/recovery"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -44,8 +46,10 @@ type voter struct {
 	// earlier keeps the archive from being attached, as at version 4.
 	earlier bool
 	erasure *pb.ErasureState
-	// tellsTails has it answer nodes that set aside a trimmed run.
-	tellsTails bool
+	// These are of the latest recovery. A node whose folder is of an earlier epoch enters this one at a poll.
+	epochs     epoch.Chain
+	forkEnds   []recovery.Stream
+	forkWindow uint64
 }
 
 // node is a storage node with one set.
@@ -111,7 +115,7 @@ func (v *voter) add(fs disk.FS, options Options) *node {
 func (n *node) open() {
 	n.t.Helper()
 	opened, err := Open(Config{ID: n.member.GetId(), FS: n.fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: n.net, Cores: 16,
-		StreamEnds: n.streamEnds, Options: n.options})
+		Options: n.options})
 	must(n.t, err)
 	n.down, n.sent = false, 0
 	n.feedTo(opened)
@@ -131,7 +135,7 @@ func (v *voter) up() []*node {
 }
 
 func (v *voter) setState() *pb.SetState {
-	s := &pb.SetState{Sealed: v.sealed, SealedDigest: v.history.at(v.sealed).Digest, Archived: slices.Clone(v.archived), Erasure: v.erasure, Archive: v.places}
+	s := &pb.SetState{Sealed: v.sealed, SealedDigest: v.history.at(v.sealed).Digest, Archived: slices.Clone(v.archived), Erasure: v.erasure, Archive: v.places, Epochs: v.epochs}
 	s.SealedWindows, _ = v.history.cutsThrough(v.sealed)
 	for _, n := range v.members {
 		s.Members = append(s.Members, proto.CloneOf(n.member))
@@ -140,7 +144,7 @@ func (v *voter) setState() *pb.SetState {
 }
 
 func (n *node) feedTo(host Host) {
-	u := &pb.LedgerUpdate{Set: uint32(n.voter.id), After: max(n.sent, n.sealed), Through: n.applied.Load()}
+	u := &pb.LedgerUpdate{Set: uint32(n.voter.id), After: max(n.sent, n.sealed), Through: n.applied.Load(), Epoch: n.epochs.ID()}
 	u.ServiceMs = 10 * int64(u.GetThrough()-catalog.Origin)
 	if state := n.setState(); n.sent == 0 || !proto.Equal(state, n.sentState) {
 		u.State, n.sentState = state, state
@@ -150,14 +154,18 @@ func (n *node) feedTo(host Host) {
 			u.Verdicts = append(u.Verdicts, e.verdict)
 		}
 	}
-	if n.sent = u.GetThrough(); !host.UpdateLedger(u) {
+	if n.sent = u.GetThrough(); host.UpdateLedger(u) {
+		return
+	} else if n.sent = 0; len(n.epochs) == 0 {
 		n.t.Fatalf("node %d refused the update from %d through %d", n.member.GetId(), u.GetAfter(), u.GetThrough())
 	}
 }
 
 // poll commits what follows from the nodes' reports, and sends them the ledger.
 func (v *voter) poll() {
-	v.tellTails()
+	for _, n := range v.up() {
+		_ = n.recover() // or else the next poll tries again
+	}
 	var sealable []uint64
 	for _, n := range v.up() {
 		n.member.Incarnation = n.node.incarnation.Load()
@@ -173,6 +181,9 @@ func (v *voter) poll() {
 
 // send applies the log for as long as a majority stores its bundles, and reports whether that was all of it.
 func (v *voter) send() bool {
+	if len(v.epochs) > 0 {
+		v.until("the nodes have entered the epoch", func() bool { return !slices.ContainsFunc(v.up(), func(n *node) bool { return n.sent == 0 }) })
+	}
 	defer v.poll()
 	for _, e := range v.history.entries(v.applied.Load(), v.history.last()) {
 		receipts := 0
@@ -198,7 +209,7 @@ func (v *voter) send() bool {
 
 // feedThrough feeds one entry, before readers may ask for it.
 func (n *node) feedThrough(index uint64) {
-	u := &pb.LedgerUpdate{Set: uint32(n.voter.id), After: n.sent, Through: index, ServiceMs: 10 * int64(index-catalog.Origin)}
+	u := &pb.LedgerUpdate{Set: uint32(n.voter.id), After: n.sent, Through: index, Epoch: n.epochs.ID(), ServiceMs: 10 * int64(index-catalog.Origin)}
 	if v := n.history.entries(index-1, index)[0].verdict; v != nil {
 		u.Verdicts = append(u.Verdicts, v)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/storage/rebuilt"
 	"github.com/driftproof/driftproof/internal/storage/window"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/turns"
@@ -43,7 +44,7 @@ func (s *set) inLog(v *pb.Verdict) (written, synced bool) {
 	if written, synced = s.log.Has(nameOf(v), v.GetSum()); written {
 		return true, synced
 	}
-	return s.log.Has(rebuiltName(v), bundlelog.AnySum)
+	return s.log.Has(rebuilt.Name(v), bundlelog.AnySum)
 }
 
 func (s *set) loadLocal(v *pb.Verdict, buf *[]byte) (_ []byte, err error) {
@@ -52,7 +53,7 @@ func (s *set) loadLocal(v *pb.Verdict, buf *[]byte) (_ []byte, err error) {
 	}
 	body, err := s.bundle(nameOf(v), v.GetSum(), buf)
 	if errors.Is(err, bundlelog.ErrMissing) {
-		if body, err = s.bundle(rebuiltName(v), bundlelog.AnySum, buf); err == nil {
+		if body, err = s.bundle(rebuilt.Name(v), bundlelog.AnySum, buf); err == nil {
 			s.noteRebuilt(v)
 		}
 	}
@@ -101,15 +102,26 @@ func (s *set) loader(ctx context.Context) window.Loader {
 
 // fetchBundle copies a bundle from a peer, and hands it to the log, which calls stored.
 func (s *set) fetchBundle(ctx context.Context, v *pb.Verdict, stored func(error)) ([]byte, error) {
-	body, err := blob.FromAny(ctx, s.watcher.peersUpFirst(), func(peer *pb.Member) ([]byte, error) {
-		return s.downloadBundle(ctx, peer, nameOf(v), v.GetSum())
-	})
-	if err == nil {
-		return s.keepOriginal(ctx, v, body, stored)
-	} else if body, failed := s.copyRebuilt(ctx, v, stored); failed == nil {
-		return body, nil
+	download := func(name wire.BundleName, sum uint64) ([]byte, error) {
+		return blob.FromAny(ctx, s.watcher.peersUpFirst(), func(peer *pb.Member) ([]byte, error) { return s.downloadBundle(ctx, peer, name, sum) })
 	}
-	return nil, err
+	name := nameOf(v)
+	body, err := download(name, v.GetSum())
+	if err != nil {
+		var failed error
+		name = rebuilt.Name(v)
+		if body, failed = download(name, bundlelog.AnySum); failed != nil {
+			return nil, err
+		}
+		s.noteRebuilt(v)
+	}
+	// Rebuilt copies may differ, and the one that has been indexed must stay.
+	if own, err := s.loadLocal(v, new([]byte)); err == nil && !bytes.Equal(own, body) {
+		stored(nil)
+		return own, nil
+	}
+	s.log.Append(name, wire.BundleSum(body), body, stored)
+	return body, nil
 }
 
 func (s *set) downloadBundle(ctx context.Context, peer *pb.Member, name wire.BundleName, sum uint64) ([]byte, error) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
@@ -14,9 +13,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/window"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
-
-// A sender of an earlier term is ignored until the later one has been silent for this long. A vouch can lower terms.
-const deposedFor = 5 * time.Second
 
 // A node remembers the digests of at least so many verdicts, which is half a minute of a busy set.
 const passedVerdicts = 1 << 16
@@ -30,7 +26,6 @@ type ledger struct {
 	serviceMilli int64
 	windows      []*heldWindow
 	term         uint64
-	fedAt        clock.Instant
 	recent       recentEnds
 	// Every bundle that counted through this index has been synced here, or is in a run.
 	logged uint64
@@ -55,16 +50,11 @@ type heldWindow struct {
 	rebuilt atomic.Bool
 }
 
-// deposed needs s.mu.
-func (s *set) deposed(u *pb.LedgerUpdate) bool {
-	return u.GetTerm() < s.term && s.cfg.Clock.Now().Sub(s.fedAt) < deposedFor
-}
-
 // noteListed takes an update's word on whether the set lists this node.
 func (s *set) noteListed(u *pb.LedgerUpdate, listed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.deposed(u) {
+	if u.GetTerm() >= s.term {
 		s.unlisted.Store(!listed)
 	}
 }
@@ -73,7 +63,7 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.cfg.Clock.Now()
-	if s.deposed(u) || u.GetLoan() != nil && !s.mayBorrow(u) {
+	if u.GetTerm() < s.term || u.GetThrough() < s.chain.Known || u.GetLoan() != nil && !s.mayBorrow(u) {
 		return true
 	}
 	state, changed := u.GetState(), u.GetState() != nil
@@ -89,23 +79,17 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 		if s.state == nil || u.GetAfter() != s.chain.Known {
 			return false
 		}
-	} else if contradicts := s.contradicts(u); contradicts || u.GetAfter() > s.chain.Known {
-		if contradicts {
-			s.problems.logger.Warn("the ledger has gone back, as can happen after a vouch, and is taken afresh", "from", s.chain.Known, "to", u.GetThrough())
-			s.log.Disown()
-			s.node.drawIncarnation()
-			s.erasure.follow(state.GetErasure(), true)
-			if s.state.GetErasure() == nil { // doors will name earlier windows again, and no erased event can come with them
-				s.setFloor(0)
-			}
-		}
+	} else if s.state == nil || u.GetAfter() > s.chain.Known || !s.hasWindowAfter(u.GetAfter()) {
 		s.restart(state)
+	} else if !s.digestsAgree(u) {
+		s.halt(errParted)
+		return false
 	}
-	s.term, s.fedAt, s.erasure.disowned = u.GetTerm(), now, false
+	s.term, s.erasure.disowned = u.GetTerm(), false
 	if s.borrowed = u.GetLoan() != nil; !s.borrowed {
-		s.follower.follow(u)
+		s.follow(u)
 	}
-	s.ahead.noteLender(u, s.follower.log.Load())
+	s.ahead.noteLender(u, s.follower.seen.Load())
 	undigested := s.chain.Undigested
 	for _, v := range u.GetVerdicts() {
 		if v.GetIndex() > s.chain.Known {
@@ -119,7 +103,7 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 	}
 	s.recent.note(s.chain.Known, s.cfg.Clock.Boot())
 	if state != nil {
-		s.erasure.follow(state.GetErasure(), false)
+		s.erasure.asked.Store(state.GetErasure().GetIndex())
 		s.state, s.chain.Sealed, s.chain.Cuts[state.GetSealed()] = state, state.GetSealed(), state.GetSealedDigest()
 	}
 	if current := s.node.current(s.chain.Known); changed || current != s.chain.Current {
@@ -134,25 +118,26 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 	return true
 }
 
-// contradicts reports whether a sender's first update is of another history than the ledger so far, or ends before it.
-func (s *set) contradicts(u *pb.LedgerUpdate) bool {
-	if s.state == nil || u.GetAfter() > s.chain.Known {
-		return false
-	}
+// hasWindowAfter is false for a sender's sealed cut only in a log of version 1, whose cuts may differ between snapshots.
+func (s *set) hasWindowAfter(cut uint64) bool {
+	return slices.ContainsFunc(s.windows, func(w *heldWindow) bool { return w.After == cut })
+}
+
+// digestsAgree is the second check that a sender's first update has the verdicts that the ledger has so far.
+func (s *set) digestsAgree(u *pb.LedgerUpdate) bool {
 	digest := u.GetState().GetSealedDigest()
 	for _, v := range u.GetVerdicts() {
 		if v.GetIndex() <= s.chain.Known {
 			digest = v.GetDigest()
 		}
 	}
-	isCut := slices.ContainsFunc(s.windows, func(w *heldWindow) bool { return w.After == u.GetAfter() })
-	return u.GetThrough() < s.chain.Known || u.GetAfter() < s.chain.Sealed || digest != s.digest || !isCut
+	return digest == s.digest
 }
 
 // restart forgets every verdict. Runs must hold all that is sealed.
 func (s *set) restart(state *pb.SetState) {
 	sealed, digest := state.GetSealed(), state.GetSealedDigest()
-	s.ledger = ledger{digest: digest, logged: sealed, passed: []At{{sealed, digest}}, chain: plan.Chain{Cuts: map[uint64]uint64{}, Known: sealed, Lost: s.chain.Lost},
+	s.ledger = ledger{digest: digest, logged: sealed, passed: []At{{sealed, digest}}, chain: plan.Chain{Cuts: map[uint64]uint64{}, Known: sealed},
 		windows: []*heldWindow{{Window: window.Window{After: sealed, AfterDigest: digest}, number: state.GetSealedWindows(), slack: state.GetSealedSlack()}}}
 	s.lastCopies = []lastCopies{{catalog.Origin, sealed, bundlelog.Windows{End: state.GetSealedWindows()}}}
 	if digest == 0 {
@@ -169,7 +154,6 @@ func (s *set) add(v *pb.Verdict, now clock.Instant) {
 		s.passed = slices.Delete(s.passed, 0, passedVerdicts)
 	}
 	if v.GetDigest() == 0 {
-		s.noteLostVersion1(v)
 		s.chain.Undigested = v.GetIndex()
 	}
 	if s.digest = v.GetDigest(); v.GetCut() {
@@ -204,4 +188,10 @@ func (s *set) learn(c run.Cut) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.chain.Cuts[c.Index] = c.Digest
+}
+
+func (s *set) known() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.chain.Known
 }

@@ -129,7 +129,7 @@ func (h local) reach(ctx context.Context, at At) (*set, error) {
 }
 
 func (h local) reachWithin(ctx context.Context, at At, timeout time.Duration) (*set, error) {
-	s, err := h.node.set(h.id)
+	s, err := h.node.serving(h.id)
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +141,7 @@ func (h local) reachWithin(ctx context.Context, at At, timeout time.Duration) (*
 
 // reachToRead is reach for a call that the runs ahead of a borrowed ledger may answer too.
 func (h local) reachToRead(ctx context.Context, at At) (s *set, serve serving, err error) {
-	if s, err = h.node.set(h.id); err != nil {
+	if s, err = h.node.serving(h.id); err != nil {
 		return nil, nil, err
 	}
 	var ahead *layout
@@ -257,13 +257,6 @@ func (h local) Tidy(ctx context.Context, sealed At, job Job, trims Trims) error 
 func (h local) Archive(ctx context.Context, lead bool) (change *pb.ArchiveChange, _ error) {
 	err := h.long(ctx, At{}, func(ctx context.Context, s *set) (err error) {
 		change, err = s.archiver.Round(ctx, lead)
-		if lead && change == nil {
-			var failed error
-			if change, failed = s.commitHeir(ctx); change != nil {
-				return nil
-			}
-			err = cmp.Or(err, failed)
-		}
 		return err
 	})
 	return change, err

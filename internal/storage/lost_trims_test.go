@@ -3,10 +3,10 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,44 +19,20 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
-// tellTails answers the nodes' questions, over the network, if the test has asked for that.
-func (v *voter) tellTails() {
-	for _, n := range v.up() {
-		if v.tellsTails {
-			v.tellTailsTo(n)
-		}
-	}
-}
-
-func (v *voter) tellTailsTo(n *node) {
-	_ = n.remote.TellTails(v.t.Context(), v.id, v.applied.Load(), Tails{Of: v.tailOf})
-}
-
-func (v *voter) tailOf(id wire.ShardID) (tail StreamTail) {
-	if int(id) < len(v.history.streams) {
-		if s := v.history.stream(id); len(s.events) > 0 {
-			tail = StreamTail{Next: s.next(), LastAppend: s.events[len(s.events)-1].Index}
-		}
-	}
-	return tail
-}
-
-// gapWatcher is a consumer that takes any report of a gap, and still fails on one that is not reported.
+// gapWatcher is a consumer that is told of trimmed events as a server tells it, and fails if it passes any in silence.
 type gapWatcher struct{ *consumer }
 
-func (w gapWatcher) Gone(id wire.ShardID, before wire.Seq) { w.next[id] = max(w.next[id], before) }
-
-// earlyGapWatcher also takes events that it has been told it missed, each once and in order.
-type earlyGapWatcher struct {
-	gapWatcher
-	last map[wire.ShardID]wire.Seq
+func (w gapWatcher) Gone(id wire.ShardID, before wire.Seq) {
+	w.consumer.Gone(id, before)
+	w.next[id] = max(w.next[id], w.history.first(id))
 }
 
-func (w earlyGapWatcher) Event(id wire.ShardID, e Event) {
-	if e.Seq >= w.next[id] || e.Seq <= w.last[id] || !sameEvent(e, w.history.stream(id).events[e.Seq-1]) {
-		w.gapWatcher.Event(id, e)
+func (w gapWatcher) Event(id wire.ShardID, e Event) {
+	if e.Seq < w.history.first(id) {
+		w.Gone(id, e.Seq+1)
+	} else {
+		w.consumer.Event(id, e)
 	}
-	w.last[id] = e.Seq
 }
 
 // afterLostTrims returns a node whose lost entries trimmed two streams. Its log has gone back to a cut inside a merged run, or into the window after that.
@@ -64,8 +40,13 @@ func afterLostTrims(t *testing.T, shared, inWindow int, freed bool) (n *node, cu
 	return setAfterLostTrims(t, shared, inWindow, freed, newMem(1))
 }
 
-// setAfterLostTrims is afterLostTrims for a set with a node on each disk, and returns the first.
+// setAfterLostTrims is afterLostTrims for a set with a node on each disk, and returns the first. No other frees anything.
 func setAfterLostTrims(t *testing.T, shared, inWindow int, freed bool, disks ...disk.FS) (n *node, cut, fork uint64) {
+	return afterLostTrimsAnd(t, shared, inWindow, freed, func(*history) {}, disks...)
+}
+
+// afterLostTrimsAnd lets tail add entries to the old log that the lost history did not have.
+func afterLostTrimsAnd(t *testing.T, shared, inWindow int, freed bool, tail func(kept *history), disks ...disk.FS) (n *node, cut, fork uint64) {
 	lost, kept := forked(shared)
 	cut = lost.last()
 	for _, h := range []*history{lost, kept} {
@@ -76,15 +57,14 @@ func setAfterLostTrims(t *testing.T, shared, inWindow int, freed bool, disks ...
 		}
 	}
 	n, fork = newSet(t, lost, small, disks...)[0], lost.last()
-	n.tellsTails = true
 	lost.grow(300)
 	for id := range wire.ShardID(2) {
 		lost.trim(id, lost.streams[id].next())
 	}
 	n.settle()
-	for _, n := range n.nodes {
+	for i, n := range n.nodes {
 		for _, r := range n.runs() {
-			if !freed {
+			if !freed || i > 0 {
 				break
 			}
 			_, err := n.rewrite(t.Context(), n.runs().Overlap(r.After, r.Through), r.Level, lost.first)
@@ -95,8 +75,8 @@ func setAfterLostTrims(t *testing.T, shared, inWindow int, freed bool, disks ...
 	for _, n := range n.nodes {
 		n.shut()
 	}
+	tail(kept)
 	n.goBack(kept, cut)
-	n.applied.Store(fork)
 	for _, n := range n.nodes {
 		n.open()
 	}
@@ -110,18 +90,23 @@ func TestAFeedIsToldOfEventsThatLostEntriesTrimmed(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ shared, inWindow int }{{100, 0}, {215, 0}, {100, 6}, {215, 6}, {0, 6}} {
 		n, cut, fork := afterLostTrims(t, c.shared, c.inWindow, true)
-		kept := n.history
 		for _, step := range []func(){n.apply, n.settle} {
 			step()
-			n.awaitSetAside()
 			for _, from := range []uint64{1, max(fork-2, cut)} {
 				followFrom(t, n, from)
 			}
 		}
-		first := kept.stream(0).events[0].Seq
-		if err := n.read(0, first, first+1); c.shared > 0 && pb.CodeOf(err) != pb.Code_CODE_TRIMMED {
-			t.Errorf("%v: reading the first event gave %v", c, err)
-		}
+		n.wantTrimmedToTheFork()
+		must(t, n.readAll())
+	}
+}
+
+// takeTrimsOf makes two lone nodes with the same history stand for two of one set.
+func (n *node) takeTrimsOf(other *node) {
+	n.history.mu.Lock()
+	defer n.history.mu.Unlock()
+	for id := range n.history.streams {
+		n.history.streams[id].first = other.history.first(wire.ShardID(id))
 	}
 }
 
@@ -132,10 +117,10 @@ func followFrom(t *testing.T, n *node, index uint64) {
 
 // followOn is followFrom with pages of a size, each from a node of the caller's choice.
 func followOn(t *testing.T, index uint64, bytes int, nodeFor func(page int) *node) {
-	followAt(t, &pb.FeedPlace{After: index}, bytes, func(w gapWatcher) PageSink { return w }, func(page int, _ *pb.FeedPlace) *node { return nodeFor(page) })
+	followAt(t, &pb.FeedPlace{After: index}, bytes, func(page int, _ *pb.FeedPlace) *node { return nodeFor(page) })
 }
 
-func followAt(t *testing.T, from *pb.FeedPlace, bytes int, sinkOf func(gapWatcher) PageSink, nodeFor func(page int, at *pb.FeedPlace) *node) {
+func followAt(t *testing.T, from *pb.FeedPlace, bytes int, nodeFor func(page int, at *pb.FeedPlace) *node) {
 	n, index := nodeFor(0, from), from.GetAfter()
 	w := gapWatcher{newConsumer(n.history)}
 	w.t, w.place = t, from
@@ -146,10 +131,9 @@ func followAt(t *testing.T, from *pb.FeedPlace, bytes int, sinkOf func(gapWatche
 			}
 		}
 	}
-	sink := sinkOf(w)
 	for page, goal := 0, n.applied.Load(); w.place.GetAfter() < goal || w.place.GetThrough() != 0; page++ {
 		var err error
-		w.place, err = nodeFor(page, w.place).call().Page(t.Context(), n.latest(), PageQuery{From: w.place, Goal: goal, Bytes: bytes}, sink)
+		w.place, err = nodeFor(page, w.place).call().Page(t.Context(), n.latest(), PageQuery{From: w.place, Goal: goal, Bytes: bytes}, w)
 		must(t, err)
 	}
 	w.checkDone(t)
@@ -164,9 +148,9 @@ func TestAFeedThatChangesNodesInsideAGapIsToldOfIt(t *testing.T) {
 		n, at, _ := afterLostTrims(t, 100, 6, i == 0)
 		n.frozen = true
 		n.apply()
-		n.awaitSetAside()
 		nodes[i], cut = n, at
 	}
+	nodes[1].takeTrimsOf(nodes[0])
 	for first := range nodes {
 		for pages := range 8 {
 			followOn(t, cut, 1, func(page int) *node {
@@ -188,14 +172,14 @@ func TestAFeedWhoseStretchEndsInsideAGapIsToldOfIt(t *testing.T) {
 		nodes[i], cut, fork = afterLostTrims(t, 100, 6, i == 0)
 		nodes[i].frozen = true
 		nodes[i].apply()
-		nodes[i].awaitSetAside()
 	}
+	nodes[1].takeTrimsOf(nodes[0])
 	for _, step := range []func(*node){func(*node) {}, func(n *node) { n.frozen = false; n.settle() }} {
 		for _, n := range nodes {
 			step(n)
 		}
 		for through := cut + 1; through <= fork; through++ {
-			followAt(t, &pb.FeedPlace{After: cut, Through: through}, 1, func(w gapWatcher) PageSink { return earlyGapWatcher{w, map[wire.ShardID]wire.Seq{}} }, func(_ int, at *pb.FeedPlace) *node {
+			followAt(t, &pb.FeedPlace{After: cut, Through: through}, 1, func(_ int, at *pb.FeedPlace) *node {
 				if at.GetAfter() < through {
 					return nodes[0]
 				}
@@ -203,10 +187,6 @@ func TestAFeedWhoseStretchEndsInsideAGapIsToldOfIt(t *testing.T) {
 			})
 		}
 	}
-}
-
-func (n *node) awaitSetAside() {
-	n.until("the run is set aside", func() bool { return len(n.catalog.Runs()) == len(n.runs()) })
 }
 
 // A node copies a bundle from a peer that has freed some of its events, and the later ones from a peer that has them, and so no mark.
@@ -217,7 +197,6 @@ func TestANodeThatCopiesRebuiltBundlesFromTwoPeersKeepsTheMarks(t *testing.T) {
 	for _, n := range []*node{freed, whole} {
 		n.frozen = true
 		n.apply()
-		n.awaitSetAside()
 	}
 	// One peer plays both. It is the second once the node has stored the window's first bundle, which is before it needs the last.
 	var copier atomic.Pointer[set]
@@ -231,6 +210,7 @@ func TestANodeThatCopiesRebuiltBundlesFromTwoPeersKeepsTheMarks(t *testing.T) {
 		return freed.node.openBundle(ctx, name)
 	})
 	n := freed.voter.add(newMem(2), small)
+	must(t, n.recover())
 	copier.Store(n.set)
 	n.apply()
 	followFrom(t, n, cut)
@@ -243,7 +223,6 @@ func TestASurveyListsALostTrimOfOneEvent(t *testing.T) {
 	n.frozen = true
 	for _, step := range []func(){n.apply, func() { n.frozen = false; n.settle() }} {
 		step()
-		n.awaitSetAside()
 		var mu sync.Mutex
 		freed := map[wire.ShardID]wire.Seq{}
 		note := func(h Holding) {
@@ -263,34 +242,62 @@ func TestASurveyListsALostTrimOfOneEvent(t *testing.T) {
 	}
 }
 
-// The node gets its answer only once the others have sealed the windows in which it would have looked for the gaps' ends.
-func TestANodeThatItsSetHasOvertakenStillReportsALostTrim(t *testing.T) {
+// The node comes back once the others have sealed past the fork. Only it had freed the events.
+func TestANodeThatWasAwayHasItsTrimsRolledForward(t *testing.T) {
 	t.Parallel()
-	n, cut, _ := setAfterLostTrims(t, 100, 0, true, newMem(1), newMem(2), newMem(3))
-	n.tellsTails = false
-	var q *tailsQuestion
-	n.until("the node asks", func() bool {
-		select {
-		case q = <-n.tails:
-		default:
+	n, _, _ := setAfterLostTrims(t, 100, 6, true, newMem(1), newMem(2), newMem(3))
+	n.shut()
+	n.history.grow(400)
+	if n.settle(); n.history.first(0) != 1 {
+		t.Fatal("a node that has freed nothing has had a stream trimmed")
+	}
+	n.open()
+	n.settle()
+	n.wantTrimmedToTheFork()
+	for _, n := range n.nodes {
+		must(t, n.readAll())
+		followFrom(t, n, 1)
+	}
+}
+
+func (n *node) wantTrimmedToTheFork() {
+	n.t.Helper()
+	for id, s := range n.history.streams {
+		if want := n.forkEnds[id].End; id < 2 && s.first != want || id >= 2 && s.first != 1 {
+			n.t.Fatalf("stream %d starts at %d, and ended at %d at the fork", id, s.first, want)
 		}
-		return q != nil
-	})
-	q.answered <- false
-	n.send()
-	n.until("the set is past the cut", func() bool {
-		for _, peer := range n.nodes[1:] {
-			n.tellTailsTo(peer)
-		}
-		return n.sealed > cut
-	})
-	n.mu.Lock() // as the planner does once the sealed windows are many or large
-	n.windows = slices.DeleteFunc(slices.Clone(n.windows), func(w *heldWindow) bool { return w.After <= cut })
-	n.publish()
-	n.mu.Unlock()
-	n.tellsTails = true
-	n.seal()
-	followFrom(t, n, 1)
+	}
+}
+
+func TestACrashAtAnyStepOfTheCutLosesNoTrim(t *testing.T) {
+	t.Parallel()
+	for step, finished := 0, false; !finished; step++ {
+		fs := newMem(uint64(step))
+		n, cut, _ := setAfterLostTrims(t, 35, 6, true, fs)
+		fs.StopAfter(step)
+		finished = n.recover() == nil
+		n.shut()
+		fs.Restart()
+		fs.Crash()
+		n.open()
+		n.seal()
+		n.wantTrimmedToTheFork()
+		must(t, n.readAll())
+		followFrom(t, n, cut)
+		n.shut()
+	}
+}
+
+// The old log ends with an entry that was never committed. The run has no event of it, as it has none of a bundle that it has freed.
+func TestABundleThatTheLostHistoryNeverHadIsNotTakenForFreed(t *testing.T) {
+	t.Parallel()
+	n, _, _ := afterLostTrimsAnd(t, 100, 6, true, func(kept *history) {
+		id := wire.ShardID(0)
+		kept.now += time.Minute
+		kept.bundle(3, func() (wire.ShardID, [][]byte) { id++; return id - 1, [][]byte{{2}} })
+	}, newMem(1))
+	want := fmt.Sprintf("the bundle of log entry %d is missing", n.applied.Load())
+	n.until("the node names the bundle", func() bool { return strings.Contains(n.problem(), want) })
 }
 
 // The lost run is written again in several parts. One node has freed the events of all of them, and the other has them.
@@ -301,11 +308,10 @@ func TestAFeedThatChangesNodesBetweenThePartsOfALostRunIsToldOfALostTrim(t *test
 		var cut uint64
 		for i := range nodes {
 			nodes[i], cut, _ = afterLostTrims(t, shared, 0, i == 0)
-			must(t, nodes[i].net.Versions().Learn(overlapsSince, ""))
 			nodes[i].frozen = true
 			nodes[i].apply()
-			nodes[i].awaitSetAside()
 		}
+		nodes[1].takeTrimsOf(nodes[0])
 		parts := nodes[0].runs().Overlap(0, cut)
 		if len(parts) < 2 {
 			t.Fatalf("the shared stretch is in the runs %v", parts)
@@ -316,7 +322,7 @@ func TestAFeedThatChangesNodesBetweenThePartsOfALostRunIsToldOfALostTrim(t *test
 			}
 			for _, part := range parts {
 				for first := range nodes {
-					followAt(t, &pb.FeedPlace{After: 1}, 1, func(w gapWatcher) PageSink { return earlyGapWatcher{w, map[wire.ShardID]wire.Seq{}} }, func(_ int, at *pb.FeedPlace) *node {
+					followAt(t, &pb.FeedPlace{After: 1}, 1, func(_ int, at *pb.FeedPlace) *node {
 						if at.GetAfter() < part.Through {
 							return nodes[first]
 						}
@@ -329,26 +335,4 @@ func TestAFeedThatChangesNodesBetweenThePartsOfALostRunIsToldOfALostTrim(t *test
 			t.Errorf("the parts were not merged: %v (%s)", nodes[0].runs(), problem)
 		}
 	}
-}
-
-// Until the upgrade is finished, no server can say which numbers of a stream that has moved are in another set.
-func TestALostRunWithATrimOfAStreamThatMovedWaitsForTheUpgrade(t *testing.T) {
-	t.Parallel()
-	n, cut, _ := afterLostTrims(t, 100, 0, true)
-	n.frozen, n.tellsTails = true, false
-	n.send()
-	tails := Tails{Of: func(id wire.ShardID) StreamTail {
-		tail := n.tailOf(id)
-		tail.Moved = cut + 1
-		return tail
-	}}
-	setAside := func() bool {
-		_ = n.remote.TellTails(t.Context(), n.voter.id, n.applied.Load(), tails) // or else the node asks again
-		return len(n.catalog.Runs()) == len(n.runs())
-	}
-	n.until("the node says what it waits for, or goes on", func() bool { return setAside() || strings.Contains(n.problems.of(abandoning), "upgrade finish") })
-	tails.CutAtOthers = func(Claims) error { return nil }
-	n.until("the run is set aside", setAside)
-	n.apply()
-	followFrom(t, n, 1)
 }

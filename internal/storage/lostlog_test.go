@@ -11,16 +11,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 )
 
-func (v *voter) streamEnds() (latest uint64, ends []StreamEnd) {
-	v.history.mu.RLock()
-	for _, s := range v.history.streams {
-		ends = append(ends, StreamEnd{s.tokenFirst, s.next()})
-	}
-	last := v.history.last()
-	v.history.mu.RUnlock()
-	return v.history.at(last).Index, ends
-}
-
 // releasedFork is a node with runs of version 1, whose log has lost its end and then gone on in the next version.
 // Its snapshot is inside a merged run. lose may add to the lost entries.
 func releasedFork(t *testing.T, shared int, lose func(*node)) (n *node, lost *history) {

@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/rebuilt"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
 )
@@ -93,7 +94,7 @@ func (p *pager) look(shard wire.ShardID) bool {
 }
 
 func (p *pager) deliver(shard wire.ShardID, e Event) bool {
-	if e.Token == goneToken {
+	if e.Token == rebuilt.GoneToken {
 		p.gone(shard, e.Seq+1)
 		return true
 	}
@@ -277,7 +278,7 @@ func (p *pager) takeSpan(spans run.Cursor) error {
 			for _, e := range events {
 				// A stand-in counts in every stretch that may have some of its gap, since the next node may have the rest, and no stand-in.
 				since := e.Index
-				if after, ok := lostTrimAfter(e); ok {
+				if after, ok := rebuilt.TrimmedAfter(e); ok {
 					since = after + 1
 				}
 				if uint64(e.Seq) >= p.at.Seq && p.at.After < e.Index && since <= p.at.Through {

@@ -69,7 +69,7 @@ func (n *Node) openRun(_ context.Context, path string) (*io.SectionReader, func(
 	if !ok {
 		return nil, nil, fmt.Errorf("%q names no run", path)
 	}
-	s, err := n.set(id)
+	s, err := n.serving(id)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -105,7 +105,7 @@ func (s *set) list(ctx context.Context, req *pb.ListRuns) *pb.RunList {
 }
 
 func (s *set) listNow(req *pb.ListRuns) *pb.RunList {
-	list := &pb.RunList{ErasedDisks: s.layout.Load().state.GetErasure().GetDisks()}
+	list := &pb.RunList{ErasedDisks: s.layout.Load().state.GetErasure().GetDisks(), Epoch: s.follower.epochs.ID()}
 	for _, r := range s.runs().Overlap(req.GetAfter(), req.GetThrough()) {
 		list.Files = append(list.Files, r.File())
 	}
@@ -131,6 +131,9 @@ func (s *set) ask(ctx context.Context, peer *pb.Member, req *pb.ListRuns) (view 
 	req.Set, list = uint32(s.id), new(pb.RunList)
 	err = s.node.peers.Do(ctx, peer, rpc.Call{Type: typeList, Request: wire.AppendMessage(nil, req),
 		Result: func(body []byte) error { return wire.ParseMessage(body, list) }})
+	if err == nil && list.GetEpoch() != s.follower.epochs.ID() {
+		err = errors.New("its files are of another epoch")
+	}
 	if err != nil {
 		return view, nil, fmt.Errorf("node %d: %v", peer.GetId(), err) //nolint:errorlint // a peer's refusal is a problem here
 	}

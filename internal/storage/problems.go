@@ -19,13 +19,13 @@ import (
 type activity int
 
 const (
-	logging activity = iota
+	following activity = iota
+	logging
 	indexing
 	sealing
 	abandoning
 	copying
 	finding
-	findingFreed
 	refilling
 	repairing
 	fetching
@@ -43,7 +43,7 @@ var activityNames = [activities]string{
 	logging: sets.StoreBundles, indexing: sets.ReadHistory, sealing: sets.SealHistory, abandoning: "set aside a run that the log has lost",
 	copying: "copy history", finding: "complete its history", refilling: "repair its bundle log", repairing: "repair its history",
 	fetching: sets.ReadArchive, archiving: sets.WriteArchive, droppingLog: "free its bundle log", merging: "merge runs",
-	findingFreed: "serve all the events that the cluster counts", mergingRuns: "merge runs further",
+	following: "follow the cluster's log", mergingRuns: "merge runs further",
 	erasingRuns: "erase trimmed events", reclaiming: "free the space of trimmed events", expiring: "apply the retention rules",
 }
 

@@ -28,15 +28,15 @@ const (
 	typeExport                           // sends typeBytes, and typeRunEnd after each run
 	typeTidy                             // gives nothing
 	typeArchive                          // gives a pb.ArchiveChange, or nothing
-	typeTails                            // gives nothing. With lead set, the caller answers typeClaims
+	_                                    // is no longer used
 
 	typeRows   // the node sends pairs of a first id and a count, tableRows in all at most, and the caller answers with those rows
 	typeTrims  // repeated: shard, first, end and bytes of a stretch; or with a first of 0, a trim below end
 	typeBytes  // of a run
 	typeRunEnd // its name
 
-	typeClaims    // the node sends Claims, and the caller answers with their ends
-	typeCutAtHeld // is a call, which takes a set, an index, a digest and Claims, and gives 1 if the answer is whole, and their ends
+	_ // nor are these two
+	_
 
 	// These calls came with version 4.
 	typeSurveyBundles // takes a set and some verdicts, and sends what typeSurvey does
@@ -44,6 +44,9 @@ const (
 
 	// These came with version 5.
 	typeFindClaim // takes a pb.ArchivePlace, and gives the address at which the node has found it
+	typeRecover   // is a call, which takes a pb.RecoverCall. The node then sends typeVerdicts, typeRows and typeCommit
+	typeVerdicts  // the caller answers with some more, or with none
+	typeCommit    // has a pb.RolledForward, and the caller answers once that is committed
 )
 
 // Frames of the Ledger service.

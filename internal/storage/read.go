@@ -8,6 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/rebuilt"
 	"github.com/driftproof/driftproof/internal/storage/window"
 )
 
@@ -66,7 +67,7 @@ func (r *streamRead) noneMissing(l *layout) error {
 
 func (r *streamRead) give(e Event) bool {
 	switch {
-	case e.Token == goneToken:
+	case e.Token == rebuilt.GoneToken:
 		r.passGap(e.Seq + 1)
 	case r.gone != nil:
 		r.from = r.end
@@ -222,7 +223,7 @@ func (s *set) cursor(ctx context.Context, index uint64, id wire.ShardID, from, e
 	if v == nil || !window.HasBundle(v) {
 		return nil, false, nil
 	}
-	if rebuilt, _ := s.log.Has(rebuiltName(v), bundlelog.AnySum); rebuilt {
+	if madeAgain, _ := s.log.Has(rebuilt.Name(v), bundlelog.AnySum); madeAgain {
 		return nil, false, nil
 	}
 	var b window.Unpacked

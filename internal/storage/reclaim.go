@@ -57,7 +57,6 @@ type estimates struct {
 //
 // Only the node that leads rewrites archived runs.
 func (r round) reclaim() error {
-	r.findFreed()
 	if r.Last == 0 {
 		r.problems.noteBacklog(reclaiming, r.cfg.Clock, false)
 		return r.problems.report(reclaiming, nil)

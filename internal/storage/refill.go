@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/rebuilt"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -96,7 +97,7 @@ func (s *set) fetchAll(verdicts []*pb.Verdict) error {
 			if body, err := s.loadLocal(v, &buf); err == nil { // its sync failed
 				name, sum := nameOf(v), wire.BundleSum(body)
 				if sum != v.GetSum() {
-					name = rebuiltName(v)
+					name = rebuilt.Name(v)
 				}
 				s.log.Append(name, sum, body, func(err error) { stored <- err })
 			} else if _, failed := s.fetchBundle(s.ctx, v, func(err error) { stored <- err }); failed != nil {

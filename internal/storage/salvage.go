@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/rebuilt"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
 	"github.com/driftproof/driftproof/internal/varint"
@@ -31,12 +32,6 @@ type Salvager interface {
 	// StandIn stores something in the place of a lost piece. It holds only its Verdicts' events, and tells feeds of the Spans' ends.
 	// With an Object, it writes a run that is lost in part again: see giveUp. With BundlesUnplaced, it stores no stand-in.
 	StandIn(ctx context.Context, set wire.SetID, lost Holding) error
-	// TellTails answers a node that is setting aside a run of a lost history, if it asks. Call it over and over.
-	// The answers must be of a state that has applied at least the given index.
-	TellTails(ctx context.Context, set wire.SetID, applied uint64, tails Tails) error
-	// CutAtHeld ends each claim at the first of its numbers that the node's own disk holds, and reports whether that has all of the set's
-	// history since the claims' index. It reads no run's events.
-	CutAtHeld(ctx context.Context, set wire.SetID, through At, c Claims) (whole bool, _ error)
 }
 
 // Holding is a run, or a verdict's bundle, with some of its streams' stretches.
@@ -70,8 +65,6 @@ const (
 	// A tiny run takes its time in waiting for the disk and the archive, so many are read at once. Others are read in order,
 	// which lets the asker join each stream's stretches as they come.
 	tinyRunsAtOnce = 16
-	// marksAtOnce is how many marks of a gap share an append.
-	marksAtOnce = 4 << 10
 )
 
 // Survey implements Salvager.
@@ -82,9 +75,6 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through At, yield func
 		}
 		return s.attempt(ctx, func(l *layout) error {
 			runs, err := s.surveyable(ctx, through.Index, yield)
-			if err == nil {
-				err = s.noHeirWaits(ctx)
-			}
 			if err != nil {
 				return err
 			}
@@ -105,7 +95,6 @@ func (n *Node) Survey(ctx context.Context, id wire.SetID, through At, yield func
 }
 
 // awaitLedger gives the ledger time to reach the asker's, which under load is always a little ahead. It does not fail if that is still so.
-// After a vouch it may be of the history that was given up, whose runs have other events under the same numbers.
 func (s *set) awaitLedger(ctx context.Context, through At) error {
 	shared := func() bool { return through.Digest == 0 || s.hasPassed(through) }
 	_ = s.await(ctx, copyTimeout, func() bool { return s.known() >= through.Index && shared() })
@@ -217,12 +206,7 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	}
 	defer spans.Close()
 	if unsealed {
-		j := job{set: s, ctx: ctx, progressed: func() {}}
-		bundles, err := j.rebuildBundles(r, spans.handle)
-		if err == nil {
-			err = j.storeAllRebuilt(bundles)
-		}
-		if err != nil {
+		if err := s.rebuildBundles(ctx, r, spans.handle); err != nil {
 			return err
 		}
 	}
@@ -243,7 +227,7 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	if inPart {
 		h.Object = ObjectFound
 	}
-	freed := standInFinder{reads: !damaged && !inPart && (!r.Archived || h.Object == ObjectFound)}
+	freed := rebuilt.MarkFinder{Reads: !damaged && !inPart && (!r.Archived || h.Object == ObjectFound)}
 	for spans.Next() && ctx.Err() == nil {
 		if (damaged || inPart) && !spans.Span().Trimmed {
 			if _, err := spans.Events(); err != nil && inPart && !archiver.IsDamage(err) {
@@ -253,7 +237,7 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 				continue
 			}
 		}
-		if h.Spans = freed.appendSpan(h.Spans, spans); len(h.Spans) >= spansAtOnce {
+		if h.Spans = freed.AppendSpan(h.Spans, spans); len(h.Spans) >= spansAtOnce {
 			yield(h)
 			h.Spans = nil
 		}
@@ -273,6 +257,29 @@ func (s *set) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, archi
 	return nil
 }
 
+// rebuildBundles stores the bundles that unsealed verdicts lack, and of which a run has events.
+func (s *set) rebuildBundles(ctx context.Context, r catalog.Run, h *catalog.Handle) error {
+	l := s.layout.Load()
+	for _, w := range l.windows {
+		lacking := slices.DeleteFunc(slices.Clone(w.Verdicts(max(r.After, l.chain.Sealed), r.Through)), func(v *pb.Verdict) bool {
+			written, _ := s.inLog(v)
+			return written
+		})
+		spans := h.Seek(s.blocks(ctx, r, h, scan), 0, 0)
+		bundles, err := rebuilt.Gather(ctx, spans, lacking, func(span run.Span) run.Span { return span })
+		spans.Close()
+		for i := 0; i < len(bundles) && err == nil; i++ {
+			if len(bundles[i].Events) > 0 {
+				err = rebuilt.Store(s.log, bundles[i].Verdict, bundles[i].Body())
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *set) surveyBundles(ctx context.Context, verdicts []*pb.Verdict, yield func(Holding)) error {
 	var u window.Unpacked
 	for _, v := range verdicts {
@@ -283,7 +290,7 @@ func (s *set) surveyBundles(ctx context.Context, verdicts []*pb.Verdict, yield f
 		}
 		h := Holding{Extent: run.Extent{After: v.GetIndex() - 1, Through: v.GetIndex()}, Bundle: true}
 		for a := range u.Appends {
-			freed := a.Token == goneToken && a.Size > a.Count // the other marks have no payload
+			freed := a.Token == rebuilt.GoneToken && a.Size > a.Count // the other marks have no payload
 			h.Spans = append(h.Spans, run.Span{Shard: a.Shard, First: a.Seq, End: a.Seq + wire.Seq(a.Count), Trimmed: freed})
 		}
 		yield(h)
@@ -312,15 +319,15 @@ func (s *set) standInForBundle(lost Holding) error {
 	if v == nil {
 		return nil // it has been sealed, with a peer's stand-in
 	}
-	var b wire.BundleBuilder
+	b := rebuilt.Builder{Verdict: v}
 	for _, span := range lost.Spans {
 		if !span.Trimmed {
-			addRebuilt(&b, v, span.Shard, Event{Seq: span.End - 1, Token: 1})
+			b.Add(rebuilt.Event{Shard: span.Shard, Event: Event{Seq: span.End - 1, Token: 1}})
 			continue
 		}
-		addGap(&b, v, span.Shard, span.First, span.End)
+		b.AddGap(span.Shard, span.First, span.End)
 	}
-	return s.storeRebuilt(v, &b)
+	return rebuilt.Store(s.log, v, b.Body())
 }
 
 func bit(set bool) uint64 {
@@ -410,30 +417,4 @@ func (n *Node) serveSalvage(ctx context.Context, c *rpc.Conn, t wire.Type, reque
 		listed = append(listed, run.Extent{After: r.Next(), Through: r.Next()})
 	}
 	return n.SurveyRuns(ctx, id, listed, send)
-}
-
-// addRebuilt adds an event to a bundle that stands in for a verdict's, at a place that the verdict does not skip.
-func addRebuilt(b *wire.BundleBuilder, v *pb.Verdict, shard wire.ShardID, e Event) {
-	passSkipped(b, v)
-	b.Add(&wire.Append{Shard: shard, Token: e.Token, Seq: e.Seq, Count: 1}, wire.AppendEvent(nil, e.Data))
-}
-
-// addGap is addRebuilt for the marks of the numbers from first up to end. Many share an append, so that each takes only a byte.
-func addGap(b *wire.BundleBuilder, v *pb.Verdict, shard wire.ShardID, first, end wire.Seq) {
-	mark := wire.AppendEvent(nil, nil)
-	for ; first < end; first += marksAtOnce {
-		count := min(end-first, marksAtOnce)
-		passSkipped(b, v)
-		b.Add(&wire.Append{Shard: shard, Token: goneToken, Seq: first, Count: uint32(count)}, slices.Repeat(mark, int(count)))
-	}
-}
-
-func passSkipped(b *wire.BundleBuilder, v *pb.Verdict) {
-	for _, skipped := slices.BinarySearch(v.GetSkipped(), uint32(b.Len())); skipped; _, skipped = slices.BinarySearch(v.GetSkipped(), uint32(b.Len())) {
-		b.Add(new(wire.Append), nil)
-	}
-}
-
-func (s *set) storeRebuilt(v *pb.Verdict, b *wire.BundleBuilder) error {
-	return s.storeRebuiltBody(v, b.AppendStored(nil))
 }

@@ -22,10 +22,7 @@ const partBytes = wire.MaxFrame * 3 / 4
 // SurveyBundles implements Salvager.
 func (r *Remote) SurveyBundles(ctx context.Context, id wire.SetID, verdicts []*pb.Verdict, yield func(Holding)) (err error) {
 	for len(verdicts) > 0 && err == nil {
-		n := 0
-		for size := 0; n < len(verdicts) && size < partBytes/2; n++ {
-			size += proto.Size(verdicts[n])
-		}
+		n := fitInFrame(verdicts)
 		err = r.survey(ctx, typeSurveyBundles, appendVerdicts(varint.Append(nil, uint64(id)), verdicts[:n]), yield)
 		verdicts = verdicts[n:]
 	}

@@ -61,8 +61,8 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 	if t == typeSurvey || t == typeSurveyRuns || t == typeStandIn || t == typeSurveyBundles || t == typeStandInPart {
 		return nil, n.serveSalvage(ctx, c, t, request)
 	}
-	if t == typeCutAtHeld {
-		return n.serveCutAtHeld(ctx, request)
+	if t == typeRecover {
+		return nil, n.serveRecover(ctx, c, request)
 	}
 	args := new(pb.HistoryCall)
 	if err := wire.ParseMessage(request, args); err != nil {
@@ -73,9 +73,6 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		call.table = table{conn: c, cancel: cancel, parts: map[wire.ShardID]*[tableRows]row{}}
-		if t == typeTails {
-			return nil, n.TellTails(ctx, wire.SetID(args.GetSet()), args.GetIndex(), call.tails())
-		}
 		err := call.long(ctx, t)
 		return call.result, cmp.Or(context.Cause(ctx), err)
 	}
@@ -99,7 +96,7 @@ func (n *Node) servePeer(ctx context.Context, t wire.Type, request []byte) ([]by
 	if err := wire.ParseMessage(request, req); err != nil {
 		return nil, err
 	}
-	s, err := n.set(wire.SetID(req.GetSet()))
+	s, err := n.serving(wire.SetID(req.GetSet()))
 	if err != nil {
 		return nil, err
 	}

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
@@ -53,11 +51,6 @@ type set struct {
 	// damaged says that a bundle has been found missing since the planner last looked.
 	damaged atomic.Bool
 
-	// tails takes the question of a job that sets aside a run.
-	tails chan *tailsQuestion
-	// copies is held by whoever stores a bundle that no door has sent: 1 for an original, and all of it for rebuilt ones.
-	copies *semaphore.Weighted
-
 	// borrowed says that no leader has added to the ledger. It needs mu.
 	borrowed bool
 	follower follower
@@ -86,8 +79,8 @@ type layout struct {
 
 func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	logger := n.cfg.Logger.With("set", id)
-	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(), tails: make(chan *tailsQuestion),
-		copies: semaphore.NewWeighted(wholeLog), problems: problems{logger: logger}}
+	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(),
+		problems: problems{logger: logger}}
 	s.resent.init(s)
 	s.follower.open(s.fs)
 	s.ahead.open(s.fs)
@@ -95,12 +88,10 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	s.resting, s.watcher = map[plan.Task]rest{}, peerWatcher{s, map[uint64]*watch{}}
 	s.layout.Store(new(layout))
 	s.erasure.ended.Store(disk.ReadNumber(s.fs, erasedFile))
-	s.erasure.endedBegan.Store(disk.ReadNumber(s.fs, beganFile))
 	if s.catalog, err = catalog.Open(s.fs, logger); err != nil {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
 	s.archiver = newArchiver(s)
-	s.erasure.forgetArchive = s.archiver.ForgetErased
 	var began clock.Instant
 	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.fs, SegmentBytes: n.cfg.SegmentBytes, Written: s.bundlesWritten,
 		Writing: func() { began = n.cfg.Clock.Now() },
@@ -121,11 +112,16 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	return s, nil
 }
 
-func (s *set) close() {
+// stopWork returns once nothing writes to the set's files but doors. They stay open.
+func (s *set) stopWork() {
 	s.stop()
 	s.tasks.Wait()
 	s.calls.Lock()
-	defer s.calls.Unlock()
+	s.calls.Unlock() //nolint:staticcheck // later calls find the set stopped
+}
+
+func (s *set) close() {
+	s.stopWork()
 	s.log.Close()
 	s.catalog.Close()
 }
@@ -183,6 +179,7 @@ func (s *set) report() *pb.SetReport {
 	s.mu.Lock()
 	r := &pb.SetReport{Set: uint32(s.id), Complete: complete, Copied: copied, Held: held, Erased: s.erasure.endedInLog(), ArchiveErased: s.archiver.Erased()}
 	r.OnlyInBundles, r.ArchiveDown = s.onlyInBundles(), s.archiver.Down()
+	r.Epochs, r.Seen = s.follower.epochs, s.mark()
 	if r.Loan = s.loanWanted(); s.sealable.Index > s.chain.Sealed {
 		r.Sealable, r.SealableDigest = s.sealable.Index, s.sealable.Digest
 	}

@@ -229,12 +229,6 @@ func forked(shared int) (lost, kept *history) {
 	return lost, kept
 }
 
-// goBack has the voter go on with another history from a cut.
-func (v *voter) goBack(to *history, cut uint64) {
-	v.history, v.sealed = to, cut
-	v.applied.Store(cut)
-}
-
 func TestRunsOfAHistoryThatWasGivenUpAreSetAside(t *testing.T) {
 	t.Parallel()
 	for _, shared := range []int{0, 35, 100, 215, 290} {
@@ -308,10 +302,7 @@ func TestCrashWhileAbandoningRuns(t *testing.T) {
 		n.goBack(kept, fork)
 		n.open()
 		fs.StopAfter(step)
-		n.until("the work ends", func() bool {
-			finished = n.catalog.Runs().Reach(catalog.Origin) == fork && len(n.catalog.Runs().From(fork)) == 0
-			return finished || fs.Stopped()
-		})
+		finished = n.recover() == nil
 		n.shut()
 		fs.Restart()
 		fs.Crash()

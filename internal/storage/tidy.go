@@ -27,10 +27,7 @@ type upkeep struct {
 	estimates estimates
 	// mendedAt has, for each damaged run, the latest trim after which it still lacked events.
 	mendedAt map[run.Info]uint64
-	freed    freedSearch
 	standIns standInSearch
-
-	heirs heirSearch
 
 	// canMerge says, by level, that the latest pass met few runs, or had room to merge some.
 	canMerge [topLevel]atomic.Bool

@@ -50,7 +50,7 @@ func (s *set) setAsideUnplaced(ctx context.Context, lost Holding) error {
 	}
 	file, err := s.log.Export(catalog.AbandonedDir, unplaced)
 	if err == nil {
-		s.problems.logger.Warn("bundles that may hold lost events have no verdict, and were set aside until the next erasure", "bundles", len(unplaced), "file", file)
+		s.problems.logger.Warn("bundles that may hold lost events have no verdict, and were set aside", "bundles", len(unplaced), "file", file)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/metrics"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
@@ -107,6 +108,12 @@ func (c *Controller) FreshHealth(ctx context.Context) Health {
 		if found, err := c.pollAfresh(ctx); err == nil {
 			health := judgeSets(found.views, votersOf(s), found.reports)
 			health.Reasons = append(health.Reasons, describeTurns(s.Members, found.views[0])...)
+			_, _ = c.server.ViewAs(s, func(m *state.Machine) error {
+				if why := m.SetsAwaited(); why != "" {
+					health.Reasons = append(health.Reasons, why)
+				}
+				return nil
+			})
 			health.Programs = storagePrograms(found.views, found.reports)
 			return *health
 		}

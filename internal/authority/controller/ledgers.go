@@ -35,6 +35,7 @@ type heldUpdates struct {
 type sentLedger struct {
 	state           *pb.SetState
 	spared, through uint64
+	epoch           uint64
 	lineage         uint32
 	listed          bool
 	refused         bool // the node took no update, and is tried again at the next beat
@@ -61,7 +62,7 @@ func (c *Controller) sendLedgersTo(n *Node, beat bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if n != c.Nodes.own && f.term != c.server.Raft().Term {
-		return // the node would take this server's older state for a log that has gone back
+		return // its state may be older than what other leaders have told the node
 	}
 	updates := make([]*pb.LedgerUpdate, 0, 4)
 	m, index := c.server.RLock()
@@ -90,7 +91,7 @@ func (c *Controller) sendLedgersTo(n *Node, beat bool) {
 func (n *Node) send(updates []*pb.LedgerUpdate) {
 	for _, u := range updates {
 		if !n.UpdateLedger(u) {
-			n.ledgers.sets[u.Set] = sentLedger{refused: true}
+			n.ledgers.sets[u.Set] = sentLedger{epoch: u.Epoch, refused: true}
 		}
 	}
 }
@@ -110,7 +111,10 @@ func (c *Controller) Settled(index uint64) {
 
 // nextUpdate returns nil if there is nothing to tell. A node that a set does not list hears only of its members.
 func (c *Controller) nextUpdate(m *state.Machine, index, node uint64, set wire.SetID, sent *sentLedger, beat bool) *pb.LedgerUpdate {
-	spared := c.server.Raft().Leader
+	spared, epoch := c.server.Raft().Leader, m.Epochs().ID()
+	if epoch != sent.epoch {
+		*sent = sentLedger{epoch: epoch}
+	}
 	s := m.SetState(set)
 	changed, listed := s != sent.state || spared != sent.spared, sets.Lists(s, node)
 	if !listed && beat && m.ErasureOf(set) != nil && c.Nodes.beats.Load()%leftBeats == 0 {
@@ -122,23 +126,28 @@ func (c *Controller) nextUpdate(m *state.Machine, index, node uint64, set wire.S
 	}
 	u := &pb.LedgerUpdate{Set: uint32(set), After: s.Sealed, Through: s.Sealed, ServiceMs: m.ServiceTime().Milliseconds()}
 	if changed {
-		u.State = &pb.SetState{Members: s.Members, Next: s.Next, Sealed: s.Sealed, SealedDigest: s.SealedDigest, SealedWindows: s.SealedWindows,
-			SealedSlack: s.SealedSlack, Spared: spared, Erasure: m.ErasureOf(set), AsOf: index, Archive: m.ArchivePlaces()}
-		if listed {
-			u.State.Archived = ArchivedRuns(m, set)
-		}
+		u.State = stateToTell(m, index, set, listed)
+		u.State.Spared = spared
 	}
-	if node != c.cfg.ID {
-		if u.Lineage = m.Lineage().Sum(index); u.Lineage != sent.lineage {
-			u.Earlier = m.Lineage().Earlier()
-		}
+	if u.Epoch, u.Lineage = epoch, m.Lineage().Sum(index); u.Lineage != sent.lineage {
+		u.Earlier = m.Lineage().Earlier()
 	}
 	if listed || sent.listed {
 		u.After, u.Through = max(sent.through, s.Sealed), max(index, s.Sealed)
 		u.Verdicts = m.Verdicts(set, u.After)
 	}
-	*sent = sentLedger{state: s, spared: spared, through: u.Through, lineage: u.Lineage, listed: listed}
+	*sent = sentLedger{state: s, spared: spared, through: u.Through, epoch: epoch, lineage: u.Lineage, listed: listed}
 	return u
+}
+
+func stateToTell(m *state.Machine, index uint64, set wire.SetID, withRuns bool) *pb.SetState {
+	s := m.SetState(set)
+	told := &pb.SetState{Members: s.Members, Next: s.Next, Sealed: s.Sealed, SealedDigest: s.SealedDigest, SealedWindows: s.SealedWindows,
+		SealedSlack: s.SealedSlack, Erasure: m.ErasureOf(set), AsOf: index, Epochs: m.Epochs(), Archive: m.ArchivePlaces()}
+	if withRuns {
+		told.Archived = ArchivedRuns(m, set)
+	}
+	return told
 }
 
 // ArchivedRuns names a set's runs that are in object storage.

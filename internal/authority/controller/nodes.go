@@ -53,6 +53,7 @@ type Node struct {
 	silent       atomic.Bool  // from a question that it left unanswered until it answers a probe
 	questions    atomic.Int32 // unanswered
 	timedOut     atomic.Bool  // it kept the leader waiting for its last report
+	recovering   atomic.Bool
 	ledgers      ledgerSender
 	speed        nodeSpeed
 	watched      uint64                      // the last term in which this server began to watch it; only reconcile uses it

@@ -124,8 +124,10 @@ func (c *Controller) poll(leading context.Context, s *RaftView, n *Node) {
 	ctx, cancel := clock.WithTimeout(leading, c.cfg.Clock, reportTimeout)
 	defer cancel()
 	asked := c.cfg.Clock.Now()
-	report.NodeReport, _ = n.Report(ctx) // status says that it does not answer
+	var due []*pb.SetReport
+	report.NodeReport, due, _ = c.askReport(ctx, n) // status says that it does not answer
 	if leading.Err() == nil {
+		c.recoverNode(leading, s, n, due)
 		n.speed.note(report.NodeReport, c.cfg.Clock.Now().Sub(asked))
 		n.timedOut.Store(report.NodeReport == nil && ctx.Err() != nil)
 		report.Follow(n.report.Load(), open)

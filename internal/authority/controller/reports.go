@@ -98,7 +98,7 @@ type answer struct {
 func (c *Controller) askUntilCaughtUp(ctx context.Context, n *Node, views []sets.View, a *answer) {
 	defer close(a.final)
 	for pause := pollGap / 4; ; pause = min(2*pause, beat) {
-		report, err := n.Report(ctx)
+		report, _, err := c.askReport(ctx, n)
 		if err != nil {
 			return // status says that it does not answer, or goes by its last report
 		}

@@ -20,7 +20,6 @@ const UpkeepPause = time.Second
 // startUpkeep starts the work on a node's history that needs the state machine or the log. Each job of each set
 // goes on by itself. The node reports each job's failures, and the next round tries again.
 func (c *Controller) startUpkeep(ctx context.Context, n *Node) {
-	c.tasks.Go(func() { c.tellTails(ctx, n) })
 	c.tasks.Go(func() {
 		// The last of a set's flags is for the archive.
 		var busy [sets.Max][storage.Jobs + 1]atomic.Bool
@@ -68,7 +67,8 @@ func (c *Controller) eachSet(n *Node, work func(_ *RaftView, _ wire.SetID, lead 
 	s := c.server.Raft()
 	views, _ := c.viewSets(s)
 	for _, v := range views {
-		if !sets.Lists(v, n.id) {
+		// Its ledger may be that of a history which was given up.
+		if own := sets.Find(sets.Nodes(v), n.id); own.GetIncarnation() == 0 {
 			continue
 		}
 		lead := s.Leading && n == c.Nodes.own

@@ -8,9 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/state"
-	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/storage"
 )
 
 // The events of set 0 lie in the Raft log until they are sealed, and the server's storage node reads them from there.
@@ -82,16 +80,4 @@ func (l raftLog) ReadEntry(index uint64, buf []byte) ([]byte, error) {
 		return buf, l.r.ctx.Err()
 	}
 	return l.r.node.ReadEntry(index, buf)
-}
-
-// streamEnds lets the server's own node keep the start of a run of version 1 whose end the log has lost.
-func (r *Replica) streamEnds() (latest uint64, ends []storage.StreamEnd) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	ends = make([]storage.StreamEnd, r.machine.Shards())
-	for id := range wire.ShardID(len(ends)) {
-		_, next := r.machine.Bounds(id)
-		ends[id] = storage.StreamEnd{TokenFirst: r.machine.TokenFirst(id), Next: next}
-	}
-	return r.machine.Latest(0).Index, ends
 }

@@ -134,7 +134,7 @@ func Start(cfg Config) (*Replica, error) {
 	outdated := r.versions().Outdated()
 	context.AfterFunc(outdated, func() { r.fail(context.Cause(outdated)) })
 	r.storage, err = storage.Open(storage.Config{ID: cfg.ID, FS: cfg.FS, Clock: cfg.Clock, Logger: cfg.Logger, Net: cfg.Net, Blobs: r.blobs,
-		Cores: cfg.Limits.Cores, StreamEnds: r.streamEnds, RaftLog: raftLog{r}, Options: cfg.Storage})
+		Cores: cfg.Limits.Cores, RaftLog: raftLog{r}, Options: cfg.Storage})
 	if err != nil {
 		r.fail(err)
 		return nil, err

@@ -22,6 +22,7 @@ type setTable struct {
 	released     *pb.SetsRecord_ReleasedWindow // nil unless the log is still of version 1
 	// restoredErasure is set only by a restore, whose cluster begins at version 4 or later.
 	restoredErasure uint64
+	recovery        *pb.SetsRecovery // immutable; nil if there never was one
 }
 
 // takeSteps applies what a leader made of the voters and the nodes' reports.
@@ -55,6 +56,7 @@ func (m *Machine) takeSteps(steps *pb.SetSteps) {
 		}
 	}
 	m.takeErasureSteps(steps)
+	m.forgetForks()
 }
 
 func (ts *setTable) ledger(set uint32) *ledger {

@@ -14,7 +14,7 @@ import (
 func (ts *setTable) setsMessages(backup bool) []proto.Message {
 	all := &pb.SetsRecord{Owners: slices.Clip(ts.owners), WindowBytes: ts.windowWeight, Released: proto.CloneOf(ts.released)}
 	if !backup {
-		all.Erasure, all.RestoredErasure = ts.erasure, ts.restoredErasure
+		all.Erasure, all.RestoredErasure, all.Recovery = ts.erasure, ts.restoredErasure, ts.recovery
 	}
 	messages := []proto.Message{all}
 	for _, l := range ts.ledgers {
@@ -47,7 +47,10 @@ func (m *Machine) loadSets(d *decoder) {
 	}
 	all := records[0]
 	m.ledgers, m.owners, m.windowWeight, m.released, m.erasure = nil, all.Owners, all.WindowBytes, all.Released, all.Erasure
-	m.restoredErasure = all.RestoredErasure
+	m.restoredErasure, m.recovery = all.RestoredErasure, all.Recovery
+	for _, fork := range m.recovery.GetForks() {
+		d.require(len(fork.Ends) == len(fork.LastAppends), "a fork's record is not valid")
+	}
 	for _, o := range m.owners {
 		d.require(len(o.Sets) == sets.Slots && int(slices.Max(o.Sets)) < len(all.Sets), "a slot belongs to no set")
 	}
@@ -73,7 +76,7 @@ func (m *Machine) restoreSets() {
 		m.ledgers[set] = l.sealedAt(l.latest())
 		m.ledgers[set].Drained = set > 0
 	}
-	if m.released, m.erasure = nil, nil; len(m.owners) > 0 {
+	if m.released, m.erasure, m.recovery = nil, nil, nil; len(m.owners) > 0 {
 		m.balanceSlots()
 	}
 }

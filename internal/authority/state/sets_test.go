@@ -233,28 +233,6 @@ func TestSlotsMoveWithTheSets(t *testing.T) {
 	reload(t, snapshotOf(f.m))
 }
 
-func TestOnlyAStreamsOwnMovesPutItOutsideASet(t *testing.T) {
-	f := startSets(t)
-	for set := range uint32(2) {
-		first := uint64(10*set + 11)
-		f.must(&pb.SetRequest{Action: pb.SetRequest_ACTION_ADD, Set: set + 1, Members: nodes(first, first+1, first+2)})
-		f.report(nodes(1, 2, 3), nodes(first, first+1))
-	}
-	moves, now := f.m.Moves(), f.m.index+1
-	if len(moves) != 2 {
-		t.Fatalf("slots moved at %v", moves)
-	}
-	for id := range wire.ShardID(1024) {
-		set := f.m.setOf(id)
-		if got, want := f.m.LastOutside(id, set, now), []uint64{0, moves[0], moves[1]}[set]; got != want {
-			t.Fatalf("shard %d was last outside set %d at %d, not %d", id, set, got, want)
-		}
-		if f.m.LastOutside(id, (set+1)%3, now) != now || f.m.LastOutside(id, 0, moves[0]) != 0 {
-			t.Fatalf("shard %d is misplaced in set %d, or before the first move", id, (set+1)%3)
-		}
-	}
-}
-
 // Servers begin the replay of a released log at different snapshots.
 func TestAReleasedLogIsCutAsItWasAndLeavesTheSameLedger(t *testing.T) {
 	f := startFleet(t, 1, 8)

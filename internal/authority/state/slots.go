@@ -145,19 +145,6 @@ func (m *Machine) EventHolders(id wire.ShardID) (holders []wire.SetID) {
 	return holders
 }
 
-// LastOutside returns the highest log index, up to the given one, at which a stream belonged to another set than this, or zero.
-func (m *Machine) LastOutside(id wire.ShardID, set wire.SetID, through uint64) uint64 {
-	for in, since := range m.placements(id) {
-		if since >= through {
-			continue
-		} else if in != set {
-			return through
-		}
-		through = since
-	}
-	return 0
-}
-
 // Moves returns the indexes at which slots moved, ascending.
 func (ts *setTable) Moves() (indexes []uint64) {
 	for _, o := range ts.owners {

@@ -19,9 +19,6 @@ func (ar *Archiver) Erased() uint64 {
 	return 0
 }
 
-// ForgetErased is for when the log has lost that erasure.
-func (ar *Archiver) ForgetErased() { ar.erased.Store(nil) }
-
 type erasedAt struct{ index, claim uint64 }
 
 // CheckUnattached fails if no archive is attached, and the node's setting may have objects of the set that the ledger does not name.

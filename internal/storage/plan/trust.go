@@ -4,13 +4,12 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
-	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // Chain is what a node knows of the history that its ledger belongs to.
 //
-// After a vouch the log may go on from an earlier index with other entries, so a run's indexes do not show that
-// it is of this history. Its digests do: a run is trusted if it ends at a known cut with that cut's digest, and
+// A recovery cuts each folder at the fork. The digests are the second check, and also find the runs of an old log's
+// uncommitted end, and those of a vouch under an earlier release. A run is trusted if it ends at a known cut with that cut's digest, and
 // its start is then a known cut too.
 type Chain struct {
 	// Cuts has digests by log index: those of the ledger's cuts from Sealed on, and maybe earlier ones.
@@ -19,8 +18,6 @@ type Chain struct {
 	Sealed, Known, Undigested uint64
 	// Current says that the ledger shows this node's incarnation, and so is no older than anything on its disk.
 	Current bool
-	// Lost are runs of format version 1 whose events have shown that they are of another history.
-	Lost []run.Info
 }
 
 // Digest returns the digest at an index at which a run may end.
@@ -37,8 +34,6 @@ func (c *Chain) Judge(runs catalog.Runs) (trusted, refuted catalog.Runs) {
 			digest, known = trusted[n].AfterDigest, true
 		}
 		switch {
-		case slices.Contains(c.Lost, r.Info):
-			refuted = append(refuted, r)
 		case known && digest == r.Digest:
 			trusted = append(trusted, r)
 		case known, r.Through > c.Sealed && (r.Through <= c.Known || c.Current):

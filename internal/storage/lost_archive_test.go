@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/storage/archive"
+)
+
+// The lost entries trimmed a stream, had the archived runs rewritten, and deleted the objects that the log names.
+func TestObjectsThatLostEntriesRewroteTakeThePlaceOfThoseThatTheyDeleted(t *testing.T) {
+	t.Parallel()
+	for name, oldDisk := range map[string]bool{"the disk goes back too": true, "the disk stays": false} {
+		t.Run(name, func(t *testing.T) {
+			lost, kept := forked(400)
+			fs, r := newMem(1), new(record)
+			n := newNode(t, lost, fs, withBucket(archive.Folder{FS: newMem(9)}))
+			n.settle()
+			must(t, n.tryArchive(r, true))
+			old, image, cut := slices.Clone(r.runs), fs.Clone(), n.sealed
+			lost.grow(400)
+			lost.trim(0, lost.streams[0].next())
+			n.settle()
+			must(t, n.tryArchive(r, true))
+			// The last archived run is joined with later ones, as when little is left of them.
+			runs := n.runs()
+			last := len(old) - 1
+			for _, parts := range append(slices.Collect(slices.Chunk(runs[:last], 1)), runs[last:last+3]) {
+				_, err := n.rewrite(t.Context(), parts, parts[0].Level+uint8(len(parts)/3), lost.first)
+				must(t, err)
+			}
+			must(t, n.tryArchive(r, true))
+			if slices.ContainsFunc(old, func(name string) bool { return slices.Contains(r.runs, name) }) || runs[last+2].Through <= cut {
+				t.Fatalf("of the objects %v, these are left: %v", old, r.runs)
+			}
+
+			if n.shut(); oldDisk {
+				n.fs = image
+			}
+			n.goBack(kept, cut)
+			n.archived = old
+			n.open()
+			must(t, n.recover())
+			r.runs = n.archived
+			n.until("the archive is in order", func() bool { return n.tryArchive(r, true) == nil && n.allSealed() })
+			if first, next := kept.bounds(0); first == 1 || first > next {
+				t.Errorf("the stream that was trimmed has the numbers from %d to %d", first, next)
+			}
+			must(t, n.readAll())
+			followFrom(t, n, 1)
+		})
+	}
+}
+
+func TestASurveyWaitsForTheLedger(t *testing.T) {
+	t.Parallel()
+	h := newHistory(7, 10)
+	n := newNode(t, h, newMem(1), small)
+	h.grow(20)
+	n.apply()
+	h.grow(5)
+	surveyed := make(chan error)
+	go func() { surveyed <- n.remote.Survey(t.Context(), 0, h.at(h.last()), func(Holding) {}) }()
+	select {
+	case err := <-surveyed:
+		t.Fatalf("a survey that is ahead of the ledger gave %v", err)
+	case <-time.After(100 * time.Millisecond):
+	}
+	n.apply()
+	must(t, <-surveyed)
+}
+
+func TestANodeWithTheLedgerOfAnotherHistoryIsNotSurveyed(t *testing.T) {
+	t.Parallel()
+	h := newHistory(7, 10)
+	n := newNode(t, h, newMem(1), small)
+	h.grow(20)
+	other := h.at(h.last())
+	other.Digest++
+	h.grow(200)
+	n.settle()
+	err := n.remote.Survey(t.Context(), 0, other, func(Holding) {})
+	if err == nil || !strings.Contains(err.Error(), "this leader's ledger") {
+		t.Errorf("the survey gave %v", err)
+	}
+}

@@ -1,0 +1,114 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/recovery"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+// epochsFile has a pb.History that ends with the last recovery which the folder has entered. Before the first there is none.
+const epochsFile = "epochs"
+
+// Recover implements Host. The set is closed meanwhile, so no job that the lost history began can end in the new one.
+func (n *Node) Recover(ctx context.Context, order recovery.Order) error {
+	n.recovering.Lock()
+	defer n.recovering.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.ctx, cancel)()
+	s, err := n.set(wire.SetID(order.GetSet()))
+	if err != nil {
+		return err
+	} else if own := s.follower.epochs; own.ID() != epoch.Chain(order.GetFrom()).ID() || !recovery.Due(own, order.GetState().GetEpochs()) {
+		return unavailable(errors.New("its folder has entered another epoch meanwhile"))
+	}
+	// This shows that the caller has a majority now, and is no leader of a history that was given up.
+	if err := order.Commit(new(pb.RolledForward)); err != nil {
+		return err
+	}
+	n.archive.Learn(order.GetState().GetArchive())
+	s.mu.Lock()
+	s.halt(errBehind)
+	s.mu.Unlock()
+	s.stopWork()
+	err = s.enter(ctx, order)
+	s.close()
+	n.reopen(s.id, err)
+	return err
+}
+
+// enter records the new epoch last, so that a crash at any step has the next leader begin again.
+func (s *set) enter(ctx context.Context, order recovery.Order) error {
+	state := order.GetState()
+	if err := recovery.Enter(ctx, recovery.Folder{Catalog: s.catalog, Log: s.log, Archive: recoveredArchive{s}, Stored: s.follower.seen.Load().GetKnown(),
+		Cores: s.cfg.Cores, Logger: s.problems.logger, Holds: func(v *pb.Verdict) bool { _, synced := s.inLog(v); return synced }}, order); err != nil {
+		return err
+	}
+	// The indexes of lost erasures are used again. Only one that had ended on every disk before the fork still holds.
+	erased := state.GetErasure().GetDisks()
+	if erased > min(s.erasure.ended.Load(), recovery.Parting(order.GetFrom(), state.GetEpochs())) {
+		erased = 0
+	}
+	for _, name := range []string{followedFile, sealedFile, floorFile} {
+		if err := s.fs.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := disk.WriteNumber(s.fs, erasedFile, erased); err != nil {
+		return err
+	}
+	return replaceChecked(s.fs, epochsFile, wire.AppendMessage(nil, &pb.History{Epochs: state.GetEpochs()}))
+}
+
+// reopen is like a restart for one set, and voids the node's receipts as that does. If it fails, the next update tries again.
+func (n *Node) reopen(id wire.SetID, failure error) {
+	s, err := n.openSet(id)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.drawIncarnation(); err != nil {
+		delete(n.sets, id)
+		n.problem = fmt.Sprintf("cannot open the folder of set %d: %v", id, err)
+		return
+	} else if n.sets[id] = s; failure != nil {
+		s.follower.stopped.Store(&errBehind)
+		_ = s.problems.report(following, fmt.Errorf("%w: %v", errBehind, failure)) //nolint:errorlint // whatever its code, it is a problem here
+	}
+}
+
+// recoveredArchive implements recovery.Archive.
+type recoveredArchive struct{ s *set }
+
+func (a recoveredArchive) Objects(ctx context.Context) (objects []run.Info, _ error) {
+	ar := a.s.archiver
+	if !a.s.node.archive.Any() {
+		return nil, nil
+	}
+	names, err := ar.List(ctx)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		if info, ours := ar.ParseObject(name); ours && name == ar.ObjectName(info) {
+			objects = append(objects, info)
+		}
+	}
+	return objects, err
+}
+
+func (a recoveredArchive) Object(ctx context.Context, info run.Info) io.ReaderAt {
+	return a.s.archiver.Object(ctx, info, true)
+}
+
+func (a recoveredArchive) Lost(ctx context.Context, read error) bool {
+	_, err := a.s.archiver.ConfirmLoss(ctx, read)
+	return err == nil
+}

@@ -1,0 +1,163 @@
+// Package recovery brings one node's folder of a storage set into the epoch of a recovery. It works on files that nothing
+// else is using, and sees nothing of the running node.
+//
+// The entries that the log has lost may have stored events, freed the space of trimmed ones, and replaced objects in the
+// archive. Only the first can be undone. So the leader commits those trims and objects again, and then the folder is cut at
+// the fork. Nothing changes on the disk before that commit, and every later step can be repeated after a crash.
+// See journal/epochs-in-storage.md.
+package recovery
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"math"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/plan"
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
+
+// Due reports whether a folder must enter the cluster's epoch before it is used. One that is of a later epoch never does.
+func Due(folder, cluster epoch.Chain) bool {
+	return cluster.RecoveredSince(folder.ID()) && !folder.Has(cluster.ID())
+}
+
+// Parting returns the last log index that a folder's history shares with the cluster's.
+func Parting(folder, cluster epoch.Chain) uint64 {
+	fork := uint64(math.MaxUint64)
+	for _, e := range slices.Concat(folder, cluster) {
+		if epoch.IsRecovery(e) && folder.Has(e.GetId()) != cluster.Has(e.GetId()) {
+			fork = min(fork, e.GetFork())
+		}
+	}
+	return fork
+}
+
+// Order is what the leader tells a node.
+type Order struct {
+	*pb.RecoverCall
+	// Verdicts are those of the set that are not sealed.
+	Verdicts []*pb.Verdict
+	// Stream is asked about the ids below Streams.
+	Stream func(wire.ShardID) Stream
+	// Commit returns once the trims and the archived runs are in the log. It commits an entry even if there are none.
+	Commit func(*pb.RolledForward) error
+}
+
+// Stream is what the leader's state has of one stream.
+type Stream struct {
+	// First and Token are the present ones.
+	First wire.Seq
+	Token wire.Token
+	// End was the next number when the recovery began. LastAppend is the log index of the event before that, or 0 if
+	// another set has it. Both are 0 unless the order is Dated.
+	End        wire.Seq
+	LastAppend uint64
+}
+
+// Folder is a set's files on one node.
+type Folder struct {
+	Catalog *catalog.Catalog
+	Log     *bundlelog.Log
+	Archive Archive
+	// Holds reports whether the node has a verdict's bundle, synced.
+	Holds func(*pb.Verdict) bool
+	// Stored is the index of the latest verdict with a bundle that the node is known to have had.
+	Stored uint64
+	Cores  int
+	Logger *slog.Logger
+}
+
+// Archive is a set's object storage.
+type Archive interface {
+	// Objects lists the set's runs there. A node that has no archive has none.
+	Objects(context.Context) ([]run.Info, error)
+	Object(context.Context, run.Info) io.ReaderAt
+	// Lost reports whether a failure to read an object shows that it is missing or damaged, as an outage does not.
+	Lost(context.Context, error) bool
+}
+
+// entry is one call of Enter.
+type entry struct {
+	Folder
+	Order
+	ctx     context.Context
+	fork    uint64
+	streams []Stream
+	// chain has the cuts of the ledger, and trusted the runs that their digests show to be of this history.
+	chain            plan.Chain
+	trusted, refuted catalog.Runs
+}
+
+// Enter has what the folder cannot undo committed, and then cuts it. The caller records the folder's new epoch afterward.
+func Enter(ctx context.Context, folder Folder, order Order) error {
+	e := &entry{Folder: folder, Order: order, ctx: ctx, fork: Parting(order.GetFrom(), order.GetState().GetEpochs()), chain: chainOf(order)}
+	for id := range wire.ShardID(order.GetStreams()) {
+		e.streams = append(e.streams, order.Stream(id))
+	}
+	if err := ctx.Err(); err != nil { // a caller that has gone gives zeros
+		return err
+	}
+	e.trusted, e.refuted = e.chain.Judge(e.Catalog.Runs())
+	objects, err := e.findObjects()
+	if err != nil {
+		return err
+	}
+	if err := e.rollForward(objects); err != nil {
+		return err
+	}
+	return e.cut(objects)
+}
+
+func chainOf(o Order) plan.Chain {
+	sealed := o.GetState().GetSealed()
+	c := plan.Chain{Cuts: map[uint64]uint64{sealed: o.GetState().GetSealedDigest()}, Sealed: sealed, Known: o.GetState().GetAsOf(), Current: true}
+	if c.Cuts[sealed] == 0 {
+		c.Undigested = sealed
+	}
+	for _, v := range o.Verdicts {
+		if v.GetDigest() == 0 {
+			c.Undigested = v.GetIndex()
+		} else if v.GetCut() {
+			c.Cuts[v.GetIndex()] = v.GetDigest()
+		}
+	}
+	return c
+}
+
+func (e *entry) stream(id wire.ShardID) Stream {
+	if int(id) >= len(e.streams) {
+		return Stream{}
+	}
+	return e.streams[id]
+}
+
+// isLost reports whether a run has entries that the log lacks. The digests overrule the fork both ways: an old log may end
+// with entries that were never committed, and a restored folder has later runs and names no epoch.
+func (e *entry) isLost(r catalog.Run) bool {
+	switch {
+	case slices.Contains(e.refuted, r):
+		return true
+	case r.Through <= e.fork:
+		return false
+	case r.Digest == 0: // it is of format version 1, so only a seal long past speaks for it
+		return e.GetDated() || r.Through > e.chain.Sealed
+	}
+	return !slices.Contains(e.trusted, r)
+}
+
+// fit cuts a lost run's trimmed span down to the events that the log still counts. It may leave none.
+func (e *entry) fit(span run.Span) run.Span {
+	if s := e.stream(span.Shard); e.GetDated() && (span.End > s.End || span.LastIndex > e.fork) {
+		span.End, span.LastIndex = min(span.End, s.End), min(span.LastIndex, s.LastAppend)
+	} else if span.LastIndex > e.fork {
+		span.End = span.First
+	}
+	return span
+}
