@@ -2,7 +2,7 @@
  * The verdicts of sealed windows that the state keeps, and the bundles that a node keeps, in case the other nodes' disks are lost.
  *
  * The check is that a node which has stored a bundle that counted has that window's run, or else still has the bundle while the
- * state still has its verdict. That is promised for a bundle that it stored while it answered the leader, and for any that counted
+ * state or its own log still has its verdict. That is promised for a bundle that it stored while it answered the leader, and for any that counted
  * with its receipt. The other nodes are only there to seal windows and to offer runs, which they may do at any time or never.
  *
  * There is one bundle for each name. The leader acts on the node's last report, however old. The bounds on what is kept, the
@@ -28,6 +28,7 @@ byte open, sealed, verdict[WINDOWS], kept, confirmed;
 
 /* The node. It holds the windows from `first` on, and `lacking` are earlier ones. `bundles` and `owed` have a bit for each name. */
 byte first, lacking, runs, bundles, owed;
+byte noted; /* the windows whose verdicts it has in its bundle log */
 
 /* The leader. `date` is 1 more than the window of a silence, or 0, and `asked` is the same for the poll under way. */
 bool silent;
@@ -38,7 +39,7 @@ hidden byte k;
 inline check() {
 	for (k : 0 .. WINDOWS - 1) {
 		assert(!(owed & BIT(k)) || verdict[k] == 0 || (runs & BIT(verdict[k] - 1)) ||
-			(bundles & BIT(k)) && (verdict[k] > sealed || (kept & BIT(verdict[k] - 1))))
+			(bundles & BIT(k)) && (verdict[k] > sealed || ((kept | noted) & BIT(verdict[k] - 1))))
 	}
 	k = 0
 }
@@ -59,6 +60,9 @@ end:	do
 	:: d_step { /* it sorts or copies the run */
 		me < open && !(runs & BIT(me)) -> runs = runs | BIT(me); lacking = lacking & ~BIT(me) }
 	:: d_step { (bundles & BIT(me)) && me + 1 < first && !(SPARED & BIT(me)) -> bundles = bundles & ~BIT(me); check() }
+	:: d_step { /* it notes the verdicts of a sealed window that it holds. They go as that window's bundles do. */
+		first <= me && me < sealed && !(runs & BIT(me)) -> noted = noted | BIT(me) }
+	:: d_step { (noted & BIT(me)) && me + 1 < first && !(SPARED & BIT(me)) -> noted = noted & ~BIT(me); check() }
 	:: d_step { /* the leader releases the verdicts */
 		(kept & BIT(me)) && !(silent -> SILENCE_NEEDS : needs & BIT(me)) -> kept = kept & ~BIT(me); check() }
 	od
@@ -73,7 +77,7 @@ end:	do
 
 	:: d_step { asked == 0 -> asked = open + 1 }
 	:: d_step { asked > 0 ->
-		needs = (lacking | (FLAW == CLOSED_REPORT -> BELOW(open + 1) : 255) & ~BELOW(first)) & ~runs; silent = false; date = 0; asked = 0 }
+		needs = (lacking | (FLAW == CLOSED_REPORT -> BELOW(open + 1) : 255) & ~BELOW(first)) & ~runs & ~noted; silent = false; date = 0; asked = 0 }
 	:: d_step { asked > 0 ->
 		date = (date == 0 && (silent || FLAW == EARLY_DATE) -> asked : date); silent = true; needs = 0; asked = 0 }
 	:: d_step { silent = true; needs = 0; date = 0; asked = 0 } /* another server leads, and has no report yet */

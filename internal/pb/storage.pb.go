@@ -175,6 +175,77 @@ func (x *Verdict) GetFingerprinted() bool {
 	return false
 }
 
+// NotedWindow is a sealed window's verdicts in the bundle log of a node that lacks its run.
+type NotedWindow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last recovery that the node's folder had entered, or 0.
+	Epoch uint64 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The cut before it, and about the memory that sorting it takes.
+	After         uint64     `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Weight        uint64     `protobuf:"varint,3,opt,name=weight,proto3" json:"weight,omitempty"`
+	Verdicts      []*Verdict `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NotedWindow) Reset() {
+	*x = NotedWindow{}
+	mi := &file_driftproof_internal_storage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NotedWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NotedWindow) ProtoMessage() {}
+
+func (x *NotedWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_storage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NotedWindow.ProtoReflect.Descriptor instead.
+func (*NotedWindow) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NotedWindow) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *NotedWindow) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *NotedWindow) GetWeight() uint64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *NotedWindow) GetVerdicts() []*Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
 // SetMember is a storage node as its set lists it.
 type SetMember struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -188,7 +259,7 @@ type SetMember struct {
 
 func (x *SetMember) Reset() {
 	*x = SetMember{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[1]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +271,7 @@ func (x *SetMember) String() string {
 func (*SetMember) ProtoMessage() {}
 
 func (x *SetMember) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[1]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +284,7 @@ func (x *SetMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMember.ProtoReflect.Descriptor instead.
 func (*SetMember) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{1}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SetMember) GetId() uint64 {
@@ -267,7 +338,7 @@ type SetState struct {
 
 func (x *SetState) Reset() {
 	*x = SetState{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[2]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +350,7 @@ func (x *SetState) String() string {
 func (*SetState) ProtoMessage() {}
 
 func (x *SetState) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[2]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +363,7 @@ func (x *SetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetState.ProtoReflect.Descriptor instead.
 func (*SetState) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{2}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetState) GetMembers() []*SetMember {
@@ -400,7 +471,7 @@ type ErasureState struct {
 
 func (x *ErasureState) Reset() {
 	*x = ErasureState{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[3]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +483,7 @@ func (x *ErasureState) String() string {
 func (*ErasureState) ProtoMessage() {}
 
 func (x *ErasureState) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[3]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +496,7 @@ func (x *ErasureState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureState.ProtoReflect.Descriptor instead.
 func (*ErasureState) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{3}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ErasureState) GetIndex() uint64 {
@@ -508,7 +579,7 @@ type LedgerUpdate struct {
 
 func (x *LedgerUpdate) Reset() {
 	*x = LedgerUpdate{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[4]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +591,7 @@ func (x *LedgerUpdate) String() string {
 func (*LedgerUpdate) ProtoMessage() {}
 
 func (x *LedgerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[4]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +604,7 @@ func (x *LedgerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerUpdate.ProtoReflect.Descriptor instead.
 func (*LedgerUpdate) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{4}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LedgerUpdate) GetSet() uint32 {
@@ -631,7 +702,7 @@ type EarlierLineage struct {
 
 func (x *EarlierLineage) Reset() {
 	*x = EarlierLineage{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +714,7 @@ func (x *EarlierLineage) String() string {
 func (*EarlierLineage) ProtoMessage() {}
 
 func (x *EarlierLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[5]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +727,7 @@ func (x *EarlierLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLineage.ProtoReflect.Descriptor instead.
 func (*EarlierLineage) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{5}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EarlierLineage) GetBefore() uint64 {
@@ -691,7 +762,7 @@ type LedgerLoan struct {
 
 func (x *LedgerLoan) Reset() {
 	*x = LedgerLoan{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +774,7 @@ func (x *LedgerLoan) String() string {
 func (*LedgerLoan) ProtoMessage() {}
 
 func (x *LedgerLoan) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[6]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +787,7 @@ func (x *LedgerLoan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerLoan.ProtoReflect.Descriptor instead.
 func (*LedgerLoan) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{6}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedgerLoan) GetIndex() uint64 {
@@ -782,7 +853,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +865,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[7]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +878,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{7}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeReport) GetIncarnation() uint64 {
@@ -921,10 +992,8 @@ type SetReport struct {
 	Problem         string `protobuf:"bytes,13,opt,name=problem,proto3" json:"problem,omitempty"`
 	// How many more runs wait to be merged than would if merging kept up. It is 0 while merging fails or has no room.
 	MergeBacklog uint32 `protobuf:"varint,15,opt,name=merge_backlog,json=mergeBacklog,proto3" json:"merge_backlog,omitempty"`
-	// It has no run or bundle of the set, or only what it has copied while it replayed an old part of the log.
-	// Earlier releases never say so.
-	NoOwnFiles bool `protobuf:"varint,40,opt,name=no_own_files,json=noOwnFiles,proto3" json:"no_own_files,omitempty"`
-	// Stretches of the log, as two numbers each (after, through), of which it may have bundles and no run. The last has no end.
+	// Stretches of the log, as two numbers each (after, through), of which it may have bundles, and has neither a run nor the verdicts on its disk.
+	// The last has no end.
 	// It is empty until the node has a ledger.
 	OnlyInBundles []uint64 `protobuf:"varint,41,rep,packed,name=only_in_bundles,json=onlyInBundles,proto3" json:"only_in_bundles,omitempty"`
 	// The indexes of the latest erasures that have ended in the node's files of the set, and that it has seen end in the archive.
@@ -940,7 +1009,7 @@ type SetReport struct {
 
 func (x *SetReport) Reset() {
 	*x = SetReport{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1021,7 @@ func (x *SetReport) String() string {
 func (*SetReport) ProtoMessage() {}
 
 func (x *SetReport) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[8]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1034,7 @@ func (x *SetReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReport.ProtoReflect.Descriptor instead.
 func (*SetReport) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{8}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetReport) GetSet() uint32 {
@@ -1080,13 +1149,6 @@ func (x *SetReport) GetMergeBacklog() uint32 {
 	return 0
 }
 
-func (x *SetReport) GetNoOwnFiles() bool {
-	if x != nil {
-		return x.NoOwnFiles
-	}
-	return false
-}
-
 func (x *SetReport) GetOnlyInBundles() []uint64 {
 	if x != nil {
 		return x.OnlyInBundles
@@ -1146,7 +1208,7 @@ type FeedPlace struct {
 
 func (x *FeedPlace) Reset() {
 	*x = FeedPlace{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1220,7 @@ func (x *FeedPlace) String() string {
 func (*FeedPlace) ProtoMessage() {}
 
 func (x *FeedPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[9]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1233,7 @@ func (x *FeedPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPlace.ProtoReflect.Descriptor instead.
 func (*FeedPlace) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{9}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedPlace) GetAfter() uint64 {
@@ -1216,14 +1278,16 @@ type ListRuns struct {
 	After   uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	Through uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
 	// If the answer would have this sum, the peer waits a while for news.
-	KnownSum      uint64 `protobuf:"fixed64,4,opt,name=known_sum,json=knownSum,proto3" json:"known_sum,omitempty"`
+	KnownSum uint64 `protobuf:"fixed64,4,opt,name=known_sum,json=knownSum,proto3" json:"known_sum,omitempty"`
+	// From version 5: it is to list all its runs, as a node that has no ledger can.
+	Unjudged      bool `protobuf:"varint,5,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRuns) Reset() {
 	*x = ListRuns{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1299,7 @@ func (x *ListRuns) String() string {
 func (*ListRuns) ProtoMessage() {}
 
 func (x *ListRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[10]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1312,7 @@ func (x *ListRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRuns.ProtoReflect.Descriptor instead.
 func (*ListRuns) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRuns) GetSet() uint32 {
@@ -1279,6 +1343,13 @@ func (x *ListRuns) GetKnownSum() uint64 {
 	return 0
 }
 
+func (x *ListRuns) GetUnjudged() bool {
+	if x != nil {
+		return x.Unjudged
+	}
+	return false
+}
+
 // RunList says what a storage node has of a set, and what it is making.
 type RunList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1299,7 +1370,7 @@ type RunList struct {
 
 func (x *RunList) Reset() {
 	*x = RunList{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[11]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1382,7 @@ func (x *RunList) String() string {
 func (*RunList) ProtoMessage() {}
 
 func (x *RunList) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[11]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1395,7 @@ func (x *RunList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunList.ProtoReflect.Descriptor instead.
 func (*RunList) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{11}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RunList) GetFiles() []string {
@@ -1418,7 +1489,7 @@ type HistoryCall struct {
 
 func (x *HistoryCall) Reset() {
 	*x = HistoryCall{}
-	mi := &file_driftproof_internal_storage_proto_msgTypes[12]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1501,7 @@ func (x *HistoryCall) String() string {
 func (*HistoryCall) ProtoMessage() {}
 
 func (x *HistoryCall) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_storage_proto_msgTypes[12]
+	mi := &file_driftproof_internal_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1514,7 @@ func (x *HistoryCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
 func (*HistoryCall) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{12}
+	return file_driftproof_internal_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HistoryCall) GetSet() uint32 {
@@ -1662,7 +1733,12 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	" \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05parts\x18\v \x01(\fR\x05parts\x12\x14\n" +
 	"\x05slack\x18\f \x01(\x04R\x05slack\x12$\n" +
-	"\rfingerprinted\x18\r \x01(\bR\rfingerprinted\"Z\n" +
+	"\rfingerprinted\x18\r \x01(\bR\rfingerprinted\"\x8b\x01\n" +
+	"\vNotedWindow\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06weight\x18\x03 \x01(\x04R\x06weight\x128\n" +
+	"\bverdicts\x18\x04 \x03(\v2\x1c.driftproof.internal.VerdictR\bverdicts\"Z\n" +
 	"\tSetMember\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\x12 \n" +
@@ -1728,7 +1804,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12'\n" +
 	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\x12=\n" +
 	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesR\aarchive\x12(\n" +
-	"\x0farchive_setting\x18\x85\x02 \x01(\tR\x0earchiveSettingJ\x04\b\x01\x10\x02\"\xa0\x06\n" +
+	"\x0farchive_setting\x18\x85\x02 \x01(\tR\x0earchiveSettingJ\x04\b\x01\x10\x02\"\x84\x06\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +
@@ -1747,26 +1823,25 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x0eunsorted_bytes\x18\v \x01(\x04R\runsortedBytes\x12)\n" +
 	"\x10unsorted_windows\x18\f \x01(\rR\x0funsortedWindows\x12\x18\n" +
 	"\aproblem\x18\r \x01(\tR\aproblem\x12#\n" +
-	"\rmerge_backlog\x18\x0f \x01(\rR\fmergeBacklog\x12 \n" +
-	"\fno_own_files\x18( \x01(\bR\n" +
-	"noOwnFiles\x12&\n" +
+	"\rmerge_backlog\x18\x0f \x01(\rR\fmergeBacklog\x12&\n" +
 	"\x0fonly_in_bundles\x18) \x03(\x04R\ronlyInBundles\x12\x16\n" +
 	"\x06erased\x18\x1e \x01(\x04R\x06erased\x12%\n" +
 	"\x0earchive_erased\x18\x1f \x01(\x04R\rarchiveErased\x124\n" +
 	"\x04loan\x18\xe6\x01 \x01(\v2\x1f.driftproof.internal.LedgerLoanR\x04loan\x123\n" +
 	"\x06epochs\x18\xfa\x01 \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\x121\n" +
-	"\x04seen\x18\xfb\x01 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seenJ\x04\b\x02\x10\x03\"y\n" +
+	"\x04seen\x18\xfb\x01 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seenJ\x04\b\x02\x10\x03J\x04\b(\x10)\"y\n" +
 	"\tFeedPlace\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05milli\x18\x02 \x01(\x03R\x05milli\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x10\n" +
-	"\x03seq\x18\x05 \x01(\x04R\x03seq\"i\n" +
+	"\x03seq\x18\x05 \x01(\x04R\x03seq\"\x85\x01\n" +
 	"\bListRuns\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1b\n" +
-	"\tknown_sum\x18\x04 \x01(\x06R\bknownSum\"\xb3\x01\n" +
+	"\tknown_sum\x18\x04 \x01(\x06R\bknownSum\x12\x1a\n" +
+	"\bunjudged\x18\x05 \x01(\bR\bunjudged\"\xb3\x01\n" +
 	"\aRunList\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\tR\x05files\x12\x12\n" +
 	"\x04able\x18\x02 \x01(\bR\x04able\x12\x18\n" +
@@ -1821,47 +1896,49 @@ func file_driftproof_internal_storage_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_storage_proto_rawDescData
 }
 
-var file_driftproof_internal_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_driftproof_internal_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_driftproof_internal_storage_proto_goTypes = []any{
 	(*Verdict)(nil),        // 0: driftproof.internal.Verdict
-	(*SetMember)(nil),      // 1: driftproof.internal.SetMember
-	(*SetState)(nil),       // 2: driftproof.internal.SetState
-	(*ErasureState)(nil),   // 3: driftproof.internal.ErasureState
-	(*LedgerUpdate)(nil),   // 4: driftproof.internal.LedgerUpdate
-	(*EarlierLineage)(nil), // 5: driftproof.internal.EarlierLineage
-	(*LedgerLoan)(nil),     // 6: driftproof.internal.LedgerLoan
-	(*NodeReport)(nil),     // 7: driftproof.internal.NodeReport
-	(*SetReport)(nil),      // 8: driftproof.internal.SetReport
-	(*FeedPlace)(nil),      // 9: driftproof.internal.FeedPlace
-	(*ListRuns)(nil),       // 10: driftproof.internal.ListRuns
-	(*RunList)(nil),        // 11: driftproof.internal.RunList
-	(*HistoryCall)(nil),    // 12: driftproof.internal.HistoryCall
-	(*ArchivePlaces)(nil),  // 13: driftproof.internal.ArchivePlaces
-	(*Epoch)(nil),          // 14: driftproof.internal.Epoch
-	(*LogMark)(nil),        // 15: driftproof.internal.LogMark
+	(*NotedWindow)(nil),    // 1: driftproof.internal.NotedWindow
+	(*SetMember)(nil),      // 2: driftproof.internal.SetMember
+	(*SetState)(nil),       // 3: driftproof.internal.SetState
+	(*ErasureState)(nil),   // 4: driftproof.internal.ErasureState
+	(*LedgerUpdate)(nil),   // 5: driftproof.internal.LedgerUpdate
+	(*EarlierLineage)(nil), // 6: driftproof.internal.EarlierLineage
+	(*LedgerLoan)(nil),     // 7: driftproof.internal.LedgerLoan
+	(*NodeReport)(nil),     // 8: driftproof.internal.NodeReport
+	(*SetReport)(nil),      // 9: driftproof.internal.SetReport
+	(*FeedPlace)(nil),      // 10: driftproof.internal.FeedPlace
+	(*ListRuns)(nil),       // 11: driftproof.internal.ListRuns
+	(*RunList)(nil),        // 12: driftproof.internal.RunList
+	(*HistoryCall)(nil),    // 13: driftproof.internal.HistoryCall
+	(*ArchivePlaces)(nil),  // 14: driftproof.internal.ArchivePlaces
+	(*Epoch)(nil),          // 15: driftproof.internal.Epoch
+	(*LogMark)(nil),        // 16: driftproof.internal.LogMark
 }
 var file_driftproof_internal_storage_proto_depIdxs = []int32{
-	1,  // 0: driftproof.internal.SetState.members:type_name -> driftproof.internal.SetMember
-	1,  // 1: driftproof.internal.SetState.next:type_name -> driftproof.internal.SetMember
-	3,  // 2: driftproof.internal.SetState.erasure:type_name -> driftproof.internal.ErasureState
-	13, // 3: driftproof.internal.SetState.archive:type_name -> driftproof.internal.ArchivePlaces
-	14, // 4: driftproof.internal.SetState.epochs:type_name -> driftproof.internal.Epoch
-	2,  // 5: driftproof.internal.LedgerUpdate.state:type_name -> driftproof.internal.SetState
-	0,  // 6: driftproof.internal.LedgerUpdate.verdicts:type_name -> driftproof.internal.Verdict
-	6,  // 7: driftproof.internal.LedgerUpdate.loan:type_name -> driftproof.internal.LedgerLoan
-	5,  // 8: driftproof.internal.LedgerUpdate.earlier:type_name -> driftproof.internal.EarlierLineage
-	5,  // 9: driftproof.internal.LedgerLoan.earlier:type_name -> driftproof.internal.EarlierLineage
-	8,  // 10: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
-	13, // 11: driftproof.internal.NodeReport.archive:type_name -> driftproof.internal.ArchivePlaces
-	6,  // 12: driftproof.internal.SetReport.loan:type_name -> driftproof.internal.LedgerLoan
-	14, // 13: driftproof.internal.SetReport.epochs:type_name -> driftproof.internal.Epoch
-	15, // 14: driftproof.internal.SetReport.seen:type_name -> driftproof.internal.LogMark
-	9,  // 15: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	0,  // 0: driftproof.internal.NotedWindow.verdicts:type_name -> driftproof.internal.Verdict
+	2,  // 1: driftproof.internal.SetState.members:type_name -> driftproof.internal.SetMember
+	2,  // 2: driftproof.internal.SetState.next:type_name -> driftproof.internal.SetMember
+	4,  // 3: driftproof.internal.SetState.erasure:type_name -> driftproof.internal.ErasureState
+	14, // 4: driftproof.internal.SetState.archive:type_name -> driftproof.internal.ArchivePlaces
+	15, // 5: driftproof.internal.SetState.epochs:type_name -> driftproof.internal.Epoch
+	3,  // 6: driftproof.internal.LedgerUpdate.state:type_name -> driftproof.internal.SetState
+	0,  // 7: driftproof.internal.LedgerUpdate.verdicts:type_name -> driftproof.internal.Verdict
+	7,  // 8: driftproof.internal.LedgerUpdate.loan:type_name -> driftproof.internal.LedgerLoan
+	6,  // 9: driftproof.internal.LedgerUpdate.earlier:type_name -> driftproof.internal.EarlierLineage
+	6,  // 10: driftproof.internal.LedgerLoan.earlier:type_name -> driftproof.internal.EarlierLineage
+	9,  // 11: driftproof.internal.NodeReport.sets:type_name -> driftproof.internal.SetReport
+	14, // 12: driftproof.internal.NodeReport.archive:type_name -> driftproof.internal.ArchivePlaces
+	7,  // 13: driftproof.internal.SetReport.loan:type_name -> driftproof.internal.LedgerLoan
+	15, // 14: driftproof.internal.SetReport.epochs:type_name -> driftproof.internal.Epoch
+	16, // 15: driftproof.internal.SetReport.seen:type_name -> driftproof.internal.LogMark
+	10, // 16: driftproof.internal.HistoryCall.place:type_name -> driftproof.internal.FeedPlace
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_storage_proto_init() }
@@ -1877,7 +1954,7 @@ func file_driftproof_internal_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_storage_proto_rawDesc), len(file_driftproof_internal_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

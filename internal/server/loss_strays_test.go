@@ -12,7 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/local"
 )
 
-func TestALossIsNotAcceptedWhileACancelledRemovalHasLeftCopies(t *testing.T) {
+func TestTheCopiesThatACancelledRemovalHasLeftAreUsedBeforeAnythingIsGivenUp(t *testing.T) {
 	t.Run("missing", func(t *testing.T) {
 		loseAfterACancelledRemoval(t, func(c *historyCluster) { c.loseFolders("runs", "bundles") })
 	})
@@ -56,8 +56,6 @@ func loseAfterACancelledRemoval(t *testing.T, lose func(*historyCluster)) {
 	c.start(hosts[2])
 
 	lose(c)
-	c.wantLossRefused("set remove 1 --into 2")
-	c.check(admin.RemoveSetInto(c.ctx, 1, 2))
 	c.until("the copies are in use", func() bool {
 		loss, err := admin.AcceptLoss(c.ctx) // the hosts may lack the empty runs that followed
 		if loss.Streams > 0 {
@@ -69,34 +67,42 @@ func loseAfterACancelledRemoval(t *testing.T, lose func(*historyCluster)) {
 	c.wantOnly("harmed", noise)
 }
 
-// A server that replays its log opens the set again.
-func TestALossIsAcceptedOnceTheCopiesOfACancelledRemovalAreMovedAway(t *testing.T) {
+// Only the lost entries had listed the nodes that hold the set now. The members that the log names have had their disks emptied.
+func TestTheNodesOfALostReplacementGiveTheirEventsBack(t *testing.T) {
 	c := unmergedSet(t)
-	admin, servers := c.client.Admin(), c.layout.Servers
-	c.check(c.write(10))
-	c.addBackup(newBucket(t, t.TempDir())) // which seals
-	c.check(errors.Join(admin.ResumeSet(c.ctx, 0), admin.DrainSet(c.ctx, 1)))
-	c.stop(servers[2]) // so the removal cannot end
-	c.until("the removal begins", func() bool { return admin.RemoveSet(c.ctx, 1) == nil })
-	c.until("a server has the run", func() bool { return len(c.files(servers[0], "*-80e-*.run")) > 0 })
-	c.check(admin.CancelSetChange(c.ctx, 1))
-	c.start(servers[2])
-	c.loseFolders("runs", "bundles")
-	c.wantLossRefused("set remove 1 --into 0")
-
-	for _, n := range servers {
+	c.writeRun(10, "*-80e-*")
+	c.check(c.write(10)) // which the log that is kept has not sealed
+	saved, old := t.TempDir(), slices.Clone(c.holders)
+	c.saveLogs(saved)
+	for _, n := range old {
+		fresh, err := c.layout.AddStorage()
+		c.check(err)
+		c.start(fresh)
+		c.until("the replacement begins", func() bool {
+			_, err = c.client.Admin().ReplaceStorageNode(c.ctx, n.ID, driftproof.StorageNode{ID: fresh.ID, PeerAddr: fresh.Peer})
+			return err == nil
+		})
+		c.awaitHealth()
+	}
+	c.seal(3)
+	c.check(c.client.Close())
+	for _, n := range slices.Concat(c.layout.Servers, old) {
 		c.stop(n)
 	}
-	for _, n := range slices.Concat(servers, c.holders) {
-		if !slices.Contains(servers, n) {
-			c.stop(n)
-		}
-		c.check(os.RemoveAll(filepath.Join(n.Dir, c.setDir)))
+	for _, n := range c.layout.Servers {
+		c.check(errors.Join(os.RemoveAll(n.WitnessDir), os.RemoveAll(filepath.Join(n.Dir, "log"))))
+		c.check(os.CopyFS(filepath.Join(n.Dir, "log"), os.DirFS(filepath.Join(saved, n.Name))))
 	}
-	for _, n := range slices.Concat(servers, c.holders) {
+	for _, n := range old {
+		c.check(os.RemoveAll(n.Dir))
+	}
+	for _, n := range slices.Concat(c.layout.Servers, old) {
 		c.start(n)
 	}
-	if loss := c.findLoss(); loss.Streams != len(c.leases) {
-		t.Errorf("the loss is %+v", loss)
-	}
+	c.vouchOnceHalted()
+	c.until("the dry run finds no event lost", func() bool { return c.findLoss().Streams == 0 })
+	_, err := c.client.Admin().AcceptLoss(c.ctx) // the runs that no node has held no events
+	c.check(err)
+	c.awaitHealth()
+	c.readBack()
 }

@@ -17,7 +17,7 @@ func (s *set) isReplaced(ctx context.Context, r catalog.Run) bool {
 	}
 	return !slices.ContainsFunc(current, func(c catalog.Run) bool {
 		if s.catalog.Verify(ctx, c, nil) != nil {
-			s.repairer.suspect(&run.Error{Run: c.Info})
+			s.repairer.Suspect(&run.Error{Run: c.Info})
 			return true
 		}
 		return c.Archived && c.Events > 0 && s.archiver.Verify(ctx, c.Info) != nil

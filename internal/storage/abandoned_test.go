@@ -87,7 +87,7 @@ func TestAnErasureDeletesARunThatACrashAndADamagedReplacementHadSetAside(t *test
 	if n.open(); len(n.setAside()) != 1 {
 		t.Fatalf("it has set aside %v", n.setAside())
 	}
-	n.repairer.suspect(&run.Error{Run: merged.Info})
+	n.repairer.Suspect(&run.Error{Run: merged.Info})
 	n.until("the run is repaired", n.sound)
 	n.beginErasure()
 	index := n.voter.erasure.GetIndex()

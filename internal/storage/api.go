@@ -26,6 +26,8 @@ type Host interface {
 	Report(context.Context) (*pb.NodeReport, error)
 	Set(wire.SetID) History
 	archiver.Finder
+	// Callers returns the nodes that have lately called in to this server. A remote node has none.
+	Callers() []*pb.SetMember
 	// Recover brings the node's folder of a set into the epoch of a recovery. Only a leader calls it.
 	Recover(context.Context, recovery.Order) error
 	Salvager

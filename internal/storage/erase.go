@@ -243,7 +243,7 @@ func (s *set) purge(ctx context.Context, e *pb.ErasureState, below uint64, stays
 	busy := slices.ContainsFunc(s.busy, func(r *running) bool { return r.Run.After < index }) ||
 		slices.ContainsFunc(s.claims, func(c *claim) bool { return c.After < index && c.ending < index })
 	s.mu.Unlock()
-	if busy || s.repairer.anyRepair() || slices.ContainsFunc(s.catalog.Runs().Overlap(0, index), func(r catalog.Run) bool { return !stays(r) }) {
+	if busy || s.repairer.Busy() || slices.ContainsFunc(s.catalog.Runs().Overlap(0, index), func(r catalog.Run) bool { return !stays(r) }) {
 		return nil
 	}
 	err := s.purgeFiles(ctx, e, below)

@@ -36,7 +36,7 @@ func (s *set) export(ctx context.Context, after, through uint64, first firstKept
 		}
 	}
 	if failed, ok := errors.AsType[*run.Error](err); ok && ctx.Err() == nil {
-		s.repairer.suspect(failed)
+		s.repairer.Suspect(failed)
 		return unavailable(err) // another node may have a sound copy
 	}
 	return err

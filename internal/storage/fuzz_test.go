@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/varint"
 )
@@ -91,7 +92,7 @@ func FuzzAnswer(f *testing.F) {
 	for call := range uint8(8) {
 		f.Add(call, call, []byte{}, event)
 		f.Add(call, call, []byte{}, appendSized(appendSized(page.begin(), page.pack(page.payloads)), nil))
-		f.Add(call, call, appendHolding(nil, Holding{Spans: []run.Span{{Shard: 1, First: 1, End: 2}}}), []byte{})
+		f.Add(call, call, salvage.Holding{Spans: []run.Span{{Shard: 1, First: 1, End: 2}}}.AppendTo(nil), []byte{})
 	}
 	f.Fuzz(func(t *testing.T, call, kind uint8, frame, result []byte) {
 		next.Store(&answer{typeRows + wire.Type(kind)%(typeRunEnd-typeRows+1), frame, result})
@@ -121,7 +122,7 @@ func FuzzAnswer(f *testing.F) {
 				return err
 			})
 		case 7:
-			_ = node.Survey(ctx, 0, At{}, func(Holding) {})
+			_ = node.Survey(ctx, 0, At{}, func(salvage.Holding) {})
 		}
 	})
 }

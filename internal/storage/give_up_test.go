@@ -8,6 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -59,7 +60,7 @@ func TestARunWhoseIndexIsDamagedInAnotherPlaceOnEachNodeIsMended(t *testing.T) {
 	}
 	nodes[0].apply()
 	for _, n := range nodes {
-		n.repairer.suspect(&run.Error{Run: r.Info})
+		n.repairer.Suspect(&run.Error{Run: r.Info})
 	}
 	for _, n := range nodes {
 		n.until("the run is mended", n.sound)
@@ -81,7 +82,7 @@ func TestANodeThatComesBackWithLostRunsTakesTheirStandIn(t *testing.T) {
 	h.trimAll()
 	for _, n := range nodes[1:] {
 		n.apply()
-		must(t, n.node.StandIn(t.Context(), 0, Holding{Extent: lost}))
+		must(t, n.node.StandIn(t.Context(), 0, salvage.Holding{Extent: lost}))
 	}
 	back.open()
 	back.seal()
@@ -105,7 +106,7 @@ func TestAnIndexWhoseObjectHasBeenReplacedShowsNoLoss(t *testing.T) {
 	if slices.Equal(leader.runs(), behind.runs()) {
 		t.Fatal("no object was replaced")
 	}
-	if states, err := behind.objectStates(); err != nil || slices.Contains(states, ObjectMissing) {
+	if states, err := behind.objectStates(); err != nil || slices.Contains(states, salvage.ObjectMissing) {
 		t.Errorf("a survey gave %v, %v", states, err)
 	}
 }

@@ -45,7 +45,7 @@ func (n *Node) Hung() bool { return n.hung.Load() }
 // on a disk that stalls now and then. It therefore waits twice as long as the longest stall that this disk has come back from.
 func (n *Node) stuckIn(call wire.Type) func() bool {
 	switch call {
-	case typeSurvey, typeSurveyRuns, typeStandIn, typeExpire, typeDigest, typeExport, typeTidy, typeArchive, typeRecover:
+	case typeSurvey, typeSurveyRuns, typeStandIn, typeExpire, typeDigest, typeExport, typeTidy, typeArchive, typeRecover, typeTakeCopies:
 		return func() bool { return n.Hung() && n.stalled.Load() >= min(2*n.longestStall.Load(), mostPatientLooks) }
 	}
 	return n.Hung

@@ -102,8 +102,12 @@ func (s *set) loader(ctx context.Context) window.Loader {
 
 // fetchBundle copies a bundle from a peer, and hands it to the log, which calls stored.
 func (s *set) fetchBundle(ctx context.Context, v *pb.Verdict, stored func(error)) ([]byte, error) {
+	return s.fetchBundleFrom(ctx, s.watcher.peersUpFirst(), v, stored)
+}
+
+func (s *set) fetchBundleFrom(ctx context.Context, peers []*pb.Member, v *pb.Verdict, stored func(error)) ([]byte, error) {
 	download := func(name wire.BundleName, sum uint64) ([]byte, error) {
-		return blob.FromAny(ctx, s.watcher.peersUpFirst(), func(peer *pb.Member) ([]byte, error) { return s.downloadBundle(ctx, peer, name, sum) })
+		return blob.FromAny(ctx, peers, func(peer *pb.Member) ([]byte, error) { return s.downloadBundle(ctx, peer, name, sum) })
 	}
 	name := nameOf(v)
 	body, err := download(name, v.GetSum())

@@ -3,11 +3,14 @@ package storage
 import (
 	"math"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // A node that has let go of a sealed window, or never heard of its cut, may have the last copy of its events in bundles. It keeps
@@ -67,12 +70,59 @@ func reachOfAll(sources []catalog.Runs, after uint64) uint64 {
 	}
 }
 
+// A node notes a sealed window's verdicts if it has waited so long for the run.
+const noteAfter = 2 * time.Second
+
+// notes says which sealed windows need none of the state's verdicts, since the node has their runs or has noted them.
+// Those are the ones from the ledger's start through synced. It needs the set's lock, but for its atomic fields.
+type notes struct {
+	from, queued, synced uint64
+	unsynced             atomic.Int32
+	failed               atomic.Bool
+}
+
+// noteVerdicts goes before so many windows are forgotten. It needs s.mu.
+func (s *set) noteVerdicts(forget int, now clock.Instant) {
+	n := s.notes
+	if n.unsynced.Load() == 0 && !n.failed.Load() {
+		n.synced = n.queued
+	}
+	// A majority of the servers' disks takes the log with it. An earlier release would take a note for a bundle.
+	if s.id == 0 || len(s.state.GetEpochs()) == 0 {
+		return
+	}
+	for i, w := range s.windows[:len(s.windows)-1] {
+		cut := s.windows[i+1].After
+		if cut <= n.queued {
+			continue
+		}
+		lacksRun := s.runs().Reach(w.After) < cut
+		if cut > s.chain.Sealed || lacksRun && i >= forget && now.Sub(w.cutAt) < noteAfter {
+			return
+		} else if w.After != n.queued { // an earlier one was forgotten before the cluster had an epoch
+			n.from, n.synced = w.After, w.After
+		}
+		if n.queued = cut; lacksRun {
+			n.unsynced.Add(1)
+			s.salvager.Note(w.number, &w.Window, func(err error) {
+				n.failed.CompareAndSwap(false, err != nil)
+				n.unsynced.Add(-1)
+			})
+		}
+	}
+}
+
 // onlyInBundles returns that field of the node's report. It needs s.mu.
 func (s *set) onlyInBundles() (stretches []uint64) {
 	if s.state == nil {
 		return nil
 	}
 	for _, c := range append(slices.Clip(s.lastCopies), lastCopies{after: s.windows[0].After, through: math.MaxUint64}) {
+		if c.after >= s.notes.from {
+			c.after = max(c.after, s.notes.synced)
+		} else if c.through > s.notes.from && c.through <= s.notes.synced {
+			c.through = s.notes.from
+		}
 		if reach := s.runs().Reach(c.after); reach < c.through {
 			stretches = append(stretches, reach, c.through)
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -180,7 +181,7 @@ func TestABucketThatHasLostEveryRunIsKnownByItsClaim(t *testing.T) {
 	for _, name := range r.runs {
 		must(t, bucket.mem.Remove(name+".run"))
 	}
-	if states, err := n.objectStates(); err != nil || !slices.Equal(states, slices.Repeat([]ObjectState{ObjectMissing}, len(r.runs))) {
+	if states, err := n.objectStates(); err != nil || !slices.Equal(states, slices.Repeat([]salvage.ObjectState{salvage.ObjectMissing}, len(r.runs))) {
 		t.Errorf("a survey gave %v, %v", states, err)
 	}
 	h.trimAll()

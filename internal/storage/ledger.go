@@ -35,6 +35,7 @@ type ledger struct {
 	passed []At
 	// lastCopies are in order, and lie before the windows.
 	lastCopies []lastCopies
+	notes      *notes
 }
 
 // heldWindow is a window that the node holds.
@@ -107,9 +108,7 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 		s.state, s.chain.Sealed, s.chain.Cuts[state.GetSealed()] = state, state.GetSealed(), state.GetSealedDigest()
 	}
 	if current := s.node.current(s.chain.Known); changed || current != s.chain.Current {
-		if s.chain.Current = current; current {
-			s.onlyReplayed.Store(false)
-		}
+		s.chain.Current = current
 		s.publish()
 	}
 	if len(u.GetVerdicts()) > 0 {
@@ -140,6 +139,7 @@ func (s *set) restart(state *pb.SetState) {
 	s.ledger = ledger{digest: digest, logged: sealed, passed: []At{{sealed, digest}}, chain: plan.Chain{Cuts: map[uint64]uint64{}, Known: sealed},
 		windows: []*heldWindow{{Window: window.Window{After: sealed, AfterDigest: digest}, number: state.GetSealedWindows(), slack: state.GetSealedSlack()}}}
 	s.lastCopies = []lastCopies{{catalog.Origin, sealed, bundlelog.Windows{End: state.GetSealedWindows()}}}
+	s.notes = &notes{from: sealed, queued: sealed, synced: sealed}
 	if digest == 0 {
 		s.chain.Undigested = sealed
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 )
 
 // The lost entries trimmed a stream, had the archived runs rewritten, and deleted the objects that the log names.
@@ -62,7 +63,7 @@ func TestASurveyWaitsForTheLedger(t *testing.T) {
 	n.apply()
 	h.grow(5)
 	surveyed := make(chan error)
-	go func() { surveyed <- n.remote.Survey(t.Context(), 0, h.at(h.last()), func(Holding) {}) }()
+	go func() { surveyed <- n.remote.Survey(t.Context(), 0, h.at(h.last()), func(salvage.Holding) {}) }()
 	select {
 	case err := <-surveyed:
 		t.Fatalf("a survey that is ahead of the ledger gave %v", err)
@@ -81,7 +82,7 @@ func TestANodeWithTheLedgerOfAnotherHistoryIsNotSurveyed(t *testing.T) {
 	other.Digest++
 	h.grow(200)
 	n.settle()
-	err := n.remote.Survey(t.Context(), 0, other, func(Holding) {})
+	err := n.remote.Survey(t.Context(), 0, other, func(salvage.Holding) {})
 	if err == nil || !strings.Contains(err.Error(), "this leader's ledger") {
 		t.Errorf("the survey gave %v", err)
 	}

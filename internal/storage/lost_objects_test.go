@@ -11,13 +11,14 @@ import (
 
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // objectStates returns what a survey says of each archived run.
-func (n *node) objectStates() (states []ObjectState, _ error) {
+func (n *node) objectStates() (states []salvage.ObjectState, _ error) {
 	var listed []run.Extent
-	err := n.remote.Survey(n.t.Context(), 0, At{}, func(h Holding) {
+	err := n.remote.Survey(n.t.Context(), 0, At{}, func(h salvage.Holding) {
 		if h.Listed {
 			listed = append(listed, h.Extent)
 		}
@@ -25,8 +26,8 @@ func (n *node) objectStates() (states []ObjectState, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	read := map[run.Extent]ObjectState{}
-	err = n.remote.SurveyRuns(n.t.Context(), 0, listed, func(h Holding) { read[h.Extent] = h.Object })
+	read := map[run.Extent]salvage.ObjectState{}
+	err = n.remote.SurveyRuns(n.t.Context(), 0, listed, func(h salvage.Holding) { read[h.Extent] = h.Object })
 	for _, r := range n.runs() {
 		if r.Archived {
 			states = append(states, read[r.Extent])
@@ -37,7 +38,7 @@ func (n *node) objectStates() (states []ObjectState, _ error) {
 
 func TestAReadThatFailsInTheArchiveIsReportedUntilTheSameBytesReadWell(t *testing.T) {
 	t.Parallel()
-	for _, want := range []ObjectState{ObjectMissing, ObjectDamaged} {
+	for _, want := range []salvage.ObjectState{salvage.ObjectMissing, salvage.ObjectDamaged} {
 		h, objects, r := newHistory(7, 40), newMem(9), new(record)
 		n := newNode(t, h, newMem(1), withBucket(archive.Folder{FS: objects}))
 		h.grow(400)
@@ -46,7 +47,7 @@ func TestAReadThatFailsInTheArchiveIsReportedUntilTheSameBytesReadWell(t *testin
 		name := objects.Files()[1]
 		sound, err := disk.ReadFile(objects, name)
 		must(t, err)
-		if want == ObjectMissing {
+		if want == salvage.ObjectMissing {
 			must(t, objects.Remove(name))
 		} else {
 			must(t, objects.Corrupt(name, 10, 1))
@@ -54,7 +55,7 @@ func TestAReadThatFailsInTheArchiveIsReportedUntilTheSameBytesReadWell(t *testin
 		if n.readAll() == nil || n.tryArchive(r, false) != nil || !strings.Contains(n.problem(), strings.TrimSuffix(name, ".run")) {
 			t.Fatalf("after a read of %s the problem is %q", name, n.problem())
 		}
-		if states, err := n.objectStates(); err != nil || states[1] != want || states[0] != ObjectFound {
+		if states, err := n.objectStates(); err != nil || states[1] != want || states[0] != salvage.ObjectFound {
 			t.Errorf("a survey gave %v, %v", states, err)
 		}
 		must(t, disk.Replace(objects, name, func(w io.Writer) error { _, err := w.Write(sound); return err }))

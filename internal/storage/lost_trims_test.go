@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -225,7 +226,7 @@ func TestASurveyListsALostTrimOfOneEvent(t *testing.T) {
 		step()
 		var mu sync.Mutex
 		freed := map[wire.ShardID]wire.Seq{}
-		note := func(h Holding) {
+		note := func(h salvage.Holding) {
 			mu.Lock()
 			defer mu.Unlock()
 			for _, span := range h.Spans {

@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -29,7 +30,7 @@ func damagedEverywhere(t *testing.T, sameBlock bool) (nodes []*node, r catalog.R
 		must(t, n.fs.(*disk.Mem).Corrupt(fileOf(r), offset, 1))
 	}
 	for _, n := range nodes {
-		n.repairer.suspect(&run.Error{Run: r.Info})
+		n.repairer.Suspect(&run.Error{Run: r.Info})
 	}
 	return nodes, r
 }
@@ -48,10 +49,10 @@ func TestABlockThatIsDamagedOnEveryNodeCostsOnlyItsOwnEvents(t *testing.T) {
 	nodes, r := damagedEverywhere(t, true)
 	n := nodes[0]
 	held, unread := map[run.Span]bool{}, map[run.Span]bool{}
-	must(t, n.remote.Survey(t.Context(), 0, At{}, func(h Holding) {
+	must(t, n.remote.Survey(t.Context(), 0, At{}, func(h salvage.Holding) {
 		for _, span := range h.Spans {
-			held[span] = held[span] || h.Extent == r.Extent && h.Object != CopyUnread
-			unread[span] = unread[span] || h.Object == CopyUnread
+			held[span] = held[span] || h.Extent == r.Extent && h.Object != salvage.CopyUnread
+			unread[span] = unread[span] || h.Object == salvage.CopyUnread
 		}
 	}))
 	spans, err := n.seek(t.Context(), r, 0, 0)
@@ -95,7 +96,7 @@ func TestANodeFindsTheDamageThatKeepsItsPeersFromCopyingARun(t *testing.T) {
 	n.voter.add(newMem(3), small)
 	n.until("it reports the damage", func() bool { return strings.Contains(n.problem(), r.Name()) })
 	damaged := false
-	must(t, n.remote.Survey(t.Context(), 0, At{}, func(h Holding) { damaged = damaged || h.Object == CopyDamaged }))
+	must(t, n.remote.Survey(t.Context(), 0, At{}, func(h salvage.Holding) { damaged = damaged || h.Object == salvage.CopyDamaged }))
 	if !damaged {
 		t.Error("a survey misses it")
 	}

@@ -107,7 +107,7 @@ func (m *merger) pass() (bool, error) {
 			continue
 		}
 		due := m.isDue(group, unmerged)
-		if unmerged -= len(group); !due || m.anySuspect(group) {
+		if unmerged -= len(group); !due || m.repairer.Suspects(group...) {
 			continue
 		}
 		whole := group.Joined(m.level + 1)
@@ -266,10 +266,4 @@ func (m *merger) merge(t *mergeTask) (done bool, _ error) {
 	m.mu.Unlock()
 	_, err := m.rewrite(m.ctx, t.group, t.whole.Level, m.First)
 	return err == nil, err
-}
-
-func (s *set) anySuspect(runs catalog.Runs) bool {
-	s.repairer.mu.Lock()
-	defer s.repairer.mu.Unlock()
-	return slices.ContainsFunc(runs, func(r catalog.Run) bool { return s.repairer.suspects[r] })
 }

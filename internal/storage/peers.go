@@ -78,13 +78,13 @@ func (n *Node) openRun(_ context.Context, path string) (*io.SectionReader, func(
 	}
 	h, err := s.catalog.Hold(r)
 	if failed, ok := errors.AsType[*run.Error](err); ok {
-		s.repairer.suspect(failed)
+		s.repairer.Suspect(failed)
 		if errors.Is(err, run.ErrDamaged) { // the peer checks what it gets, and may lack only the sound parts
 			return s.catalog.OpenUnchecked(r)
 		}
 		return nil, nil, err
 	}
-	return s.resent.watch(r, h.File), h.Release, nil
+	return s.repairer.Watch(r, h.File, len(s.peers())), h.Release, nil
 }
 
 // list says what this node has and does in a stretch of the log. If that is as the asker knows, it waits a while for news.
@@ -106,7 +106,11 @@ func (s *set) list(ctx context.Context, req *pb.ListRuns) *pb.RunList {
 
 func (s *set) listNow(req *pb.ListRuns) *pb.RunList {
 	list := &pb.RunList{ErasedDisks: s.layout.Load().state.GetErasure().GetDisks(), Epoch: s.follower.epochs.ID()}
-	for _, r := range s.runs().Overlap(req.GetAfter(), req.GetThrough()) {
+	runs := s.runs()
+	if req.GetUnjudged() {
+		runs = s.catalog.Runs()
+	}
+	for _, r := range runs.Overlap(req.GetAfter(), req.GetThrough()) {
 		list.Files = append(list.Files, r.File())
 	}
 	s.mu.Lock()
@@ -225,6 +229,12 @@ func (pw *peerWatcher) peerViews(now clock.Instant) (views []plan.Peer) {
 
 // peersUpFirst returns the set's other nodes, those first that have answered lately and keep up.
 func (pw *peerWatcher) peersUpFirst() []*pb.Member {
+	peers, _ := pw.peersInOrder()
+	return peers
+}
+
+// peersInOrder also says how many come first.
+func (pw *peerWatcher) peersInOrder() (_ []*pb.Member, up int) {
 	pw.set.mu.Lock()
 	views := pw.peerViews(pw.set.cfg.Clock.Now())
 	pw.set.mu.Unlock()
@@ -236,5 +246,5 @@ func (pw *peerWatcher) peersUpFirst() []*pb.Member {
 			rest = append(rest, peer)
 		}
 	}
-	return append(first, rest...)
+	return append(first, rest...), len(first)
 }

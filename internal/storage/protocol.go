@@ -47,6 +47,10 @@ const (
 	typeRecover   // is a call, which takes a pb.RecoverCall. The node then sends typeVerdicts, typeRows and typeCommit
 	typeVerdicts  // the caller answers with some more, or with none
 	typeCommit    // has a pb.RolledForward, and the caller answers once that is committed
+
+	typeSurveyVerdicts // is a call, which takes a set, and sends typeBytes with a pb.NotedWindow in each. A large one takes several
+	typeTakeCopies     // is a call, which takes a set and a node's id and address, and sends an empty typeBytes if it has copied anything
+	typeCallIn         // is a call to a server, which takes the caller's address
 )
 
 // Frames of the Ledger service.

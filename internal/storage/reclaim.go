@@ -61,7 +61,7 @@ func (r round) reclaim() error {
 		r.problems.noteBacklog(reclaiming, r.cfg.Clock, false)
 		return r.problems.report(reclaiming, nil)
 	}
-	r.mendTrimmed()
+	r.repairer.MendTrimmed(r.ctx, r.settled(), r.First, r.Last, r.Lead)
 	began, short := r.cfg.Clock.Now(), !r.hasRoom(mergeReserve)
 	runs := slices.DeleteFunc(slices.Clone(r.settled()), func(in catalog.Run) bool { return !r.mayRewrite(in) || in.Events == 0 })
 	failure := r.estimate(runs, short)

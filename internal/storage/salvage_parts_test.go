@@ -5,6 +5,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 )
 
 func TestAStandInMayHaveMoreGapsThanAFrameHolds(t *testing.T) {
@@ -13,7 +14,7 @@ func TestAStandInMayHaveMoreGapsThanAFrameHolds(t *testing.T) {
 	h.grow(100)
 	n := newNode(t, h, newMem(1), small)
 	n.seal()
-	lost := Holding{Extent: n.runs().Joined(topLevel)}
+	lost := salvage.Holding{Extent: n.runs().Joined(topLevel)}
 	for id := range wire.ShardID(wire.MaxFrame / 20) {
 		lost.Spans = append(lost.Spans, run.Span{Shard: id, First: 1 << 60, End: 1<<60 + 5, Trimmed: true, Gap: true, LastIndex: lost.Through})
 	}

@@ -58,8 +58,12 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 	if t == typeList || t == typeFind {
 		return n.servePeer(ctx, t, request)
 	}
-	if t == typeSurvey || t == typeSurveyRuns || t == typeStandIn || t == typeSurveyBundles || t == typeStandInPart {
+	if t == typeSurvey || t == typeSurveyRuns || t == typeStandIn || t == typeSurveyBundles || t == typeStandInPart || t == typeSurveyVerdicts || t == typeTakeCopies {
 		return nil, n.serveSalvage(ctx, c, t, request)
+	}
+	if t == typeCallIn {
+		n.callers.note(from, string(request), n.cfg.Clock.Now())
+		return nil, nil
 	}
 	if t == typeRecover {
 		return nil, n.serveRecover(ctx, c, request)

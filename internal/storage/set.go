@@ -15,6 +15,8 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/remote"
+	"github.com/driftproof/driftproof/internal/storage/repair"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/sys/wake"
@@ -59,8 +61,8 @@ type set struct {
 	problems problems
 	erasure  erasure
 	archiver *archiver.Archiver
-	repairer repairer
-	resent   resentRuns
+	repairer *repair.Repairer
+	salvager *salvage.Node
 	watcher  peerWatcher
 }
 
@@ -81,10 +83,8 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	logger := n.cfg.Logger.With("set", id)
 	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(),
 		problems: problems{logger: logger}}
-	s.resent.init(s)
 	s.follower.open(s.fs)
 	s.ahead.open(s.fs)
-	s.repairer.set, s.repairer.wake = s, wake.NewBell()
 	s.resting, s.watcher = map[plan.Task]rest{}, peerWatcher{s, map[uint64]*watch{}}
 	s.layout.Store(new(layout))
 	s.erasure.ended.Store(disk.ReadNumber(s.fs, erasedFile))
@@ -92,6 +92,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
 	s.archiver = newArchiver(s)
+	s.repairer = newRepairer(s)
 	var began clock.Instant
 	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.fs, SegmentBytes: n.cfg.SegmentBytes, Written: s.bundlesWritten,
 		Writing: func() { began = n.cfg.Clock.Now() },
@@ -102,11 +103,13 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
+	s.salvager = newSalvager(s)
 	s.setFloor(disk.ReadNumber(s.fs, floorFile))
 	s.ctx, s.stop = context.WithCancel(n.ctx)
-	for _, task := range []func(){s.indexAll, s.keepFollowed, s.keepSealedEnd, s.planAll, s.refill, s.repairer.repair, s.repairer.scrub, s.resent.check} {
+	for _, task := range []func(){s.indexAll, s.keepFollowed, s.keepSealedEnd, s.planAll, s.refill} {
 		s.tasks.Go(task)
 	}
+	s.tasks.Go(func() { s.repairer.Run(s.ctx) })
 	s.tasks.Go(func() { s.archiver.OpenObjects(s.ctx) })
 	s.tasks.Go(func() { s.archiver.Scrub(s.ctx) })
 	return s, nil
@@ -186,7 +189,7 @@ func (s *set) report() *pb.SetReport {
 	s.mu.Unlock()
 	l := s.layout.Load()
 	r.Runs, r.LogBytes, r.Problem = uint64(len(l.runs)), uint64(s.log.Bytes()), cmp.Or(s.problems.first(), s.behind(l), s.node.archive.Problem())
-	r.MergeBacklog, r.NoOwnFiles = uint32(s.mergeBacklog()), s.onlyReplayed.Load() || r.GetLogBytes() == 0 && len(s.catalog.Runs()) == 0
+	r.MergeBacklog = uint32(s.mergeBacklog())
 	for _, in := range l.runs {
 		r.RunBytes, r.RunEvents = r.RunBytes+uint64(in.Bytes), r.RunEvents+in.Events
 		if in.Archived {

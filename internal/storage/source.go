@@ -184,7 +184,7 @@ func (s *set) attempt(ctx context.Context, job func(*layout) error) error {
 		failed, ofRun := errors.AsType[*run.Error](err)
 		if ofRun {
 			if r, _ := s.catalog.Runs().Next(failed.Run.After); try == tries || r.Info == failed.Run && slices.Contains(l.runs, r) {
-				s.repairer.suspect(failed)
+				s.repairer.Suspect(failed)
 				return err
 			}
 			s.runsChanged() // the catalog is a moment ahead of the layout

@@ -25,9 +25,6 @@ type upkeep struct {
 	jobs      [Jobs]sync.Mutex
 	merges    [topLevel]merges
 	estimates estimates
-	// mendedAt has, for each damaged run, the latest trim after which it still lacked events.
-	mendedAt map[run.Info]uint64
-	standIns standInSearch
 
 	// canMerge says, by level, that the latest pass met few runs, or had room to merge some.
 	canMerge [topLevel]atomic.Bool
@@ -73,7 +70,7 @@ func (s *set) tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
 	case JobReclaim:
 		return r.reclaim()
 	case JobMergeWindows:
-		r.takeStandIns()
+		r.repairer.TakeStandIns(ctx, r.through)
 	}
 	return r.mergeAll(uint8(job - JobMergeWindows))
 }

@@ -46,8 +46,6 @@ type work struct {
 	awaitsBundle atomic.Bool
 	// unlisted says that the set has dropped this node, which then copies no more and has no problem with it.
 	unlisted atomic.Bool
-	// onlyReplayed says that this process began the set's folder, and has had no current ledger for it.
-	onlyReplayed atomic.Bool
 	// starved says that less than logRoom is free, and copyingBytes is the size of the copies under way.
 	starved      atomic.Bool
 	copyingBytes atomic.Int64
@@ -120,6 +118,7 @@ func (s *set) planOnce(short bool) uint64 {
 			_ = s.problems.report(a, nil)
 		}
 	}
+	s.noteVerdicts(p.Forget, now)
 	s.forgetWindows(p.Forget)
 	p.DropBelow -= min(p.DropBelow, s.windows[0].slack)
 	// Once the runs join up, they say all that the earlier cuts did.

@@ -10,6 +10,8 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/recovery"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -62,17 +64,45 @@ func (c *Controller) recoverNode(ctx context.Context, s *RaftView, n *Node, due 
 	}
 	c.tasks.Go(func() {
 		defer n.recovering.Store(false)
-		for _, r := range due {
-			order, err := c.orderFor(ctx, s, r)
-			if err == nil {
-				err = n.Recover(ctx, order)
-			}
-			if err != nil {
-				_ = clock.Sleep(ctx, c.cfg.Clock, UpkeepPause)
-			}
-		}
+		c.recoverSets(ctx, s, n, due)
 		c.Wake()
 	})
+}
+
+func (c *Controller) recoverSets(ctx context.Context, s *RaftView, n *Node, due []*pb.SetReport) {
+	for _, r := range due {
+		order, err := c.orderFor(ctx, s, r)
+		if err == nil {
+			err = n.Recover(ctx, order)
+		}
+		if err != nil {
+			_ = clock.Sleep(ctx, c.cfg.Clock, UpkeepPause)
+		}
+	}
+}
+
+// visitCallers has the leader treat the nodes that call in as it does the listed ones: it reads their marks, and has them enter its epoch.
+func (c *Controller) visitCallers() {
+	s := c.server.Raft()
+	if views, err := c.viewSets(s); err == nil && s.Leading {
+		for _, m := range c.unlistedCallers(views) {
+			c.visit(s.Ctx, s, m)
+		}
+	}
+}
+
+func (c *Controller) unlistedCallers(views []sets.View) []*pb.SetMember {
+	return slices.DeleteFunc(c.Nodes.own.Callers(), func(m *pb.SetMember) bool { return sets.Listing(views, m.GetId()) != nil })
+}
+
+// visit returns an unlisted node's report, or nil if it does not answer.
+func (c *Controller) visit(ctx context.Context, s *RaftView, m *pb.SetMember) *pb.NodeReport {
+	remote := storage.Dial(c.cfg.Net, c.cfg.Clock, m)
+	defer remote.Close()
+	n := &Node{Host: remote, id: m.GetId()}
+	report, due, _ := c.askReport(ctx, n)
+	c.recoverSets(ctx, s, n, due)
+	return report
 }
 
 func (c *Controller) orderFor(ctx context.Context, s *RaftView, r *pb.SetReport) (order recovery.Order, err error) {

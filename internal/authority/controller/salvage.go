@@ -19,6 +19,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -35,7 +36,7 @@ const (
 // lostPiece is a run or a bundle that no node has. Its Spans are what feeds must be told there.
 type lostPiece struct {
 	set wire.SetID
-	storage.Holding
+	salvage.Holding
 	// window counts the unsealed windows before a bundle's, and marks the numbers in its gaps.
 	window, marks int
 	// saved has the periods of a run whose events its stand-in gets from bundles, in order.
@@ -76,7 +77,7 @@ type survey struct {
 // AcceptLoss returns the streams that have lost events. With dryRun it gives nothing up.
 func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.StorageSet, error) {
 	ctx := s.Ctx // a survey reads all history, and may outlast its request
-	found, err := c.surveyTwice(ctx, s)
+	found, err := c.surveyWithStrays(ctx, s)
 	if err != nil {
 		return nil, err
 	}
@@ -84,9 +85,7 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	plan := c.planLoss(ctx, found)
 	answer, trims := plan.describe(c.nameOf), new(pb.TrimMany)
 	answer.Missing = found.missing()
-	if err := c.checkStrayCopies(ctx, found, plan); err != nil {
-		return nil, err
-	} else if err := c.checkRewrites(found, plan); err != nil {
+	if err := c.checkRewrites(found, plan); err != nil {
 		return nil, err
 	} else if err := plan.checkSpares(c.nameOf); err != nil {
 		return nil, err
@@ -290,10 +289,10 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 	tasks, asking := errgroup.WithContext(ctx)
 	for _, src := range v.sources {
 		tasks.Go(func() error {
-			return v.sets[src.Set].take(asking, src, c.salvager, func(h storage.Holding) {
+			return v.sets[src.Set].take(asking, src, c.salvager, func(h salvage.Holding) {
 				adding.Lock()
 				defer adding.Unlock()
-				if v.damage.note(src.Set, h); h.Object != storage.CopyUnread {
+				if v.damage.note(src.Set, h); h.Object != salvage.CopyUnread {
 					v.add(src.Set, h)
 					v.readable.note(src.Set, h)
 					v.noteFreed(v.freed, h)
@@ -319,6 +318,13 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 			}
 		}
 	}
+	for _, src := range v.sources {
+		if slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.Set && !p.Bundle }) {
+			if err := c.addNoted(ctx, src, &kept[src.Set]); err != nil {
+				return err
+			}
+		}
+	}
 	v.lost = splitLost(v.lost, &kept)
 	for i := range v.lost {
 		if err := c.findBundles(ctx, v, &v.lost[i], kept[v.lost[i].set]); err != nil {
@@ -335,7 +341,7 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 
 func (c *Controller) salvager(m *pb.SetMember) storage.Salvager { return c.Nodes.Of(m) }
 
-func (v *survey) noteFreed(freed []wire.Seq, h storage.Holding) {
+func (v *survey) noteFreed(freed []wire.Seq, h salvage.Holding) {
 	for _, span := range h.Spans {
 		if span.Trimmed && !span.Gap && int(span.Shard) < len(v.ends) {
 			freed[span.Shard] = max(freed[span.Shard], min(span.End, v.ends[span.Shard]))
@@ -379,7 +385,7 @@ func (v *survey) fitsGap(p lostPiece, id wire.ShardID, before wire.Seq) bool {
 }
 
 // add joins a piece's stretches with those of its set that they touch.
-func (v *survey) add(set wire.SetID, h storage.Holding) {
+func (v *survey) add(set wire.SetID, h salvage.Holding) {
 	for _, span := range h.Spans {
 		if int(span.Shard) >= len(v.ends) || span.First >= v.ends[span.Shard] {
 			continue // it is newer than the state
@@ -410,7 +416,7 @@ func (v *survey) findLost(src query.Source, runs []run.Extent, bundles map[uint6
 	for _, r := range runs {
 		if r.After > reached.Through && r.After <= sealed {
 			hole := run.Extent{After: reached.Through, AfterDigest: reached.Digest, Through: r.After, Digest: r.AfterDigest}
-			v.lost = append(v.lost, lostPiece{set: src.Set, Holding: storage.Holding{Extent: hole}})
+			v.lost = append(v.lost, lostPiece{set: src.Set, Holding: salvage.Holding{Extent: hole}})
 		}
 		if r.Through > reached.Through {
 			reached = r
@@ -421,7 +427,7 @@ func (v *survey) findLost(src query.Source, runs []run.Extent, bundles map[uint6
 		index := verdict.GetIndex()
 		inRun := slices.ContainsFunc(runs, func(r run.Extent) bool { return r.After < index && index <= r.Through })
 		if len(verdict.GetName()) > 0 && !bundles[index] && !inRun {
-			v.lost = append(v.lost, lostPiece{set: src.Set, Holding: storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}, window: window})
+			v.lost = append(v.lost, lostPiece{set: src.Set, Holding: salvage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}, window: window})
 		}
 		if verdict.GetCut() {
 			window++

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -8,18 +9,39 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
-// A node may still have bundles of a lost run's windows. If the state has kept their verdicts, the run's stand-in gets those events.
+// A node may still have bundles of a lost run's windows. If it or the state has kept their verdicts, the run's stand-in gets those events.
 // See journal/bugs/accept-loss-gives-up-a-window-that-a-node-holds.md.
 
 // maxFullness bounds the windows from which one stand-in is made, since a node sorts them in memory.
-const maxFullness = 4
+const maxFullness, fullWindow = 4, 256 << 20
+
+// addNoted adds the windows whose verdicts a set's nodes have kept themselves.
+func (c *Controller) addNoted(ctx context.Context, src query.Source, kept *[]state.KeptWindow) error {
+	if c.server.Version() < version.V5 {
+		return nil
+	}
+	var adding sync.Mutex
+	err := onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
+		return c.salvager(m).SurveyVerdicts(ctx, src.Set, func(w *pb.NotedWindow) {
+			adding.Lock()
+			defer adding.Unlock()
+			cut := w.GetVerdicts()[len(w.GetVerdicts())-1].GetIndex()
+			*kept = append(*kept, state.KeptWindow{After: w.GetAfter(), Cut: cut, Verdicts: w.GetVerdicts(), Fullness: float64(w.GetWeight()) / fullWindow})
+		})
+	})
+	slices.SortStableFunc(*kept, func(a, b state.KeptWindow) int { return cmp.Compare(a.Cut, b.Cut) })
+	*kept = slices.CompactFunc(*kept, func(a, b state.KeptWindow) bool { return a.Cut == b.Cut })
+	return err
+}
 
 // splitLost divides each lost run that has more kept windows than that.
 func splitLost(lost []lostPiece, kept *[sets.Max][]state.KeptWindow) (pieces []lostPiece) {
@@ -57,7 +79,7 @@ func (c *Controller) findBundles(ctx context.Context, v *survey, p *lostPiece, k
 	var adding sync.Mutex
 	held := map[uint64]bool{}
 	err := onEachNode(ctx, v.sources[p.set], func(ctx context.Context, m *pb.SetMember) error {
-		return c.salvager(m).SurveyBundles(ctx, p.set, verdicts, func(h storage.Holding) {
+		return c.salvager(m).SurveyBundles(ctx, p.set, verdicts, func(h salvage.Holding) {
 			adding.Lock()
 			defer adding.Unlock()
 			held[h.Through] = true
@@ -81,7 +103,7 @@ func (v *survey) unheld() (spans []run.Span) {
 // setAsideUnplaced has the nodes keep the bundles that may hold lost events, and whose verdicts are gone.
 func (c *Controller) setAsideUnplaced(ctx context.Context, v *survey, unheld []run.Span) error {
 	for _, src := range v.sources {
-		request, needed := storage.Holding{Object: storage.BundlesUnplaced, Spans: unheld}, false
+		request, needed := salvage.Holding{Object: salvage.BundlesUnplaced, Spans: unheld}, false
 		for _, p := range v.lost {
 			if p.set == src.Set && !p.Bundle {
 				request.Verdicts, needed = append(request.Verdicts, p.Verdicts...), needed || !p.allSaved()

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
-	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 )
 
 // Events that went with a lost piece leave a gap, so that their stream keeps its earlier events. A run's stand-in has one span
@@ -32,14 +32,14 @@ type setExtent struct {
 	run.Extent
 }
 
-func (d *damage) note(set wire.SetID, h storage.Holding) {
-	if h.Object != storage.CopyDamaged && h.Object != storage.CopyUnread {
+func (d *damage) note(set wire.SetID, h salvage.Holding) {
+	if h.Object != salvage.CopyDamaged && h.Object != salvage.CopyUnread {
 		return
 	} else if d.listed == nil {
 		d.unread, d.byRun, d.listed = map[wire.ShardID][]run.Span{}, map[setExtent][]run.Span{}, map[setExtent]bool{}
 	}
 	id := setExtent{set, h.Extent}
-	if d.listed[id] = d.listed[id] || h.Object == storage.CopyUnread; h.Object == storage.CopyUnread {
+	if d.listed[id] = d.listed[id] || h.Object == salvage.CopyUnread; h.Object == salvage.CopyUnread {
 		for _, span := range h.Spans {
 			d.unread[span.Shard], d.byRun[id] = append(d.unread[span.Shard], span), append(d.byRun[id], span)
 		}

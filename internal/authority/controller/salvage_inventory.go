@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 )
 
 // inventory is the runs and bundles that one set's nodes hold. All nodes list their runs, and then share the reading.
@@ -25,7 +26,7 @@ type inventory struct {
 	bundles map[uint64]bool
 	objects surveyedObjects
 	unasked map[runID][]uint64
-	// unusable has a node for each run of which there is such a copy: see storage.CopyUnusable.
+	// unusable has a node for each run of which there is such a copy: see salvage.CopyUnusable.
 	unusable map[run.Extent]uint64
 }
 
@@ -35,15 +36,15 @@ type runID struct {
 }
 
 // take asks a set's nodes what they hold, and passes on what they read.
-func (inv *inventory) take(ctx context.Context, src query.Source, node func(*pb.SetMember) storage.Salvager, yield func(storage.Holding)) error {
+func (inv *inventory) take(ctx context.Context, src query.Source, node func(*pb.SetMember) storage.Salvager, yield func(salvage.Holding)) error {
 	if inv.read == nil {
 		inv.read = map[runID]bool{}
 	}
 	maps.DeleteFunc(inv.read, func(id runID, _ bool) bool { return inv.objects.unread[id.Extent] != nil }) // it may be back
 	inv.bundles, inv.objects, inv.unasked = map[uint64]bool{}, surveyedObjects{}, map[runID][]uint64{}
 	inv.unusable = map[run.Extent]uint64{}
-	from := func(m *pb.SetMember) func(storage.Holding) {
-		return func(h storage.Holding) {
+	from := func(m *pb.SetMember) func(salvage.Holding) {
+		return func(h salvage.Holding) {
 			inv.note(m.GetId(), h)
 			yield(h)
 		}
@@ -62,12 +63,12 @@ func (inv *inventory) take(ctx context.Context, src query.Source, node func(*pb.
 	return err
 }
 
-func (inv *inventory) note(node uint64, h storage.Holding) {
+func (inv *inventory) note(node uint64, h salvage.Holding) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
 	id := runID{h.Extent, h.Sum}
 	inv.unasked[id] = slices.DeleteFunc(inv.unasked[id], func(other uint64) bool { return other == node })
-	if h.Object == storage.CopyUnusable {
+	if h.Object == salvage.CopyUnusable {
 		inv.unusable[h.Extent] = node
 		return
 	} else if h.Listed {
@@ -76,7 +77,7 @@ func (inv *inventory) note(node uint64, h storage.Holding) {
 	}
 	if inv.objects.add(h); h.Bundle {
 		inv.bundles[h.Through] = true
-	} else if h.Object != storage.ObjectAndIndexMissing {
+	} else if h.Object != salvage.ObjectAndIndexMissing {
 		inv.read[id] = true
 	}
 }

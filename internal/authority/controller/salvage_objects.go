@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 )
 
 // A lost object needs no stand-in while some node has its index. Once its events are trimmed, the run is written again
@@ -22,7 +23,7 @@ type surveyedObjects struct {
 	unread map[run.Extent]map[spanID]bool
 	// rescued has those that a node can read in a damaged copy of its own.
 	rescued map[run.Extent]map[spanID]bool
-	states  map[run.Extent][]storage.ObjectState
+	states  map[run.Extent][]salvage.ObjectState
 }
 
 type spanID struct {
@@ -30,18 +31,18 @@ type spanID struct {
 	first, end wire.Seq
 }
 
-func (o *surveyedObjects) add(h storage.Holding) {
+func (o *surveyedObjects) add(h salvage.Holding) {
 	if o.states == nil {
-		o.unread, o.rescued, o.states = map[run.Extent]map[spanID]bool{}, map[run.Extent]map[spanID]bool{}, map[run.Extent][]storage.ObjectState{}
+		o.unread, o.rescued, o.states = map[run.Extent]map[spanID]bool{}, map[run.Extent]map[spanID]bool{}, map[run.Extent][]salvage.ObjectState{}
 	}
 	if h.Bundle {
 		return
 	}
 	o.states[h.Extent] = append(o.states[h.Extent], h.Object)
 	spans := o.unread
-	if h.Object == storage.CopyDamaged {
+	if h.Object == salvage.CopyDamaged {
 		spans = o.rescued
-	} else if h.Object != storage.ObjectMissing && h.Object != storage.ObjectDamaged {
+	} else if h.Object != salvage.ObjectMissing && h.Object != salvage.ObjectDamaged {
 		return
 	}
 	if spans[h.Extent] == nil {
@@ -77,11 +78,11 @@ func (o *surveyedObjects) unreadSpans(extent run.Extent) (spans []run.Span) {
 // place. But a node knows of damage only if it has read those bytes.
 func (o *surveyedObjects) isLost(extent run.Extent) bool {
 	states := o.states[extent]
-	return !slices.Contains(states, storage.NotArchived) && (!slices.Contains(states, storage.ObjectFound) || slices.Contains(states, storage.ObjectDamaged))
+	return !slices.Contains(states, salvage.NotArchived) && (!slices.Contains(states, salvage.ObjectFound) || slices.Contains(states, salvage.ObjectDamaged))
 }
 
 // lost returns the events of the objects that are lost, as trimmed spans.
-func (o *surveyedObjects) lost() (all storage.Holding) {
+func (o *surveyedObjects) lost() (all salvage.Holding) {
 	for extent := range o.unread {
 		if !o.isLost(extent) {
 			continue
@@ -98,7 +99,7 @@ func (o *surveyedObjects) lost() (all storage.Holding) {
 func (c *Controller) showDamage(ctx context.Context, src query.Source, o *surveyedObjects) {
 	for extent := range o.unread {
 		ends := o.unreadEnds(extent)
-		if len(ends) == 0 || !slices.Contains(o.states[extent], storage.ObjectDamaged) {
+		if len(ends) == 0 || !slices.Contains(o.states[extent], salvage.ObjectDamaged) {
 			continue
 		}
 		id := slices.Min(slices.Collect(maps.Keys(ends)))
@@ -119,5 +120,5 @@ func (inv *inventory) dropStale(committed catalog.Runs) {
 
 // goneWhole reports whether each of so many nodes has neither a run's object nor its index.
 func (o *surveyedObjects) goneWhole(extent run.Extent, nodes int) bool {
-	return slices.Equal(o.states[extent], slices.Repeat([]storage.ObjectState{storage.ObjectAndIndexMissing}, nodes))
+	return slices.Equal(o.states[extent], slices.Repeat([]salvage.ObjectState{salvage.ObjectAndIndexMissing}, nodes))
 }

@@ -7,9 +7,9 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 )
 
 // A damaged run or a lost object still has its index. Its nodes write it again, with gaps for just the events that none of them
@@ -24,11 +24,11 @@ type readable struct {
 	copies   []run.Span
 }
 
-func (r *readable) note(set wire.SetID, h storage.Holding) {
-	onDisk := h.Object == storage.NotArchived || h.Object == storage.CopyDamaged
+func (r *readable) note(set wire.SetID, h salvage.Holding) {
+	onDisk := h.Object == salvage.NotArchived || h.Object == salvage.CopyDamaged
 	a, covered := r.archived[set].Next(h.After)
 	for _, span := range h.Spans {
-		if id := span.Shard; (onDisk || h.Object == storage.ObjectFound) && !span.Trimmed && int(id) < len(r.firsts) && span.End > r.firsts[id] {
+		if id := span.Shard; (onDisk || h.Object == salvage.ObjectFound) && !span.Trimmed && int(id) < len(r.firsts) && span.End > r.firsts[id] {
 			if span.First = max(span.First, r.firsts[id]); r.lowest[id] == 0 || span.First < r.lowest[id] {
 				r.lowest[id] = span.First
 			}
@@ -42,7 +42,7 @@ func (r *readable) note(set wire.SetID, h storage.Holding) {
 // rewrite is a run that some nodes cannot read all of. Its Holding is what they are told.
 type rewrite struct {
 	set wire.SetID
-	storage.Holding
+	salvage.Holding
 	lost             []run.Span
 	archived, needed bool
 }
@@ -59,19 +59,19 @@ func (v *survey) findRewrites() (all []*rewrite) {
 			if !objects.isLost(extent) {
 				continue
 			}
-			rw := &rewrite{set: set, Holding: storage.Holding{Extent: extent, Object: storage.ObjectMissing}, archived: true}
+			rw := &rewrite{set: set, Holding: salvage.Holding{Extent: extent, Object: salvage.ObjectMissing}, archived: true}
 			for _, span := range objects.unreadSpans(extent) {
 				saved, lost := span.Split(copies)
 				rw.Spans, rw.lost = append(rw.Spans, saved...), append(rw.lost, lost...)
 			}
-			if rw.needed = len(rw.Spans) > 0; slices.Contains(objects.states[extent], storage.ObjectDamaged) {
-				rw.Object, rw.Spans = storage.CopyUnread, rw.lost
+			if rw.needed = len(rw.Spans) > 0; slices.Contains(objects.states[extent], salvage.ObjectDamaged) {
+				rw.Object, rw.Spans = salvage.CopyUnread, rw.lost
 			}
 			all = append(all, rw)
 		}
 	}
 	for id, unread := range v.damage.byRun {
-		rw := &rewrite{set: id.set, Holding: storage.Holding{Extent: id.Extent, Object: storage.CopyUnread}}
+		rw := &rewrite{set: id.set, Holding: salvage.Holding{Extent: id.Extent, Object: salvage.CopyUnread}}
 		for _, span := range run.Join(unread) {
 			_, lost := span.Split(v.keptStretches(span.Shard))
 			rw.lost = append(rw.lost, lost...)
@@ -124,7 +124,7 @@ func (v *survey) leaveGapsInRuns() map[wire.ShardID]wire.Seq {
 			case v.holes[id] == 0:
 			case v.readable.lowest[id] != 0 && v.readable.lowest[id] < span.First:
 				rw.needed, after[id] = true, max(after[id], span.End)
-				v.add(rw.set, storage.Holding{Extent: rw.Extent, Spans: []run.Span{span}})
+				v.add(rw.set, salvage.Holding{Extent: rw.Extent, Spans: []run.Span{span}})
 			case rw.archived:
 				v.gone[id] = max(v.gone[id], span.End)
 			}

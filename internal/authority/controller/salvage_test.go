@@ -7,8 +7,8 @@ import (
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
-	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 )
 
 // streamIn returns stream 0, of whose events those in a map can be read.
@@ -20,8 +20,8 @@ var unmoved = streamIn(nil, state.Stay{Through: math.MaxUint64})
 
 // A mark that stands before lower numbers, or after higher ones, makes its window impossible to sort.
 func TestALostEventIsMarkedOnlyWhereItKeepsItsSetInOrder(t *testing.T) {
-	piece := func(after, through uint64, spans ...run.Span) storage.Holding {
-		return storage.Holding{Extent: run.Extent{After: after, Through: through}, Spans: spans}
+	piece := func(after, through uint64, spans ...run.Span) salvage.Holding {
+		return salvage.Holding{Extent: run.Extent{After: after, Through: through}, Spans: spans}
 	}
 	// The stream has lost event 8. It moved from set 0 to set 1, and back.
 	v := &survey{ends: []wire.Seq{13}, held: make([][]heldStretch, 1),
@@ -38,10 +38,10 @@ func TestALostEventIsMarkedOnlyWhereItKeepsItsSetInOrder(t *testing.T) {
 // A feed may have passed all but the last of the pieces that can have held a gap's events.
 func TestAGapEndsInTheLastPieceThatMayHaveHeldItsEvents(t *testing.T) {
 	bundle := func(index uint64, window int) lostPiece {
-		return lostPiece{Holding: storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}, window: window}
+		return lostPiece{Holding: salvage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}, window: window}
 	}
 	lostRun := func(digest uint64) lostPiece {
-		return lostPiece{Holding: storage.Holding{Extent: run.Extent{After: 10, Through: 15, Digest: digest}}}
+		return lostPiece{Holding: salvage.Holding{Extent: run.Extent{After: 10, Through: 15, Digest: digest}}}
 	}
 	marks := func(first wire.Seq) []run.Span { return []run.Span{{First: first, End: 13, Trimmed: true}} }
 	gap := func(end wire.Seq) []run.Span {
@@ -58,7 +58,7 @@ func TestAGapEndsInTheLastPieceThatMayHaveHeldItsEvents(t *testing.T) {
 		"a run of version 1":     {[]lostPiece{lostRun(0), bundle(25, 0)}, [][]run.Span{nil, nil}},
 	} {
 		v := &survey{ends: []wire.Seq{13}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{30}, lost: c.lost}
-		v.add(0, storage.Holding{Extent: run.Extent{After: 1, Through: 10}, Spans: []run.Span{{First: 1, End: 8}}})
+		v.add(0, salvage.Holding{Extent: run.Extent{After: 1, Through: 10}, Spans: []run.Span{{First: 1, End: 8}}})
 		after := v.leaveGaps(unmoved, 1)
 		if (after == 13) != (len(slices.Concat(c.want...)) > 0) || !slices.EqualFunc(v.lost, c.want, func(p lostPiece, want []run.Span) bool { return slices.Equal(p.Spans, want) }) {
 			t.Errorf("%s: the stream goes on at %d, and the pieces are %+v", name, after, v.lost)
@@ -70,9 +70,9 @@ func TestAGapEndsInTheLastPieceThatMayHaveHeldItsEvents(t *testing.T) {
 func withAGap(end wire.Seq) *survey {
 	v := &survey{ends: []wire.Seq{end}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{30}}
 	for index := uint64(20); index < 23; index++ {
-		v.lost = append(v.lost, lostPiece{Holding: storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}})
+		v.lost = append(v.lost, lostPiece{Holding: salvage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}})
 	}
-	v.add(0, storage.Holding{Extent: run.Extent{After: 1, Through: 10}, Spans: []run.Span{{First: 1, End: 8}}})
+	v.add(0, salvage.Holding{Extent: run.Extent{After: 1, Through: 10}, Spans: []run.Span{{First: 1, End: 8}}})
 	return v
 }
 
@@ -107,8 +107,8 @@ func TestADamagedRunRulesOutOnlyTheGapsWhoseNumbersItHas(t *testing.T) {
 		"the node does not say":   {nil, 0},
 	} {
 		v, extent := withAGap(13), run.Extent{After: 1, Through: 10}
-		if v.damage.note(0, storage.Holding{Extent: extent, Object: storage.CopyDamaged}); c.unread != nil {
-			v.damage.note(0, storage.Holding{Extent: extent, Object: storage.CopyUnread, Spans: c.unread})
+		if v.damage.note(0, salvage.Holding{Extent: extent, Object: salvage.CopyDamaged}); c.unread != nil {
+			v.damage.note(0, salvage.Holding{Extent: extent, Object: salvage.CopyUnread, Spans: c.unread})
 		}
 		if after := v.leaveGaps(unmoved, 1); after != c.after {
 			t.Errorf("%s: the gap ends at %d", name, after)
@@ -120,10 +120,10 @@ func TestADamagedRunRulesOutOnlyTheGapsWhoseNumbersItHas(t *testing.T) {
 func TestAGapOfAMovedStreamLiesWhereTheStreamWas(t *testing.T) {
 	stays := []state.Stay{{Through: 20}, {Set: 1, After: 20, Through: 40}, {After: 40, Through: math.MaxUint64}}
 	lostRun := func(set wire.SetID, after, through uint64) lostPiece {
-		return lostPiece{set: set, Holding: storage.Holding{Extent: run.Extent{After: after, Through: through, Digest: 1}}}
+		return lostPiece{set: set, Holding: salvage.Holding{Extent: run.Extent{After: after, Through: through, Digest: 1}}}
 	}
 	bundle := func(set wire.SetID, index uint64) lostPiece {
-		return lostPiece{set: set, Holding: storage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}}
+		return lostPiece{set: set, Holding: salvage.Holding{Extent: run.Extent{After: index - 1, Through: index}, Bundle: true}}
 	}
 	gapAt := func(index uint64) []run.Span {
 		return []run.Span{{First: 8, End: 13, Trimmed: true, Gap: true, LastIndex: index}}
@@ -143,8 +143,8 @@ func TestAGapOfAMovedStreamLiesWhereTheStreamWas(t *testing.T) {
 		"events that do not read": {run.Extent{After: 1, Through: 60}, run.Extent{After: 1, Through: 60}, nil, []lostPiece{lostRun(1, 1, 50)}, [][]run.Span{nil}},
 	} {
 		v := &survey{ends: []wire.Seq{15}, held: make([][]heldStretch, 1), gone: []wire.Seq{0}, lastAppends: []uint64{60}, lost: c.lost}
-		v.add(0, storage.Holding{Extent: c.earlier, Spans: []run.Span{{First: 1, End: 8}}})
-		v.add(0, storage.Holding{Extent: c.later, Spans: []run.Span{{First: 13, End: 15}}})
+		v.add(0, salvage.Holding{Extent: c.earlier, Spans: []run.Span{{First: 1, End: 8}}})
+		v.add(0, salvage.Holding{Extent: c.later, Spans: []run.Span{{First: 13, End: 15}}})
 		after := v.leaveGaps(streamIn(c.indexes, stays...), 1)
 		if (after == 13) != (len(slices.Concat(c.want...)) > 0) || !slices.EqualFunc(v.lost, c.want, func(p lostPiece, want []run.Span) bool { return slices.Equal(p.Spans, want) }) {
 			t.Errorf("%s: the stream goes on at %d, and the pieces are %+v", name, after, v.lost)

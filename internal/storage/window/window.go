@@ -83,6 +83,17 @@ func (w *Window) PackedBytes() int64 {
 	return w.packed
 }
 
+// Weight is about the memory that sorting the indexed bundles takes.
+func (w *Window) Weight() int {
+	const appendWeight = 32
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	if w.indexed == 0 {
+		return 0
+	}
+	return w.totals[w.indexed-1].eventBytes + appendWeight*w.totals[w.indexed-1].appends
+}
+
 // HasBundle reports whether a verdict stored events.
 func HasBundle(v *pb.Verdict) bool { return len(v.GetName()) > 0 || len(v.GetBody()) > 0 }
 

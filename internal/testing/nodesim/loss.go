@@ -2,11 +2,8 @@ package nodesim
 
 import (
 	"context"
-	"fmt"
 	"path"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -44,7 +41,7 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 		var loss driftproof.Loss
 		o.insist("find the loss", func(ctx context.Context) (err error) {
 			loss, err = c.Admin().FindLoss(ctx)
-			return o.moveStraysAway(err)
+			return err
 		}, driftproof.ErrRefused)
 		status, err := c.Admin().Status(ctx)
 		if w.must(err, "asking for the status"); loss.Streams > 0 && (status.Health == driftproof.Healthy || unread && afterReads.Health == driftproof.Healthy) {
@@ -105,26 +102,4 @@ func (w *world) chooseLoss(d dice, n *node, dir string) (lost func(name string) 
 		r, _ := catalog.ParseFile(path.Base(name))
 		return r.After < chosen.Through && chosen.After < r.Through
 	}
-}
-
-var strayFolder = regexp.MustCompile(`node ([0-9]+) has files of set .* move (sets/.*) out of its folder`)
-
-// moveStraysAway does as a refusal says, if that names the copies that a cancelled removal has left. It returns its argument.
-func (o operator) moveStraysAway(refusal error) error {
-	if found := strayFolder.FindStringSubmatch(fmt.Sprint(refusal)); found != nil {
-		var named []*node
-		o.w.locked(func() { named = o.w.cluster.nodesThat(func(n *node) bool { return fmt.Sprint(n.id) == found[1] }) })
-		o.w.keepDown(true, named...)
-		o.w.sleep(50 * time.Millisecond) // in which it may have been about to start
-		o.w.keepDown(true, named...)
-		o.w.locked(func() {
-			for _, name := range named[0].data.Files() {
-				if slices.ContainsFunc(strings.Split(found[2], " and "), func(folder string) bool { return strings.HasPrefix(name, folder+"/") }) {
-					o.w.notef("%v loses %s: %v", named[0], name, named[0].data.Remove(name))
-				}
-			}
-		})
-		o.w.release(named)
-	}
-	return refusal
 }

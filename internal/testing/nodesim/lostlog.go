@@ -83,7 +83,7 @@ func (w *world) acceptUnconfirmed(d dice) {
 	o := operator{w: w, p: w.observer, c: c, dice: d}
 	o.insist("accept the loss", func(ctx context.Context) (err error) {
 		loss, err = c.Admin().AcceptLoss(ctx)
-		return o.moveStraysAway(err)
+		return err
 	}, driftproof.ErrRefused)
 	w.notef("lost with the logs: %v", loss.Lost)
 	for _, m := range loss.Lost {

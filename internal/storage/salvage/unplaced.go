@@ -1,7 +1,8 @@
-package storage
+package salvage
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -13,44 +14,33 @@ import (
 // A bundle whose verdict is gone cannot be served, since nothing tells its events from appends that were refused. It may still
 // be their last copy, and a stand-in would let the node drop it. See journal/bugs/accept-loss-deletes-bundles-that-have-no-verdict.md.
 
-// BundlesUnplaced asks a node to set aside the bundles that may hold some of the Spans, apart from those of the Verdicts.
-const BundlesUnplaced ObjectState = 19
-
-func (s *set) setAsideUnplaced(ctx context.Context, lost Holding) error {
-	var names []wire.BundleName
-	verdicts := slices.Clone(lost.Verdicts)
-	s.mu.Lock()
-	for _, c := range s.lastCopies {
-		names = append(names, s.log.Names(c.named)...)
-	}
-	for _, w := range s.windows {
-		verdicts = append(verdicts, w.Verdicts(w.After, s.chain.Known)...)
-	}
-	s.mu.Unlock()
+func (s *Node) setAsideUnplaced(ctx context.Context, lost Holding) error {
+	names := s.Set.LastCopies()
+	verdicts := slices.Concat(lost.Verdicts, s.Set.Layout().verdicts(0, math.MaxUint64))
 	seen := map[wire.BundleName]bool{}
 	for _, v := range verdicts {
-		seen[nameOf(v)] = true
+		name, _, _ := wire.ParseBundleName(v.GetName())
+		seen[name] = true
 	}
 	var unplaced []wire.BundleName
 	var bundle wire.Bundle
-	var buf []byte
 	for _, name := range names {
 		if ctx.Err() != nil {
 			return ctx.Err()
-		} else if seen[name] {
+		} else if seen[name] || name.Door == noteDoor {
 			continue
 		}
 		seen[name] = true
-		if body, err := s.bundle(name, bundlelog.AnySum, &buf); err == nil && bundle.Parse(body) == nil && mayHold(&bundle, lost.Spans) {
+		if body, err := s.Log.Get(name, bundlelog.AnySum, nil); err == nil && bundle.Parse(body) == nil && mayHold(&bundle, lost.Spans) {
 			unplaced = append(unplaced, name)
 		}
 	}
 	if len(unplaced) == 0 {
 		return nil
 	}
-	file, err := s.log.Export(catalog.AbandonedDir, unplaced)
+	file, err := s.Log.Export(catalog.AbandonedDir, unplaced)
 	if err == nil {
-		s.problems.logger.Warn("bundles that may hold lost events have no verdict, and were set aside", "bundles", len(unplaced), "file", file)
+		s.Logger.Warn("bundles that may hold lost events have no verdict, and were set aside", "bundles", len(unplaced), "file", file)
 	}
 	return err
 }

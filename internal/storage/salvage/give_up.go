@@ -1,4 +1,4 @@
-package storage
+package salvage
 
 import (
 	"cmp"
@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/repair"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -15,42 +17,43 @@ import (
 // A run whose index is sound needs no stand-in. Once an operator has accepted the loss, each node writes it again with a gap
 // in place of the events that no node can read. See journal/bugs/accept-loss-trims-streams-whose-lost-events-were-sealed.md.
 
+const claimRetry = 100 * time.Millisecond
+
 // giveUp writes a run again. If lost.Object is CopyUnread, the Spans are the events that may go. If it is ObjectMissing, all may go
 // but the Spans, which may be millions fewer. Either way the rest must come from this node or a peer, or nothing changes.
-func (s *set) giveUp(ctx context.Context, lost Holding) error {
+func (s *Node) giveUp(ctx context.Context, lost Holding) error {
 	lost.Spans = run.Join(slices.Clone(lost.Spans))
 	for {
-		if err := s.allowIfCurrent(); err != nil {
+		if err := s.Set.Current(); err != nil {
 			return err
 		}
-		r, _ := s.catalog.Runs().Next(lost.After)
-		if r.Extent != lost.Extent || !r.Archived && (lost.Object == ObjectMissing || !s.anySuspect(catalog.Runs{r})) {
+		r, _ := s.Catalog.Runs().Next(lost.After)
+		if r.Extent != lost.Extent || !r.Archived && (lost.Object == ObjectMissing || !s.Repairer.Suspects(r)) {
 			return nil // it copies a peer's, or has done so
-		} else if !s.canMend(ctx, r) {
+		} else if !s.Repairer.CanMend(ctx, r) {
 			return fmt.Errorf("the run %s is not sealed, or its index is damaged", r.Name())
 		}
-		if c := s.claimToErase(catalog.Runs{r}); c != nil { // it only ever leaves events out
-			defer s.release(c)
+		if c := s.Set.Claim(catalog.Runs{r}); c != nil {
+			defer c.Release()
 			return s.rewriteWithGaps(ctx, r, lost)
 		}
-		if err := clock.Sleep(ctx, s.cfg.Clock, fetchRetry); err != nil {
+		if err := clock.Sleep(ctx, s.Clock, claimRetry); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *set) rewriteWithGaps(ctx context.Context, r catalog.Run, lost Holding) error {
+func (s *Node) rewriteWithGaps(ctx context.Context, r catalog.Run, lost Holding) error {
 	if lost.Object == ObjectMissing {
-		if state, err := s.objectState(ctx, s.archiver.Find(ctx, r.Info)); err != nil || state != ObjectMissing {
+		if state, err := s.objectState(ctx, s.Archiver.Find(ctx, r.Info)); err != nil || state != ObjectMissing {
 			return err
 		}
 	}
-	peers := &peerEvents{set: s, ctx: ctx, in: r, dialled: map[uint64]*Remote{}}
-	defer peers.close()
-	_, err := s.rewriteAs(ctx, rewriting{parts: catalog.Runs{r}, level: r.Level,
-		through: func(own run.Cursor) run.Cursor { return &givingUp{Cursor: own, peers: peers, lost: lost} }})
+	peers := s.Repairer.PeerEvents(ctx, r)
+	defer peers.Close()
+	err := s.Set.Rewrite(ctx, r, nil, func(own run.Cursor) run.Cursor { return &givingUp{Cursor: own, peers: peers, lost: lost} })
 	if err == nil {
-		s.repairer.wake.Ring()
+		s.Repairer.Wake()
 	}
 	return err
 }
@@ -58,7 +61,7 @@ func (s *set) rewriteWithGaps(ctx context.Context, r catalog.Run, lost Holding) 
 // givingUp is a cursor over a run, which splits each span that it cannot read into gaps and the peers' events.
 type givingUp struct {
 	run.Cursor
-	peers *peerEvents
+	peers *repair.PeerEvents
 	lost  Holding
 	// pieces are what is left of the inner cursor's span, and whole says that the first of them begins it.
 	pieces []piece
@@ -68,7 +71,7 @@ type givingUp struct {
 
 type piece struct {
 	run.Span
-	events []Event
+	events []run.Event
 }
 
 var errObjectMissing = errors.New("the object is missing")
@@ -96,7 +99,7 @@ func (g *givingUp) split(span run.Span) (pieces []piece, err error) {
 		gaps, kept = kept, gaps
 	}
 	if len(gaps) == 0 {
-		events, err := g.peers.read(span)
+		events, err := g.peers.Read(span)
 		return []piece{{span, events}}, err
 	}
 	for _, gap := range gaps {
@@ -104,7 +107,7 @@ func (g *givingUp) split(span run.Span) (pieces []piece, err error) {
 		pieces = append(pieces, piece{Span: gap})
 	}
 	for _, part := range kept {
-		events, err := g.peers.readAny(part)
+		events, err := g.peers.ReadAny(part)
 		if err != nil {
 			return nil, err
 		}
@@ -122,6 +125,6 @@ func (g *givingUp) split(span run.Span) (pieces []piece, err error) {
 // BeginsBlock has the blocks end where they did. If no event is lost, the run so keeps its name, and can be put back.
 func (g *givingUp) BeginsBlock() bool { return g.whole && run.BeginsBlock(g.Cursor) }
 
-func (g *givingUp) Span() run.Span           { return g.pieces[0].Span }
-func (g *givingUp) Events() ([]Event, error) { return g.pieces[0].events, nil }
-func (g *givingUp) Err() error               { return cmp.Or(g.err, g.Cursor.Err()) }
+func (g *givingUp) Span() run.Span               { return g.pieces[0].Span }
+func (g *givingUp) Events() ([]run.Event, error) { return g.pieces[0].events, nil }
+func (g *givingUp) Err() error                   { return cmp.Or(g.err, g.Cursor.Err()) }

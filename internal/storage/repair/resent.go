@@ -1,6 +1,7 @@
-package storage
+package repair
 
 import (
+	"context"
 	"errors"
 	"io"
 	"sync/atomic"
@@ -18,25 +19,25 @@ const sentRunsKept, resentQueue = 256, 16
 
 // resentRuns finds the runs that a node keeps sending.
 type resentRuns struct {
-	set *set
 	// sent counts the bytes since each run's last check.
 	sent    *lru.Cache[catalog.Run, *atomic.Int64]
 	toCheck chan catalog.Run
 }
 
-func (rr *resentRuns) init(s *set) {
-	rr.set, rr.toCheck = s, make(chan catalog.Run, resentQueue)
-	rr.sent, _ = lru.New[catalog.Run, *atomic.Int64](sentRunsKept) // fails only for a size below 1
+func newResentRuns() resentRuns {
+	sent, _ := lru.New[catalog.Run, *atomic.Int64](sentRunsKept) // fails only for a size below 1
+	return resentRuns{sent, make(chan catalog.Run, resentQueue)}
 }
 
-// watch returns a run's file, for a peer to read.
-func (rr *resentRuns) watch(r catalog.Run, file *io.SectionReader) *io.SectionReader {
+// Watch returns a run's file, for one of so many peers to read.
+func (rp *Repairer) Watch(r catalog.Run, file *io.SectionReader, peers int) *io.SectionReader {
+	rr := &rp.resent
 	sent, known := rr.sent.Get(r)
 	if !known {
 		sent = new(atomic.Int64)
 		rr.sent.Add(r, sent)
 	}
-	return io.NewSectionReader(sending{rr, r, file, sent, file.Size() * int64(max(len(rr.set.peers()), 1))}, 0, file.Size())
+	return io.NewSectionReader(sending{rr, r, file, sent, file.Size() * int64(max(peers, 1))}, 0, file.Size())
 }
 
 type sending struct {
@@ -59,15 +60,15 @@ func (s sending) ReadAt(b []byte, offset int64) (int, error) {
 	return n, err
 }
 
-// check hands the damaged ones to the repairer, for as long as the set is open. A suspect run holds up other work, so no other becomes one.
-func (rr *resentRuns) check() {
-	for s := rr.set; ; {
+// checkResent hands on the damaged ones. A suspect run holds up other work, so no other becomes one.
+func (rp *Repairer) checkResent(ctx context.Context) {
+	for {
 		select {
-		case r := <-rr.toCheck:
-			if failed, ok := errors.AsType[*run.Error](s.catalog.Verify(s.ctx, r, nil)); ok && s.ctx.Err() == nil {
-				s.repairer.suspect(&run.Error{Run: failed.Run})
+		case r := <-rp.resent.toCheck:
+			if failed, ok := errors.AsType[*run.Error](rp.Catalog.Verify(ctx, r, nil)); ok && ctx.Err() == nil {
+				rp.Suspect(&run.Error{Run: failed.Run})
 			}
-		case <-s.ctx.Done():
+		case <-ctx.Done():
 			return
 		}
 	}

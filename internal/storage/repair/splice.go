@@ -1,6 +1,7 @@
-package storage
+package repair
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,23 +17,24 @@ import (
 const maxSplices = 256
 
 // spliceIndex replaces a run's file by one with a sound index, and with the blocks as they are.
-func (j job) spliceIndex(r catalog.Run) error {
-	own, release, err := j.catalog.OpenUnchecked(r)
+func (rp *Repairer) spliceIndex(ctx context.Context, r catalog.Run) error {
+	peers, _ := rp.Set.Peers()
+	own, release, err := rp.Catalog.OpenUnchecked(r)
 	if err != nil {
 		return err
 	}
 	defer release()
-	if !j.hasRoom(own.Size()*int64(1+len(j.peers())) + shrinkMargin) {
+	if !rp.Set.HasRoom(own.Size()*int64(1+len(peers)) + margin) {
 		return errors.New("the disk has no room to piece its index together")
 	}
 	file := &spliced{copies: []io.ReaderAt{own}, from: map[filePart]int{}}
-	for _, peer := range j.peers() {
-		theirs, err := j.catalog.Scratch()
+	for _, peer := range peers {
+		theirs, err := rp.Catalog.Scratch()
 		if err != nil {
 			return err
 		}
 		defer theirs.Close()
-		if j.node.blobs.Fetch(j.ctx, peer, runBlob(j.id, j.demand(), r), r.Bytes, io.NewOffsetWriter(theirs, 0)) == nil {
+		if rp.Set.Fetch(ctx, peer, r, io.NewOffsetWriter(theirs, 0)) == nil {
 			file.copies = append(file.copies, theirs)
 		}
 	}
@@ -42,20 +44,20 @@ func (j job) spliceIndex(r catalog.Run) error {
 	}
 	for try := 0; ; try++ {
 		index, err := run.Open(r.Info, io.NewSectionReader(file, size-r.Bytes, r.Bytes))
-		if err == nil && index.Verify(j.ctx, nil) == nil {
+		if err == nil && index.Verify(ctx, nil) == nil {
 			break
-		} else if file.from[file.last]++; file.from[file.last] == len(file.copies) || try == maxSplices || j.ctx.Err() != nil {
+		} else if file.from[file.last]++; file.from[file.last] == len(file.copies) || try == maxSplices || ctx.Err() != nil {
 			return fmt.Errorf("no node has a sound copy of its index at offset %d", file.last.offset)
 		}
 	}
-	draft, err := j.catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
+	draft, err := rp.Catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
 		_, err := io.CopyN(dst, io.NewSectionReader(file, 0, size), size)
 		return r, err
 	})
 	if err != nil {
 		return err
 	}
-	return j.install(draft)
+	return rp.Set.Install(draft)
 }
 
 type filePart struct{ offset, end int64 }
