@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"math"
 	"path"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -98,4 +100,26 @@ func TestAnErasureDeletesARunThatACrashAndADamagedReplacementHadSetAside(t *test
 	if n.check(); len(n.setAside()) > 0 {
 		t.Errorf("the erasure has left %v: %s", n.setAside(), n.problem())
 	}
+}
+
+func TestAnErasureWaitsForAbandonedBundles(t *testing.T) {
+	t.Parallel()
+	h := newHistory(3, 40)
+	n := newNode(t, h, newMem(1), small)
+	h.grow(20)
+	n.apply()
+	file, err := n.log.Export(catalog.AbandonedDir, n.log.Names(bundlelog.Windows{End: math.MaxUint64}))
+	must(t, err)
+	h.grow(400)
+	n.beginErasure()
+	index := n.voter.erasure.GetIndex()
+	n.until("the erasure has come to its last step", func() bool {
+		_ = n.tidy(Trims{First: h.first, Erase: index}, JobErase) // the node reports it
+		return n.report().GetErased() == index || strings.Contains(n.problem(), catalog.AbandonedDir)
+	})
+	if n.report().GetErased() == index || len(n.setAside()) != 1 {
+		t.Fatalf("the erasure has left %v, and the node reports %v", n.setAside(), n.report())
+	}
+	must(t, n.fs.Remove(file))
+	n.eraseDisk()
 }

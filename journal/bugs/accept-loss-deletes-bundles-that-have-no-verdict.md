@@ -18,7 +18,11 @@ is full. A node drops its bundles as soon as it has a run for them, and a stand-
 
 Before it changes anything, the command tells each node which numbers are lost. The node copies each bundle that has no verdict,
 and claims one of those numbers or has a block's save, to the folder `abandoned`. If it cannot, the command is refused and names
-the node. The next erasure deletes the file, since the operator has given those events up.
+the node. An erasure waits until the operator has removed the file. At first it deleted the file, and with it the last copy of events that nobody had asked to erase.
+
+From version 5 the bound is no longer reached. A node that has lacked a sealed window's run for 2 s writes the verdicts to its bundle log, where
+they stay and go with the bundles, and no longer asks the state to keep them. Writing every verdict with the next sync would also cover those 2 s, but
+would cost every append bytes for the sake of a node that is behind. What follows is about windows that were sealed before then.
 
 **The events are still not served, and no fix can serve them.** A node stores a bundle before the log judges it. Take two bundles
 that claim the same number with different payloads, of which the node has only one. Its disk is the same whichever counted, and
@@ -29,13 +33,10 @@ of the released program must have the same state.
 A refusal was the other option. Its only way out would be to move the node's bundle log away, and with it the bundles that do
 have verdicts.
 
-One case is apart from this. The new node of a `set replace` that a vouch has lost is in no list, so
-[the cluster cannot know of its copy](accept-loss-ignores-copies-on-nodes-of-another-set.md). The command leaves its disk alone.
-
 ## Cost
 
-A node needs room for a copy of those bundles, which stays until an erasure or until the operator deletes it.
+A node needs room for a copy of those bundles, which stays until the operator deletes it.
 
 ## Test
 
-`TestBundlesThatHaveNoVerdictOutlastAnAcceptedLoss` in `internal/server`.
+`TestANodeThatStoresNoRunsKeepsItsBundlesVerdictsItself` and `TestAnErasureWaitsForAbandonedBundles` in `internal/storage`.

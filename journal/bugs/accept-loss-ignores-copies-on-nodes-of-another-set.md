@@ -16,23 +16,20 @@ A survey asks only the nodes that a set now lists.
 
 ## Fix
 
-The command is refused while any listed node reports files of a set that has lost pieces and does not list that node.
-The message gives the `set remove` that makes those nodes part of the set again.
+Before anything is given up, each member copies from such nodes the runs and bundles that it lacks or cannot read, and the survey is
+taken again. A node that has files and hears from no leader calls the servers, so the new node of a `set replace` that a vouch has lost
+is asked too. The leader first has it [enter the epoch](../epochs-in-storage.md), which is why its runs can be trusted with no ledger.
 
-The new node of a `set replace` that a vouch has lost is in no list, so the cluster cannot know of its copy. Only the
-operator can bring it back, by repeating the replacement.
-
-A first version looked only at sets with a missing run or bundle. An independent test of it got past that with a lost
-object, and with a run that was damaged on every member. A second version covered each set that had held a listed stream.
-The simulation (seeds 9901245 and 9901292) showed that this refused for good: a server that replays its log opens the set
-again, even after its folder was moved away. So the check now covers the sets that have a loss, and passes over a node that
-has only what it copied during such a replay. Passing over empty folders alone was not enough, since a replay copies runs too.
+The first fix only refused the command, and named the `set remove` that would list those nodes again. It took three versions to decide
+which sets and which files should count, since a server that replays its log opens a set again even after its folder was moved away.
+Where the files were of no use, the operator had to delete them by hand, and the simulation was changed to do that. Copying needs
+no such judgement: files that are of no use are simply not taken. That change to the simulation is undone.
 
 ## Cost
 
-If the stray files are of no use, the operator must move them away first. The simulation's operator does so now,
-since seed 44 otherwise waits at the refusal.
+A stray node's bundles of sealed windows are not used, and neither are the sound blocks of a run that is damaged there too. Its disk is left alone.
+A node that is down is not asked.
 
 ## Test
 
-`TestALossIsNotAcceptedWhileACancelledRemovalHasLeftCopies` in `internal/server`.
+`TestTheCopiesThatACancelledRemovalHasLeftAreUsedBeforeAnythingIsGivenUp` and `TestTheNodesOfALostReplacementGiveTheirEventsBack` in `internal/server`.

@@ -14,6 +14,8 @@ The old log named the deleted object, and nothing looked for one that had taken 
 
 ## Fix
 
+This fix has since given way to [the cut at the fork](../epochs-in-storage.md), and its tests to those of that.
+
 The node that leads lists the archive once in each of its incarnations, and again after a survey. If a committed object is missing, and a sound one of the same history supersedes it, it commits that one. A survey is refused while such an object waits.
 
 An object that the lost entries merged with their own events is not used.

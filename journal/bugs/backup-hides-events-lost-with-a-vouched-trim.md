@@ -14,6 +14,8 @@ A run that is trimmed further than the state was always taken for a trim that ha
 
 ## Fix
 
+This fix has since given way to [the cut at the fork](../epochs-in-storage.md), and its tests to those of that.
+
 A backup to a repository fails, and points to `set accept-loss`. A backup to a file asks the cluster afterward whether it has trimmed what the runs lack. Each node compares its runs' trimmed spans with the state once in each incarnation, and reports what stays unexplained for 5 s.
 
 A backup to standard output [was fixed later](backup-to-a-pipe-hides-lost-events.md). A backup that was taken before this fix cannot be told from a sound one.

@@ -14,6 +14,8 @@ A node took what it had found clean for one erasure to be clean for any with a l
 
 ## Fix
 
+This fix has since given way to [the cut at the fork](../epochs-in-storage.md), and its tests to those of that.
+
 A node forgets its marks whenever its ledger goes back, or names an erasure that is not later than the last. An erasure that has ended on its disk counts only if the log has come that far. The file `erased-began` has its service time, which tells it from another with the same index.
 
 ## Cost

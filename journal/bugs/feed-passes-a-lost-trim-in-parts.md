@@ -18,6 +18,8 @@ A feed gave a stream's later events, and reported nothing:
 
 ## Fix
 
+This fix has since given way to [the cut at the fork](../epochs-in-storage.md), and its tests to those of that.
+
 1. Each part gets the whole of every trimmed span that may begin in it, so it tells a feed what the merged run did. A merge joins such spans again. It also leaves out the numbers for which a neighbour has events, since a repair or the archive may have put a peer's part in between.
 2. The node keeps the lost run where it is, and its status asks for `upgrade finish`.
 

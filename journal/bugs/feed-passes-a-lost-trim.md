@@ -26,6 +26,8 @@ The stand-in of a gap of one takes that number, so a survey saw no hole.
 
 ## Fix
 
+This fix has since given way to [the cut at the fork](../epochs-in-storage.md), and its tests to those of that.
+
 1. The server asks the other sets for the first of those numbers that they hold (`storage/elsewhere.go`), and the gap ends there. Sets do not wait for each other's lost runs.
 2. A stand-in's payload is the log index after which its gap begins, and every stretch that ends above that reports it. Earlier releases never read that payload.
 3. A node stores a window's rebuilt bundles from the last to the first, whether it makes or copies them (`storage/rebuilt_copies.go`). It refuses a peer's bundle if it has another copy in the place of that peer's stand-ins.

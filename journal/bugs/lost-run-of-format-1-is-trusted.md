@@ -14,6 +14,8 @@ Such a run has no digest, and was trusted if it ended at or before the last verd
 
 ## Fix
 
+This fix has since given way to [the cut at the fork](../epochs-in-storage.md), and its tests to those of that.
+
 Before a verdict of version 1 vouches for a run, the node looks at the run's events after the previous verdict. If this one did not store them, with the same times, the run is refuted, and set aside like any other.
 
 Two cases are left. A node that is given a snapshot past that cut replays no such verdict, and so cannot tell. Nor can it tell if the lost entries stored no event, and only ended tokens.
