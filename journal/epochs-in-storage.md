@@ -67,6 +67,10 @@ its report halts the cluster. No term or timeout is involved, so the rule holds 
   event, every copy of that bundle has the mark or an event below the first number. A feed is told either way.
 - We took an object in the place of runs only if the node had just their indexes. A disk that went back with the log has the later runs whole, and
   the test with an old image then could not read the stretch of the deleted object.
+- We let an erasure that was under way at the fork wait for the abandoned files, like any other. Two trials on real processes then never became
+  healthy, although the lost history had finished that erasure. The cut now notes how far those files are clean.
+- We took a bundle that the log lists after a crash for held, and set aside the run that could have made it again. The test that crashes at each
+  step found a torn one, in one run of several. Each is now read first.
 - We meant to delete all code that rebuilds bundles. `accept-loss` needs it too, so it is now the package `rebuilt`.
 
 ## The model
@@ -83,6 +87,5 @@ receipts before entering. It does not have windows or sibling epochs.
 - An operator who goes back in order to undo a trim keeps nothing of a stream below the highest event that any node has freed. Only a backup has those.
 - `followed` is written once a second, and on a server only at a cut. If every node loses power and the disks then go back by less than that, nothing
   notices. Nor does anything stop an append that is confirmed before the new leader has read its first report.
-- An erasure that was under way at the fork begins again, and waits for the abandoned files like any other.
 - After a vouch under an earlier release the digests still set a lost run aside, and the marks that it wrote are still read. Nothing rolls its trims forward
   until the next recovery.

@@ -464,7 +464,9 @@ type ErasureState struct {
 	// The index at which every set had sealed that cut, or 0. No state from there on holds a bundle from before the request.
 	Sealed uint64 `protobuf:"varint,6,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// From version 4, the index of the latest request that waits for this erasure to end, or 0.
-	Queued        uint64 `protobuf:"varint,7,opt,name=queued,proto3" json:"queued,omitempty"`
+	Queued uint64 `protobuf:"varint,7,opt,name=queued,proto3" json:"queued,omitempty"`
+	// From version 5: if this erasure has waited its turn, the index of the latest request that it answers.
+	Asked         uint64 `protobuf:"varint,8,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +546,13 @@ func (x *ErasureState) GetSealed() uint64 {
 func (x *ErasureState) GetQueued() uint64 {
 	if x != nil {
 		return x.Queued
+	}
+	return 0
+}
+
+func (x *ErasureState) GetAsked() uint64 {
+	if x != nil {
+		return x.Asked
 	}
 	return 0
 }
@@ -1755,7 +1764,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\aerasure\x18\x14 \x01(\v2!.driftproof.internal.ErasureStateR\aerasure\x12\x13\n" +
 	"\x05as_of\x18\x15 \x01(\x04R\x04asOf\x12=\n" +
 	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesR\aarchive\x123\n" +
-	"\x06epochs\x18\xfa\x01 \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\"\xab\x01\n" +
+	"\x06epochs\x18\xfa\x01 \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\"\xc1\x01\n" +
 	"\fErasureState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bbegan_ms\x18\x02 \x01(\x03R\abeganMs\x12\x10\n" +
@@ -1763,7 +1772,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x05disks\x18\x04 \x01(\x04R\x05disks\x12\x12\n" +
 	"\x04done\x18\x05 \x01(\x04R\x04done\x12\x16\n" +
 	"\x06sealed\x18\x06 \x01(\x04R\x06sealed\x12\x16\n" +
-	"\x06queued\x18\a \x01(\x04R\x06queued\"\xaa\x03\n" +
+	"\x06queued\x18\a \x01(\x04R\x06queued\x12\x14\n" +
+	"\x05asked\x18\b \x01(\x04R\x05asked\"\xaa\x03\n" +
 	"\fLedgerUpdate\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x123\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x128\n" +

@@ -243,7 +243,7 @@ func TestAStaleReadGivesNothingOfAHistoryThatTheNodesHaveLeft(t *testing.T) {
 	}
 }
 
-// The logs go back to within the term that one node last followed, so that node borrows a ledger of the new history.
+// The logs go back to within the term that one node last followed, and that node is then offered a ledger of the new history.
 func TestRunsAheadOfALenderServeNothingOnceItsLogHasParted(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	c.useStorageNodes()
@@ -276,7 +276,7 @@ func TestRunsAheadOfALenderServeNothingOnceItsLogHasParted(t *testing.T) {
 		c.check(os.RemoveAll(n.WitnessDir))
 		c.start(n)
 	}
-	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+	c.vouchOnceHalted()
 	appendTo("other") // it gets the lost stream's id
 	c.awaitStale(lender, "other", 1)
 	for _, n := range slices.Concat(c.layout.Servers[1:], c.layout.Storage[:2]) {

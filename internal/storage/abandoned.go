@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // isReplaced reports whether a run that was set aside is of this history, and sealed runs that read back sound have taken its place.
@@ -24,9 +25,15 @@ func (s *set) isReplaced(ctx context.Context, r catalog.Run) bool {
 	})
 }
 
+// abandonedCleanFile has a log index. Every erasure that was asked for through there had ended on the disk before its last cut.
+const abandonedCleanFile = "abandoned-erased"
+
 // noneAbandoned holds an erasure up while the disk has abandoned runs or bundles. They may be last copies, and they may be copies of
 // erased events. A lost history gave its streams ids and numbers of its own, so only an operator can tell.
-func (s *set) noneAbandoned() error {
+func (s *set) noneAbandoned(askedAt uint64) error {
+	if askedAt <= disk.ReadNumber(s.fs, abandonedCleanFile) {
+		return nil
+	}
 	count, err := s.catalog.CountAbandoned()
 	if err == nil && count > 0 {
 		err = fmt.Errorf("its folder %q has files (%d) that may hold both erased events and the last copy of others: move them off this disk, or delete them", catalog.AbandonedDir, count)

@@ -63,7 +63,7 @@ func TestAnErasureFromBeforeTheHistoriesPartedLeavesTheLostOneAlone(t *testing.T
 	n.eraseDisk()
 	n.shut()
 	n.goBack(kept, fork)
-	n.voter.erasure = &pb.ErasureState{Index: fork, Cut: fork, Sealed: fork, Disks: fork}
+	n.voter.erasure = &pb.ErasureState{Index: fork, Cut: fork, Sealed: fork}
 	n.open()
 	n.seal()
 	n.until("the lost runs are set aside", func() bool { return len(n.catalog.Runs().From(fork)) == 0 })

@@ -51,9 +51,9 @@ type erasure struct {
 	clean   map[run.Info]bool
 }
 
-// endedInLog returns the latest erasure that has ended on this disk, or 0 while a server replays an earlier part of the log.
+// endedInLog returns the latest erasure that has ended on this disk, or 0 if the ledger has only an earlier one.
 func (e *erasure) endedInLog() uint64 {
-	if ended := e.ended.Load(); ended <= e.asked.Load() {
+	if ended, asked := e.ended.Load(), e.asked.Load(); ended <= asked || asked == 0 {
 		return ended
 	}
 	return 0
@@ -251,7 +251,7 @@ func (s *set) purge(ctx context.Context, e *pb.ErasureState, below uint64, stays
 		err = s.removeReplaced(ctx, index)
 	}
 	if err == nil {
-		err = s.noneAbandoned()
+		err = s.noneAbandoned(cmp.Or(e.GetAsked(), index))
 	}
 	if err == nil {
 		err = disk.PurgeSpares(s.cfg.FS, func() error { return clock.Sleep(ctx, s.cfg.Clock, sparePause) })

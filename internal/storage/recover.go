@@ -49,14 +49,26 @@ func (n *Node) Recover(ctx context.Context, order recovery.Order) error {
 // enter records the new epoch last, so that a crash at any step has the next leader begin again.
 func (s *set) enter(ctx context.Context, order recovery.Order) error {
 	state := order.GetState()
+	var buf []byte
+	holds := func(v *pb.Verdict) bool { // a crash may have torn a bundle, which only reading it shows
+		_, err := s.loadLocal(v, &buf)
+		_, synced := s.inLog(v)
+		return err == nil && synced
+	}
 	if err := recovery.Enter(ctx, recovery.Folder{Catalog: s.catalog, Log: s.log, Archive: recoveredArchive{s}, Stored: s.follower.seen.Load().GetKnown(),
-		Cores: s.cfg.Cores, Logger: s.problems.logger, Holds: func(v *pb.Verdict) bool { _, synced := s.inLog(v); return synced }}, order); err != nil {
+		Cores: s.cfg.Cores, Logger: s.problems.logger, Holds: holds}, order); err != nil {
 		return err
 	}
 	// The indexes of lost erasures are used again. Only one that had ended on every disk before the fork still holds.
-	erased := state.GetErasure().GetDisks()
-	if erased > min(s.erasure.ended.Load(), recovery.Parting(order.GetFrom(), state.GetEpochs())) {
+	e, ended, fork := state.GetErasure(), s.erasure.ended.Load(), recovery.Parting(order.GetFrom(), state.GetEpochs())
+	erased := e.GetDisks()
+	if erased > min(ended, fork) {
 		erased = 0
+	}
+	// One that was under way is done again, since the log may have brought its events back. But the lost history's files are rid of them.
+	clean := max(ended, disk.ReadNumber(s.fs, abandonedCleanFile))
+	if err := disk.WriteNumber(s.fs, abandonedCleanFile, min(clean, fork)); err != nil {
+		return err
 	}
 	for _, name := range []string{followedFile, sealedFile, floorFile} {
 		if err := s.fs.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -22,7 +22,7 @@ import (
 // See journal/bugs/accept-loss-gives-up-a-window-that-a-node-holds.md.
 
 // maxFullness bounds the windows from which one stand-in is made, since a node sorts them in memory.
-const maxFullness, fullWindow = 4, 256 << 20
+const maxFullness = 4
 
 // addNoted adds the windows whose verdicts a set's nodes have kept themselves.
 func (c *Controller) addNoted(ctx context.Context, src query.Source, kept *[]state.KeptWindow) error {
@@ -34,8 +34,9 @@ func (c *Controller) addNoted(ctx context.Context, src query.Source, kept *[]sta
 		return c.salvager(m).SurveyVerdicts(ctx, src.Set, func(w *pb.NotedWindow) {
 			adding.Lock()
 			defer adding.Unlock()
-			cut := w.GetVerdicts()[len(w.GetVerdicts())-1].GetIndex()
-			*kept = append(*kept, state.KeptWindow{After: w.GetAfter(), Cut: cut, Verdicts: w.GetVerdicts(), Fullness: float64(w.GetWeight()) / fullWindow})
+			m, _ := c.server.RLock()
+			defer c.server.RUnlock()
+			*kept = append(*kept, m.Noted(w))
 		})
 	})
 	slices.SortStableFunc(*kept, func(a, b state.KeptWindow) int { return cmp.Compare(a.Cut, b.Cut) })

@@ -34,6 +34,9 @@ func (m *Machine) erase(key uint64) (*pb.Response, error) {
 
 func (m *Machine) beginErasure() {
 	m.editErasure(func(e *pb.ErasureState) {
+		if e.Asked = 0; m.has(datedErasures) {
+			e.Asked = e.Queued
+		}
 		e.Index, e.BeganMs, e.Cut, e.Sealed, e.Queued = m.index, m.clock.now.Milliseconds(), 0, 0, 0
 	})
 	m.cutAll()

@@ -85,3 +85,9 @@ func (ts *setTable) KeptWindows(set wire.SetID) (windows []KeptWindow) {
 	}
 	return windows
 }
+
+// Noted returns a window whose verdicts a node has kept itself.
+func (ts *setTable) Noted(w *pb.NotedWindow) KeptWindow {
+	weight := w.GetWeight() + uint64(len(w.GetVerdicts()))*verdictWeight
+	return KeptWindow{w.GetAfter(), w.GetVerdicts()[len(w.GetVerdicts())-1].GetIndex(), w.GetVerdicts(), float64(weight) / float64(ts.windowWeight)}
+}

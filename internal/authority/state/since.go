@@ -45,6 +45,7 @@ const (
 	fingerprints   applyRule = version.V4 // runs keep which batch each event came in
 	keptVerdicts   applyRule = version.V4 // the verdicts of sealed windows are kept for a node that lags
 	queuedErasures applyRule = version.V4 // an erasure waits for the last one, where it took its place
+	datedErasures  applyRule = version.V5 // one that has waited says when it was asked for, since a recovery may lie between
 	notedLog       applyRule = version.V4 // the state keeps the log's lineage and time labels
 	fixedSplits    applyRule = version.V5 // a new group keeps its widest range, since ids may be used again
 )
