@@ -363,7 +363,7 @@ func TestAVouchDuringTheUpgradeKeepsTheStartOfARun(t *testing.T) {
 	c.disks[1], c.disks[2], c.witnesses = c.newDisk(), c.newDisk(), []*disk.Mem{c.newDisk(), c.newDisk(), c.newDisk()}
 	c.check(c.startAll())
 	c.client = c.door(0, c.Admin)
-	c.until("an empty disk is vouched for", func() bool { return c.client.Admin().Vouch(c.ctx, 2) == nil })
+	c.until("an empty disk is vouched for", func() bool { return c.client.Admin().VouchWith(c.ctx, 2, noWait) == nil })
 	c.until("the cluster is healthy", func() bool {
 		status, err := c.client.Admin().Status(c.ctx)
 		return err == nil && status.Health == driftproof.Healthy
