@@ -20,7 +20,7 @@ linters:
       # The clock package wraps real time. Tests, examples, benchmarks and the lab stand outside the product and measure it.
       - path: '(^internal/sys/clock/|^internal/testing/(lab|doortest)/|^cmd/driftlab/|^examples/|^audit/|^bench/|^driftprooftest/|_test\.go$)'
         linters: [forbidigo]
-      - path: '^internal/storage/((archiver/)?gate\.go$|catalog/|bundlelog/|archive/)'
+      - path: '^internal/storage/((archiver/|recovery/)?gate\.go$|catalog/|bundlelog/|archive/)'
         linters: [forbidigo]
         text: only internal/storage/gate.go
 formatters:

@@ -48,6 +48,7 @@ The last column marks each entry whose design has been replaced since.
 | [elections](elections.md) | Elections, handover and timers | |
 | [unsure-servers](unsure-servers.md) | Keeping a server with an old disk from voting | What follows a vouch, by [epochs](epochs.md) |
 | [epochs](epochs.md) | Naming each history, so that a recovery is a restore in place | |
+| [epochs-in-storage](epochs-in-storage.md) | Cutting the storage nodes' folders at the fork, and rolling trims forward | |
 | [epochs-for-readers](epochs-for-readers.md) | Marks, positions, settling and backups after a recovery | |
 | [epochs-for-doors](epochs-for-doors.md) | Which leader a door follows, and a gateway as a witness | |
 | [node-identity](node-identity.md) | Checking which server answered, and what a clone can do | |
@@ -70,7 +71,7 @@ The last column marks each entry whose design has been replaced since.
 | [hung-disk](hung-disk.md) | Leaving a node whose process lives and whose disk does not | |
 | **History** | | |
 | [history-store](history-store.md) | Sorted runs, and the stores that were tried instead | In part, by [storage-node](storage-node.md): the tail, and sealing on every server |
-| [abandoned-runs](abandoned-runs.md) | Runs whose log entries were lost, as after a vouch | |
+| [abandoned-runs](abandoned-runs.md) | Runs whose log entries were lost, as after a vouch | [epochs-in-storage](epochs-in-storage.md) |
 | [deletion-gate](deletion-gate.md) | Every place that deletes events, the fact that allows it, and the losses that the list found | |
 | [upkeep](upkeep.md) | The least that merging, reclaiming, retention and erasure can cost, and making each cost what it touches | |
 | [hard-links](hard-links.md) | Reusing files that have another hard link | |
@@ -81,7 +82,7 @@ The last column marks each entry whose design has been replaced since.
 | [erasure](erasure.md) | Removing trimmed events from every disk | |
 | [backup-and-restore](backup-and-restore.md) | Backups, and why a restore is a new cluster | In part, by the next three |
 | [what-a-restore-carries](what-a-restore-carries.md) | Keys, trimmed events and old folders in a restore | |
-| [holes-in-backups](holes-in-backups.md) | Backups that restored with missing events, and the check that finds them | |
+| [holes-in-backups](holes-in-backups.md) | Backups that restored with missing events, and the check that finds them | After a vouch, by [epochs-in-storage](epochs-in-storage.md) |
 | [incremental-backups](incremental-backups.md) | Copying only new events, pruning with no lock, and restoring into storage sets | |
 | [token-floor](token-floor.md) | Keeping tokens rising across restores | |
 | **Reading** | | |

@@ -57,15 +57,17 @@ func (f *follower) refusal() error {
 	return nil
 }
 
-// mark names the latest commit that the node has seen, if any. A server may apply the log before its leader does, so its
-// own node names only its epoch, unless it has stopped.
+// mark names the latest commit that the node has seen, if any. It needs s.mu.
+//
+// Unless the set has stopped, it leaves out two. A server may apply the log before its leader does. And a folder that has had no
+// ledger since before the first epoch may be left over from a vouch under an earlier release.
 func (s *set) mark() *pb.LogMark {
-	var mark *pb.LogMark
 	f := &s.follower
-	if l := f.seen.Load(); l != nil && (s.cfg.RaftLog == nil || f.stopped.Load() != nil) {
-		mark = &pb.LogMark{Epoch: l.GetEpoch(), Index: l.GetIndex(), Lineage: l.GetLineage()}
-	} else if len(f.epochs) > 0 {
-		mark = &pb.LogMark{Epoch: f.epochs.ID(), Index: f.epochs.Last().GetIndex()}
+	mark := &pb.LogMark{Epoch: f.epochs.ID(), Index: f.epochs.Last().GetIndex(), TokenFloor: f.epochs.Last().GetTokenFloor()}
+	if l := f.seen.Load(); l != nil && (f.stopped.Load() != nil || s.cfg.RaftLog == nil && (l.GetEpoch() != 0 || s.state != nil)) {
+		mark.Epoch, mark.Index, mark.Lineage = l.GetEpoch(), l.GetIndex(), l.GetLineage()
+	} else if len(f.epochs) == 0 {
+		return nil
 	}
 	for i := 0; i < len(f.epochs)-1; i++ {
 		mark.Ancestors = append(mark.Ancestors, f.epochs[i].GetId())
