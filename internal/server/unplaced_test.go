@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -55,12 +56,17 @@ func (c *oldCluster) backUp() bool {
 	}) == nil
 }
 
-// Before version 4 the state kept no verdict of a sealed window, so no window may be sealed until the cluster has that version.
+// loseAllButTheFirstNode empties the disks of the set's other nodes.
+func (c *oldCluster) loseAllButTheFirstNode() {
+	for i := len(c.Doors) + 1; i < len(c.disks); i++ {
+		c.disks[i] = c.newDisk()
+	}
+}
+
+// No window is sealed until the cluster has version 4, at which the state keeps its verdicts.
 func TestBundlesOfAnEarlierReleaseMakeALostRunAgain(t *testing.T) {
 	t.Parallel()
 	c := openKeptCluster(t, "testdata/v2/cluster.zip", 0)
-	away := c.disks[len(c.Doors)]
-	held := c.eventsInBundles(away, bundlelog.Dir)
 	c.check(c.startAll())
 	c.check(c.servers[len(c.Doors)].Stop())
 	c.client = c.door(0, c.Admin)
@@ -68,12 +74,26 @@ func TestBundlesOfAnEarlierReleaseMakeALostRunAgain(t *testing.T) {
 		c.until("a backup has sealed a window", c.backUp)
 	}
 	c.stopAll()
-	for i := len(c.Doors) + 1; i < len(c.disks); i++ {
-		c.disks[i] = c.newDisk()
-	}
+	c.loseAllButTheFirstNode()
 	c.check(c.startAll())
-	if loss := c.findLoss(); loss.Streams+loss.Missing > 0 || held == 0 {
-		t.Fatalf("with %d events in bundles, the loss is %+v", held, loss)
+	if loss := c.findLoss(); loss.Streams+loss.Missing > 0 {
+		t.Fatalf("the loss is %+v", loss)
 	}
 	c.wantWhole()
+}
+
+// Before version 4 the state kept no verdict of a sealed window.
+func TestBundlesThatHaveNoVerdictOutlastAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	c := openKeptCluster(t, "testdata/v3/away.zip", 0)
+	away := c.disks[len(c.Doors)]
+	held := c.eventsInBundles(away, bundlelog.Dir)
+	c.loseAllButTheFirstNode()
+	c.check(c.startAll())
+	c.client = c.door(0, c.Admin)
+	c.acceptGapsOnly()
+	c.awaitHealth()
+	if aside := c.eventsInBundles(away, catalog.AbandonedDir); aside != held || held == 0 {
+		t.Errorf("of %d events in bundles, %d were set aside", held, aside)
+	}
 }

@@ -77,7 +77,7 @@ func main() {
 	}
 	if kind != "unstarted" {
 		m.begin()
-		if kind != "founded" {
+		if kind == "cluster" || kind == "raised" {
 			m.age()
 		}
 		m.savePositions()
@@ -87,6 +87,13 @@ func main() {
 		}
 		m.write(3000) // too large to go in the log
 		m.write(2)
+	}
+	if kind == "away" {
+		time.Sleep(time.Second) // for the node to sync what the others have confirmed
+		m.c.Storage[0].Kill()
+		for range 3 {
+			m.run("backup", "-") // it seals a window
+		}
 	}
 	m.pack(os.Args[2])
 }

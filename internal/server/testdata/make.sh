@@ -15,6 +15,7 @@ mkdir -p "$out/v3" "$out/v4"
 v3=$work/b4c77bc v4=$work/038032ff
 "$v3/make" cluster "$out/v3/cluster.zip" "$v3/driftproof"
 "$v3/make" unstarted "$out/v3/unstarted.zip" "$v3/driftproof"
+"$v3/make" away "$out/v3/away.zip" "$v3/driftproof"
 "$v3/make" raised "$out/v4/raised.zip" "$v3/driftproof" "$v4/driftproof"
 for kind in cluster founded unstarted; do
   "$v4/make" $kind "$out/v4/$kind.zip" "$v4/driftproof"
