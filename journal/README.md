@@ -167,6 +167,8 @@ The last column marks each entry whose design has been replaced since.
 | [unsure-model](unsure-model.md) | Model checking the rule for unsure servers, and lease timing | |
 | [storage-model](storage-model.md) | Model checking storage sets | |
 | [driftlab](driftlab.md) | Scenarios on one machine and on many | |
+| [zones-in-the-lab](zones-in-the-lab.md) | Distances and bad paths for UDP, and what they break in the simulation | |
+| [measuring](measuring.md) | A cheaper fleet, and the baseline of 038032ff | |
 | [load-generator](load-generator.md) | An open loop that any process can take over | |
 | [history-checker](history-checker.md) | Judging a run from what workers leave behind | |
 | [fault-injection](fault-injection.md) | Faults in real processes, without root | |
