@@ -36,23 +36,29 @@ func (t *taking) joinChain(ctx context.Context) error {
 // latestCuts names the logs that the chain's latest objects are of.
 func (t *taking) latestCuts(ctx context.Context, epochs epoch.Chain) (cuts []*pb.LogMark) {
 	l := t.listed
+	var latest ID // of the whole objects, since a backup may have ended while it was storing the name of its epoch
+	for _, objects := range [][]object{l.runs, l.states} {
+		if n := len(objects); n > 0 && objects[n-1].Compare(latest) > 0 {
+			latest = objects[n-1].ID
+		}
+	}
 	if n := len(l.states); n > 0 && l.states[n-1].sameChain(t.ID) {
 		// If the manifest cannot be read, the backup is checked like an unfinished one.
 		if m, err := t.manifest(ctx, l.states[n-1]); err == nil {
-			if cuts = append(cuts, markOr(m.Mark, &pb.LogMark{Index: m.Index})); l.states[n-1].ID == l.latest {
+			if cuts = append(cuts, markOr(m.Mark, &pb.LogMark{Index: m.Index})); l.states[n-1].ID == latest {
 				return cuts
 			}
 		}
 	}
-	if !l.latest.sameChain(t.ID) {
+	if !latest.sameChain(t.ID) {
 		return cuts
 	}
-	unfinished := &pb.LogMark{Index: l.latest.Index}
+	unfinished := &pb.LogMark{Index: latest.Index}
 	if len(epochs) > 0 && !epoch.IsRecovery(epochs[0]) {
 		unfinished.Epoch = epochs.Founding()
 	}
 	for _, name := range l.names {
-		if text, ok := strings.CutPrefix(name, markName(l.latest, cutSuffix)); ok {
+		if text, ok := strings.CutPrefix(name, markName(latest, cutSuffix)); ok {
 			unfinished = markOr(text, unfinished)
 		}
 	}
