@@ -165,3 +165,40 @@ func TestAFullArchiveDoesNotHoldUpAnErasure(t *testing.T) {
 		t.Error("the erasure has not ended")
 	}
 }
+
+func TestAnArchiveThatTakesNoUploadIsFreedOfTrimmedRuns(t *testing.T) {
+	t.Parallel()
+	var full atomic.Bool
+	h, objects, r := newHistory(1, 40), newMem(9), new(record)
+	bucket := &hooked{archive.Folder{FS: objects}, func(string) error {
+		if full.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}
+	nodes := setWith(t, h, bucket, bucket)
+	for i, n := range nodes {
+		must(t, n.tryArchive(r, i == 0))
+	}
+	full.Store(true)
+	for trim, freed := range []bool{false, true} {
+		before := objects.Files()
+		[]func(){h.trimSome, h.trimAll}[trim]()
+		nodes[0].settle()
+		nodes[0].reclaim(true)
+		if nodes[0].tryArchive(r, true) == nil || slices.ContainsFunc(objects.Files(), objectHasEvents) == freed || !freed && !slices.Equal(objects.Files(), before) {
+			t.Fatalf("with all trimmed: %v, the archive has %v", freed, objects.Files())
+		}
+		nodes[0].check()
+		nodes[1].check()
+	}
+	// Another node leads once there is room, and needs none of those objects.
+	full.Store(false)
+	nodes[1].reclaim(true)
+	for _, i := range []int{1, 0} {
+		if must(t, nodes[i].tryArchive(r, i == 1)); nodes[i].problem() != "" {
+			t.Error(nodes[i].problem())
+		}
+	}
+	checkAll(nodes)
+}

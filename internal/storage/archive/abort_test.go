@@ -11,9 +11,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/minio/minio-go/v7"
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -66,31 +66,33 @@ func TestS3ForgetsOldVersions(t *testing.T) {
 	must(err)
 	a, b := New(bucket, clock.System{}), bucket.(*s3)
 	b.bucket = strings.ToLower(rand.Text())
-	must(b.client.MakeBucket(ctx, b.bucket, minio.MakeBucketOptions{}))
-	must(b.client.EnableVersioning(ctx, b.bucket))
+	_, err = request(ctx, b.s3Client, b.CreateBucket, &sdk.CreateBucketInput{Bucket: &b.bucket})
+	must(err)
+	_, err = request(ctx, b.s3Client, b.PutBucketVersioning, &sdk.PutBucketVersioningInput{Bucket: &b.bucket,
+		VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled}})
+	must(err)
 	for _, name := range []string{"erased", "current", "spared"} {
 		must(a.Put(ctx, name, section([]byte("secret"))))
 	}
 	must(errors.Join(a.Delete(ctx, "erased"), a.Delete(ctx, "spared")))
 	must(a.DeleteVersions(ctx, func(name string) bool { return name != "spared" }))
 	var left []string
-	for v := range b.client.ListObjectsIter(ctx, b.bucket, minio.ListObjectsOptions{Prefix: b.prefix, WithVersions: true}) {
-		if must(v.Err); !v.IsDeleteMarker {
-			left = append(left, v.Key[len(b.prefix):])
-		}
+	all, err := request(ctx, b.s3Client, b.ListObjectVersions, &sdk.ListObjectVersionsInput{Bucket: &b.bucket, Prefix: &b.prefix})
+	must(err)
+	for _, v := range all.Versions {
+		left = append(left, (*v.Key)[len(b.prefix):])
 	}
 	if slices.Sort(left); !slices.Equal(left, []string{"current", "spared"}) {
 		t.Errorf("the bucket still has versions of %v", left)
 	}
 }
 
-func TestS3TakesRequestsThatAreSignedAgain(t *testing.T) {
+func TestS3TakesSignedRequestsOfEverySize(t *testing.T) {
 	bucket, err := OpenBucket(os.Getenv("DRIFTPROOF_TEST_ARCHIVE"), rand.Text())
 	if err != nil {
 		t.Fatal(err)
 	}
-	a, signer := New(bucket, clock.System{}), bucket.(*s3).signer
-	signer.ahead.Store(int64(time.Minute))
+	a := New(bucket, clock.System{})
 	for _, size := range []int{0, 10, partSize + 1} {
 		name := fmt.Sprint("a run+", size)
 		err := a.PutNew(t.Context(), name, section(make([]byte, size)))
@@ -99,7 +101,7 @@ func TestS3TakesRequestsThatAreSignedAgain(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	if names, err := a.List(t.Context()); err != nil || len(names) > 0 || !signer.signsAgain() {
-		t.Errorf("the listing gave %v and %v, or a signature was refused", names, err)
+	if names, err := a.List(t.Context()); err != nil || len(names) > 0 {
+		t.Errorf("the listing gave %v and %v", names, err)
 	}
 }

@@ -26,6 +26,8 @@ const (
 	quickTries, patientTries = 3, 10
 	// The quick tries follow each other at once. The pause before each further one doubles.
 	firstPause, longestPause = 25 * time.Millisecond, time.Second
+	// A store that says it is busy gets the patient tries for any call but that read, and longer pauses: 16 s in all.
+	firstBusyPause, longestBusyPause = 250 * time.Millisecond, 4 * time.Second
 
 	chunkSize    = 2 << 20
 	cachedChunks = 32
@@ -55,7 +57,7 @@ func OpenBucket(location, cluster string) (Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return openS3(address, cluster)
+	return openS3(address, cluster), nil
 }
 
 // Archive adds timeouts, retries and a small cache to a bucket. It is safe for concurrent use.
@@ -81,7 +83,7 @@ func New(b Bucket, c clock.Clock) *Archive {
 
 // call makes a request until it succeeds, up to so many times. One that hangs gets only the quick tries.
 func (a *Archive) call(ctx context.Context, what string, tries int, timeout time.Duration, f func(context.Context) error) error {
-	for try, pause := 1, firstPause; ; try++ {
+	for try, pause, busyPause := 1, firstPause, firstBusyPause; ; try++ {
 		timedOut, moved, err := a.callOnce(ctx, timeout, f)
 		if err == nil {
 			return nil
@@ -89,8 +91,12 @@ func (a *Archive) call(ctx context.Context, what string, tries int, timeout time
 		if timedOut && moved { // its bytes may have been on their way, in buffers that hide their progress
 			timeout *= 2
 		}
-		again := try < tries && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) && !errors.Is(err, ErrShort) && !errors.Is(err, fs.ErrPermission)
-		if again && try >= quickTries {
+		busy := refusalIn(err).passes() && !hurried(ctx)
+		again := (try < tries || busy && try < patientTries) && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) && !errors.Is(err, ErrShort) && !errors.Is(err, fs.ErrPermission)
+		if again && try >= quickTries && busy {
+			again = clock.Sleep(ctx, a.clock, busyPause) == nil
+			busyPause = min(2*busyPause, longestBusyPause)
+		} else if again && try >= quickTries {
 			again = !timedOut && clock.Sleep(ctx, a.clock, pause) == nil
 			pause = min(2*pause, longestPause)
 		}
@@ -99,6 +105,10 @@ func (a *Archive) call(ctx context.Context, what string, tries int, timeout time
 		}
 	}
 }
+
+type inAHurry struct{}
+
+func hurried(ctx context.Context) bool { return ctx.Value(inAHurry{}) != nil }
 
 func (a *Archive) callOnce(ctx context.Context, timeout time.Duration, f func(context.Context) error) (timedOut, moved bool, _ error) {
 	ctx, cancel := whileMoving(ctx, a.clock, timeout)
@@ -149,6 +159,9 @@ func (a *Archive) Sync() error {
 func (a *Archive) Forget() { a.chunks.Purge() }
 
 func (a *Archive) get(ctx context.Context, name string, tries int, b []byte, offset int64) error {
+	if tries == quickTries {
+		ctx = context.WithValue(ctx, inAHurry{}, true)
+	}
 	err := turns.Aside(ctx, func() error {
 		return a.call(ctx, "reading "+name, tries, callTimeout, func(ctx context.Context) error { return a.bucket.Get(ctx, name, b, offset) })
 	})

@@ -49,7 +49,7 @@ func (a *Archive) tieUpload(ctx context.Context, b multipart, name, upload, obje
 		err = a.finishParts(ctx, b, twin, twinUpload, io.NewSectionReader(strings.NewReader("\n"), 0, 1))
 	}
 	if err != nil {
-		_ = a.call(ctx, "giving up "+twin, 1, callTimeout, func(ctx context.Context) error { return b.abortParts(ctx, twin, twinUpload) }) // it has no events
+		_ = a.call(ctx, "giving up "+twin, quickTries, callTimeout, func(ctx context.Context) error { return b.abortParts(ctx, twin, twinUpload) }) // it has no events
 		return err
 	}
 	return listed(twin)

@@ -14,94 +14,74 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/aws/aws-sdk-go-v2/aws"
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
 
 // s3 is a Bucket behind the S3 API.
 type s3 struct {
-	client         minio.Core
-	signer         *storeTime
+	*s3Client
 	bucket, prefix string
 	// versioned says that the bucket was found to have had versioning, which cannot be undone.
 	versioned atomic.Bool
 }
 
-func openS3(address s3Address, cluster string) (Bucket, error) {
-	endpoint := address.endpoint
-	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
-	if err != nil {
-		return nil, err
-	}
-	signer := &storeTime{RoundTripper: transport, keys: credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})}
-	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  signer.keys,
-		Secure: endpoint.Scheme == "https", Region: address.region, Transport: checkedReplies{versionSigns{signer}},
-		MaxRetries: 1, // our callers try again, by our own clock
-	})
-	if err != nil {
-		return nil, fmt.Errorf("the archive's endpoint: %w", err)
-	}
-	return &s3{client: minio.Core{Client: client}, signer: signer, bucket: address.bucket, prefix: strings.TrimPrefix(path.Join(address.prefix, cluster)+"/", "/")}, nil
+func openS3(address s3Address, cluster string) *s3 {
+	return &s3{s3Client: newS3Client(address), bucket: address.bucket, prefix: strings.TrimPrefix(path.Join(address.prefix, cluster)+"/", "/")}
 }
+
+func (s *s3) key(name string) *string { return new(s.prefix + name) }
 
 func (s *s3) Put(ctx context.Context, name string, data *io.SectionReader) error {
 	sum, err := contentMD5(data)
 	if err != nil {
 		return err
 	}
-	return storing(ctx, func(options minio.PutObjectOptions) error {
-		// With a streaming signature, the client sends an empty object with no length, which some stores refuse.
-		options.DisableContentSha256 = s.signer.signsAgain() || data.Size() == 0
-		_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, io.NewSectionReader(data, 0, data.Size()), data.Size(), sum, "", options)
+	return storing(ctx, func(ifNoneMatch *string) error {
+		_, err := request(ctx, s.s3Client, s.PutObject, &sdk.PutObjectInput{Bucket: &s.bucket, Key: s.key(name), Body: fromStart(data), ContentMD5: sum, IfNoneMatch: ifNoneMatch})
 		return err
 	})
 }
 
+func fromStart(data *io.SectionReader) *io.SectionReader {
+	return io.NewSectionReader(data, 0, data.Size())
+}
+
 // contentMD5 lets the store check an upload. A bucket with Object Lock takes none without it.
-func contentMD5(data *io.SectionReader) (string, error) {
+func contentMD5(data *io.SectionReader) (*string, error) {
 	sum := md5.New() //nolint:gosec // it guards against damage only
-	_, err := io.Copy(sum, io.NewSectionReader(data, 0, data.Size()))
-	return base64.StdEncoding.EncodeToString(sum.Sum(nil)), err
+	_, err := io.Copy(sum, fromStart(data))
+	return new(base64.StdEncoding.EncodeToString(sum.Sum(nil))), err
 }
 
 // storing makes the request that gives an object its name. For PutNew it is conditional, where the store can do that.
-func storing(ctx context.Context, request func(minio.PutObjectOptions) error) error {
+func storing(ctx context.Context, request func(ifNoneMatch *string) error) error {
 	if keepsExisting(ctx) {
-		var ifAbsent minio.PutObjectOptions
-		ifAbsent.SetMatchETagExcept("*")
-		switch err := request(ifAbsent); minio.ToErrorResponse(err).StatusCode {
-		case http.StatusPreconditionFailed:
+		switch err := request(new("*")); {
+		case refusalIn(err).status == http.StatusPreconditionFailed:
 			return fs.ErrExist
-		case http.StatusNotImplemented:
-		default:
+		case !refusalIn(err).unsupported():
 			return err
 		}
 	}
-	return request(minio.PutObjectOptions{})
+	return request(nil)
 }
 
 func (s *s3) beginParts(ctx context.Context, name string) (string, error) {
-	return s.client.NewMultipartUpload(ctx, s.bucket, s.prefix+name, minio.PutObjectOptions{})
+	begun, err := request(ctx, s.s3Client, s.CreateMultipartUpload, &sdk.CreateMultipartUploadInput{Bucket: &s.bucket, Key: s.key(name)})
+	return aws.ToString(begun.UploadId), err
 }
 
 // Stores differ in how they say that they cannot copy, and in how they say that the object is missing. So any refusal gives false.
 func (s *s3) copyIntoUpload(ctx context.Context, name, upload, object string) (bool, error) {
-	part, err := s.client.CopyObjectPart(ctx, s.bucket, s.prefix+object, s.bucket, s.prefix+name, upload, 1, 0, -1, nil)
-	_, unanswered := errors.AsType[*url.Error](err)
-	if status := minio.ToErrorResponse(err).StatusCode; unanswered && !errors.Is(err, errWrongReply) || status == http.StatusTooManyRequests ||
-		status >= http.StatusInternalServerError && status != http.StatusNotImplemented {
+	source := (&url.URL{Path: s.bucket + "/" + s.prefix + object}).EscapedPath()
+	copied, err := request(ctx, s.s3Client, s.UploadPartCopy, &sdk.UploadPartCopyInput{Bucket: &s.bucket, Key: s.key(name), UploadId: &upload,
+		PartNumber: new(int32(1)), CopySource: new(strings.ReplaceAll(source, "+", "%2B"))})
+	if r := refusalIn(err); err != nil && !errors.Is(err, errWrongReply) && (r.status == 0 || r.passes()) {
 		return false, err
 	}
-	return err == nil && part.ETag != "", ctx.Err()
-}
-
-func (s *s3) firstUploads(ctx context.Context, prefix string) (uploads []string, _ error) {
-	page, err := s.client.ListMultipartUploads(ctx, s.bucket, s.prefix+prefix, "", "", "", 1000)
-	for _, upload := range page.Uploads {
-		uploads = append(uploads, upload.UploadID)
-	}
-	return uploads, err
+	return copied.CopyPartResult != nil && aws.ToString(copied.CopyPartResult.ETag) != "", ctx.Err()
 }
 
 func (s *s3) putPart(ctx context.Context, name, upload string, number int, data *io.SectionReader) (string, error) {
@@ -109,80 +89,105 @@ func (s *s3) putPart(ctx context.Context, name, upload string, number int, data 
 	if err != nil {
 		return "", err
 	}
-	part, err := s.client.PutObjectPart(ctx, s.bucket, s.prefix+name, upload, number, data, data.Size(), minio.PutObjectPartOptions{Md5Base64: sum, DisableContentSha256: s.signer.signsAgain()})
-	return part.ETag, err
+	part, err := request(ctx, s.s3Client, s.UploadPart, &sdk.UploadPartInput{Bucket: &s.bucket, Key: s.key(name), UploadId: &upload,
+		PartNumber: new(int32(number)), Body: fromStart(data), ContentMD5: sum})
+	return aws.ToString(part.ETag), err
 }
 
 func (s *s3) joinParts(ctx context.Context, name, upload string, tags []string) error {
-	var parts []minio.CompletePart
+	parts := new(types.CompletedMultipartUpload)
 	for i, tag := range tags {
-		parts = append(parts, minio.CompletePart{PartNumber: i + 1, ETag: tag})
+		parts.Parts = append(parts.Parts, types.CompletedPart{PartNumber: new(int32(i + 1)), ETag: &tag})
 	}
-	err := storing(ctx, func(options minio.PutObjectOptions) error {
-		_, err := s.client.CompleteMultipartUpload(ctx, s.bucket, s.prefix+name, upload, parts, options)
+	err := storing(ctx, func(ifNoneMatch *string) error {
+		_, err := request(ctx, s.s3Client, s.CompleteMultipartUpload, &sdk.CompleteMultipartUploadInput{Bucket: &s.bucket, Key: s.key(name), UploadId: &upload,
+			MultipartUpload: parts, IfNoneMatch: ifNoneMatch})
 		return err
 	})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchUpload {
+	if refusalIn(err).code == noSuchUpload {
 		return fmt.Errorf("%w: %w", fs.ErrNotExist, err)
 	}
 	return err
 }
 
+const noSuchUpload = "NoSuchUpload"
+
 func (s *s3) abortParts(ctx context.Context, name, upload string) error {
-	return s.client.AbortMultipartUpload(ctx, s.bucket, s.prefix+name, upload)
+	_, err := request(ctx, s.s3Client, s.AbortMultipartUpload, &sdk.AbortMultipartUploadInput{Bucket: &s.bucket, Key: s.key(name), UploadId: &upload})
+	return err
+}
+
+func (s *s3) firstUploads(ctx context.Context, prefix string) (uploads []string, _ error) {
+	page, err := request(ctx, s.s3Client, s.ListMultipartUploads, &sdk.ListMultipartUploadsInput{Bucket: &s.bucket, Prefix: s.key(prefix)})
+	for _, upload := range page.Uploads {
+		uploads = append(uploads, aws.ToString(upload.UploadId))
+	}
+	return uploads, err
 }
 
 func (s *s3) abortUploads(ctx context.Context, prefix string, match func(name string) bool) error {
-	for page := (minio.ListMultipartUploadsResult{IsTruncated: true}); page.IsTruncated; {
-		var err error
-		page, err = s.client.ListMultipartUploads(ctx, s.bucket, s.prefix+prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", 1000)
+	for query := (&sdk.ListMultipartUploadsInput{Bucket: &s.bucket, Prefix: s.key(prefix)}); ; {
+		page, err := request(ctx, s.s3Client, s.ListMultipartUploads, query)
+		if refusalIn(err).code == noSuchUpload { // some stores say that of an empty list
+			return nil
+		}
 		for _, upload := range page.Uploads {
-			if name := strings.TrimPrefix(upload.Key, s.prefix); err == nil && match(name) {
-				err = s.abortParts(ctx, name, upload.UploadID)
+			if name := strings.TrimPrefix(aws.ToString(upload.Key), s.prefix); err == nil && match(name) {
+				err = s.abortParts(ctx, name, aws.ToString(upload.UploadId))
 			}
 		}
-		if err != nil && (len(page.Uploads) > 0 || minio.ToErrorResponse(err).Code != minio.NoSuchUpload) { // some stores say that of an empty list
+		if more, err := hasNextPage(page.IsTruncated, page.NextKeyMarker, err); !more {
 			return err
 		}
+		query.KeyMarker, query.UploadIdMarker = page.NextKeyMarker, page.NextUploadIdMarker
 	}
-	return nil
+}
+
+// hasNextPage does not let a listing that was cut short pass for a whole one.
+func hasNextPage(truncated *bool, next *string, err error) (bool, error) {
+	if err == nil && aws.ToBool(truncated) && aws.ToString(next) == "" {
+		return false, errors.New("the store has cut a listing short, and does not say where it goes on")
+	}
+	return err == nil && aws.ToBool(truncated), err
 }
 
 func (s *s3) Get(ctx context.Context, name string, b []byte, offset int64) error {
-	var opts minio.GetObjectOptions
-	if err := opts.SetRange(offset, offset+int64(len(b))-1); err != nil {
-		return err
-	}
-	body, _, header, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, opts)
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	got, err := request(ctx, s.s3Client, s.GetObject, &sdk.GetObjectInput{Bucket: &s.bucket, Key: s.key(name), Range: new(fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(b))-1))})
+	if r := refusalIn(err); r.noObject() {
 		return fs.ErrNotExist
-	} else if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+	} else if r.status == http.StatusRequestedRangeNotSatisfiable {
 		return ErrShort
 	} else if err != nil {
 		return err
 	}
-	defer body.Close()
-	if err := checkRange(header, offset, len(b)); err != nil {
+	defer got.Body.Close()
+	if err := checkRange(aws.ToString(got.ContentRange), offset, len(b)); err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(received{ctx, body}, b); err != nil {
+	if _, err := io.ReadFull(received{ctx, got.Body}, b); err != nil {
 		return fmt.Errorf("the reply was cut short: %v", err) //nolint:errorlint // an EOF would pass for the object's end
 	}
 	return nil
 }
 
 func (s *s3) List(ctx context.Context) (names []string, _ error) {
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix}) {
-		if object.Err != nil {
-			return nil, object.Err
+	for query := (&sdk.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &s.prefix, Delimiter: new("/")}); ; {
+		page, err := request(ctx, s.s3Client, s.ListObjectsV2, query)
+		for _, object := range page.Contents {
+			if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") { // a console makes such an object for a folder
+				names = append(names, strings.TrimPrefix(key, s.prefix))
+			}
 		}
-		if !strings.HasSuffix(object.Key, "/") { // a subfolder is listed too
-			names = append(names, strings.TrimPrefix(object.Key, s.prefix))
+		if more, err := hasNextPage(page.IsTruncated, page.NextContinuationToken, err); err != nil {
+			return nil, err
+		} else if !more {
+			return names, nil
 		}
+		query.ContinuationToken = page.NextContinuationToken
 	}
-	return names, ctx.Err()
 }
 
 func (s *s3) Delete(ctx context.Context, name string) error {
-	return s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+	_, err := request(ctx, s.s3Client, s.DeleteObject, &sdk.DeleteObjectInput{Bucket: &s.bucket, Key: s.key(name)})
+	return err
 }

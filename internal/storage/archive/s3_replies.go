@@ -25,8 +25,6 @@ func documentOf(req *http.Request) (prefix string, isObject bool) {
 	switch query := req.URL.Query(); {
 	case req.Method == http.MethodGet && (query.Has("list-type") || query.Has("versions") || query.Has("uploads")):
 		return "List", false
-	case req.Method == http.MethodGet && query.Has("location"):
-		return "Location", false
 	case req.Method == http.MethodGet || req.Method == http.MethodHead:
 		return "", true // its checksums show whether it is the object
 	case req.Header.Get("X-Amz-Copy-Source") != "":
@@ -79,8 +77,7 @@ func rootElement(document io.Reader) (string, error) {
 
 // checkRange refuses a reply whose bytes begin elsewhere than was asked. HTTP lets a server or a cache ignore a range,
 // and send the whole object.
-func checkRange(reply http.Header, offset int64, length int) error {
-	got := reply.Get("Content-Range")
+func checkRange(got string, offset int64, length int) error {
 	_, total, _ := strings.Cut(got, "/")
 	if size, err := strconv.ParseInt(total, 10, 64); err == nil && size < offset+int64(length) {
 		return ErrShort

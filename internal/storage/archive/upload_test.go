@@ -58,7 +58,7 @@ func (s *flakyS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fail(http.StatusServiceUnavailable, "SlowDown")
 	case r.Method == http.MethodPut:
 		number, _ := strconv.Atoi(r.URL.Query().Get("partNumber"))
-		if s.parts[number] = unchunk(body); len(s.parts) == s.abortsAfter {
+		if s.parts[number] = body; len(s.parts) == s.abortsAfter {
 			s.parts = nil
 		}
 		w.Header().Set("ETag", `"tag"`)
@@ -77,18 +77,6 @@ func (s *flakyS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// unchunk takes the signatures out of a body that was signed piece by piece.
-func unchunk(body []byte) (data []byte) {
-	for {
-		head, rest, _ := bytes.Cut(body, []byte("\r\n"))
-		var size int
-		if _, err := fmt.Sscanf(string(head), "%x;", &size); err != nil || size == 0 {
-			return data
-		}
-		data, body = append(data, rest[:size]...), rest[size+2:]
-	}
-}
-
 func (s *flakyS3) start(t *testing.T) *Archive {
 	s.tries = map[string]int{}
 	server := httptest.NewServer(s)
@@ -99,7 +87,17 @@ func (s *flakyS3) start(t *testing.T) *Archive {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return New(bucket, clock.System{})
+	return New(bucket, noPauses{})
+}
+
+// noPauses is a clock on which the pauses between tries take no time.
+type noPauses struct{ clock.System }
+
+func (n noPauses) AfterFunc(d time.Duration, f func()) clock.Timer {
+	if d <= longestBusyPause {
+		d = 0
+	}
+	return n.System.AfterFunc(d, f)
 }
 
 func section(data []byte) *io.SectionReader {

@@ -8,7 +8,8 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/minio/minio-go/v7"
+	"github.com/aws/aws-sdk-go-v2/aws"
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 // DeleteVersions deletes for good the old versions of the objects whose names match, which a versioned bucket keeps of each
@@ -22,27 +23,31 @@ func (a *Archive) DeleteVersions(ctx context.Context, match func(name string) bo
 }
 
 func (s *s3) deleteVersions(ctx context.Context, match func(name string) bool) error {
-	var old []minio.ObjectInfo
-	for v := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix, WithVersions: true}) {
-		if v.Err != nil {
-			return s.unlessUnversioned(ctx, v.Err)
+	var old []*sdk.DeleteObjectInput
+	for query, more := (&sdk.ListObjectVersionsInput{Bucket: &s.bucket, Prefix: &s.prefix, Delimiter: new("/")}), true; more; {
+		page, err := request(ctx, s.s3Client, s.ListObjectVersions, query)
+		if more, err = hasNextPage(page.IsTruncated, page.NextKeyMarker, err); err != nil {
+			return s.unlessUnversioned(ctx, err)
 		}
-		// With no version's id, a request would delete the current object.
-		if !v.IsLatest && !v.IsDeleteMarker && v.VersionID != "" && match(strings.TrimPrefix(v.Key, s.prefix)) {
-			old = append(old, v)
+		for _, v := range page.Versions {
+			// With no version's id, a request would delete the current object.
+			if !aws.ToBool(v.IsLatest) && aws.ToString(v.VersionId) != "" && match(strings.TrimPrefix(aws.ToString(v.Key), s.prefix)) {
+				old = append(old, &sdk.DeleteObjectInput{Bucket: &s.bucket, Key: v.Key, VersionId: v.VersionId})
+			}
 		}
+		query.KeyMarker, query.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
 	}
-	for _, v := range old {
-		if err := s.client.RemoveObject(ctx, s.bucket, v.Key, minio.RemoveObjectOptions{VersionID: v.VersionID}); err != nil {
+	for _, version := range old {
+		if _, err := request(ctx, s.s3Client, s.DeleteObject, version); err != nil {
 			return err
 		}
 	}
-	return ctx.Err()
+	return nil
 }
 
 // unlessUnversioned returns a failure to list versions, unless the bucket has none. Its keys need no right to list them then.
 func (s *s3) unlessUnversioned(ctx context.Context, failure error) error {
-	if code := minio.ToErrorResponse(failure).Code; code != minio.AccessDenied && code != minio.NotImplemented {
+	if r := refusalIn(failure); r.code != "AccessDenied" && r.code != "Forbidden" && !r.unsupported() {
 		return failure
 	}
 	if !s.versioned.Load() {
@@ -69,8 +74,8 @@ func (s *s3) probeVersioning(ctx context.Context) (versioned bool, _ error) {
 	}
 	ctx = context.WithValue(ctx, versionSignKey{}, &versioned) // only now, since some stores with no versions give every upload an id
 	look := func() error {
-		_, err := s.client.StatObject(ctx, s.bucket, s.prefix+versionProbe, minio.StatObjectOptions{})
-		if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // this probe or another has deleted it
+		_, err := request(ctx, s.s3Client, s.HeadObject, &sdk.HeadObjectInput{Bucket: &s.bucket, Key: s.key(versionProbe)})
+		if refusalIn(err).noObject() { // this probe or another has deleted it
 			return nil
 		}
 		return err
@@ -82,7 +87,7 @@ func (s *s3) probeVersioning(ctx context.Context) (versioned bool, _ error) {
 // versionSignKey is the key of a *bool in a request's context, which versionSigns sets.
 type versionSignKey struct{}
 
-// versionSigns notes a reply that speaks of a version or a delete marker. The client does not pass those headers on.
+// versionSigns notes a reply that speaks of a version or a delete marker. The client drops the headers of a refusal.
 type versionSigns struct{ http.RoundTripper }
 
 func (v versionSigns) RoundTrip(req *http.Request) (*http.Response, error) {

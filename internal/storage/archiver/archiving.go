@@ -46,7 +46,9 @@ func (ar *Archiver) Round(ctx context.Context, lead bool) (change *pb.ArchiveCha
 	if lead {
 		uploaded, failed := ar.uploadNext(ctx, archived)
 		if failed != nil {
-			uploaded, ar.collector.uploadFailed = ar.uploadSmallest(ctx), true
+			if uploaded, ar.collector.uploadFailed = ar.uploadSmallest(ctx), true; uploaded == "" {
+				ar.freeTrimmed(ctx, archived)
+			}
 		} else if uploaded == "" {
 			uploaded, failed = ar.nextStray(ctx, names)
 		}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // This file is the only one that deletes objects from the archive, which the linter enforces. It follows the rules of the
@@ -18,13 +19,26 @@ func (ar *Archiver) allowIfCurrent() error {
 // The caller has found that it is superseded, or that it is left over from a broken upload. A probe holds nothing.
 func (ar *Archiver) deleteObject(ctx context.Context, name string) error {
 	info, ours := ar.ParseObject(name)
+	return ar.deleteIf(ctx, name, func(state *pb.SetState) bool {
+		a, covered := Counting(state.GetArchived()).Next(info.After)
+		return ours && (isProbe(info) || name != ar.ObjectName(info) || covered && a.Supersedes(info))
+	})
+}
+
+// deleteTrimmed deletes the object of a committed run, if this node has a sealed run with no events in its place. It wrote that
+// one for committed trims, and any other node can do so from its index alone.
+func (ar *Archiver) deleteTrimmed(ctx context.Context, info run.Info) error {
+	return ar.deleteIf(ctx, ar.ObjectName(info), func(*pb.SetState) bool {
+		r, ok := ar.set.Settled().Next(info.After)
+		return ok && r.Events == 0 && ar.replaces(r.Info, info)
+	})
+}
+
+func (ar *Archiver) deleteIf(ctx context.Context, name string, fact func(*pb.SetState) bool) error {
 	places, err := ar.cfg.Places.holding()
 	for _, at := range places {
 		if err == nil {
-			err = ar.set.Allow(func(state *pb.SetState) bool {
-				a, covered := Counting(state.GetArchived()).Next(info.After)
-				return ours && (isProbe(info) || name != ar.ObjectName(info) || covered && a.Supersedes(info))
-			})
+			err = ar.set.Allow(fact)
 		}
 		if err == nil {
 			err = at.Delete(ctx, name)

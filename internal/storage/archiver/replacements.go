@@ -36,3 +36,20 @@ func (ar *Archiver) uploadSmallest(ctx context.Context) string {
 	}
 	return ""
 }
+
+// freeTrimmed deletes the objects that have only trimmed events, without waiting for their replacements. It follows a round in which
+// the archive has taken none: one that is over its quota may refuse even an object of a few bytes.
+func (ar *Archiver) freeTrimmed(ctx context.Context, archived catalog.Runs) {
+	empty := slices.DeleteFunc(ar.Replacements(), func(r catalog.Run) bool { return r.Events > 0 })
+	if len(empty) == 0 {
+		return
+	}
+	names, err := ar.listOwn(ctx)
+	for _, r := range empty {
+		for _, a := range archived.Overlap(r.After, r.Through) {
+			if _, listed := slices.BinarySearch(names, ar.ObjectName(a.Info)); listed && a.Events > 0 && err == nil {
+				err = ar.deleteTrimmed(ctx, a.Info) // the failed upload has been reported
+			}
+		}
+	}
+}
