@@ -78,6 +78,7 @@ The last column marks each entry whose design has been replaced since.
 | [full-disks](full-disks.md) | Getting out of a full disk | |
 | [archive-and-retention](archive-and-retention.md) | Object storage, and deleting old events | In part, by [archive-checks](archive-checks.md): when a node may drop its copy; and by [upkeep](upkeep.md): the sweeps |
 | [archive-checks](archive-checks.md) | When to trust that the archive has a run | In part, by [archive-address](archive-address.md): how a set knows its archive |
+| [s3-library](s3-library.md) | Keeping one S3 library of two | |
 | [archive-address](archive-address.md) | Recording where the archive is, and moving it | |
 | [erasure](erasure.md) | Removing trimmed events from every disk | |
 | [backup-and-restore](backup-and-restore.md) | Backups, and why a restore is a new cluster | In part, by the next three |

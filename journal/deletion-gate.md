@@ -23,6 +23,7 @@ The check was meant for faulty memory. Its mistake was of a kind: a node destroy
 | Old segments, in an erasure | `gate.go`, `purgeFiles` | The erasure. Every later bundle has been read and written again | **A bundle that failed to read went too** |
 | A segment with no record, at a start | `bundlelog.Open` | None is needed, since it was read whole | **One that failed to read counted as empty** |
 | `abandoned`, and a set that the node has left | `gate.go`, `purgeFiles` and `removeLeftRuns` | The erasure, and a state that no longer lists the node | The same |
+| An object whose events are all trimmed, while uploads fail | `archiver/gate.go`, `deleteTrimmed` | The trims, for which the node has written a sealed run with no events | It waited for the upload |
 | An object in a place that the archive has left | `archiver/gate.go`, `deleteMoved` | The move, and a copy that has just been read whole in another folder | There was no move |
 | An object in the archive | `archiver/gate.go`, `deleteObject` | A committed run supersedes it, or its name is that of a broken upload | The same, judged up to a minute earlier |
 | An object, by an upload of the same name | `upload` | None is needed, since the name holds the checksum, and the file is verified first | The same |
