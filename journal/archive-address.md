@@ -78,4 +78,6 @@ While an object is known to be lost, the silent node stays until the loss is acc
 ## Checks
 
 `models/archive.pml` has an upload, two leaders that move, an erasure and a log that goes back. It is safe in 614,898 states with three places, and each of seven rejected rules is unsafe.
-In the simulation an operator attaches the archive in a quarter of the runs that have one, and moves it about in half.
+In the simulation an operator attaches the archive in a quarter of the runs that have one, and moves it about in half. Its seed 1043 found that a lone server
+moved the archive under an empty mount point: we had taken a command for the operator's word that the share was mounted. It now needs the subfolder to exist, as a lone server's flag always did.
+On real processes, a cluster of 038032ff archived at each step of its roll, attached at `upgrade finish`, moved between a bucket and a folder, and found the new place again after all its servers had gone back to before the move.

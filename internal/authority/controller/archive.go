@@ -137,8 +137,7 @@ func (c *Controller) attachSetting(s *RaftView, v archiveView) error {
 	} else if places.Noted() == nil {
 		places.Note(errAttaching, true) // a cluster is not healthy before the first try, and the nodes say it if a run waits after that
 	}
-	// A server with no peers can ask nobody whether it has only a mount point.
-	offer := archiver.Offer{Address: setting, BySetting: true, MayMakeFolder: len(v.runs) == 0 && len(sets.Nodes(v.sets[0])) > 1, Nodes: c.findersOf(v),
+	offer := archiver.Offer{Address: setting, BySetting: true, MayMakeFolder: v.mayMakeFolder(v.sets[:1]), Nodes: c.findersOf(v),
 		Enough: func(found []uint64) bool { return v.enough(found, false) }}
 	if !offer.Enough(slices.Collect(maps.Keys(offer.Nodes))) {
 		return nil // they are still starting
@@ -154,6 +153,12 @@ func (c *Controller) attachSetting(s *RaftView, v archiveView) error {
 	}
 	places.Note(err, err != nil && !offer.MayMakeFolder)
 	return err
+}
+
+// mayMakeFolder is false if runs were archived before the attach, and so the folder exists. It is also false if the sets that must
+// find the claim have only one node, which can ask nobody whether it has only a mount point.
+func (v archiveView) mayMakeFolder(asked []sets.View) bool {
+	return len(v.runs) == 0 && slices.ContainsFunc(asked, func(set sets.View) bool { return len(sets.Nodes(set)) > 1 })
 }
 
 // findersOf returns the nodes that have answered lately.
@@ -307,7 +312,7 @@ func (c *Controller) claimPlace(ctx context.Context, v archiveView, address stri
 	if len(v.places.GetPlaces()) >= maxPlaces {
 		return nil, refused("the archive has had the limit of %d places", maxPlaces)
 	}
-	offer := archiver.Offer{Address: address, MayMakeFolder: len(v.runs) == 0, Nodes: c.findersOf(v), Enough: func(found []uint64) bool { return v.enough(found, true) }}
+	offer := archiver.Offer{Address: address, MayMakeFolder: v.mayMakeFolder(v.sets), Nodes: c.findersOf(v), Enough: func(found []uint64) bool { return v.enough(found, true) }}
 	if !offer.Enough(slices.Collect(maps.Keys(offer.Nodes))) {
 		return nil, c.unavailable("needs a majority of every set to try the archive: see `driftproof status`")
 	}
