@@ -15,7 +15,8 @@ The halted log and its witness are of a history that should not have been, and s
 
 ## Fix
 
-A halted server clears its witness, follows no leader, and reports an empty disk to any server that has not halted.
+A halted server clears its witness, follows no leader, and reports an empty disk to any server that has not halted. That was not enough at first:
+the leader stepped down as soon as it had applied the halt, so the last follower never learned that it was committed. It now stays for 300 ms.
 
 ## Test
 

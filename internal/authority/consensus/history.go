@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -30,6 +31,7 @@ type history struct {
 	// halt says why the epoch haltedIn cannot go on.
 	halt     string
 	haltedIn uint64
+	haltedAt time.Duration
 }
 
 func chainOf(h *pb.History) epoch.Chain { return h.GetEpochs() }
@@ -165,6 +167,9 @@ func (h *history) applied(c *Core, chain epoch.Chain, halt string) {
 	} else if h.GetBegunWith() != nil && chain.ID() == h.chain().ID() {
 		h.set(h.chain(), nil, h.GetVouched())
 	}
+	if h.halt == "" {
+		h.haltedAt = c.time.age
+	}
 	h.halt, h.haltedIn = halt, chain.ID()
 	h.tick(c)
 }
@@ -177,8 +182,11 @@ func (h *history) halted() string {
 	return h.halt
 }
 
+// tellHaltFor is how long a halted leader stays, so that every follower learns that the halt is committed.
+const tellHaltFor = 10 * beatEvery
+
 func (h *history) tick(c *Core) {
-	if h.halted() != "" && !c.trust.doubting() {
+	if h.halted() != "" && !c.trust.doubting() && (!c.leading() || c.time.since(h.haltedAt) >= tellHaltFor) {
 		c.distrust("the cluster has halted")
 		c.writer.next.forgets = true // or the witness would find fault with the right disk
 	}

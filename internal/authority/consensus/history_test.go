@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -148,13 +149,21 @@ func TestLeaderThatLacksItsEpochsFirstEntryBeginsAnother(t *testing.T) {
 
 func TestHaltedClusterWaitsForAVouch(t *testing.T) {
 	w := newWorld(t, 3, 25)
-	for _, s := range w.all() {
-		s.halt = "a node knows better"
-	}
+	w.load = 0
 	w.run(100 * ms)
+	leader := w.leader()
+	w.haltAt, w.load = leader.core.log.last().index+1, 1
+	late := w.followers()[0] // it has missed the entry when that is committed
+	late.cut = true
+	w.step()
+	w.load = 0
+	w.run(20 * ms)
+	late.cut = false
+	w.until("every server has halted", func() bool { return !slices.ContainsFunc(w.all(), func(s *server) bool { return s.core.sure() }) })
 	w.expectNoLeader(2 * time.Second)
 	each(w.all(), (*server).kill, (*server).start)
-	w.run(100 * ms)
+	w.run(time.Second)
+	w.load = 1
 	w.expectNoLeader(2 * time.Second)
 	w.servers[1].expectProblem("a node knows better")
 	each(w.all()[:2], (*server).vouch)

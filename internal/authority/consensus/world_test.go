@@ -43,6 +43,7 @@ type world struct {
 	loadEvery     time.Duration // if set, the other steps have no load
 	entryBytes    int
 	snapshotEvery uint64
+	haltAt        uint64 // the entry that halts the cluster, or 0
 
 	history   map[uint64]uint32 // the digest of the log through each index
 	committed uint64
@@ -461,7 +462,12 @@ func (s *server) BeginEpoch(h *pb.History) [][]byte {
 	return [][]byte{[]byte("version"), fmt.Append(nil, "epoch ", chainOf(h).ID())}
 }
 
-func (s *server) Epochs() (epoch.Chain, string) { return s.epochs, s.halt }
+func (s *server) Epochs() (epoch.Chain, string) {
+	if s.w.haltAt != 0 && s.applied >= s.w.haltAt {
+		return s.epochs, "a node knows better"
+	}
+	return s.epochs, s.halt
+}
 
 func (s *server) NeededAfter() uint64 { return s.firstNeeded - 1 }
 
