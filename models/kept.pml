@@ -58,10 +58,10 @@ end:	do
 	:: d_step { COUNTS -> verdict[me] = open + 1; check() }
 	:: d_step { COUNTS && (bundles & BIT(me)) -> verdict[me] = open + 1; confirmed = confirmed | BIT(open); owed = owed | BIT(me); check() }
 	:: d_step { /* it sorts or copies the run */
-		me < open && !(runs & BIT(me)) -> runs = runs | BIT(me); lacking = lacking & ~BIT(me) }
+		me < open && !(runs & BIT(me)) -> runs = runs | BIT(me); lacking = lacking & ~BIT(me); noted = noted & ~BIT(me) }
 	:: d_step { (bundles & BIT(me)) && me + 1 < first && !(SPARED & BIT(me)) -> bundles = bundles & ~BIT(me); check() }
 	:: d_step { /* it notes the verdicts of a sealed window that it holds. They go as that window's bundles do. */
-		first <= me && me < sealed && !(runs & BIT(me)) -> noted = noted | BIT(me) }
+		first == me && me < sealed && !(runs & BIT(me)) -> noted = noted | BIT(me) }
 	:: d_step { (noted & BIT(me)) && me + 1 < first && !(SPARED & BIT(me)) -> noted = noted & ~BIT(me); check() }
 	:: d_step { /* the leader releases the verdicts */
 		(kept & BIT(me)) && !(silent -> SILENCE_NEEDS : needs & BIT(me)) -> kept = kept & ~BIT(me); check() }

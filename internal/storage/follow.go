@@ -135,6 +135,7 @@ func (s *set) resume() bool {
 		return false
 	}
 	s.follower.stopped.Store(nil)
+	s.term = 0
 	_ = s.problems.report(following, nil)
 	return true
 }

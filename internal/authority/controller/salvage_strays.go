@@ -8,6 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/remote"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A removal that was cancelled, or a change of members that the log has lost, leaves a set's files on nodes that it does not list.
@@ -46,6 +47,8 @@ func (c *Controller) takeStrayCopies(ctx context.Context, s *RaftView, surveyed 
 		for _, stray := range nodes {
 			if reports[stray.GetId()].Of(src.Set) == nil || sets.Lists(polled.views[src.Set], stray.GetId()) {
 				continue
+			} else if reports[stray.GetId()].GetNewestVersion() < version.V5 {
+				return false, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because node %d has files of set %d, which may hold the lost events: upgrade it first", stray.GetId(), src.Set)
 			}
 			if err := onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
 				some, err := c.salvager(m).TakeCopies(ctx, src.Set, remote.Peer(stray))
