@@ -71,6 +71,11 @@ its report halts the cluster. No term or timeout is involved, so the rule holds 
   healthy, although the lost history had finished that erasure. The cut now notes how far those files are clean.
 - We took a bundle that the log lists after a crash for held, and set aside the run that could have made it again. The test that crashes at each
   step found a torn one, in one run of several. Each is now read first.
+- We took the streams' ends at the recovery for those at the fork. They are not if the servers went back unnoticed and confirmed new events before a node
+  that knew better returned. An independent test lost 20 confirmed events that way, to a trim of the other history. A span now rolls nothing forward if the log
+  has gone on with its stream since the fork, and its run is set aside whole. The fork itself comes from the two lineages.
+- We trusted the fork that a halt names. It is a guess, and the simulation drew one near the log's start, so that every run was set aside. The digests now lead
+  from the last seal to all earlier runs, even if that seal lies inside a merged one.
 - We meant to delete all code that rebuilds bundles. `accept-loss` needs it too, so it is now the package `rebuilt`.
 
 ## The model
@@ -85,6 +90,8 @@ receipts before entering. It does not have windows or sibling epochs.
   latest trim that a node has carried out could spare most recoveries the search.
 - A set with an archive cannot enter while the archive is down. The status says so.
 - An operator who goes back in order to undo a trim keeps nothing of a stream below the highest event that any node has freed. Only a backup has those.
+- If the log has gone on with a stream since the fork and every node has freed it across the fork, the run's earlier events are only in `abandoned`. The status
+  names the missing run. That takes logs that went back with no vouch, and an append before the halt.
 - `followed` is written once a second, and on a server only at a cut. If every node loses power and the disks then go back by less than that, nothing
   notices. Nor does anything stop an append that is confirmed before the new leader has read its first report.
 - After a vouch under an earlier release the digests still set a lost run aside, and the marks that it wrote are still read. Nothing rolls its trims forward

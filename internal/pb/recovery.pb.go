@@ -33,8 +33,10 @@ type RecoverCall struct {
 	State   *SetState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Streams uint32    `protobuf:"varint,4,opt,name=streams,proto3" json:"streams,omitempty"`
 	// The state still has the Fork at which the folder's history was left. This is the set's window there.
-	Dated         bool   `protobuf:"varint,5,opt,name=dated,proto3" json:"dated,omitempty"`
-	Window        uint64 `protobuf:"varint,6,opt,name=window,proto3" json:"window,omitempty"`
+	Dated  bool   `protobuf:"varint,5,opt,name=dated,proto3" json:"dated,omitempty"`
+	Window uint64 `protobuf:"varint,6,opt,name=window,proto3" json:"window,omitempty"`
+	// The latest sums of the log's lineage.
+	Earlier       []*EarlierLineage `protobuf:"bytes,7,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *RecoverCall) GetWindow() uint64 {
 		return x.Window
 	}
 	return 0
+}
+
+func (x *RecoverCall) GetEarlier() []*EarlierLineage {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // RolledForward is what lost entries did to a set, and cannot be undone.
@@ -329,14 +338,15 @@ var File_driftproof_internal_recovery_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\"driftproof/internal/recovery.proto\x12\x13driftproof.internal\x1a\x1fdriftproof/internal/epoch.proto\x1a!driftproof/internal/storage.proto\"\xcc\x01\n" +
+	"\"driftproof/internal/recovery.proto\x12\x13driftproof.internal\x1a\x1fdriftproof/internal/epoch.proto\x1a!driftproof/internal/storage.proto\"\x8b\x02\n" +
 	"\vRecoverCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12.\n" +
 	"\x04from\x18\x02 \x03(\v2\x1a.driftproof.internal.EpochR\x04from\x123\n" +
 	"\x05state\x18\x03 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x12\x18\n" +
 	"\astreams\x18\x04 \x01(\rR\astreams\x12\x14\n" +
 	"\x05dated\x18\x05 \x01(\bR\x05dated\x12\x16\n" +
-	"\x06window\x18\x06 \x01(\x04R\x06window\"`\n" +
+	"\x06window\x18\x06 \x01(\x04R\x06window\x12=\n" +
+	"\aearlier\x18\a \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\"`\n" +
 	"\rRolledForward\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x16\n" +
 	"\x06before\x18\x02 \x03(\x04R\x06before\x12\x1a\n" +
@@ -373,16 +383,18 @@ var file_driftproof_internal_recovery_proto_goTypes = []any{
 	(*SetsRecovery_Fork)(nil), // 3: driftproof.internal.SetsRecovery.Fork
 	(*Epoch)(nil),             // 4: driftproof.internal.Epoch
 	(*SetState)(nil),          // 5: driftproof.internal.SetState
+	(*EarlierLineage)(nil),    // 6: driftproof.internal.EarlierLineage
 }
 var file_driftproof_internal_recovery_proto_depIdxs = []int32{
 	4, // 0: driftproof.internal.RecoverCall.from:type_name -> driftproof.internal.Epoch
 	5, // 1: driftproof.internal.RecoverCall.state:type_name -> driftproof.internal.SetState
-	3, // 2: driftproof.internal.SetsRecovery.forks:type_name -> driftproof.internal.SetsRecovery.Fork
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: driftproof.internal.RecoverCall.earlier:type_name -> driftproof.internal.EarlierLineage
+	3, // 3: driftproof.internal.SetsRecovery.forks:type_name -> driftproof.internal.SetsRecovery.Fork
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_recovery_proto_init() }

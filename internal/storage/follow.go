@@ -44,7 +44,8 @@ func (f *follower) open(fs disk.FS) {
 	if h := new(pb.History); wire.ParseMessage(readChecked(fs, epochsFile), h) == nil {
 		f.epochs = h.GetEpochs()
 	}
-	if l := new(pb.LedgerLoan); wire.ParseMessage(readChecked(fs, followedFile), l) == nil && l.GetLineage() != 0 {
+	if l := new(pb.LedgerLoan); wire.ParseMessage(readChecked(fs, followedFile), l) == nil && l.GetLineage() != 0 &&
+		(len(f.epochs) == 0 || l.GetEpoch() == f.epochs.ID()) { // or else it is from before the last cut
 		f.seen.Store(l)
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/salvage"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -336,4 +337,58 @@ func TestAFeedThatChangesNodesBetweenThePartsOfALostRunIsToldOfALostTrim(t *test
 			t.Errorf("the parts were not merged: %v (%s)", nodes[0].runs(), problem)
 		}
 	}
+}
+
+// The servers and two nodes went back unnoticed, and confirmed new events under the numbers that the third node had trimmed.
+func TestALostTrimDeletesNothingThatWasAppendedSinceTheFork(t *testing.T) {
+	t.Parallel()
+	for name, byLineage := range map[string]bool{"the epoch names the fork": false, "only the lineage shows it": true} {
+		t.Run(name, func(t *testing.T) {
+			lost, kept := forked(100)
+			fork := lost.last()
+			away := newNode(t, lost, newMem(1), small)
+			lost.grow(300)
+			lost.trimAll()
+			away.settle()
+			away.reclaim(false)
+			away.follower.seen.Store(&pb.LedgerLoan{Index: lost.last(), Lineage: 1})
+			away.shut()
+			away.history, away.sealed = kept, catalog.Origin
+			away.applied.Store(catalog.Origin)
+			away.voter.add(newMem(2), small)
+			away.voter.add(newMem(3), small)
+			kept.grow(200)
+			away.settle()
+
+			away.goBack(kept, away.sealed)
+			if !byLineage {
+				away.epochs[0].Fork = fork
+			}
+			away.open()
+			if order := away.order(); byLineage {
+				order.Earlier = []*pb.EarlierLineage{{Lineage: 1, Before: fork + 1}, {Lineage: 2, Before: kept.last() + 1}}
+				must(t, away.node.Recover(t.Context(), order))
+				away.set, _ = away.node.set(0)
+			}
+			away.seal()
+			for id, s := range kept.streams {
+				if s.first > 1 && s.events[s.first-2].Index > fork {
+					t.Errorf("stream %d has lost event %d, which was appended after the fork", id, s.first-1)
+				}
+			}
+			for _, n := range away.nodes {
+				must(t, n.readAll())
+				followFrom(t, n, 1)
+			}
+		})
+	}
+}
+
+// After a halt the fork is a guess, and the log's last seal lies inside a merged run.
+func TestAForkThatIsGuessedTooEarlyCostsNoRun(t *testing.T) {
+	t.Parallel()
+	n, _, _ := afterLostTrims(t, 290, 6, false)
+	n.epochs[0].Fork = 3
+	n.seal()
+	n.check()
 }

@@ -55,12 +55,12 @@ func (s *set) enter(ctx context.Context, order recovery.Order) error {
 		_, synced := s.inLog(v)
 		return err == nil && synced
 	}
-	if err := recovery.Enter(ctx, recovery.Folder{Catalog: s.catalog, Log: s.log, Archive: recoveredArchive{s}, Stored: s.follower.seen.Load().GetKnown(),
+	if err := recovery.Enter(ctx, recovery.Folder{Catalog: s.catalog, Log: s.log, Archive: recoveredArchive{s}, Seen: s.follower.seen.Load(),
 		Cores: s.cfg.Cores, Logger: s.problems.logger, Holds: holds}, order); err != nil {
 		return err
 	}
 	// The indexes of lost erasures are used again. Only one that had ended on every disk before the fork still holds.
-	e, ended, fork := state.GetErasure(), s.erasure.ended.Load(), recovery.Parting(order.GetFrom(), state.GetEpochs())
+	e, ended, fork := state.GetErasure(), s.erasure.ended.Load(), order.Fork(s.follower.seen.Load())
 	erased := e.GetDisks()
 	if erased > min(ended, fork) {
 		erased = 0
@@ -70,7 +70,7 @@ func (s *set) enter(ctx context.Context, order recovery.Order) error {
 	if err := disk.WriteNumber(s.fs, abandonedCleanFile, min(clean, fork)); err != nil {
 		return err
 	}
-	for _, name := range []string{followedFile, sealedFile, floorFile} {
+	for _, name := range []string{sealedFile, floorFile} {
 		if err := s.fs.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -21,7 +21,11 @@ func (r *Remote) Recover(ctx context.Context, order recovery.Order) error {
 		case typeRows:
 			return sendRows(c, body, func(id wire.ShardID) row {
 				s := order.Stream(id)
-				return row{uint64(s.First), uint64(s.Token), uint64(s.End), s.LastAppend}
+				numbers := row{uint64(s.First), uint64(s.Token), uint64(s.End), 2 * s.LastAppend}
+				if s.Elsewhere {
+					numbers[3]++
+				}
+				return numbers
 			})
 		case typeVerdicts:
 			some := unsent[:fitInFrame(unsent)]
@@ -73,7 +77,7 @@ func (n *Node) serveRecover(ctx context.Context, c *rpc.Conn, request []byte) er
 	rows := table{conn: c, cancel: cancel, parts: map[wire.ShardID]*[tableRows]row{}}
 	order.Stream = func(id wire.ShardID) recovery.Stream {
 		numbers := rows.row(id)
-		return recovery.Stream{First: wire.Seq(numbers[0]), Token: wire.Token(numbers[1]), End: wire.Seq(numbers[2]), LastAppend: numbers[3]}
+		return recovery.Stream{First: wire.Seq(numbers[0]), Token: wire.Token(numbers[1]), End: wire.Seq(numbers[2]), LastAppend: numbers[3] / 2, Elsewhere: numbers[3]%2 == 1}
 	}
 	order.Commit = func(found *pb.RolledForward) error {
 		_, err := ask(typeCommit, wire.AppendMessage(nil, found))

@@ -110,7 +110,8 @@ func (c *Controller) orderFor(ctx context.Context, s *RaftView, r *pb.SetReport)
 	var fork *pb.SetsRecovery_Fork
 	_, err = c.server.ViewAs(s, func(m *state.Machine) error {
 		fork, order.Verdicts = m.ForkAfter(r.GetEpochs()), m.Verdicts(set, 0)
-		order.RecoverCall = &pb.RecoverCall{Set: r.GetSet(), From: r.GetEpochs(), State: stateToTell(m, m.Mark().GetIndex(), set, true), Streams: uint32(m.Shards()), Dated: fork != nil}
+		order.RecoverCall = &pb.RecoverCall{Set: r.GetSet(), From: r.GetEpochs(), State: stateToTell(m, m.Mark().GetIndex(), set, true), Streams: uint32(m.Shards()), Dated: fork != nil,
+			Earlier: m.Lineage().Earlier()}
 		return nil
 	})
 	if err == nil && int(set) < len(fork.GetWindows()) {
@@ -125,11 +126,9 @@ func (c *Controller) orderFor(ctx context.Context, s *RaftView, r *pb.SetReport)
 		}
 		if int(id) < len(fork.GetEnds()) {
 			stream.End, stream.LastAppend = wire.Seq(fork.GetEnds()[id]), fork.GetLastAppends()[id]
-			if !slices.ContainsFunc(m.Stays(id), func(stay state.Stay) bool {
+			stream.Elsewhere = !slices.ContainsFunc(m.Stays(id), func(stay state.Stay) bool {
 				return stay.Set == set && stay.After < stream.LastAppend && stream.LastAppend <= stay.Through
-			}) {
-				stream.LastAppend = 0
-			}
+			})
 		}
 		return stream
 	}

@@ -65,7 +65,7 @@ func (e *entry) shared(bundles []*rebuilt.Bundle, after uint64) []*rebuilt.Bundl
 	}
 	whole := e.GetDated()
 	for id, s := range e.streams {
-		whole = whole && (s.LastAppend <= after || ends[wire.ShardID(id)] == s.End)
+		whole = whole && (s.LastAppend <= after || s.Elsewhere || ends[wire.ShardID(id)] == s.End)
 	}
 	for whole && confirmed < len(bundles) && bundles[confirmed].GetIndex() <= e.fork {
 		confirmed++

@@ -25,7 +25,7 @@ func (e *entry) cut(objects []object) error {
 		}
 	}
 	e.Log.SetFloor(0) // the numbers of windows are used again too
-	lostAny := e.Stored > e.fork
+	lostAny := e.Seen.GetKnown() > e.fork
 	for _, r := range e.Catalog.Runs() {
 		lost := e.isLost(r)
 		if !lost && r.Through <= e.chain.Sealed {

@@ -25,6 +25,8 @@ func (e *entry) keep(r catalog.Run, lost bool) ([]*catalog.Draft, error) {
 	}
 	if r.Digest == 0 {
 		return e.version1Start(src, lost)
+	} else if undecided, err := e.anyUndecided(h, lost); undecided || err != nil {
+		return nil, err // whatever came of it would have a hole that nothing reports
 	} else if err := e.rebuildBundles(r, src, lost); err != nil || !lost {
 		return nil, err
 	}
@@ -34,10 +36,18 @@ func (e *entry) keep(r catalog.Run, lost bool) ([]*catalog.Draft, error) {
 			shared = c.Index
 		}
 	}
-	if !e.GetDated() {
-		return src.Parts(e.ctx, shared, nil)
-	}
 	return src.Parts(e.ctx, shared, e.fit)
+}
+
+func (e *entry) anyUndecided(h *catalog.Handle, lost bool) (bool, error) {
+	spans := h.Seek(nil, 0, 0)
+	defer spans.Close()
+	for lost && spans.Next() {
+		if e.undecided(spans.Span()) {
+			return true, nil
+		}
+	}
+	return false, spans.Err()
 }
 
 // Source is a run that is about to be set aside.

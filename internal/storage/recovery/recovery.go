@@ -50,15 +50,32 @@ type Order struct {
 	Commit func(*pb.RolledForward) error
 }
 
+// Fork returns the last index at which the cluster's log is the one that a node has followed. That is where the log next had a
+// new leader after the last that both had. The recovery's own fork may be later, if the servers had gone back before and nobody
+// noticed. After a halt it is only a guess. So it counts only if the lineages say nothing.
+func (o Order) Fork(seen *pb.LedgerLoan) uint64 {
+	fork := Parting(o.GetFrom(), o.GetState().GetEpochs())
+	for _, theirs := range slices.Backward(o.GetEarlier()) {
+		isTheirs := func(e *pb.EarlierLineage) bool { return e.GetLineage() == theirs.GetLineage() }
+		if last := theirs.GetLineage() == seen.GetLineage(); last && seen.GetIndex() < theirs.GetBefore() {
+			return max(fork, theirs.GetBefore()-1) // the node has seen nothing that the log lacks
+		} else if last || slices.ContainsFunc(seen.GetEarlier(), isTheirs) {
+			return theirs.GetBefore() - 1
+		}
+	}
+	return fork
+}
+
 // Stream is what the leader's state has of one stream.
 type Stream struct {
 	// First and Token are the present ones.
 	First wire.Seq
 	Token wire.Token
-	// End was the next number when the recovery began. LastAppend is the log index of the event before that, or 0 if
-	// another set has it. Both are 0 unless the order is Dated.
+	// End was the next number when the recovery began. LastAppend is the log index of the event before that, and
+	// Elsewhere says that another set has that event. They are zero unless the order is Dated.
 	End        wire.Seq
 	LastAppend uint64
+	Elsewhere  bool
 }
 
 // Folder is a set's files on one node.
@@ -68,8 +85,8 @@ type Folder struct {
 	Archive Archive
 	// Holds reports whether the node has a verdict's bundle, synced.
 	Holds func(*pb.Verdict) bool
-	// Stored is the index of the latest verdict with a bundle that the node is known to have had.
-	Stored uint64
+	// Seen is the log that the node has followed, or nil. Its Known is the latest verdict with a bundle.
+	Seen   *pb.LedgerLoan
 	Cores  int
 	Logger *slog.Logger
 }
@@ -97,13 +114,14 @@ type entry struct {
 
 // Enter has what the folder cannot undo committed, and then cuts it. The caller records the folder's new epoch afterward.
 func Enter(ctx context.Context, folder Folder, order Order) error {
-	e := &entry{Folder: folder, Order: order, ctx: ctx, fork: Parting(order.GetFrom(), order.GetState().GetEpochs()), chain: chainOf(order)}
+	e := &entry{Folder: folder, Order: order, ctx: ctx, fork: order.Fork(folder.Seen), chain: chainOf(order)}
 	for id := range wire.ShardID(order.GetStreams()) {
 		e.streams = append(e.streams, order.Stream(id))
 	}
 	if err := ctx.Err(); err != nil { // a caller that has gone gives zeros
 		return err
 	}
+	e.anchor()
 	e.trusted, e.refuted = e.chain.Judge(e.Catalog.Runs())
 	objects, err := e.findObjects()
 	if err != nil {
@@ -131,6 +149,19 @@ func chainOf(o Order) plan.Chain {
 	return c
 }
 
+// anchor notes that a run which has the sealed cut among its own starts at a cut of this history. The digests then lead on to
+// all earlier runs, wherever the fork is taken to be.
+func (e *entry) anchor() {
+	r, ok := e.Catalog.Runs().Next(e.chain.Sealed)
+	if !ok {
+		return
+	}
+	sealed := run.Cut{Index: e.chain.Sealed, Digest: e.chain.Cuts[e.chain.Sealed]}
+	if e.Catalog.IsPartOf(catalog.Run{Info: run.Info{Extent: run.Extent{Through: sealed.Index, Digest: sealed.Digest}}}, r) {
+		e.chain.Cuts[r.After] = r.AfterDigest
+	}
+}
+
 func (e *entry) stream(id wire.ShardID) Stream {
 	if int(id) >= len(e.streams) {
 		return Stream{}
@@ -152,12 +183,19 @@ func (e *entry) isLost(r catalog.Run) bool {
 	return !slices.Contains(e.trusted, r)
 }
 
-// fit cuts a lost run's trimmed span down to the events that the log still counts. It may leave none.
+// undecided reports whether nothing says which numbers of a lost run's trimmed span the log still counts. That is so if the log
+// has itself gone on with the stream since the fork. A trim for such a span could delete new events.
+func (e *entry) undecided(span run.Span) bool {
+	s := e.stream(span.Shard)
+	return span.Trimmed && span.LastIndex > e.fork && (!e.GetDated() || s.LastAppend > e.fork && span.First < s.End)
+}
+
+// fit cuts a lost run's trimmed span down to the events that the log is known to count. It may leave none.
 func (e *entry) fit(span run.Span) run.Span {
-	if s := e.stream(span.Shard); e.GetDated() && (span.End > s.End || span.LastIndex > e.fork) {
-		span.End, span.LastIndex = min(span.End, s.End), min(span.LastIndex, s.LastAppend)
-	} else if span.LastIndex > e.fork {
+	if s := e.stream(span.Shard); e.undecided(span) {
 		span.End = span.First
+	} else if e.GetDated() && (span.End > s.End || span.LastIndex > e.fork) {
+		span.End, span.LastIndex = min(span.End, s.End), min(span.LastIndex, s.LastAppend)
 	}
 	return span
 }
