@@ -21,3 +21,5 @@ and showed only with whole nodes, in the tests of `server`. Those took ten minut
 | How are reports found? | In files, through `GORACE=log_path` | By the tests' exit codes, which miss a race in a node that a test runs as a child process and then kills |
 
 The tests that crash a storage node at every step are left out. The three took over a minute each, and run the same code as the others.
+
+On 11 cores that other work overloaded several times over, the stage took five minutes, and `storage` reached its limit of three. A package that does so has been checked only that far.
