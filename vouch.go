@@ -34,10 +34,28 @@ func (a Admin) Vouch(ctx context.Context, id uint64) error {
 func (a Admin) VouchWith(ctx context.Context, id uint64, o VouchOptions) error {
 	options := &pb.VouchOptions{KeepKeys: o.KeepKeys, KeepAllKeys: o.KeepAllKeys, KeepRetention: o.KeepRetention, Above: uint64(o.Above)}
 	if o.LongestLease != nil {
-		if err := wire.CheckLongestLease(*o.LongestLease); err != nil {
-			return invalid(err)
+		ms, err := longestLeaseMs(*o.LongestLease)
+		if err != nil {
+			return err
 		}
-		options.LongestLeaseMs = new(uint32((*o.LongestLease + time.Millisecond - 1).Milliseconds()))
+		options.LongestLeaseMs = &ms
 	}
 	return a.do(ctx, &pb.Request{Body: &pb.Request_Member{Member: &pb.MemberRequest{Action: pb.MemberRequest_ACTION_VOUCH, Member: &pb.Member{Id: id}, Vouch: options}}})
+}
+
+// Reopen gives the longest lease that any worker may still believe in, while a recovered or restored cluster waits for that
+// to run out. If it is too short, two workers may both hold a shard, though only one can append.
+func (a Admin) Reopen(ctx context.Context, longestLease time.Duration) error {
+	ms, err := longestLeaseMs(longestLease)
+	if err != nil {
+		return err
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_Reopen{Reopen: &pb.Reopen{LongestLeaseMs: ms}}})
+}
+
+func longestLeaseMs(d time.Duration) (uint32, error) {
+	if err := wire.CheckLongestLease(d); err != nil {
+		return 0, invalid(err)
+	}
+	return uint32((d + time.Millisecond - 1).Milliseconds()), nil
 }

@@ -89,6 +89,9 @@ A lost session may have had a longer lease than any in the log that is kept, and
 | Wait only for the shards that were held | A lost grant can be of any shard |
 | **The longest lease that any session has had, also kept beside each server's record of the members** | Chosen. It is wrong only if the records go back too, and `--longest-lease` overrules it |
 
+The longest lease is never forgotten, since a job that takes one may run only now and then. A tester once took a lease of an hour, and a later recovery
+then waited for 66 minutes with no way out. So `reopen` lets the operator correct a wait that is under way.
+
 The wait refuses to open sessions. That is one line, where holding back grants would have needed a queue for vacant shards. It counts from the
 epoch's first entry, though the old leases stopped when the outage began. Counting the outage would save 11 s of a recovery that an
 operator takes minutes to decide on, and would need the servers to agree on how long it was.

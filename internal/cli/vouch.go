@@ -79,3 +79,25 @@ func (c memberVouchCmd) Run(a *app) error {
 	notef("if the cluster had no leader, its next one begins a new epoch, and `driftproof status` says what that still waits for")
 	return nil
 }
+
+type reopenCmd struct {
+	LongestLease time.Duration `required:"" placeholder:"DURATION" help:"The longest lease that a worker may still believe in, or 0s if all workers are stopped."`
+}
+
+func (reopenCmd) Help() string {
+	return `After a vouch or a restore, the cluster opens no session until the longest lease that it has ever known has run out. This puts another length in that one's place, counted from when the wait began. If it is too short, two workers may both hold a shard, though only one can append.
+
+Example:
+
+    driftproof reopen --longest-lease 10s`
+}
+
+func (c reopenCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		err := client.Admin().Reopen(ctx, c.LongestLease)
+		if err == nil {
+			a.out.printf("Sessions open once a lease of %v has run out.\n", c.LongestLease)
+		}
+		return err
+	})
+}

@@ -299,6 +299,51 @@ func (x *History) GetVouched() *Recovery {
 	return nil
 }
 
+// Reopen is an operator's word on the longest lease, given while a recovered or restored cluster waits for it to run out.
+type Reopen struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	LongestLeaseMs uint32                 `protobuf:"varint,1,opt,name=longest_lease_ms,json=longestLeaseMs,proto3" json:"longest_lease_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Reopen) Reset() {
+	*x = Reopen{}
+	mi := &file_driftproof_internal_epoch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reopen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reopen) ProtoMessage() {}
+
+func (x *Reopen) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_epoch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reopen.ProtoReflect.Descriptor instead.
+func (*Reopen) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_epoch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Reopen) GetLongestLeaseMs() uint32 {
+	if x != nil {
+		return x.LongestLeaseMs
+	}
+	return 0
+}
+
 // LogMark names a committed place in the log.
 type LogMark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -316,7 +361,7 @@ type LogMark struct {
 
 func (x *LogMark) Reset() {
 	*x = LogMark{}
-	mi := &file_driftproof_internal_epoch_proto_msgTypes[3]
+	mi := &file_driftproof_internal_epoch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +373,7 @@ func (x *LogMark) String() string {
 func (*LogMark) ProtoMessage() {}
 
 func (x *LogMark) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_epoch_proto_msgTypes[3]
+	mi := &file_driftproof_internal_epoch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +386,7 @@ func (x *LogMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogMark.ProtoReflect.Descriptor instead.
 func (*LogMark) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_epoch_proto_rawDescGZIP(), []int{3}
+	return file_driftproof_internal_epoch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogMark) GetEpoch() uint64 {
@@ -393,7 +438,7 @@ type Halt struct {
 
 func (x *Halt) Reset() {
 	*x = Halt{}
-	mi := &file_driftproof_internal_epoch_proto_msgTypes[4]
+	mi := &file_driftproof_internal_epoch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +450,7 @@ func (x *Halt) String() string {
 func (*Halt) ProtoMessage() {}
 
 func (x *Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_epoch_proto_msgTypes[4]
+	mi := &file_driftproof_internal_epoch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +463,7 @@ func (x *Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Halt.ProtoReflect.Descriptor instead.
 func (*Halt) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_epoch_proto_rawDescGZIP(), []int{4}
+	return file_driftproof_internal_epoch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Halt) GetSeenBy() string {
@@ -473,7 +518,9 @@ const file_driftproof_internal_epoch_proto_rawDesc = "" +
 	"\x06epochs\x18\x01 \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\x12<\n" +
 	"\n" +
 	"begun_with\x18\x02 \x01(\v2\x1d.driftproof.internal.RecoveryR\tbegunWith\x127\n" +
-	"\avouched\x18\x03 \x01(\v2\x1d.driftproof.internal.RecoveryR\avouched\"\x8e\x01\n" +
+	"\avouched\x18\x03 \x01(\v2\x1d.driftproof.internal.RecoveryR\avouched\"2\n" +
+	"\x06Reopen\x12(\n" +
+	"\x10longest_lease_ms\x18\x01 \x01(\rR\x0elongestLeaseMs\"\x8e\x01\n" +
 	"\aLogMark\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
@@ -498,19 +545,20 @@ func file_driftproof_internal_epoch_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_epoch_proto_rawDescData
 }
 
-var file_driftproof_internal_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_driftproof_internal_epoch_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_driftproof_internal_epoch_proto_goTypes = []any{
 	(*Epoch)(nil),    // 0: driftproof.internal.Epoch
 	(*Recovery)(nil), // 1: driftproof.internal.Recovery
 	(*History)(nil),  // 2: driftproof.internal.History
-	(*LogMark)(nil),  // 3: driftproof.internal.LogMark
-	(*Halt)(nil),     // 4: driftproof.internal.Halt
+	(*Reopen)(nil),   // 3: driftproof.internal.Reopen
+	(*LogMark)(nil),  // 4: driftproof.internal.LogMark
+	(*Halt)(nil),     // 5: driftproof.internal.Halt
 }
 var file_driftproof_internal_epoch_proto_depIdxs = []int32{
 	0, // 0: driftproof.internal.History.epochs:type_name -> driftproof.internal.Epoch
 	1, // 1: driftproof.internal.History.begun_with:type_name -> driftproof.internal.Recovery
 	1, // 2: driftproof.internal.History.vouched:type_name -> driftproof.internal.Recovery
-	3, // 3: driftproof.internal.Halt.seen:type_name -> driftproof.internal.LogMark
+	4, // 3: driftproof.internal.Halt.seen:type_name -> driftproof.internal.LogMark
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -530,7 +578,7 @@ func file_driftproof_internal_epoch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_epoch_proto_rawDesc), len(file_driftproof_internal_epoch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

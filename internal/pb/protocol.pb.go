@@ -322,6 +322,7 @@ type Request struct {
 	//	*Request_TakeStamp
 	//	*Request_ChangeSet
 	//	*Request_Erase
+	//	*Request_Reopen
 	//	*Request_TrimMany
 	//	*Request_Archive
 	//	*Request_ArchivePlaces
@@ -686,6 +687,15 @@ func (x *Request) GetErase() *EraseRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Erase); ok {
 			return x.Erase
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReopen() *Reopen {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Reopen); ok {
+			return x.Reopen
 		}
 	}
 	return nil
@@ -1126,6 +1136,10 @@ type Request_Erase struct {
 	Erase *EraseRequest `protobuf:"bytes,130,opt,name=erase,proto3,oneof"` // erasure
 }
 
+type Request_Reopen struct {
+	Reopen *Reopen `protobuf:"bytes,245,opt,name=reopen,proto3,oneof"` // no body
+}
+
 type Request_TrimMany struct {
 	// Commands that only a server proposes.
 	TrimMany *TrimMany `protobuf:"bytes,20,opt,name=trim_many,json=trimMany,proto3,oneof"` // no body
@@ -1326,6 +1340,8 @@ func (*Request_TakeStamp) isRequest_Body() {}
 func (*Request_ChangeSet) isRequest_Body() {}
 
 func (*Request_Erase) isRequest_Body() {}
+
+func (*Request_Reopen) isRequest_Body() {}
 
 func (*Request_TrimMany) isRequest_Body() {}
 
@@ -3514,7 +3530,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	" \x01(\x06R\bfounding\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xaa \n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xe2 \n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3560,7 +3576,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"take_stamp\x18= \x01(\v2\x1b.driftproof.v1.StampRequestH\x00R\ttakeStamp\x12@\n" +
 	"\n" +
 	"change_set\x18P \x01(\v2\x1f.driftproof.internal.SetRequestH\x00R\tchangeSet\x124\n" +
-	"\x05erase\x18\x82\x01 \x01(\v2\x1b.driftproof.v1.EraseRequestH\x00R\x05erase\x12<\n" +
+	"\x05erase\x18\x82\x01 \x01(\v2\x1b.driftproof.v1.EraseRequestH\x00R\x05erase\x126\n" +
+	"\x06reopen\x18\xf5\x01 \x01(\v2\x1b.driftproof.internal.ReopenH\x00R\x06reopen\x12<\n" +
 	"\ttrim_many\x18\x14 \x01(\v2\x1d.driftproof.internal.TrimManyH\x00R\btrimMany\x12>\n" +
 	"\aarchive\x18\x15 \x01(\v2\".driftproof.internal.ArchiveChangeH\x00R\aarchive\x12L\n" +
 	"\x0earchive_places\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesH\x00R\rarchivePlaces\x12B\n" +
@@ -3825,52 +3842,53 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*StampRequest)(nil),           // 48: driftproof.v1.StampRequest
 	(*SetRequest)(nil),             // 49: driftproof.internal.SetRequest
 	(*EraseRequest)(nil),           // 50: driftproof.v1.EraseRequest
-	(*ArchivePlaces)(nil),          // 51: driftproof.internal.ArchivePlaces
-	(*SetSteps)(nil),               // 52: driftproof.internal.SetSteps
-	(*History)(nil),                // 53: driftproof.internal.History
-	(*Halt)(nil),                   // 54: driftproof.internal.Halt
-	(*LeaseRef)(nil),               // 55: driftproof.v1.LeaseRef
-	(*ChangesRequest)(nil),         // 56: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 57: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 58: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 59: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 60: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),            // 61: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 62: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 63: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 64: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 65: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 66: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 67: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 68: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 69: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 70: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 71: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 72: driftproof.v1.ActivityRequest
-	(*Member)(nil),                 // 73: driftproof.v1.Member
-	(*Done)(nil),                   // 74: driftproof.v1.Done
-	(*CompareRequest)(nil),         // 75: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 76: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 77: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 78: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 79: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 80: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 81: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 82: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 83: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 84: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 85: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 86: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 87: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 88: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 89: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 90: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 91: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 92: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 93: driftproof.v1.NodeProgram
-	(*LogMark)(nil),                // 94: driftproof.internal.LogMark
-	(*Layout)(nil),                 // 95: driftproof.internal.Layout
-	(*Epoch)(nil),                  // 96: driftproof.internal.Epoch
+	(*Reopen)(nil),                 // 51: driftproof.internal.Reopen
+	(*ArchivePlaces)(nil),          // 52: driftproof.internal.ArchivePlaces
+	(*SetSteps)(nil),               // 53: driftproof.internal.SetSteps
+	(*History)(nil),                // 54: driftproof.internal.History
+	(*Halt)(nil),                   // 55: driftproof.internal.Halt
+	(*LeaseRef)(nil),               // 56: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 57: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 58: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 59: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 60: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 61: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),            // 62: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 63: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 64: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 65: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 66: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 67: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 68: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 69: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 70: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 71: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 72: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 73: driftproof.v1.ActivityRequest
+	(*Member)(nil),                 // 74: driftproof.v1.Member
+	(*Done)(nil),                   // 75: driftproof.v1.Done
+	(*CompareRequest)(nil),         // 76: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 77: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 78: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 79: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 80: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 81: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 82: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 83: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 84: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 85: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 86: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 87: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 88: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 89: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 90: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 91: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 92: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 93: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 94: driftproof.v1.NodeProgram
+	(*LogMark)(nil),                // 95: driftproof.internal.LogMark
+	(*Layout)(nil),                 // 96: driftproof.internal.Layout
+	(*Epoch)(nil),                  // 97: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	31, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
@@ -3895,85 +3913,86 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	48, // 19: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
 	49, // 20: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
 	50, // 21: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	12, // 22: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	19, // 23: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	51, // 24: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
-	14, // 25: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	52, // 26: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	15, // 27: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	13, // 28: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	53, // 29: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	54, // 30: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	55, // 31: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
-	56, // 32: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	57, // 33: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	58, // 34: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	59, // 35: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	60, // 36: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	61, // 37: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	62, // 38: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	63, // 39: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	64, // 40: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	65, // 41: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	66, // 42: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	67, // 43: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	68, // 44: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	69, // 45: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	70, // 46: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	71, // 47: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
-	22, // 48: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	72, // 49: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	16, // 50: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	6,  // 51: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	10, // 52: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	65, // 53: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	73, // 54: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
-	74, // 55: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	75, // 56: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	76, // 57: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	77, // 58: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	78, // 59: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	79, // 60: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	80, // 61: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	81, // 62: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	82, // 63: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	83, // 64: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	84, // 65: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	46, // 66: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	85, // 67: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	86, // 68: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	23, // 69: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	87, // 70: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	88, // 71: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	11, // 72: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	89, // 73: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	90, // 74: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	91, // 75: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
-	7,  // 76: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	5,  // 77: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	6,  // 78: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,  // 79: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,  // 80: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	76, // 81: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	92, // 82: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	30, // 83: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	18, // 84: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	24, // 85: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	23, // 86: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	46, // 87: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	93, // 88: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	94, // 89: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	73, // 90: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	95, // 91: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	15, // 92: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	96, // 93: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	73, // 94: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	28, // 95: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	51, // 22: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
+	12, // 23: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	19, // 24: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	52, // 25: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	14, // 26: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	53, // 27: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	15, // 28: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	13, // 29: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	54, // 30: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	55, // 31: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	56, // 32: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	57, // 33: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	58, // 34: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	59, // 35: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	60, // 36: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	61, // 37: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	62, // 38: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	63, // 39: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	64, // 40: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	65, // 41: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	66, // 42: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	67, // 43: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	68, // 44: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	69, // 45: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	70, // 46: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	71, // 47: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	72, // 48: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	22, // 49: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	73, // 50: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	16, // 51: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	6,  // 52: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	10, // 53: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	66, // 54: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	74, // 55: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	75, // 56: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	76, // 57: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	77, // 58: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	78, // 59: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	79, // 60: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	80, // 61: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	81, // 62: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	82, // 63: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	83, // 64: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	84, // 65: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	85, // 66: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	46, // 67: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	86, // 68: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	87, // 69: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	23, // 70: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	88, // 71: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	89, // 72: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	11, // 73: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	90, // 74: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	91, // 75: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	92, // 76: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	7,  // 77: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	5,  // 78: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	6,  // 79: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,  // 80: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,  // 81: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	77, // 82: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	93, // 83: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	30, // 84: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	18, // 85: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	24, // 86: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	23, // 87: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	46, // 88: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	94, // 89: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	95, // 90: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	74, // 91: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	96, // 92: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	15, // 93: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	97, // 94: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	74, // 95: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	28, // 96: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	97, // [97:97] is the sub-list for method output_type
+	97, // [97:97] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -4008,6 +4027,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_TakeStamp)(nil),
 		(*Request_ChangeSet)(nil),
 		(*Request_Erase)(nil),
+		(*Request_Reopen)(nil),
 		(*Request_TrimMany)(nil),
 		(*Request_Archive)(nil),
 		(*Request_ArchivePlaces)(nil),

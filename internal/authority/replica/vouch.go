@@ -83,7 +83,7 @@ func (a asked) checkInTime(options *pb.VouchOptions) error {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_REFUSED, "the cluster has already recovered, and some of these options came too late to count: "+
-		"check `driftproof key list`, `driftproof retention list` and your workers' tokens")
+		"check `driftproof key list`, `driftproof retention list` and your workers' tokens. `driftproof reopen` changes the wait for leases")
 }
 
 // recoveryFor returns what a vouch asks of the next epoch, given what the other servers remember.

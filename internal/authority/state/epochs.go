@@ -116,7 +116,7 @@ func (l Lineage) agreesThrough(other *pb.LogMark, end uint64) uint64 {
 
 func (m *Machine) appendEpochs(b []byte) []byte {
 	b = appendBytes(b, wire.AppendMessage(nil, &pb.History{Epochs: m.epochs}))
-	b = varint.Append(b, uint64(m.longestLease), uint64(m.opensAt), uint64(one(m.halt != nil)))
+	b = varint.Append(b, uint64(m.longestLease), uint64(m.closedAt), uint64(m.opensAt), uint64(one(m.halt != nil)))
 	if m.halt != nil {
 		b = appendBytes(b, wire.AppendMessage(nil, m.halt))
 	}
@@ -126,7 +126,7 @@ func (m *Machine) appendEpochs(b []byte) []byte {
 func (m *Machine) readEpochs(d *decoder) {
 	var h pb.History
 	d.require(wire.ParseMessage(d.bytes(math.MaxInt32), &h) == nil && len(h.Epochs) <= epoch.MaxChain, "the epochs are malformed")
-	m.epochs, m.longestLease, m.opensAt = h.Epochs, time.Duration(d.upTo(uint64(wire.MaxLease))), d.duration()
+	m.epochs, m.longestLease, m.closedAt, m.opensAt = h.Epochs, time.Duration(d.upTo(uint64(wire.MaxLease))), d.duration(), d.duration()
 	if d.bool() {
 		m.halt = new(pb.Halt)
 		d.require(wire.ParseMessage(d.bytes(math.MaxInt32), m.halt) == nil, "the halt is malformed")

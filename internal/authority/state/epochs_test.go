@@ -150,3 +150,18 @@ func TestAHaltStopsWritesUntilARecoveryThatForksWhereTheLogsParted(t *testing.T)
 		t.Error("the log does not lack a later recovery that gave its own epoch up")
 	}
 }
+
+func TestAnOperatorShortensTheWaitFromWhenItBegan(t *testing.T) {
+	r := newRigWithEpoch(t)
+	r.recover(&pb.Recovery{KnownLeaseMs: 3_600_000})
+	for range 20 {
+		r.apply(wire.TickEntry(wire.TickCap))
+	}
+	r.must(&pb.Reopen{LongestLeaseMs: 10_000})
+	if waited, _ := r.untilOpen(1); waited != 11*time.Second-19*wire.TickCap {
+		t.Errorf("a session opened after a further %v", waited)
+	}
+	if code := r.as(0, nil, &pb.Reopen{LongestLeaseMs: 60_000}); code != pb.Code_CODE_REFUSED {
+		t.Errorf("after the wait it gave %v", code)
+	}
+}

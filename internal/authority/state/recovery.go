@@ -18,8 +18,8 @@ const usualLease = 10 * time.Second
 // leaseWait keeps new holders from overlapping those of a history that was left.
 type leaseWait struct {
 	longestLease time.Duration
-	// opensAt is the service time before which no session is opened.
-	opensAt time.Duration
+	// No session is opened from the service time closedAt until opensAt.
+	closedAt, opensAt time.Duration
 }
 
 // LongestLease returns that of any session since version 5, or since an operator last said what it is.
@@ -47,15 +47,38 @@ func (m *Machine) AwaitLeases(known time.Duration, stated *time.Duration) {
 		wait = min(*stated, wire.MaxLease)
 		m.longestLease = wait
 	}
-	if m.opensAt = 0; wait > 0 {
-		m.opensAt = m.deadline(&session{renewed: m.clock.now, lease: wait})
+	m.closedAt = m.clock.now
+	m.waitFor(wait)
+}
+
+func (m *Machine) waitFor(lease time.Duration) {
+	if m.opensAt = 0; lease > 0 {
+		m.opensAt = m.deadline(&session{renewed: m.closedAt, lease: lease})
 	}
+}
+
+// reopen changes the length of a wait that is under way.
+func (m *Machine) reopen(key uint64, r *pb.Reopen) error {
+	lease := time.Duration(r.GetLongestLeaseMs()) * time.Millisecond
+	if err := m.Authorize(key, pb.Role_ROLE_ADMIN, ""); err != nil {
+		return err
+	} else if err := wire.CheckLongestLease(lease); err != nil {
+		return invalid("%v", err)
+	} else if m.OpensIn() == 0 {
+		return pb.Errorf(pb.Code_CODE_REFUSED, "the cluster is not waiting for leases to run out")
+	}
+	m.waitFor(lease)
+	return nil
 }
 
 // DescribeWait says in words what OpensIn has returned.
 func DescribeWait(wait time.Duration) string {
-	return fmt.Sprintf("the cluster has been recovered or restored, and opens no session for another %v, until every earlier lease has run out",
+	text := fmt.Sprintf("the cluster has been recovered or restored, and opens no session for another %v, until every earlier lease has run out",
 		(wait + time.Second - 1).Truncate(time.Second))
+	if wait > 2*usualLease {
+		text += ". If no worker has so long a lease, see `driftproof reopen --help`"
+	}
+	return text
 }
 
 // mayOpenSessions says why no session can be opened yet.

@@ -25,6 +25,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.Request.confirm_epoch":    5,
 	"driftproof.internal.Request.halt":             5,
 	"driftproof.internal.Request.end_grant":        5,
+	"driftproof.internal.Request.reopen":           5,
 	"driftproof.internal.Request.key_binding":      4,
 	"driftproof.internal.Request.label_survey":     4,
 	"driftproof.internal.Request.refuse_durably":   4,

@@ -58,7 +58,12 @@ func TestARecoveryRevivesNoKeyAndNoRule(t *testing.T) {
 		out, _ := c.command("member", "vouch", "1", "--accept-risk", "--keep-keys", "9").CombinedOutput()
 		return contains(string(out), "key 9 cannot be kept")
 	})
-	c.vouch("--keep-keys", fmt.Sprint(kept), "--longest-lease", "0s")
+	c.vouch("--keep-keys", fmt.Sprint(kept), "--longest-lease", "1h")
+	eventually(t, func() error {
+		out, _ := c.command("status").CombinedOutput()
+		return contains(string(out), "opens no session for another 1h", "driftproof reopen")
+	})
+	succeeds(t, c.command("reopen", "--longest-lease", "0s"))
 	c.healthy()
 	fails(t, c.command("member", "vouch", "3", "--accept-risk", "--retention", "keep"), "too late")
 	succeeds(t, c.command("member", "vouch", "3", "--accept-risk", "--keep-keys", fmt.Sprint(kept), "--longest-lease", "0s"))
