@@ -13,7 +13,7 @@ const (
 	V5 = 5
 
 	// Newest is the highest version that this program supports.
-	Newest = V5
+	Newest = 5
 	// Oldest is the lowest version at which this program serves. It opens data of any earlier one, and its
 	// leader then commits this version before the doors serve.
 	Oldest = Newest - 1
