@@ -28,3 +28,9 @@ None yet.
 ## Test
 
 The expected failure `record/worker-that-fails-on-one-shard-keeps-it`.
+
+## The first fix missed a young pool
+
+The trial still failed with it. Its leases are 20 s, and a member is tried only once it has lived for one lease. The shard had used its seven strikes
+by then, and was reported as failing everywhere without ever having moved. Its last move is now kept while other members are too young.
+`TestAShardThatFailsFromTheStartIsStillTriedElsewhere` covers that.

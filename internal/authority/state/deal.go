@@ -238,6 +238,7 @@ func (m *Machine) returnToPool(h *holding, id wire.ShardID) {
 	p, index := m.poolOf(id)
 	block := index / p.block
 	others := int(p.blocks.peek(block).held) - one(m.shard(id).phase == held)
+	m.keepLastMove(h, id)
 	moves := m.dueToMove(id) && m.mayMoveFrom(h)
 	if others > 0 && h.member && m.fit(h.session) && p.active() && p.byName == 0 && !h.penalized() && !moves {
 		m.grant(h, id)

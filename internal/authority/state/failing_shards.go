@@ -57,6 +57,14 @@ func (m *Machine) mayMoveFrom(h *holding) bool {
 	return m.has(movedFailures) && h.member && !h.onProbation && p.active() && p.byName == 0 && !h.failing() && p.serving > one(h.indexed.serving)
 }
 
+// keepLastMove takes back two strikes of a shard whose last chance to move has come while the other members are too young to be tried.
+func (m *Machine) keepLastMove(h *holding, id wire.ShardID) {
+	p := h.pool
+	if m.has(movedFailures) && m.shard(id).strikes == maxStrikes-1 && !m.mayMoveFrom(h) && !h.failing() && p.mostLoaded.Len() > max(p.established, 1) {
+		p.setStrikes(m.editShard(id), maxStrikes-3)
+	}
+}
+
 // moveIfDue deals a block that has just come back whole to the next member, if one of its shards is due for that.
 func (m *Machine) moveIfDue(from *holding, block uint32) {
 	p := from.pool

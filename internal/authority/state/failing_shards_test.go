@@ -130,3 +130,21 @@ func TestAStreamLeavesItsFailuresInADeletedPool(t *testing.T) {
 		t.Error("it is still reported")
 	}
 }
+
+// With a long lease, the shard has used up its tries before any other member has shown that it can work.
+func TestAShardThatFailsFromTheStartIsStillTriedElsewhere(t *testing.T) {
+	c := newCrew(t, 2)
+	c.m.BeginAt(version.V5)
+	c.must(&pb.PoolSpec{Name: "p", Shards: 8})
+	for i := range c.ids {
+		c.ids[i] = c.must(&pb.OpenSessionRequest{Secret: c.index + 1, LeaseMs: 60_000}).GetUpdate().GetSession()
+		c.join(i)
+	}
+	c.run(5*time.Second, nothingFails)
+	const bad = wire.ShardID(1)
+	first := c.m.shard(bad).holder
+	c.run(90*time.Second, func(i int, id wire.ShardID) bool { return id == bad && c.session(i).id == first })
+	if sh := c.m.shard(bad); sh.phase != held || sh.holder == first || c.m.Stats().Failing != 0 {
+		t.Errorf("it is in phase %d at session %d, and %d shards fail everywhere", sh.phase, sh.holder, c.m.Stats().Failing)
+	}
+}
