@@ -144,6 +144,17 @@ func TestDoctoredRecords(t *testing.T) {
 			s["wild"] = &entry{Kind: kindWild, Note: who, Began: seconds(from), At: seconds(to)}
 		}
 	}
+	// A vouch at the given second ends the steady worker's lease, which it gets again 10 s later.
+	vouch := func(at int, then func(story)) func(story) {
+		return func(s story) {
+			shard := s["s grant"].Shard
+			s["vouch"] = &entry{Kind: kindVouch, Began: seconds(at), At: seconds(at + 1), Lease: longestLease}
+			s["lost"] = &entry{Kind: kindLost, Shard: shard, Token: 1, At: seconds(at + 2)}
+			s["again"] = &entry{Kind: kindGrant, Shard: shard, Token: 2, Began: seconds(at + 2), At: seconds(at + 10)}
+			s["upset"] = &entry{Kind: kindUpset, Check: "seek", Began: seconds(at - 1), At: seconds(at + 2)}
+			then(s)
+		}
+	}
 	for _, c := range []struct {
 		name, fails string
 		doctor      func(s story)
@@ -189,7 +200,19 @@ func TestDoctoredRecords(t *testing.T) {
 		{"killed before it was told", "", func(s story) { delete(s, "a result 2"); delete(s, "a stop") }},
 		{"old cursor handed on", "cursor", func(s story) { s["b grant"].Cursor = "2" }},
 		{"source item skipped", "cursor", func(s story) { s["b send"].Cursor = "6" }},
-		{"healthy lease lost", "steady", func(s story) { s["lost"] = &entry{Kind: kindLost, Shard: s["s grant"].Shard} }},
+		{"healthy lease lost", "steady", vouch(90, func(s story) { delete(s, "vouch") })},
+		{"a vouch ends a lease", "", vouch(90, func(story) {})},
+		{"lease lost before a vouch", "steady", vouch(90, func(s story) { s["lost"].At = seconds(89) })},
+		{"lease lost again after a vouch", "steady", vouch(90, func(s story) {
+			s["lost again"] = &entry{Kind: kindLost, Shard: s["lost"].Shard, Token: 2, At: seconds(101)}
+			s["third"] = &entry{Kind: kindGrant, Shard: s["lost"].Shard, Token: 3, At: seconds(102)}
+		})},
+		{"a lease outlasts a vouch", "steady", vouch(90, func(s story) { delete(s, "lost") })},
+		{"no lease after a vouch", "steady", vouch(90, func(s story) { delete(s, "again") })},
+		{"work upset long after a vouch", "seek", vouch(90, func(s story) { s["upset"].Began = seconds(91) })},
+		{"a grant too soon after a vouch", "vouch", vouch(90, func(s story) { s["again"].At = seconds(99) })},
+		{"an earlier lease writes after a vouch", "vouch", vouch(90, func(s story) { s["b send"].At = seconds(91) })},
+		{"an earlier block writes after a vouch", "vouch", vouch(90, func(s story) { s["p3"].At = seconds(91) })},
 		{"stuck after the faults", "progress", func(s story) { s["calm"] = &entry{Kind: kindCalm, At: seconds(30)} }},
 		{"removed server is back", "members", func(s story) { s["op listed"].Members = []int{1, 2, 3, 4} }},
 		{"backup lacks a confirmed append", "backup", func(s story) { s["op backup"].Began = seconds(14) }},

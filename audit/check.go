@@ -114,6 +114,8 @@ func (c *checker) checkCluster() {
 	c.checkGroup()
 	c.checkTokens()
 	c.checkHeld()
+	c.checkSteady()
+	c.checkVouches()
 	c.checkProgress()
 	c.checkMembers()
 	c.checkReady()

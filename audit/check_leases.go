@@ -72,12 +72,6 @@ func (c *checker) checkHeld() {
 			c.cases["held-excused"]++
 		}
 	}
-	for _, e := range c.entries[kindGrant] {
-		if strings.HasPrefix(e.Shard, steadyPrefix) {
-			lost := slices.IndexFunc(c.entries[kindLost], func(l *entry) bool { return l.Shard == e.Shard })
-			c.require("steady", lost < 0, func() string { return c.entries[kindLost][lost].String() })
-		}
-	}
 }
 
 // wildAftermath is how long a lease that was counted on a wild clock can last: the longest that a run's

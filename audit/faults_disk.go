@@ -197,8 +197,11 @@ func (t *track) amnesia(victims []*process) {
 	t.spoiled.Store(true)
 }
 
+// longestLease is that of the workers that no fault strikes.
+const longestLease = 10 * time.Second
+
 // vouch reboots all servers, and keeps the victims away. The others must wait for an operator's word, and then go on.
-// That word is true, so nothing may be lost.
+// That word is true, so no event may be lost. Every lease must end, though.
 func (t *track) vouch(victims []*process) {
 	stop(syscall.SIGKILL, t.servers...)
 	for _, p := range t.servers {
@@ -209,17 +212,21 @@ func (t *track) vouch(victims []*process) {
 	time.Sleep(1500 * time.Millisecond)
 	s, _ := t.status("--timeout=2s")
 	t.rec.probe("vouch", s.Leader == 0, "server %d leads with no vouch, though %v were not heard after the reboot", s.Leader, names(victims...))
+	began := now()
 	err := retry(func() (refusals error) {
 		for _, p := range rest {
 			_, err := t.driftproof("member", "vouch", fmt.Sprint(p.id), "--accept-risk", "--keep-keys", "all", "--retention", "keep", "--no-discovery")
 			refusals = errors.Join(refusals, err) // one that has become sure needs none
 		}
-		if _, err := t.status("--timeout=2s"); err != nil {
-			return errors.Join(err, refusals)
+		if s, err := t.status("--timeout=2s"); s.Leader == 0 {
+			return errors.Join(errors.New("no server leads"), err, refusals)
 		}
 		return nil
 	})
 	t.rec.probe("vouch", err == nil, "the cluster stays down: %v", err)
+	if err == nil {
+		t.rec.add(entry{Kind: kindVouch, Began: began, Lease: longestLease})
+	}
 	t.linger()
 	start(victims...)
 	t.spoiled.Store(true)

@@ -142,11 +142,14 @@ func (c *cluster) appendEverywhere() error {
 	}
 	defer client.Close()
 	for range 16 {
-		l, err := client.Acquire(ctx, "spread-"+c.rec.newID())
+		err := c.rec.throughVouches("sets", func() error {
+			l, err := client.Acquire(ctx, "spread-"+c.rec.newID())
+			if err != nil {
+				return err
+			}
+			return errors.Join(l.Send(ctx, nil, []byte("x")), l.Release(ctx))
+		})
 		if err != nil {
-			return err
-		}
-		if err := errors.Join(l.Send(ctx, nil, []byte("x")), l.Release(ctx)); err != nil {
 			return err
 		}
 	}

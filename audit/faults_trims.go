@@ -45,7 +45,9 @@ func (t *track) unequalCopies(victims []*process) {
 		return err
 	}
 	const most = fillerStreams * 3 / 4
-	eachStream(0, fillerStreams, writeFiller)
+	eachStream(0, fillerStreams, func(ctx context.Context, client *driftproof.Client, shard string) error {
+		return t.rec.throughVouches("kept", func() error { return writeFiller(ctx, client, shard) })
+	})
 	time.Sleep(2 * time.Second)
 	resume := freeze(victims)
 	eachStream(0, most, trim)
@@ -79,7 +81,9 @@ func writeFiller(ctx context.Context, client *driftproof.Client, shard string) e
 		for j := range events {
 			events[j] = next()
 		}
-		_, err = l.Append(nil, events...)
+		if l.Next() == driftproof.Seq(i*fillerBatch+1) { // or else an earlier lease has stored them
+			_, err = l.Append(nil, events...)
+		}
 	}
 	if err != nil {
 		return err

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"time"
+
+	"github.com/driftproof/driftproof"
 )
 
 type kind string
@@ -31,6 +33,8 @@ const (
 	kindRevoke   kind = "revoke"   // Shard, Token: the service confirmed the revoke
 	kindFault    kind = "fault"    // Note
 	kindWild     kind = "wild"     // Note names a process whose clock was outside the bound from Began
+	kindVouch    kind = "vouch"    // the servers had no leader at Began, and a vouch has given them one. Lease is the longest in use
+	kindUpset    kind = "upset"    // Check, Note: work since Began went wrong in a way that only a vouch excuses
 	kindCalm     kind = "calm"     // every fault is over
 	kindMembers  kind = "members"  // Members: whom the operator has made the servers
 	kindListed   kind = "listed"   // Members: whom a healthy status listed
@@ -121,6 +125,18 @@ func (r *recorder) probe(check string, ok bool, format string, args ...any) {
 		e.Note = fmt.Sprintf(format, args...)
 	}
 	r.add(e)
+}
+
+// throughVouches repeats work that has lost its lease. Each loss fails the check, unless a vouch explains it.
+func (r *recorder) throughVouches(check string, work func() error) error {
+	for {
+		began := now()
+		err := work()
+		if !errors.Is(err, driftproof.ErrLost) {
+			return err
+		}
+		r.add(entry{Kind: kindUpset, Began: began, Check: check, Note: err.Error()})
+	}
 }
 
 // newID names a batch or a pass.

@@ -20,7 +20,7 @@ const maxDepth = 4
 
 type workerCmd struct {
 	Target
-	Kind  string        `enum:"go,blocks,consumer,python,typescript,flood,steady,http,grpc,cli,revoker,keys,retention,seeker,feeds" default:"go" help:"go works the pool and competes for named shards. blocks works the pool of blocks, and consumer reads for the group. python and typescript do all of that. steady keeps one shard, and must never lose it. http, grpc and cli compete through those interfaces. revoker takes shards away, keys tries wrong and revoked keys, retention writes under rules, seeker moves groups, feeds trims and revokes under open feeds, and flood offers more than the cluster can take: these need an admin key."`
+	Kind  string        `enum:"go,blocks,consumer,python,typescript,flood,steady,http,grpc,cli,revoker,keys,retention,seeker,feeds" default:"go" help:"go works the pool and competes for named shards. blocks works the pool of blocks, and consumer reads for the group. python and typescript do all of that. steady keeps one shard, and must lose it only to a vouch. http, grpc and cli compete through those interfaces. revoker takes shards away, keys tries wrong and revoked keys, retention writes under rules, seeker moves groups, feeds trims and revokes under open feeds, and flood offers more than the cluster can take: these need an admin key."`
 	Lease time.Duration `default:"2s" help:"The lease."`
 	Rate  int           `default:"500" help:"Events a second for each shard held."`
 	Batch uint64        `default:"20" help:"The most events in a Go worker's batch."`

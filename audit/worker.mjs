@@ -145,9 +145,11 @@ async function compete(client) {
 }
 
 async function keepSteady(client) {
-  const lease = await client.acquire(settings.steady);
-  await write(lease, 0, () => stop.aborted);
-  if (!stop.aborted) record("lost", { Shard: lease.shard, Token: lease.token });
+  while (!stop.aborted) {
+    const lease = await client.acquire(settings.steady);
+    await write(lease, 0, () => stop.aborted);
+    if (!stop.aborted) record("lost", { Shard: lease.shard, Token: lease.token });
+  }
 }
 
 let toldAt;

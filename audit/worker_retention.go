@@ -35,11 +35,15 @@ func (w *workerCmd) workRetention(ctx context.Context) error {
 
 func (w *workerCmd) watchRule(ctx context.Context, client *driftproof.Client, kind kind, rule driftproof.Retention) error {
 	// The neighbour's name only starts with the rule's. Its events are the oldest, and too many, but must all stay.
-	neighbour, err := client.Acquire(ctx, rule.Name+"-hr/0")
-	if err != nil {
+	neighbour := rule.Name + "-hr/0"
+	err := w.rec.throughVouches("worker-errors", func() error {
+		l, err := client.Acquire(ctx, neighbour)
+		if err == nil {
+			_, err = l.Append(nil, payloads("neighbour", 2*keptEvents)...)
+		}
 		return err
-	}
-	if _, err = neighbour.Append(nil, payloads("neighbour", 2*keptEvents)...); err == nil {
+	})
+	if err == nil {
 		err = client.Admin().PutRetention(ctx, rule)
 	}
 	sent, first := map[driftproof.Seq]int64{}, driftproof.Seq(1)
@@ -53,7 +57,7 @@ func (w *workerCmd) watchRule(ctx context.Context, client *driftproof.Client, ki
 		if info, err := client.Describe(ctx, rule.Name); err == nil && info.First > first {
 			first = info.First
 			w.rec.add(entry{Kind: kind, Shard: rule.Name, Began: sent[first-1], Seq: uint64(first), Count: uint64(info.Next - first)})
-			if info, err := client.Describe(ctx, neighbour.Shard()); err == nil {
+			if info, err := client.Describe(ctx, neighbour); err == nil {
 				w.rec.probe("prefixes", info.First == 1, "the rule for %s trimmed %s to %d", rule.Name, info.Shard, info.First)
 			}
 		}

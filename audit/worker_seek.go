@@ -21,7 +21,7 @@ type seeker struct {
 }
 
 // workSeeker moves groups and frees them, again and again. No fault may strike this worker, since a consumer that
-// loses its share may repeat a page.
+// loses its share may repeat a page. Only a vouch takes it away.
 func (w *workerCmd) workSeeker(ctx context.Context) error {
 	client, err := dial(ctx, w.config)
 	if err != nil {
@@ -29,11 +29,17 @@ func (w *workerCmd) workSeeker(ctx context.Context) error {
 	}
 	defer client.Close()
 	for sleep(ctx, time.Second) {
-		s := seeker{workerCmd: w, client: client, group: "seek-" + w.rec.newID()}
-		if s.lease, err = client.Acquire(ctx, s.group+"-events/0"); err != nil {
-			return err
-		}
-		if err := s.play(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, driftproof.ErrUnavailable) {
+		err := w.rec.throughVouches("worker-errors", func() (err error) {
+			s := seeker{workerCmd: w, client: client, group: "seek-" + w.rec.newID()}
+			if s.lease, err = client.Acquire(ctx, s.group+"-events/0"); err != nil {
+				return err
+			}
+			if err := s.play(ctx); ctx.Err() == nil && !errors.Is(err, driftproof.ErrUnavailable) {
+				return err
+			}
+			return nil
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -41,7 +47,7 @@ func (w *workerCmd) workSeeker(ctx context.Context) error {
 }
 
 func (s *seeker) play(ctx context.Context) error {
-	admin, shard := s.client.Admin(), s.lease.Shard()
+	admin, shard, began := s.client.Admin(), s.lease.Shard(), now()
 	appendTen := func() error {
 		_, err := s.lease.Append(nil, make([][]byte, 10)...)
 		return err
@@ -49,8 +55,12 @@ func (s *seeker) play(ctx context.Context) error {
 	expect := func(what string, own bool, want ...string) func() error {
 		return func() error {
 			got, err := s.catchUp(ctx, own)
-			if err == nil {
-				s.rec.probe("seek", slices.Equal(got, want), "%s, %s: got %v, want %v", s.group, what, got, want)
+			note := fmt.Sprintf("%s, %s: got %v, want %v", s.group, what, got, want)
+			lacks := slices.ContainsFunc(want, func(item string) bool { return !slices.Contains(got, item) })
+			if err == nil && !lacks && len(got) > len(want) {
+				s.rec.add(entry{Kind: kindUpset, Began: began, Check: "seek", Note: note})
+			} else if err == nil {
+				s.rec.probe("seek", slices.Equal(got, want), "%s", note)
 			}
 			return err
 		}
