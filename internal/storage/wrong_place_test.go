@@ -125,6 +125,11 @@ func (l *lagging) Get(ctx context.Context, name string, b []byte, offset int64) 
 	return l.Bucket.Get(ctx, name, b, offset)
 }
 
+func (l *lagging) List(ctx context.Context) ([]string, error) {
+	names, err := l.Bucket.List(ctx)
+	return slices.DeleteFunc(names, func(name string) bool { _, ok := l.known.Load(name); return !ok }), err
+}
+
 func TestAnArchiveThatShowsObjectsLateTakesRuns(t *testing.T) {
 	t.Parallel()
 	objects, r := newMem(9), new(record)
@@ -201,4 +206,105 @@ func TestAnArchiveThatTakesNoUploadIsFreedOfTrimmedRuns(t *testing.T) {
 		}
 	}
 	checkAll(nodes)
+}
+
+func TestABucketWithAStrayCopyOfEveryRunIsNotTheArchive(t *testing.T) {
+	t.Parallel()
+	for name, mislead := range map[string]func(*testing.T, *node, *disk.Mem){
+		"after a restart":                func(*testing.T, *node, *disk.Mem) {},
+		"to a leader that never knew it": func(_ *testing.T, n *node, _ *disk.Mem) { _ = n.fs.Remove("archive-places") }, // if it was saved
+		"with a claim that nobody made": func(t *testing.T, _ *node, wrong *disk.Mem) {
+			must(t, disk.Replace(wrong, "claim.8000000000000000.open", func(io.Writer) error { return nil }))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, proper, r := newHistory(1, 40), newMem(9), new(record)
+			store := &volume{mem: proper}
+			nodes := setWith(t, h, store, store)
+			n := nodes[0]
+			must(t, n.tryArchive(r, true))
+			wrong := proper.Clone()
+			emptyFolder(t, wrong, ".", isClaim)
+			for _, n := range nodes {
+				n.shut()
+			}
+			mislead(t, n, wrong)
+			store.swap(wrong)
+			for _, n := range nodes {
+				n.open()
+			}
+			h.grow(400)
+			n.settle()
+			committed, strays := slices.Clone(r.runs), wrong.Files()
+			if err := n.tryArchive(r, true); err == nil || !slices.Equal(r.runs, committed) || !slices.Equal(wrong.Files(), strays) {
+				t.Fatalf("%d runs were committed and %d are, and the wrong bucket has %v (%v)", len(committed), len(r.runs), wrong.Files(), err)
+			}
+			if n.tryEndErasure() == nil {
+				t.Error("an erasure ended in the wrong bucket")
+			}
+			store.swap(proper)
+			must(t, n.tryArchive(r, true))
+			n.check()
+		})
+	}
+}
+
+func TestClaimsThatNobodyFindsDoNotPileUp(t *testing.T) {
+	t.Parallel()
+	objects := newMem(9)
+	blind := &lagging{Bucket: archive.Folder{FS: objects}}
+	n := setWith(t, newHistory(1, 40), blind, &lagging{Bucket: blind.Bucket})[0]
+	once := len(objects.Files())
+	for range 3 {
+		if blind.known.Clear(); n.tryAttach() == nil || len(objects.Files()) > once {
+			t.Fatalf("the archive had %d objects, and now has %v", once, objects.Files())
+		}
+	}
+}
+
+// spoiling is a bucket that loses the objects that it takes while spoils is set, and cannot delete them.
+type spoiling struct {
+	archive.Bucket
+	spoils  atomic.Bool
+	spoiled sync.Map
+}
+
+func (s *spoiling) Put(ctx context.Context, name string, data *io.SectionReader) error {
+	if s.spoils.Load() {
+		s.spoiled.Store(name, true)
+	}
+	return s.Bucket.Put(ctx, name, data)
+}
+
+func (s *spoiling) Get(ctx context.Context, name string, b []byte, offset int64) error {
+	if _, spoiled := s.spoiled.Load(name); spoiled {
+		return fs.ErrNotExist
+	}
+	return s.Bucket.Get(ctx, name, b, offset)
+}
+
+func (s *spoiling) List(ctx context.Context) ([]string, error) {
+	names, err := s.Bucket.List(ctx)
+	return slices.DeleteFunc(names, func(name string) bool { _, spoiled := s.spoiled.Load(name); return spoiled }), err
+}
+
+func (s *spoiling) Delete(ctx context.Context, name string) error {
+	if _, spoiled := s.spoiled.Load(name); spoiled {
+		return syscall.ECONNRESET
+	}
+	return s.Bucket.Delete(ctx, name)
+}
+
+func TestAClaimThatCannotBeReadIsReplaced(t *testing.T) {
+	t.Parallel()
+	bucket := &spoiling{Bucket: archive.Folder{FS: newMem(9)}}
+	bucket.spoils.Store(true)
+	n := setWith(t, newHistory(1, 40), bucket, bucket)[0]
+	if n.places != nil {
+		t.Fatal("a claim that nobody can read was committed")
+	}
+	bucket.spoils.Store(false)
+	if must(t, n.tryArchive(new(record), true)); n.countRuns(isDue) > 0 {
+		t.Errorf("the node is left with %v", n.runs())
+	}
 }
