@@ -57,7 +57,7 @@ type node struct {
 	id            uint64 // 0 for a gateway
 	set           *set   // nil unless it is a storage node
 	data, witness *drive
-	record        *drive // a server's, which is never harmed
+	record        *drive // a server's, which is never harmed, and which Unrecorded leaves unused
 	oldCopies     []*drive
 	issued        sync.Once // its certificate
 
@@ -183,9 +183,12 @@ func (n *node) start(p *process, data, witness mount) (stop func() error, failed
 	if n.isStorage() {
 		return supervise(server.StartStorage(server.StorageConfig{Node: common, ID: n.id, PeerAddr: n.addr(peerPort), Dir: n.name, FS: data, Storage: store}))
 	}
-	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness, Record: mount{p: p, drive: n.record}, Storage: store,
+	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness, Storage: store,
 		Limits: replica.Limits{WindowBytes: s.WindowBytes, SnapshotBytes: s.SnapshotBytes, Cores: s.Cores,
 			Log: consensus.Limits{TailBytes: 8 << 10, ApplyBytes: s.ApplyBytes, KeepBytes: uint64(s.SnapshotBytes), SegmentBytes: 64 << 10}}}
+	if !s.Unrecorded {
+		config.Record = mount{p: p, drive: n.record}
+	}
 	return supervise(server.Start(config))
 }
 

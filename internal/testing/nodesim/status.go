@@ -145,7 +145,9 @@ func (c *cluster) vouchIfAsked(ctx context.Context, client *driftproof.Client, s
 	var named []*node
 	c.w.locked(func() {
 		servers, harmed := c.servers(), slices.DeleteFunc(slices.Clone(c.harmed), (*node).isStorage)
-		if 2*len(harmed) < len(servers) && !slices.ContainsFunc(servers, isDown) && slices.ContainsFunc(servers, (*node).lacksOnlyItsWitness) {
+		// A majority of the voters must be unable to show that they never had the entry. One server may be a learner.
+		unproven := len(slices.DeleteFunc(slices.Clone(servers), func(n *node) bool { return !n.isHarmed() && !n.lacksOnlyItsWitness() }))
+		if 2*len(harmed) < len(servers) && 2*unproven >= len(servers) && !slices.ContainsFunc(servers, isDown) {
 			named = slices.DeleteFunc(servers, func(n *node) bool { return !n.isHarmed() || fmt.Sprint(n.id) != found[1] })
 		}
 	})

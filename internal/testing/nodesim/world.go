@@ -74,6 +74,8 @@ type setup struct {
 	Chains bool
 	// With AttachesArchive no node is told of the archive, and an operator attaches it. With MovesArchive one moves it about.
 	AttachesArchive, MovesArchive bool
+	// With Unrecorded the servers keep no record of the members, so only their witnesses and peers show that a disk is old.
+	Unrecorded bool
 	// Misleads adds shares that are not mounted, spoiled uploads, and a node that returns with the last copy of archived events.
 	Misleads bool
 	// Outgrows has slow new servers come to outnumber the old ones after the faults, if there are one or two.
@@ -139,6 +141,7 @@ func newSetup(d dice) setup {
 	s.Misleads = s.Archive && d.chance(0.5) && (!s.Reshapes || s.FewestServers > 1)
 	s.Overlaps = s.ChangesSets && !s.TLS && s.LargeBytes != floodBytes && d.chance(0.3)
 	s.AttachesArchive, s.MovesArchive = s.Archive && d.chance(0.25), s.Archive && d.chance(0.5)
+	s.Unrecorded = d.chance(0.5)
 	return s
 }
 
