@@ -62,7 +62,9 @@ func TestRestoredClusterRefusesTheOldOnesClients(t *testing.T) {
 		check(t, err)
 		position = page.Position
 	}
-	worker, err := old.client().Acquire(deadline(t), "held")
+	untold := old.config()
+	untold.Cluster = "" // so it must go by the id that it has met
+	worker, err := dial(t, untold).Acquire(deadline(t), "held")
 	check(t, err)
 	_, opened := old.http(old.Servers[0], "POST /driftproof.v1.Driftproof/OpenSession", `{"leaseMs": 3600000}`)
 	var update struct{ Session json.RawMessage }
