@@ -74,6 +74,8 @@ its report halts the cluster. No term or timeout is involved, so the rule holds 
 - We took the streams' ends at the recovery for those at the fork. They are not if the servers went back unnoticed and confirmed new events before a node
   that knew better returned. An independent test lost 20 confirmed events that way, to a trim of the other history. A span now rolls nothing forward if the log
   has gone on with its stream since the fork, and its run is set aside whole. The fork itself comes from the two lineages.
+- We then took the fork to be where the cluster's log next had a new leader. The node's own log may have had one sooner, as when a second recovery uses
+  better disks than the first. Reads [gave events of the epoch that was given up](bugs/fork-passes-a-lost-epoch.md). The earlier of the two now counts.
 - We trusted the fork that a halt names. It is a guess, and the simulation drew one near the log's start, so that every run was set aside. The digests now lead
   from the last seal to all earlier runs, even if that seal lies inside a merged one.
 - We meant to delete all code that rebuilds bundles. `accept-loss` needs it too, so it is now the package `rebuilt`.

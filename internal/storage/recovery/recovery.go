@@ -50,7 +50,7 @@ type Order struct {
 	Commit func(*pb.RolledForward) error
 }
 
-// Fork returns the last index at which the cluster's log is the one that a node has followed. That is where the log next had a
+// Fork returns the last index at which the cluster's log is the one that a node has followed. That is where either of them next had a
 // new leader after the last that both had. The recovery's own fork may be later, if the servers had gone back before and nobody
 // noticed. After a halt it is only a guess. So it counts only if the lineages say nothing.
 func (o Order) Fork(seen *pb.LedgerLoan) uint64 {
@@ -59,8 +59,10 @@ func (o Order) Fork(seen *pb.LedgerLoan) uint64 {
 		isTheirs := func(e *pb.EarlierLineage) bool { return e.GetLineage() == theirs.GetLineage() }
 		if last := theirs.GetLineage() == seen.GetLineage(); last && seen.GetIndex() < theirs.GetBefore() {
 			return max(fork, theirs.GetBefore()-1) // the node has seen nothing that the log lacks
-		} else if last || slices.ContainsFunc(seen.GetEarlier(), isTheirs) {
+		} else if last {
 			return theirs.GetBefore() - 1
+		} else if i := slices.IndexFunc(seen.GetEarlier(), isTheirs); i >= 0 {
+			return min(theirs.GetBefore(), seen.GetEarlier()[i].GetBefore()) - 1
 		}
 	}
 	return fork
