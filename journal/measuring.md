@@ -60,8 +60,16 @@ Without zones, `--program` with the released binary gives the same nodes, but it
 | The same with 14,000 workers | 4.0 to 4.2 | 8.0 to 10.4 | 30 to 58 | 35.9 to 36.8 | 38.3 to 38.8 | 41.5 to 42.2 | 2.73 |
 | `harborline-shared`, 20 s | 3.1 to 3.3 | 7.3 to 7.7 | 25 to 33 | 23.7 to 25.8 | | 7.7 to 7.8 | 0.24 to 0.26 |
 | `doors-fail` | 49 to 60 | 1,130 to 1,323 | 4,475 to 4,896 | 9.8 to 10.4 | 18.1 to 18.4 | 23.8 to 24.1 | 1.41 to 1.51 |
+| `three-zones`, with steal of 0.3 to 4.1% | 21 to 33 | 48 to 188 | 280 to 1,043 | 16.0 to 17.7 | 28.0 to 29.4 | 37.1 to 37.7 | 1.92 to 2.14 |
 
 An event seems cheaper in an overload, because queues join packets. Compare CPU only at loads that both sides carry.
+
+- **`three-zones`** sent 745 to 802 bytes between zones for an event, and its group's lag had a p99 of 162 to 263 ms. Its cores are full too, though its fleet is halved.
+- **With two gateways held to four cores,** three searches found **96,000, 96,000 and 105,000 events/s** as the highest rate with a p99 of 10 ms. The gateways then spent 32 to 35 µs on an event.
+  Each search had `--runs 1 --within 0.1`, 6 timed seconds, and began at 10,000 workers. Steal was 1.3% at most.
+- **`region-dies` has no baseline.** We ended all three runs after 140 s, probably in the [read-back](zones-in-the-lab.md#the-read-back). One later run had a twentieth of the fleet, 20 s and a shared machine. It kept every promise, with one election and 826 bytes
+  between zones for an event. Healthy workers waited 129 ms at the median and 5.1 s at most.
+- **`harborline-steady` and `bench/peers/run.sh fleet` have none either.** The first has run only for two minutes with 2,000 workers. The second has run all three systems with up to 800 connections, and we ended the longer ladders after 100 s, before their tables.
 
 ## Balance
 

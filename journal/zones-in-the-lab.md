@@ -31,6 +31,12 @@ returns "drained" while it holds bytes back, and has the poller call again. We d
 
 **Cores are taken by affinity,** which takes an exact share. Busy loops would take only what the scheduler gave them. Unlike a busy hypervisor, it lets the Go runtime see the loss.
 
+## The read-back
+
+At first the distances stayed while the lab read every server's copy. At 60 ms, after a zone had lost power, that had not ended after 100 s for a million events. With the distances
+ended first, as the faults are, 315,000 events took 5 s, where they had taken over 30. The report's figures are fixed by then. We did not find out whether the far servers' pages were slow or a returned server
+was still catching up. Either is a weakness of the product that a run of driftlab now does not show.
+
 ## What distance breaks in the simulation
 
 `-round-trip` deals the hosts to three zones, and half of all partitions and blackouts then take a whole zone. No seed draws a distance by itself, since the fixed set would fail.
