@@ -148,3 +148,7 @@ the folder can never enter it. But the time before `upgrade finish` remains, and
 
 In that last case the three folders are just what they would be if one server had lagged and another's disk had gone back, and then copying is
 right. So the upgrade steps say to empty such a folder. This program cannot make one.
+
+A second reader found that this argument holds only while the others are still at version 3. Once they have run this program, they have committed
+version 4, and a snapshot of an earlier version cannot be the continuation of their log. A server now refuses such a snapshot, and its status says which
+folder to empty. What remains is a server that returns at the very first start on this release.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -54,6 +55,10 @@ func (a app) Rescue(ctx context.Context, snapshot io.Reader) error {
 	machine, err := state.Load(snapshot)
 	if err != nil {
 		return err
+	}
+	if uint32(machine.Version()) < a.version.Load() { // it lies past all that is applied here, and a version never goes down
+		return errors.New("that server has a history which was given up, as by a vouch under an earlier release while it was away: " +
+			"keep a copy of its data folder, then empty that and its witness folder, and start it again")
 	}
 	if err := a.storage.Rescue(ctx, machine.Verdicts(0, machine.SetState(0).GetSealed())); err != nil {
 		return fmt.Errorf("saving the events of the log that it replaces: %w", err)
