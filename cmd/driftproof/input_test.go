@@ -110,7 +110,7 @@ func TestCompletion(t *testing.T) {
 	s := newShell(t)
 	s.pipe("", "--version").exits(0, "driftproof ")
 	for words, want := range map[string]string{
-		"re":                  "read\nrevoke\nretention\nrestore\n",
+		"re":                  "read\nrevoke\nretention\nreopen\nrestore\n",
 		"pool g":              "grow\n",
 		"read s --f":          "--from\n--follow\n",
 		"key create --role w": "write\n",

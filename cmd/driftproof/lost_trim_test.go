@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -13,7 +14,8 @@ import (
 	"github.com/driftproof/driftproof/internal/backup"
 )
 
-func TestStatusAndBackupsReportEventsThatALostTrimFreed(t *testing.T) {
+// No backup may pass for whole while it lacks events that its state has.
+func TestNoBackupHidesEventsThatALostTrimFreed(t *testing.T) {
 	v := newVault(t)
 	v.check(v.client.Admin().DrainSet(v.Context(), 0))
 	for range 3 {
@@ -40,26 +42,39 @@ func TestStatusAndBackupsReportEventsThatALostTrimFreed(t *testing.T) {
 		v.check(os.CopyFS(n.Dir, os.DirFS(filepath.Join(saved, n.Name))))
 		v.launch(n)
 	}
-	eventually(t, "the status names the loss", func() bool {
+	eventually(t, "the cluster halts", func() bool {
 		status, err := v.client.Admin().Status(v.Context())
-		return err == nil && slices.ContainsFunc(status.Reasons, func(why string) bool { return strings.Contains(why, "accept-loss") })
+		return err == nil && status.Leader == 0 && slices.ContainsFunc(status.Reasons, func(why string) bool { return strings.Contains(why, "has seen a commit") })
 	})
 	file, repository := filepath.Join(saved, "backup"), filepath.Join(saved, "backups")
-	v.pipe("", "backup", file).exits(1, "kept/0", "accept-loss")
-	v.pipe("", "backup", "--to", repository).exits(1, "kept/0", "accept-loss")
-	v.pipe("", "backup", "-").exits(1, "kept/0", "accept-loss")
+	toFile, toRepository, toPipe := v.start("backup", file), v.start("backup", "--to", repository), v.start("backup", "-")
+	toFile.exits(1)
+	toRepository.exits(1)
+	toPipe.exits(1)
 	for _, n := range v.Servers {
-		data, err := postBackup(t, n.Door)
-		if _, incomplete := backup.Check(bytes.NewReader(data)); err == nil || incomplete == nil {
-			t.Errorf("POST /backup to %s gave %v, and checking its %d bytes gave %v", n.Name, err, len(data), incomplete)
+		if _, err := postBackup(t, n.Door); err == nil {
+			t.Errorf("POST /backup to %s gave a backup", n.Name)
 		}
 	}
-	v.pipe("", "set", "accept-loss", "--accept-risk").exits(0, "kept/0", "lost events: 1.")
+
+	for _, id := range []string{"1", "2"} {
+		eventually(t, "a vouch", func() bool { return v.succeeds("member", "vouch", id, "--accept-risk", "--longest-lease", "0s") })
+	}
 	v.healthy()
+	if first := must(v.client.Describe(v.Context(), "kept/0")).First; first != 3 {
+		t.Errorf("the stream begins at %d, and the lost trim was before 3", first)
+	}
 	v.ok("backup", file)
+	v.ok("restore", "--check", file)
 	v.ok("backup", "-")
 	v.ok("backup", "--to", repository)
-	v.check(must(backup.Open(t.Context(), bytes.NewReader(must(postBackup(t, v.Servers[0].Door))))).Whole())
+	v.ok("restore", "--check", repository)
+	taken := must(backup.Open(t.Context(), bytes.NewReader(must(postBackup(t, v.Servers[0].Door)))))
+	v.check(taken.Whole())
+	id, _ := taken.State.Lookup("kept/0")
+	if first, _ := taken.State.Bounds(id); first != 3 {
+		t.Errorf("in the backup the stream begins at %d", first)
+	}
 }
 
 // postBackup takes a backup as curl would, with no look at the trailers.
@@ -71,7 +86,7 @@ func postBackup(t *testing.T, door string) ([]byte, error) {
 	defer resp.Body.Close()
 	data, err := io.ReadAll(resp.Body)
 	if resp.StatusCode != http.StatusOK {
-		t.Fatalf("%s: %s", resp.Status, data)
+		return nil, fmt.Errorf("%s: %s", resp.Status, data)
 	}
 	return data, err
 }

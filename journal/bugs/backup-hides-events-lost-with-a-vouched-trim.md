@@ -26,4 +26,4 @@ After a start, a node reads the index of each of its runs once, for about 100 ms
 
 ## Test
 
-`TestStatusAndBackupsReportEventsThatALostTrimFreed` in `cmd/driftproof`, and `TestEventsThatWereFreedForALostTrimAreReported` in `internal/storage`.
+`TestNoBackupHidesEventsThatALostTrimFreed` in `cmd/driftproof`, and `TestEventsThatWereFreedForALostTrimAreReported` in `internal/storage`.

@@ -24,4 +24,4 @@ Only a run's end says where its index begins. So each set's latest run waits in 
 
 ## Test
 
-`TestStatusAndBackupsReportEventsThatALostTrimFreed` in `cmd/driftproof`, and `TestARelayFindsWhatOpenFinds` in `internal/backup`.
+`TestNoBackupHidesEventsThatALostTrimFreed` in `cmd/driftproof`, and `TestARelayFindsWhatOpenFinds` in `internal/backup`.

@@ -30,4 +30,4 @@ Nothing is sent while the server reads the indexes, and the command of b4c77bc g
 
 ## Test
 
-`TestStatusAndBackupsReportEventsThatALostTrimFreed` in `cmd/driftproof`, and `TestATemporaryFileLeavesTheDiskItsReserve` in `internal/authority/replica`.
+`TestNoBackupHidesEventsThatALostTrimFreed` in `cmd/driftproof`, and `TestATemporaryFileLeavesTheDiskItsReserve` in `internal/authority/replica`.
