@@ -33,6 +33,10 @@ type erasure struct {
 	ended, asked atomic.Uint64
 	// ending is the erasure for whose last step the node takes only clean runs from its peers.
 	ending atomic.Uint64
+	// wasEmpty says that the folder had no files when it was opened. before is then the erasure that had ended on all disks by its first
+	// ledger. All that it has taken since is clean for that, though ended says so only after the first round.
+	wasEmpty bool
+	before   atomic.Uint64
 	// floor is the lowest window whose bundles are still stored. The log refuses older ones, which a paused door
 	// or a slow fetch from a peer may bring at any time.
 	floor atomic.Uint64

@@ -81,6 +81,9 @@ func (s *set) updateLedger(u *pb.LedgerUpdate) bool {
 			return false
 		}
 	} else if s.state == nil || u.GetAfter() > s.chain.Known || !s.hasWindowAfter(u.GetAfter()) {
+		if s.state == nil && s.erasure.wasEmpty {
+			s.erasure.before.Store(state.GetErasure().GetDisks())
+		}
 		s.restart(state)
 	} else if !s.digestsAgree(u) {
 		s.halt(errParted)

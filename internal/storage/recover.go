@@ -60,7 +60,7 @@ func (s *set) enter(ctx context.Context, order recovery.Order) error {
 		return err
 	}
 	// The indexes of lost erasures are used again. Only one that had ended on every disk before the fork still holds.
-	e, ended, fork := state.GetErasure(), s.erasure.ended.Load(), order.Fork(s.follower.seen.Load())
+	e, ended, fork := state.GetErasure(), max(s.erasure.ended.Load(), s.erasure.before.Load()), order.Fork(s.follower.seen.Load())
 	erased := e.GetDisks()
 	if erased > min(ended, fork) {
 		erased = 0
