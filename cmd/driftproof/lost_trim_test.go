@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/backup"
@@ -48,14 +49,18 @@ func TestNoBackupHidesEventsThatALostTrimFreed(t *testing.T) {
 	})
 	file, repository := filepath.Join(saved, "backup"), filepath.Join(saved, "backups")
 	toFile, toRepository, toPipe := v.start("backup", file), v.start("backup", "--to", repository), v.start("backup", "-")
+	var posting sync.WaitGroup
+	for _, n := range v.Servers {
+		posting.Go(func() {
+			if _, err := postBackup(n.Door); err == nil {
+				t.Errorf("POST /backup to %s gave a backup", n.Name)
+			}
+		})
+	}
+	posting.Wait()
 	toFile.exits(1)
 	toRepository.exits(1)
 	toPipe.exits(1)
-	for _, n := range v.Servers {
-		if _, err := postBackup(t, n.Door); err == nil {
-			t.Errorf("POST /backup to %s gave a backup", n.Name)
-		}
-	}
 
 	for _, id := range []string{"1", "2"} {
 		eventually(t, "a vouch", func() bool { return v.succeeds("member", "vouch", id, "--accept-risk", "--longest-lease", "0s") })
@@ -69,7 +74,7 @@ func TestNoBackupHidesEventsThatALostTrimFreed(t *testing.T) {
 	v.ok("backup", "-")
 	v.ok("backup", "--to", repository)
 	v.ok("restore", "--check", repository)
-	taken := must(backup.Open(t.Context(), bytes.NewReader(must(postBackup(t, v.Servers[0].Door)))))
+	taken := must(backup.Open(t.Context(), bytes.NewReader(must(postBackup(v.Servers[0].Door)))))
 	v.check(taken.Whole())
 	id, _ := taken.State.Lookup("kept/0")
 	if first, _ := taken.State.Bounds(id); first != 3 {
@@ -78,10 +83,10 @@ func TestNoBackupHidesEventsThatALostTrimFreed(t *testing.T) {
 }
 
 // postBackup takes a backup as curl would, with no look at the trailers.
-func postBackup(t *testing.T, door string) ([]byte, error) {
+func postBackup(door string) ([]byte, error) {
 	resp, err := http.Post("http://"+door+backup.Path, "", nil)
 	if err != nil {
-		t.Fatal(err)
+		return nil, err
 	}
 	defer resp.Body.Close()
 	data, err := io.ReadAll(resp.Body)

@@ -21,3 +21,11 @@ The first leader after a start with no witness logs nothing until it has looked 
 ## Test
 
 `TestServersThatGoBackPastARecoveryHaltBeforeTheyGrant` in `internal/testing/operations`.
+
+## Two more gaps in the halt
+
+At version 4 the leader could not halt, so a cluster whose upgrade was not finished went on using numbers again. The halt now raises the version
+(`TestALeaderHaltsAtEitherVersionWhenItsLogLacksACommit`).
+
+A node that returned after more than 128 changes of leader was told too little of the lineage to find its fork. It took the halt's guess, and rolled a
+lost trim over confirmed events. It is now told all that the state remembers, which is about 4,000 leaders. That was checked on real processes, and has no test of its own.

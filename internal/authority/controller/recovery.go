@@ -111,7 +111,7 @@ func (c *Controller) orderFor(ctx context.Context, s *RaftView, r *pb.SetReport)
 	_, err = c.server.ViewAs(s, func(m *state.Machine) error {
 		fork, order.Verdicts = m.ForkAfter(r.GetEpochs()), m.Verdicts(set, 0)
 		order.RecoverCall = &pb.RecoverCall{Set: r.GetSet(), From: r.GetEpochs(), State: stateToTell(m, m.Mark().GetIndex(), set, true), Streams: uint32(m.Shards()), Dated: fork != nil,
-			Earlier: m.Lineage().Earlier()}
+			Earlier: m.Lineage().AllEarlier()}
 		return nil
 	})
 	if err == nil && int(set) < len(fork.GetWindows()) {

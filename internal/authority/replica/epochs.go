@@ -68,13 +68,14 @@ func (r *Replica) firstEpoch(term uint64) [][]byte {
 	return nil
 }
 
-// BeginEpoch implements consensus.App. No earlier version has epochs, so a recovery raises the cluster's.
+// raiseForEpochs returns the entry that comes before a recovery or a halt, since no earlier version has either.
+func (r *Replica) raiseForEpochs() []byte {
+	return r.ownCommand(&pb.Request{Body: &pb.Request_SetVersion{SetVersion: &pb.ClusterVersion{Version: version.V5, Release: r.versions().Program.Release}}})
+}
+
+// BeginEpoch implements consensus.App.
 func (a app) BeginEpoch(h *pb.History) [][]byte {
-	raise := &pb.ClusterVersion{Version: version.V5, Release: a.versions().Program.Release}
-	return [][]byte{
-		a.ownCommand(&pb.Request{Body: &pb.Request_SetVersion{SetVersion: raise}}),
-		a.ownCommand(&pb.Request{Body: &pb.Request_BeginEpoch{BeginEpoch: h}}),
-	}
+	return [][]byte{a.raiseForEpochs(), a.ownCommand(&pb.Request{Body: &pb.Request_BeginEpoch{BeginEpoch: h}})}
 }
 
 // Epochs implements consensus.App.

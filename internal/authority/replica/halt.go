@@ -42,15 +42,15 @@ type dueHalt struct {
 func (r *Replica) inquire(term uint64, now clock.Instant) (wait bool, entries [][]byte) {
 	h := &r.epochs.halt
 	if due := h.due.Swap(nil); due != nil && due.term == term {
-		return true, [][]byte{r.ownCommand(&pb.Request{Body: &pb.Request_Halt{Halt: due.Halt}})}
+		return true, [][]byte{r.raiseForEpochs(), r.ownCommand(&pb.Request{Body: &pb.Request_Halt{Halt: due.Halt}})}
 	} else if !h.unproven.Load() {
 		return false, nil
 	}
 	if h.term != term {
 		h.term, h.began = term, now
 	}
-	// A log with no epoch cannot halt. Each step here ends only after it has begun the next, so their order matters.
-	asked := h.checkedIn.Load() == term && (!r.epochs.named.Load() || r.controller.HeardAll()) && !h.checking.Load() && h.due.Load() == nil
+	// A state below version 4 must first be raised through the lanes. Each step here ends only after it has begun the next, so their order matters.
+	asked := h.checkedIn.Load() == term && (r.version.Load() < version.V4 || r.controller.HeardAll()) && !h.checking.Load() && h.due.Load() == nil
 	if asked || now.Sub(h.began).Abs() > longestInquiry {
 		h.unproven.Store(false)
 	}
@@ -72,7 +72,7 @@ func (r *Replica) NoteSeen(who string, seen *pb.LogMark) {
 	s, h := r.raft.Load(), &r.epochs.halt
 	lacks := func() (lacking bool) {
 		_, _ = r.viewAs(s, func(m *state.Machine) error {
-			lacking = m.Lacks(seen) && m.Halted() == nil && m.Version() >= version.V5
+			lacking = m.Lacks(seen) && m.Halted() == nil
 			return nil
 		})
 		return lacking

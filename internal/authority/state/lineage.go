@@ -37,9 +37,13 @@ func (l Lineage) Sum(index uint64) uint32 {
 }
 
 // Earlier returns the latest few sums that the present one has replaced.
-func (l Lineage) Earlier() (sums []*pb.EarlierLineage) {
-	const few = 256
-	for i := max(len(l.marks)-few, 1); i < len(l.marks); i++ {
+func (l Lineage) Earlier() []*pb.EarlierLineage { return l.latest(256) }
+
+// AllEarlier returns all that are remembered, for a node that must find where its log parted from this one.
+func (l Lineage) AllEarlier() []*pb.EarlierLineage { return l.latest(maxMarks) }
+
+func (l Lineage) latest(n int) (sums []*pb.EarlierLineage) {
+	for i := max(len(l.marks)-n, 1); i < len(l.marks); i++ {
 		sums = append(sums, &pb.EarlierLineage{Before: l.marks[i].index, Lineage: l.marks[i-1].sum})
 	}
 	return sums

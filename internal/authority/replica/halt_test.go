@@ -1,0 +1,21 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+func TestALeaderHaltsAtEitherVersionWhenItsLogLacksACommit(t *testing.T) {
+	for name, at := range map[string]uint8{"before the upgrade is finished": version.V4, "after it": version.V5} {
+		t.Run(name, func(t *testing.T) {
+			r := startAs(t, version.This(), at, 1, true).serving("")
+			r.until("the server has halted", func() bool {
+				r.NoteSeen("storage node 11", &pb.LogMark{Index: 1 << 40})
+				return strings.Contains(r.node.Status().Problem, "storage node 11 has seen a commit")
+			})
+		})
+	}
+}
