@@ -158,6 +158,7 @@ func startAlone(t *testing.T) *rig { return start(t, 1, rootKey).serving("root")
 
 func (r *rig) serving(secret string) *rig {
 	r.until("it serves", func() bool { return r.door.Ready() == nil })
+	r.until("its log has an epoch", func() bool { return r.version.Load() < version.V5 || r.epochs.named.Load() })
 	r.root = must(r.door.Authenticate(r.ctx, secret))
 	return r
 }
