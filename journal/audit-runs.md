@@ -69,6 +69,30 @@ Three checks were themselves wrong:
 
 The new check `cancel` settles the doubt above: with no other fault, a cancel kept the old node in all 13 runs that tried it.
 
+### After epochs
+
+A vouch now ends every lease, so `steady` was wrong to allow no loss. Excusing all losses near a vouch would have hidden real ones. So the record
+names each vouch that took effect, and a lease may be lost only if one began while it was held. It must then be lost, nothing may be stored under it,
+and no shard may be granted for 10 s. With `--longest-lease 0s` put into the fault, that last check failed 58 times, as it should.
+
+| Commit | Seed | Servers, sets | Faults | Vouches | Events checked |
+| --- | --- | --- | --- | --- | --- |
+| `408d56ab` | 7 | 3, 0 | 45 s | 0 | 0.2 million |
+| `408d56ab` | 2 | 5, 2 | 90 s of six kinds | 3 | 0.2 million |
+| `a8618cb2` | 3 | 3, 2 | 180 s | 1 | 0.7 million |
+| `a8618cb2` | 4 | 3, 1 | 150 s, mostly of disks | 4 | 0.3 million |
+| `e4c056b6` | 7 | 3, 0 | 80 s | 1 | 0.4 million |
+| `e4c056b6` | 6 | 5, 1 | 240 s of seven kinds | 2 | 0.9 million |
+| `33215388` | 8 | 3, 1 | 120 s of five kinds; three clients | 2 | 0.5 million |
+| `33215388` | 9 | 3, 1 | 60 s of three kinds, after a rolling upgrade from `038032ff` | 3 | 0.3 million |
+| `da2314ce` | 10 | 3, 0 | 200 s of `vouch` | 13 | 0.1 million |
+| `da2314ce` | 11 | 5, 2 | 200 s of seven kinds | 4 | 0.4 million |
+| `ea055925` | 12 | 3, 2 | 100 s of seven kinds | 3 | 0.3 million |
+| `ea055925` | 7 | 5, 0 | 100 s | 1 | 0.6 million |
+
+All passed. The first six had the new checks on top of that commit. Those with sets had `--archive`, but for the upgrade, and most were probably too small to use it.
+Every vouch was true, so these runs say nothing of a recovery that loses entries. Directed trials found several faults there in the same commits.
+
 ## On separate machines
 
 These ran on virtual machines of 8 cores, whose speeds vary. Each run had three servers, two gateways, and four machines of clients in all three languages.
