@@ -104,7 +104,10 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
 	// Set 0 is left out, since a server can get runs with a snapshot before it has a ledger.
-	s.erasure.wasEmpty = id != 0 && len(s.catalog.Runs()) == 0 && s.log.Bytes() == 0
+	if id != 0 && len(s.catalog.Runs()) == 0 && s.log.Bytes() == 0 {
+		abandoned, err := s.catalog.CountAbandoned()
+		s.erasure.wasEmpty = err == nil && abandoned == 0
+	}
 	s.salvager = newSalvager(s)
 	s.setFloor(disk.ReadNumber(s.fs, floorFile))
 	s.ctx, s.stop = context.WithCancel(n.ctx)

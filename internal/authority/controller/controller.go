@@ -53,6 +53,8 @@ type Server interface {
 	Submit(context.Context, *RaftView, *pb.Request) error
 	// NoteSeen takes a commit that a node has seen. A leader whose log lacks it halts the cluster. It does not block.
 	NoteSeen(who string, seen *pb.LogMark)
+	// Inquiring reports whether Submit would wait until the nodes have been asked what they have seen.
+	Inquiring() bool
 	// Announce tells the doors how things stand.
 	Announce()
 }

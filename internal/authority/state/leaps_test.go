@@ -154,3 +154,14 @@ func TestAVouchTakesTokensNoFurtherThanARestoreAllowsFor(t *testing.T) {
 		t.Errorf("tokens have leapt by %d", leap)
 	}
 }
+
+func TestOnlyAnEarlierVouchExcusesALackingCommit(t *testing.T) {
+	r := newRigOfVersion4(t)
+	r.open(1)
+	if r.m.MayHaveGivenUp() {
+		t.Error("a log that has had no vouch is excused")
+	}
+	if r.vouch(); !r.m.MayHaveGivenUp() || !r.twin.MayHaveGivenUp() {
+		t.Error("a log that has had a vouch is not excused")
+	}
+}

@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+// freedTo30 are runs that have freed events which their state keeps, as after a trim that a vouch has lost.
+var freedTo30 = []string{"(1-30)", "31-40"}
+
+func TestANewBackupIsRefusedIfItLacksEventsThatTheClusterKeeps(t *testing.T) {
+	for first, refused := range map[wire.Seq]bool{5: true, 30: true, 31: false} {
+		accept := func(b *Backup) error {
+			return b.NoneLost(func() (map[string]wire.Seq, error) { return map[string]wire.Seq{"kept": first}, nil })
+		}
+		opened, err := Open(t.Context(), withRuns(t, version, freedTo30))
+		must(t, err)
+		_, relayed := Relay(io.Discard, withRuns(t, version, freedTo30), nil, accept)
+		for _, err := range []error{accept(opened), relayed} {
+			if (err != nil) != refused || refused && !strings.Contains(err.Error(), `"kept" below 31`) {
+				t.Errorf("the cluster keeps the stream from %d on, and the check gave %v", first, err)
+			}
+		}
+	}
+}
+
+func TestARepositoryTakesNoBackupThatLacksEventsOfItsState(t *testing.T) {
+	r := Repository{Objects: archive.New(archive.Folder{FS: disk.WriteOnce{Dir: disk.Dir(t.TempDir())}}, clock.System{}),
+		Scratch: func() (Scratch, error) { return os.CreateTemp(t.TempDir(), "") }}
+	manifest, err := Check(withRuns(t, version, freedTo30))
+	must(t, err)
+	_, err = r.Add(t.Context(), manifest.Cluster, false, []Source{func(_ context.Context, _ Reach, read func(io.Reader) error) error {
+		return read(withRuns(t, version, freedTo30))
+	}})
+	if !errors.Is(err, errLostTrim) || !strings.Contains(err.Error(), `"kept" below 31`) {
+		t.Errorf("adding it gave %v", err)
+	}
+	if listed, err := r.List(t.Context()); err != nil || len(listed) > 0 {
+		t.Errorf("the repository lists %v: %v", listed, err)
+	}
+}
