@@ -45,13 +45,17 @@ func (l *spanList) Events() (events []run.Event, _ error) {
 
 // withRuns returns a backup whose state keeps events 5 to 40 of the stream "kept". A run is written as "1-9 (10-20)",
 // where brackets mark a trimmed span.
-func withRuns(t *testing.T, v byte, runs []string) *bytes.Reader {
+func withRuns(t *testing.T, v byte, runs []string, changes ...func(*Manifest)) *bytes.Reader {
 	kept, err := os.ReadFile("../testing/operations/testdata/v2.backup")
 	must(t, err)
 	c, err := newScanner(bytes.NewReader(kept))
 	must(t, err)
+	manifest := c.Manifest
+	for _, change := range changes {
+		change(&manifest)
+	}
 	var file bytes.Buffer
-	w, err := NewWriter(&file, c.Manifest)
+	w, err := NewWriter(&file, manifest)
 	must(t, err)
 	must(t, c.scan(func(r record) (err error) {
 		if r.kind == kindState {

@@ -39,7 +39,7 @@ func TestARepositoryTakesNoBackupThatLacksEventsOfItsState(t *testing.T) {
 	manifest, err := Check(withRuns(t, version, freedTo30))
 	must(t, err)
 	_, err = r.Add(t.Context(), manifest.Cluster, false, []Source{func(_ context.Context, _ Reach, read func(io.Reader) error) error {
-		return read(withRuns(t, version, freedTo30))
+		return read(withRuns(t, version, freedTo30, func(m *Manifest) { m.Sets = 1 }))
 	}})
 	if !errors.Is(err, errLostTrim) || !strings.Contains(err.Error(), `"kept" below 31`) {
 		t.Errorf("adding it gave %v", err)
