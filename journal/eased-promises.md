@@ -7,10 +7,10 @@ the system could keep it instead.
 
 | The promise | Outcome |
 | --- | --- |
-| Readers use at most half of a server's cores | Restored, by an estimate |
+| Readers use at most half of a server's cores | About half, by an estimate that rests on single runs |
 | "Degraded" means that something needs attention | Restored for slow disks and for servers' CPUs, and not for slow links or doors |
-| `group peek` shows the event that a share keeps failing on | It holds as first worded. No system can do it after one failure |
-| A trimmed event is unreadable at once | Holds for every key but an outage key. No system can do more |
+| `group peek` shows the event that a share keeps failing on | It holds as first worded. No system that hands out whole pages can do it after one failure |
+| A trimmed event is unreadable at once | Holds for every key but an outage key, and not in a cluster that has no keys. No system can do more |
 | A recall that goes unanswered for one lease time is revoked | Holds. One that waits for the service cannot be, under promise 8 |
 | An outage of any length only suspends a lease | No system can keep it for the worker's own network |
 

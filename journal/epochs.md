@@ -125,6 +125,17 @@ mark its disk as lost, but the other two would elect a leader, which would readm
 A vouch first raised its server to version 5 at once. A server that was vouched for while it was cut off, in the middle of an upgrade, then made the
 healthy servers of the earlier release exit when it met them. Now only the epoch raises the version.
 
+## What it costs an append
+
+Each batch now carries a mark of the log. `harborline-shared` ran for 20 s with TLS, on 038032ff and on 1b51a72c in turn, with the same lab and client. No cost shows
+above the noise, which follows the steal time.
+
+| Run | 038032ff: p99 ms | Servers, µs an event | Steal | 1b51a72c: p99 ms | Servers, µs an event | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 14.2 | 29.8 | 1.0% | 13.2 | 30.7 | 3.0% |
+| 2 | 10.9 | 30.3 | 0.6% | 9.6 | 26.4 | 0.1% |
+| 3 | 8.7 | 26.9 | 0.2% | 8.5 | 27.8 | 0.1% |
+
 ## One bad disk and a reboot
 
 A server loses its disk but not its witness, with an entry that no other has, while the others reboot. The simulation once demanded
@@ -133,6 +144,9 @@ folders and witnesses in two runs. In one, the entry was never committed. In the
 and that server came up on an old image. No server can tell the runs apart, so going on unaided loses a confirmed event in the second,
 while waiting lets the right disk be brought back. Beginning an epoch without an operator would make the loss visible, and still be a loss.
 The simulation vouches only if the drives show that case, and then allows no loss.
+
+A second reader called this a choice of safety, and no impossibility. The case arises because a leader sends an entry while it syncs it. A leader that synced
+first should remove it, at the cost of two syncs in a row for each append. That was not built.
 
 ## A history that an earlier release gave up
 

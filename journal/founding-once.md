@@ -62,5 +62,5 @@ We did not put the commit index in the record. It would also reveal a rollback o
 
 ## What no system can keep
 
-"An old image of a node's disk is safe to start on" holds again for the data disk, with no step for the operator. It cannot hold for images of whole machines, record included, of all the
+"An old image of a node's disk is safe to start on" holds again for the data disk, once the server has a folder for its record. With none there is only a warning, and a second reader would have the status degraded from version 5 on. It cannot hold for images of whole machines, record included, of all the
 servers that were members at one time. Those machines have exactly the state that a power cut at that time would have left, after which they must go on, and they know of nobody else to ask.

@@ -33,6 +33,10 @@ and makes a stranger `WRONG_CLUSTER`, which a client passes over, and not `UNAUT
 A key that a restore keeps is valid in two clusters, one of which may be a rehearsal. Its clients must now name the new id. We did not make the door demand that too, since Prometheus and the status page
 send no id, and can do no harm.
 
+## A doubt about the default
+
+By default the oldest admin key is an outage key. A second reader found that the argument needs that only for a vouch, and not for stale reads or profiles. Narrowing it was not built.
+
 ## A key's prefix and consumer groups
 
 The manual of b4c77bc said both that a key reaches only the names under its prefix, and that a write key for `billing/` reads the streams of the group `billing`, such as `scans/1`. We had then added an exception
