@@ -46,7 +46,8 @@ func (t *track) unequalCopies(victims []*process) {
 	}
 	const most = fillerStreams * 3 / 4
 	eachStream(0, fillerStreams, func(ctx context.Context, client *driftproof.Client, shard string) error {
-		return t.rec.throughVouches("kept", func() error { return writeFiller(ctx, client, shard) })
+		var confirmed driftproof.Seq
+		return t.rec.throughVouches("kept", func() error { return writeFiller(ctx, client, shard, &confirmed) })
 	})
 	time.Sleep(2 * time.Second)
 	resume := freeze(victims)
@@ -73,8 +74,12 @@ func filler(shard string) (next func() []byte) {
 	}
 }
 
-func writeFiller(ctx context.Context, client *driftproof.Client, shard string) error {
+// writeFiller goes on where an earlier lease stopped, whose last confirmed event must still be there.
+func writeFiller(ctx context.Context, client *driftproof.Client, shard string, confirmed *driftproof.Seq) error {
 	l, err := client.Acquire(ctx, shard)
+	if err == nil && l.Next() <= *confirmed {
+		return fmt.Errorf("%s goes on at event %d, though %d was confirmed", shard, l.Next(), *confirmed)
+	}
 	next := filler(shard)
 	for i := 0; i < fillerBatches && err == nil; i++ {
 		events := make([][]byte, fillerBatch)
@@ -82,7 +87,9 @@ func writeFiller(ctx context.Context, client *driftproof.Client, shard string) e
 			events[j] = next()
 		}
 		if l.Next() == driftproof.Seq(i*fillerBatch+1) { // or else an earlier lease has stored them
-			_, err = l.Append(nil, events...)
+			if _, err = l.Append(nil, events...); err == nil {
+				*confirmed = driftproof.Seq((i + 1) * fillerBatch)
+			}
 		}
 	}
 	if err != nil {

@@ -33,6 +33,14 @@ func TestANewBackupIsRefusedIfItLacksEventsThatTheClusterKeeps(t *testing.T) {
 	}
 }
 
+func TestANewBackupWithAHoleIsRefused(t *testing.T) {
+	b, err := Open(t.Context(), withRuns(t, version, []string{"(1-4) 5-20", ""}))
+	must(t, err)
+	if err := b.NoneLost(nil); err == nil || !strings.Contains(err.Error(), `events 21 to 40 of "kept"`) {
+		t.Errorf("the check gave %v", err)
+	}
+}
+
 func TestARepositoryTakesNoBackupThatLacksEventsOfItsState(t *testing.T) {
 	r := Repository{Objects: archive.New(archive.Folder{FS: disk.WriteOnce{Dir: disk.Dir(t.TempDir())}}, clock.System{}),
 		Scratch: func() (Scratch, error) { return os.CreateTemp(t.TempDir(), "") }}
