@@ -41,6 +41,11 @@ entered an epoch and lacks its first entry begins another.
 The price is a rare split. If the leader that began an epoch is cut off before anyone hears of it, and a majority then goes on
 without any marked vote, that one server stays out until its folder is emptied.
 
+The simulation reaches that split, and fails on it, in about one of 65 runs of seed 90. All servers are killed just as server 1 begins an epoch, and the others
+then begin a second one from the same vouch and at the same fork. Nothing is lost and appends go on, but the cluster stays degraded. It is not fixed, and the test
+is unchanged. A fix to try, in `epoch.pml` first: a server that does not know its epoch's first entry to be committed may enter a sibling epoch of a later term,
+if its log fits that one by rule 3. Siblings of the same term need a further rule.
+
 **Spreading the mark to everyone who hears it.** It is the simplest rule, and any vouch then leads to exactly one epoch. But a
 server that was vouched for while it was cut off could return days later, to a cluster that never needed it, and end every
 lease and revoke every key. So the mark goes only to a server that becomes sure on a marked one's report, or drops a damaged
