@@ -228,10 +228,10 @@ func TestASetThatWasAwayTrimsOnlyUpToTheFork(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	c.useStorageNodes()
 	position, ends := c.loseTrimsOf(lostTrims{events: 100, sealed: true, leaveDown: true})
-	status, err := c.client.Admin().Status(c.ctx)
-	if c.check(err); !strings.Contains(strings.Join(status.Reasons, "\n"), "of set 1 have cut their files") {
-		t.Errorf("the status says %q", status.Reasons)
-	}
+	c.until("the status names the set that was away", func() bool { // it names set 0 until the servers have cut theirs
+		status, err := c.client.Admin().Status(c.ctx)
+		return err == nil && strings.Contains(strings.Join(status.Reasons, "\n"), "of set 1 have cut their files")
+	})
 	c.check(c.client.Admin().ResumeSet(c.ctx, 0))
 	c.check(c.client.Admin().DrainSet(c.ctx, 1))
 	for shard, end := range ends {
