@@ -7,7 +7,7 @@ the system could keep it instead.
 
 | The promise | Outcome |
 | --- | --- |
-| Readers use at most half of a server's cores | About half, by an estimate that rests on single runs |
+| Readers use at most half of a server's cores | Restored, by an estimate that rests on single runs |
 | "Degraded" means that something needs attention | Restored for slow disks and for servers' CPUs, and not for slow links or doors |
 | `group peek` shows the event that a share keeps failing on | It holds as first worded. No system that hands out whole pages can do it after one failure |
 | A trimmed event is unreadable at once | Holds for every key but an outage key, and not in a cluster that has no keys. No system can do more |
