@@ -335,6 +335,22 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.data("closing"), [b"a", b"b"])
         self.assertFalse((await self.client.describe("closing")).held)
 
+    async def test_a_cancellation_wins_over_a_close_that_follows_it(self) -> None:
+        async def follow(client: driftproof.Client) -> None:
+            async for _ in client.feed("cancelled", follow=True):
+                pass
+
+        for turns in range(4):
+            async with driftproof.Client() as client:
+                await client.acquire("cancelled")
+                calls = [asyncio.ensure_future(call) for call in (follow(client), client.acquire("cancelled"))]
+                for _ in range(turns):
+                    await asyncio.sleep(0)
+                for call in calls:
+                    call.cancel()
+            await asyncio.wait(calls)
+            self.assertEqual([call.cancelled() for call in calls], [True, True])
+
     async def test_closing_ends_an_acquire_in_which_a_handler_waits(self) -> None:
         other, waiting = await driftproof.Client(lease=30).connect(), asyncio.Event()
 

@@ -48,6 +48,7 @@ export class Doors {
       try {
         return await this.ask(await this.watch.door(options.signal), request, options);
       } catch (error) {
+        options.signal?.throwIfAborted(); // whatever else has gone wrong since
         if (error instanceof PostponedError) {
           const { logger } = this.directory.settings;
           if (!told) logger.warn("driftproof: waiting for a session", { reason: error.message });

@@ -39,7 +39,8 @@ export class Named {
         }
         return await this.#sessionFor(undefined).holdings.acquire(shard, false, signal);
       } catch (error) {
-        if (!(error instanceof SessionEndedError) || signal?.aborted) throw error;
+        signal?.throwIfAborted(); // whatever else has gone wrong since
+        if (!(error instanceof SessionEndedError)) throw error;
       }
     }
   }
