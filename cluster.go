@@ -36,6 +36,8 @@ type MemberStatus struct {
 	Problem                                  string
 	DiskFreeBytes, SealedBytes, SealedEvents uint64
 	Version                                  string
+	// Zone is empty if the server has none, or none is known.
+	Zone string
 }
 
 // Health sums up a cluster.
@@ -86,6 +88,8 @@ type Status struct {
 	ClusterVersion int
 	// Programs say what each server, storage node and gateway that answered is running.
 	Programs []NodeProgram
+	// DoorZones has the zone of each gateway and each server's door that has one, by its address.
+	DoorZones map[string]string
 }
 
 // Status asks how the cluster is doing. It needs no quorum.
@@ -96,6 +100,7 @@ func (a Admin) Status(ctx context.Context) (Status, error) {
 		Cluster: s.GetCluster(), Health: Health(s.GetHealth()), Reasons: s.GetReasons(), Leader: s.GetLeader(), Term: s.GetTerm(),
 		Gateways: s.GetGateways(), Sessions: s.GetSessions(), Shards: s.GetShards(), Events: s.GetEvents(), FailingShards: s.GetFailingShards(),
 		ServiceTime: millis(s.GetServiceTimeMs()), Totals: Totals(s.GetTotals()), Slow: s.GetSlow(), ClusterVersion: int(s.GetClusterVersion()),
+		DoorZones: s.GetDoorZones(),
 	}
 	for _, p := range s.GetPrograms() {
 		status.Programs = append(status.Programs, NodeProgram{p.GetNode(), p.GetRelease(), int(p.GetNewestVersion())})
@@ -105,7 +110,7 @@ func (a Admin) Status(ctx context.Context) (Status, error) {
 		status.Members = append(status.Members, MemberStatus{
 			Member: Member{ID: m.GetId(), PeerAddr: m.GetPeerAddr(), DoorAddr: m.GetDoorAddr(), Learner: m.GetLearner()},
 			Role:   ms.Role, Term: ms.Term, LastIndex: ms.LastIndex, AppliedIndex: ms.AppliedIndex, Lag: ms.Lag, Problem: ms.Problem,
-			DiskFreeBytes: ms.DiskFreeBytes, SealedBytes: ms.SealedBytes, SealedEvents: ms.SealedEvents, Version: ms.Version,
+			DiskFreeBytes: ms.DiskFreeBytes, SealedBytes: ms.SealedBytes, SealedEvents: ms.SealedEvents, Version: ms.Version, Zone: ms.Zone,
 		})
 	}
 	for _, set := range s.GetSets() {
@@ -164,6 +169,8 @@ type StorageNodeStatus struct {
 	// Problem says why the node is not a whole and working copy. It is empty if it is.
 	Problem                                  string
 	DiskFreeBytes, SealedBytes, SealedEvents uint64
+	// Zone is empty if the node has none, or none is known.
+	Zone string
 }
 
 // SetState says whether a set takes new appends, and whether its nodes are still needed.
@@ -198,7 +205,7 @@ func setOf(s *pb.StorageSet) StorageSet {
 	for _, n := range s.GetNodes() {
 		set.Nodes = append(set.Nodes, StorageNodeStatus{
 			StorageNode: StorageNode{ID: n.GetNode().GetId(), PeerAddr: n.GetNode().GetPeerAddr()}, Role: n.GetRole(), Problem: n.GetProblem(),
-			DiskFreeBytes: n.GetDiskFreeBytes(), SealedBytes: n.GetSealedBytes(), SealedEvents: n.GetSealedEvents(),
+			DiskFreeBytes: n.GetDiskFreeBytes(), SealedBytes: n.GetSealedBytes(), SealedEvents: n.GetSealedEvents(), Zone: n.GetZone(),
 		})
 	}
 	return set

@@ -63,6 +63,10 @@ spec:
             - name: NODE
               valueFrom:
                 fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" }
+            # Kubernetes 1.35 and later copy this label from the machine. Without it, the config file's zone counts.
+            - name: DRIFTPROOF_ZONE
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
           # AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, for an archive in S3.
           envFrom:
             - secretRef: { name: driftproof-archive, optional: true }

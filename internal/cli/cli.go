@@ -231,12 +231,18 @@ func isClient(command *kong.Node) bool {
 // misplaced reports whether a flag means nothing to a command. The connection's flags belong to
 // the root, so that they may come before the command's name as well as after it.
 func misplaced(flag *kong.Flag, command *kong.Node) bool {
+	if flag.Name == zoneFlag && command != nil && configFlag(command) != nil {
+		return false
+	}
 	return flag.Group != nil && flag.Group.Key == "connection" && command != nil && command.Parent != nil && !isClient(command)
 }
 
 func checkConnectionFlags(parsed *kong.Context) error {
 	for _, step := range parsed.Path {
 		if step.Flag != nil && misplaced(step.Flag, parsed.Selected()) {
+			if step.Flag.Name == zoneFlag {
+				return errors.New("--zone is for nodes and clients; `init`, `enroll` and `restore` take a node's zone after its host, as in db1@eu-west-1a")
+			}
 			return fmt.Errorf("--%s is for the commands that talk to a running cluster", step.Flag.Name)
 		}
 	}

@@ -58,7 +58,7 @@ func (path configFile) load(root *kong.Node) (map[string]any, error) {
 	if err := path.decode(&values); err != nil {
 		return nil, err
 	}
-	flags := map[string]*kong.Flag{}
+	flags := map[string]*kong.Flag{zoneFlag: root.Flags[slices.IndexFunc(root.Flags, func(f *kong.Flag) bool { return f.Name == zoneFlag })]}
 	for _, command := range root.Children {
 		if own := configFlag(command); own != nil {
 			for _, flag := range command.Flags {

@@ -99,3 +99,44 @@ func TestAnArchiveFolderIsRelativeToTheConfigFile(t *testing.T) {
 		}
 	}
 }
+
+func TestANodesZone(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "node.toml")
+	if err := os.WriteFile(path, []byte(baseConfig+"zone = 'File-1'\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ env, args, want string }{{"", "", "file-1"}, {"env", "", "env"}, {"env", "--zone flag", "flag"}} {
+		t.Setenv("DRIFTPROOF_ZONE", c.env)
+		var got commands
+		parsed, err := newParser(&got).Parse(append([]string{"server", "--config", path}, strings.Fields(c.args)...))
+		if err == nil {
+			err = checkConnectionFlags(parsed)
+		}
+		if err != nil || string(got.Connection.Zone) != c.want {
+			t.Errorf("%+v gives %q, %v", c, got.Connection.Zone, err)
+		}
+	}
+}
+
+func TestInitAndEnrollWriteTheZones(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "setup")
+	t.Setenv("DRIFTPROOF_ZONE", "the-operators")
+	for _, c := range []struct {
+		args string
+		exit int
+	}{
+		{"init DIR --server db1@", exitUsage}, {"init DIR --server db1@a/b", exitUsage}, {"init DIR --server db1 --zone a", exitUsage},
+		{"init DIR --server db1@A,db2:7500@b,db3@c --storage-set s1@a,s2@b,[::1]:7600@c", 0}, {"enroll DIR --gateway gw1@b", 0}, {"enroll DIR --gateway gw2", 0},
+	} {
+		args := strings.Fields(c.args)
+		if args[1] = dir; Main(args) != c.exit {
+			t.Fatalf("%s does not exit with %d", c.args, c.exit)
+		}
+	}
+	for node, want := range map[string]string{"server-1": "a", "server-2": "b", "storage-6": "c", "gateway-1": "b", "gateway-2": ""} {
+		var config nodeConfig
+		if err := configFile(filepath.Join(dir, node, nodeConfigFile)).decode(&config); err != nil || config.Zone != want {
+			t.Errorf("%s is in zone %q, not %q: %v", node, config.Zone, want, err)
+		}
+	}
+}

@@ -33,6 +33,7 @@ type connection struct {
 	ExpectCluster     string        `env:"DRIFTPROOF_EXPECT_CLUSTER" placeholder:"ID" help:"Talk only to the cluster with this id. The default is the one that the key was made for."`
 	Timeout           time.Duration `env:"DRIFTPROOF_TIMEOUT" default:"10s" help:"Give up when the cluster does not answer for this long."`
 	NoDiscovery       bool          `help:"Use only the given addresses, as one must through a tunnel or load balancer."`
+	Zone              zoneName      `env:"DRIFTPROOF_ZONE" placeholder:"NAME" help:"The zone or region that this node or client is in."`
 }
 
 // config leaves nothing to the client's own reading of the environment, which the flags override.

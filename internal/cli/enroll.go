@@ -9,9 +9,9 @@ import (
 
 type enrollCmd struct {
 	setupDir
-	Server  *doorSpec  `required:"" xor:"kind" placeholder:"HOST[:PORT]" help:"A new server's door. It gets an id that no node has had."`
-	Storage []doorSpec `required:"" xor:"kind" placeholder:"HOST[:PORT]" help:"New storage nodes: 3 or 5 for a new set, or one to replace another."`
-	Gateway *doorSpec  `required:"" xor:"kind" placeholder:"HOST[:PORT]" help:"A new gateway."`
+	Server  *doorSpec  `required:"" xor:"kind" placeholder:"HOST[:PORT][@ZONE]" help:"A new server's door. It gets an id that no node has had."`
+	Storage []doorSpec `required:"" xor:"kind" placeholder:"HOST[:PORT][@ZONE]" help:"New storage nodes: 3 or 5 for a new set, or one to replace another."`
+	Gateway *doorSpec  `required:"" xor:"kind" placeholder:"HOST[:PORT][@ZONE]" help:"A new gateway."`
 	issueFlags
 }
 
@@ -21,7 +21,7 @@ func (enrollCmd) Help() string {
 Examples:
 
     driftproof enroll harborline --gateway gw3
-    driftproof enroll harborline --server db6
+    driftproof enroll harborline --server db6@zone-a
     driftproof enroll harborline --storage st1,st2,st3`
 }
 

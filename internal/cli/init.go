@@ -26,9 +26,9 @@ const peerPortAbove = 50
 // setupFlags describe a new set-up folder.
 type setupFlags struct {
 	Dir        string     `arg:"" help:"A new folder for all the files."`
-	Server     []doorSpec `required:"" placeholder:"HOST[:PORT]" help:"The servers' doors: 1, 3 or 5. The port is 7400 by default, and the peer port is 50 higher."`
-	Gateway    []doorSpec `placeholder:"HOST[:PORT]" help:"The gateways."`
-	StorageSet []setSpec  `sep:"none" placeholder:"HOST[:PORT],..." help:"The 3 or 5 nodes of one storage set. Repeat it for more sets. The port serves metrics, and the peer port is 50 higher."`
+	Server     []doorSpec `required:"" placeholder:"HOST[:PORT][@ZONE]" help:"The servers' doors: 1, 3 or 5. The port is 7400 by default, and the peer port is 50 higher."`
+	Gateway    []doorSpec `placeholder:"HOST[:PORT][@ZONE]" help:"The gateways."`
+	StorageSet []setSpec  `sep:"none" placeholder:"HOST[:PORT][@ZONE],..." help:"The 3 or 5 nodes of one storage set. Repeat it for more sets. The port serves metrics, and the peer port is 50 higher."`
 	issueFlags
 }
 
@@ -43,6 +43,7 @@ func (initCmd) Help() string {
 Examples:
 
     driftproof init harborline --server db1,db2,db3,db4,db5 --gateway gw1,gw2
+    driftproof init spread --server db1@zone-a,db2@zone-b,db3@zone-c
     driftproof init large --server db1,db2,db3 --storage-set st1,st2,st3 --storage-set st4,st5,st6`
 }
 

@@ -51,7 +51,7 @@ func (f nodeFlags) node(a *app, id uint64) (n server.Node, err error) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer func() { go reloadOn(a.ctx, hangups, n) }()
-	n = server.Node{Cluster: f.Cluster, Insecure: f.Insecure, Clock: a.clock, Logger: f.openLog(a)}
+	n = server.Node{Cluster: f.Cluster, Insecure: f.Insecure, Zone: string(a.connection.Zone), Clock: a.clock, Logger: f.openLog(a)}
 	n.DroppedLines = a.log.Dropped
 	if n.Members, err = membership(f.Member); err != nil {
 		return n, err

@@ -17,6 +17,7 @@ import (
 type nodeConfig struct {
 	Cluster      string   `toml:"cluster"`
 	ID           uint64   `toml:"id,omitempty"`
+	Zone         string   `toml:"zone,omitempty"`
 	Dir          string   `toml:"dir,omitempty"`
 	Listen       string   `toml:"listen,omitempty"`
 	PeerAddr     string   `toml:"peer_addr,omitempty"`
@@ -30,16 +31,23 @@ type nodeConfig struct {
 	AdminKeyHash string   `toml:"admin_key_hash,omitempty"`
 }
 
-// doorSpec is a node as `init` takes it: HOST or HOST:PORT.
+// doorSpec is a node as `init` takes it: HOST or HOST:PORT, and perhaps @ZONE.
 type doorSpec struct {
 	host string
 	port int
+	zone zoneName
 }
 
 func (d *doorSpec) UnmarshalText(text []byte) error {
-	host, port, err := net.SplitHostPort(string(text))
+	addr, place, placed := strings.Cut(string(text), "@")
+	if err := d.zone.UnmarshalText([]byte(place)); err != nil {
+		return err
+	} else if placed && d.zone == "" {
+		return fmt.Errorf("%q has no zone after the @", text)
+	}
+	host, port, err := net.SplitHostPort(addr)
 	if err != nil {
-		host, port = string(text), strconv.Itoa(defaultPort)
+		host, port = addr, strconv.Itoa(defaultPort)
 	}
 	d.host = host
 	d.port, _ = strconv.Atoi(port)
@@ -127,7 +135,7 @@ func (m nodeMaker) gateway(number uint64, door doorSpec) (string, error) {
 
 func (m nodeMaker) write(name string, door doorSpec, config nodeConfig) (string, error) {
 	dir, files := filepath.Join(m.dir, name), security.FilesIn("")
-	config.Cluster, config.Member, config.Listen = m.shared.Cluster, m.shared.Member, door.listen(0)
+	config.Cluster, config.Member, config.Listen, config.Zone = m.shared.Cluster, m.shared.Member, door.listen(0), string(door.zone)
 	config.TLSCert, config.TLSKey, config.TLSCA = files.Cert, files.Key, files.CA
 	if err := claimName(m.dir, name); err != nil {
 		return "", err

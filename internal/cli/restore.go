@@ -26,15 +26,15 @@ type restoreCmd struct {
 	Dir       string       `arg:"" optional:"" help:"A new folder for the new cluster."`
 	Backup    string       `placeholder:"ID" help:"Which backup of a folder or a bucket, as 'backups list' names it. The default is the newest."`
 	Check     bool         `help:"Only check the backup, as a restore would."`
-	Server    []doorSpec   `placeholder:"HOST[:PORT]" help:"The new servers' doors, as for 'init'. Without this or --member, the folder is one for 'dev'."`
-	Gateway   []doorSpec   `placeholder:"HOST[:PORT]" help:"The new gateways, with --server."`
+	Server    []doorSpec   `placeholder:"HOST[:PORT][@ZONE]" help:"The new servers' doors, as for 'init'. Without this or --member, the folder is one for 'dev'."`
+	Gateway   []doorSpec   `placeholder:"HOST[:PORT][@ZONE]" help:"The new gateways, with --server."`
 	Member    []memberSpec `sep:" " placeholder:"ID=PEER_ADDR,DOOR_ADDR" help:"Make only the data folders, for these servers: no certificates, keys or config files."`
 	Port      int          `placeholder:"7400" help:"The first door's port, for 'dev'."`
 	Above     uint64       `placeholder:"TOKEN" help:"The highest token that your workers or databases have seen. The restore asks for it when it cannot tell."`
 	KeepKeys  []string     `placeholder:"ID" help:"The backup's keys that stay valid, or 'all'. The others are revoked, as they may have been since the backup."`
 	Retention string       `placeholder:"keep|drop" help:"What becomes of the backup's retention rules, which may have been lifted since. The restore asks for it if there are any."`
 
-	StorageSet  []setSpec `sep:"none" placeholder:"HOST[:PORT],..." help:"The 3 or 5 nodes of one new storage set, with --server. Repeat it for more sets. Without any, the servers hold all events."`
+	StorageSet  []setSpec `sep:"none" placeholder:"HOST[:PORT][@ZONE],..." help:"The 3 or 5 nodes of one new storage set, with --server. Repeat it for more sets. Without any, the servers hold all events."`
 	StorageSets int       `placeholder:"N" help:"How many storage sets of 3 nodes, for 'dev'."`
 
 	DeferEvents bool `help:"Leave the events out of the data folders, so that this machine need not hold or read them. Each node then fetches its own."`

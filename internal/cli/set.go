@@ -285,12 +285,13 @@ type storageNodeView struct {
 	DiskFreeBytes uint64 `json:"disk_free_bytes"`
 	SealedBytes   uint64 `json:"sealed_bytes"`
 	SealedEvents  uint64 `json:"sealed_events"`
+	Zone          string `json:"zone,omitempty"`
 }
 
 func viewSet(s driftproof.StorageSet) setView {
 	v := setView{ID: s.ID, State: s.State, HeldBy: s.HeldBy, Slots: s.Slots, Problem: s.Problem, Nodes: []storageNodeView{}}
 	for _, n := range s.Nodes {
-		v.Nodes = append(v.Nodes, storageNodeView{n.ID, n.PeerAddr, n.Role, n.Problem, n.DiskFreeBytes, n.SealedBytes, n.SealedEvents})
+		v.Nodes = append(v.Nodes, storageNodeView{n.ID, n.PeerAddr, n.Role, n.Problem, n.DiskFreeBytes, n.SealedBytes, n.SealedEvents, n.Zone})
 	}
 	return v
 }

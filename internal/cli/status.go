@@ -99,6 +99,7 @@ func printStatus(out *output, s driftproof.Status) error {
 	if len(s.Gateways) > 0 {
 		out.printf("Gateways: %s\n", strings.Join(s.Gateways, ", "))
 	}
+	printZones(out, s)
 	printPrograms(out, s)
 	out.printf("\n")
 	if err := list(out, format{}, memberHeader, s.Members, viewMember); err != nil || len(s.Sets) < 2 {
@@ -126,6 +127,7 @@ type statusView struct {
 	Sets           []setView         `json:"sets"`
 	ClusterVersion int               `json:"cluster_version"`
 	Programs       []programView     `json:"programs"`
+	DoorZones      map[string]string `json:"door_zones,omitempty"`
 }
 
 // viewStatus gives lists that are empty, not null.
@@ -134,6 +136,7 @@ func viewStatus(s driftproof.Status) statusView {
 		Cluster: s.Cluster, Health: s.Health, Reasons: append([]string{}, s.Reasons...), Leader: s.Leader, Term: s.Term,
 		Members: []memberView{}, Gateways: append([]string{}, s.Gateways...), Totals: s.Totals, Sets: []setView{},
 		Slow: append([]string{}, s.Slow...), FailingShards: s.FailingShards, ClusterVersion: s.ClusterVersion, Programs: []programView{},
+		DoorZones: s.DoorZones,
 	}
 	if s.Totals != driftproof.TotalsUnknown {
 		v.Sessions, v.Shards, v.Events, v.ServiceTimeMs = &s.Sessions, &s.Shards, &s.Events, new(s.ServiceTime.Milliseconds())
@@ -167,13 +170,14 @@ type memberView struct {
 	SealedBytes   uint64 `json:"sealed_bytes"`
 	SealedEvents  uint64 `json:"sealed_events"`
 	Version       string `json:"version"`
+	Zone          string `json:"zone,omitempty"`
 }
 
 func viewMember(m driftproof.MemberStatus) memberView {
 	return memberView{
 		ID: m.ID, Role: m.Role, DoorAddr: m.DoorAddr, PeerAddr: m.PeerAddr, Learner: m.Learner, Term: m.Term, LastIndex: m.LastIndex,
 		AppliedIndex: m.AppliedIndex, Lag: m.Lag, Problem: m.Problem,
-		DiskFreeBytes: m.DiskFreeBytes, SealedBytes: m.SealedBytes, SealedEvents: m.SealedEvents, Version: m.Version,
+		DiskFreeBytes: m.DiskFreeBytes, SealedBytes: m.SealedBytes, SealedEvents: m.SealedEvents, Version: m.Version, Zone: m.Zone,
 	}
 }
 

@@ -2,6 +2,7 @@ package door
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -95,6 +96,7 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 	status.Slow = slow
 	mergePrograms(status, views)
 	fillIn(status, views)
+	mergeZones(status, own, views)
 	if status.Members, status.Health = own, "healthy"; len(status.GetReasons()) > 0 { // the leader's, about the sets
 		status.Health = "degraded"
 	}
@@ -149,6 +151,21 @@ func judge(members []*pb.Member, views []*pb.ClusterStatus, diskFull bool) *pb.C
 	}
 	status.Health, status.Reasons = "down", append([]string{down}, status.GetReasons()...)
 	return status
+}
+
+// mergeZones lets the servers that answer say where the others are.
+func mergeZones(status *pb.ClusterStatus, members []*pb.MemberStatus, views []*pb.ClusterStatus) {
+	zones := map[string]string{}
+	for _, v := range views {
+		maps.Copy(zones, v.GetDoorZones())
+	}
+	maps.Copy(zones, status.GetDoorZones())
+	status.DoorZones = zones
+	for i, m := range members {
+		if views[i] == nil {
+			m.Zone = zones[m.GetMember().GetDoorAddr()]
+		}
+	}
 }
 
 // leadersMembers returns the members that the leader lists after its own entry, and their views. The door's list came

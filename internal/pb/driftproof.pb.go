@@ -4432,6 +4432,8 @@ type StorageNodeStatus struct {
 	DiskFreeBytes uint64 `protobuf:"varint,4,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	SealedBytes   uint64 `protobuf:"varint,5,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"`
 	SealedEvents  uint64 `protobuf:"varint,6,opt,name=sealed_events,json=sealedEvents,proto3" json:"sealed_events,omitempty"`
+	// Empty if it has none, or none is known.
+	Zone          string `protobuf:"bytes,40,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4506,6 +4508,13 @@ func (x *StorageNodeStatus) GetSealedEvents() uint64 {
 		return x.SealedEvents
 	}
 	return 0
+}
+
+func (x *StorageNodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // StorageSet is 3 or 5 nodes that each hold a copy of some shards' events. Set 0 is the servers themselves.
@@ -5213,6 +5222,8 @@ type MemberStatus struct {
 	SealedBytes   uint64 `protobuf:"varint,9,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"`
 	SealedEvents  uint64 `protobuf:"varint,10,opt,name=sealed_events,json=sealedEvents,proto3" json:"sealed_events,omitempty"`
 	Version       string `protobuf:"bytes,11,opt,name=version,proto3" json:"version,omitempty"`
+	// Empty if it has none, or none is known.
+	Zone          string `protobuf:"bytes,40,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5324,6 +5335,13 @@ func (x *MemberStatus) GetVersion() string {
 	return ""
 }
 
+func (x *MemberStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type ClusterStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -5350,7 +5368,9 @@ type ClusterStatus struct {
 	// The cluster's version, which decides the formats that its nodes speak and write.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// What each server, storage node and gateway that answered is running.
-	Programs      []*NodeProgram `protobuf:"bytes,31,rep,name=programs,proto3" json:"programs,omitempty"`
+	Programs []*NodeProgram `protobuf:"bytes,31,rep,name=programs,proto3" json:"programs,omitempty"`
+	// The zone of each gateway and each server's door that has one, by its address.
+	DoorZones     map[string]string `protobuf:"bytes,40,rep,name=door_zones,json=doorZones,proto3" json:"door_zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5500,6 +5520,13 @@ func (x *ClusterStatus) GetClusterVersion() uint32 {
 func (x *ClusterStatus) GetPrograms() []*NodeProgram {
 	if x != nil {
 		return x.Programs
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetDoorZones() map[string]string {
+	if x != nil {
+		return x.DoorZones
 	}
 	return nil
 }
@@ -6218,14 +6245,15 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\":\n" +
 	"\vStorageNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
-	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\"\xe1\x01\n" +
+	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\"\xf5\x01\n" +
 	"\x11StorageNodeStatus\x12.\n" +
 	"\x04node\x18\x01 \x01(\v2\x1a.driftproof.v1.StorageNodeR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x04 \x01(\x04R\rdiskFreeBytes\x12!\n" +
 	"\fsealed_bytes\x18\x05 \x01(\x04R\vsealedBytes\x12#\n" +
-	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\"\x98\x03\n" +
+	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\x12\x12\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\x98\x03\n" +
 	"\n" +
 	"StorageSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -6305,7 +6333,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x1a6\n" +
 	"\bOddClock\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\x01R\x04rate\"\xdf\x02\n" +
+	"\x04rate\x18\x02 \x01(\x01R\x04rate\"\xf3\x02\n" +
 	"\fMemberStatus\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.driftproof.v1.MemberR\x06member\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
@@ -6319,7 +6347,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fsealed_bytes\x18\t \x01(\x04R\vsealedBytes\x12#\n" +
 	"\rsealed_events\x18\n" +
 	" \x01(\x04R\fsealedEvents\x12\x18\n" +
-	"\aversion\x18\v \x01(\tR\aversion\"\xb1\x04\n" +
+	"\aversion\x18\v \x01(\tR\aversion\x12\x12\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xbb\x05\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x18\n" +
@@ -6338,7 +6367,12 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x04slow\x18\x0e \x03(\tR\x04slow\x12%\n" +
 	"\x0efailing_shards\x18' \x01(\x04R\rfailingShards\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x126\n" +
-	"\bprograms\x18\x1f \x03(\v2\x1a.driftproof.v1.NodeProgramR\bprograms\"b\n" +
+	"\bprograms\x18\x1f \x03(\v2\x1a.driftproof.v1.NodeProgramR\bprograms\x12J\n" +
+	"\n" +
+	"door_zones\x18( \x03(\v2+.driftproof.v1.ClusterStatus.DoorZonesEntryR\tdoorZones\x1a<\n" +
+	"\x0eDoorZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
 	"\vNodeProgram\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12%\n" +
@@ -6440,7 +6474,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(PoolState)(0),                    // 1: driftproof.v1.PoolState
@@ -6526,6 +6560,7 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*SkipRequest_Event)(nil),         // 81: driftproof.v1.SkipRequest.Event
 	(*ActivityResponse_HotShard)(nil), // 82: driftproof.v1.ActivityResponse.HotShard
 	(*ActivityResponse_OddClock)(nil), // 83: driftproof.v1.ActivityResponse.OddClock
+	nil,                               // 84: driftproof.v1.ClusterStatus.DoorZonesEntry
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -6583,81 +6618,82 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	74, // 52: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
 	64, // 53: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
 	76, // 54: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
-	10, // 55: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	11, // 56: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	12, // 57: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	13, // 58: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	15, // 59: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	16, // 60: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	17, // 61: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	20, // 62: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	24, // 63: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	24, // 64: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	27, // 65: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	48, // 66: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	48, // 67: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	50, // 68: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	31, // 69: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	33, // 70: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	44, // 71: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	71, // 72: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	72, // 73: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	35, // 74: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	37, // 75: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	39, // 76: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	40, // 77: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
-	41, // 78: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
-	42, // 79: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
-	43, // 80: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
-	30, // 81: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	54, // 82: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	55, // 83: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	56, // 84: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	78, // 85: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	79, // 86: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	65, // 87: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	67, // 88: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	77, // 89: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
-	19, // 90: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	19, // 91: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	8,  // 92: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	19, // 93: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	19, // 94: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	19, // 95: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	19, // 96: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	22, // 97: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	25, // 98: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	25, // 99: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	29, // 100: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	49, // 101: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	49, // 102: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	52, // 103: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	32, // 104: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	34, // 105: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	46, // 106: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	75, // 107: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	73, // 108: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	36, // 109: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	46, // 110: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	46, // 111: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	8,  // 112: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
-	8,  // 113: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
-	8,  // 114: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
-	8,  // 115: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
-	8,  // 116: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	32, // 117: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	8,  // 118: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	57, // 119: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	80, // 120: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	80, // 121: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	66, // 122: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	64, // 123: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	8,  // 124: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
-	90, // [90:125] is the sub-list for method output_type
-	55, // [55:90] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	84, // 55: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
+	10, // 56: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	11, // 57: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	12, // 58: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	13, // 59: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	15, // 60: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	16, // 61: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	17, // 62: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	20, // 63: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	24, // 64: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	24, // 65: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	27, // 66: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	48, // 67: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	48, // 68: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	50, // 69: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	31, // 70: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	33, // 71: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	44, // 72: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	71, // 73: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	72, // 74: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	35, // 75: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	37, // 76: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	39, // 77: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	40, // 78: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
+	41, // 79: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
+	42, // 80: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
+	43, // 81: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
+	30, // 82: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	54, // 83: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	55, // 84: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	56, // 85: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	78, // 86: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	79, // 87: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	65, // 88: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	67, // 89: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	77, // 90: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
+	19, // 91: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	19, // 92: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	8,  // 93: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	19, // 94: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	19, // 95: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	19, // 96: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	19, // 97: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	22, // 98: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	25, // 99: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	25, // 100: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	29, // 101: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	49, // 102: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	49, // 103: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	52, // 104: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	32, // 105: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	34, // 106: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	46, // 107: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	75, // 108: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	73, // 109: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	36, // 110: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	46, // 111: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	46, // 112: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	8,  // 113: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
+	8,  // 114: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
+	8,  // 115: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
+	8,  // 116: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
+	8,  // 117: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	32, // 118: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	8,  // 119: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	57, // 120: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	80, // 121: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	80, // 122: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	66, // 123: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	64, // 124: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	8,  // 125: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
+	91, // [91:126] is the sub-list for method output_type
+	56, // [56:91] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -6687,7 +6723,7 @@ func file_driftproof_v1_driftproof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   77,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -109,7 +109,9 @@ type Welcome struct {
 	// A door with less load, to which this one client should move now.
 	MoveTo string `protobuf:"bytes,9,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	// The cluster's first epoch, which tells it from one that is founded again under its id. It is 0 while the door knows of none.
-	Founding      uint64 `protobuf:"fixed64,10,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding uint64 `protobuf:"fixed64,10,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The zone of each of `doors` and `servers` that has one.
+	Zones         map[string]string `protobuf:"bytes,40,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *Welcome) GetFounding() uint64 {
 		return x.Founding
 	}
 	return 0
+}
+
+func (x *Welcome) GetZones() map[string]string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
 }
 
 // Shed is the leader's request that a busy door send one of its connections to another door.
@@ -3062,7 +3071,9 @@ type LinkHello struct {
 	// What that gateway runs.
 	Program *NodeProgram `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
 	// The latest commit that a leader has told that gateway of.
-	Seen          *LogMark `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen *LogMark `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`
+	// Where the door is.
+	Zone          string `protobuf:"bytes,40,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3118,6 +3129,13 @@ func (x *LinkHello) GetSeen() *LogMark {
 	return nil
 }
 
+func (x *LinkHello) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // Topology is what a server tells its links whenever it changes.
 type Topology struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3152,7 +3170,9 @@ type Topology struct {
 	AppliedVersion uint32   `protobuf:"varint,90,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
 	BarredKeys     []uint64 `protobuf:"varint,91,rep,packed,name=barred_keys,json=barredKeys,proto3" json:"barred_keys,omitempty"`
 	// Those of the sender's state, oldest first. Terms and indexes can be compared only up to a recovery.
-	Epochs        []*Epoch `protobuf:"bytes,100,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs []*Epoch `protobuf:"bytes,100,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// The zone of each gateway and each server's door that has one, by its address for clients.
+	Zones         map[string]string `protobuf:"bytes,40,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3320,6 +3340,13 @@ func (x *Topology) GetEpochs() []*Epoch {
 	return nil
 }
 
+func (x *Topology) GetZones() map[string]string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
 // Membership is the whole list of members, as one log entry set it.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3451,7 +3478,7 @@ type LabelSurvey_Stretch struct {
 
 func (x *LabelSurvey_Stretch) Reset() {
 	*x = LabelSurvey_Stretch{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3490,7 @@ func (x *LabelSurvey_Stretch) String() string {
 func (*LabelSurvey_Stretch) ProtoMessage() {}
 
 func (x *LabelSurvey_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3515,7 +3542,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
-	"\bfounding\x18\x03 \x01(\x06R\bfounding\"\x82\x02\n" +
+	"\bfounding\x18\x03 \x01(\x06R\bfounding\"\xfb\x02\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
@@ -3527,7 +3554,12 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tslot_sets\x18\b \x01(\fR\bslotSets\x12\x17\n" +
 	"\amove_to\x18\t \x01(\tR\x06moveTo\x12\x1a\n" +
 	"\bfounding\x18\n" +
-	" \x01(\x06R\bfounding\"@\n" +
+	" \x01(\x06R\bfounding\x12=\n" +
+	"\x05zones\x18( \x03(\v2'.driftproof.internal.Welcome.ZonesEntryR\x05zones\x1a8\n" +
+	"\n" +
+	"ZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xe2 \n" +
@@ -3740,11 +3772,12 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\"N\n" +
 	"\aGenesis\x12\x1b\n" +
 	"\tdrift_ppm\x18\x01 \x01(\rR\bdriftPpm\x12&\n" +
-	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\"\x96\x01\n" +
+	"\x04keys\x18\x02 \x03(\v2\x12.driftproof.v1.KeyR\x04keys\"\xaa\x01\n" +
 	"\tLinkHello\x12!\n" +
 	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\x124\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\x120\n" +
-	"\x04seen\x18\x03 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seen\"\xc6\x05\n" +
+	"\x04seen\x18\x03 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seen\x12\x12\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xc0\x06\n" +
 	"\bTopology\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
@@ -3767,7 +3800,12 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x0fapplied_version\x18Z \x01(\rR\x0eappliedVersion\x12\x1f\n" +
 	"\vbarred_keys\x18[ \x03(\x04R\n" +
 	"barredKeys\x122\n" +
-	"\x06epochs\x18d \x03(\v2\x1a.driftproof.internal.EpochR\x06epochsJ\x04\b\x01\x10\x02\"g\n" +
+	"\x06epochs\x18d \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\x12>\n" +
+	"\x05zones\x18( \x03(\v2(.driftproof.internal.Topology.ZonesEntryR\x05zones\x1a8\n" +
+	"\n" +
+	"ZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x01\x10\x02\"g\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -3789,7 +3827,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                  // 0: driftproof.internal.Hello
 	(*Welcome)(nil),                // 1: driftproof.internal.Welcome
@@ -3821,178 +3859,182 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Topology)(nil),               // 27: driftproof.internal.Topology
 	(*Membership)(nil),             // 28: driftproof.internal.Membership
 	(*Memberships)(nil),            // 29: driftproof.internal.Memberships
-	(*LabelSurvey_Stretch)(nil),    // 30: driftproof.internal.LabelSurvey.Stretch
-	(*OpenSessionRequest)(nil),     // 31: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),           // 32: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),    // 33: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),         // 34: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),         // 35: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),        // 36: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),          // 37: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),               // 38: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),    // 39: driftproof.v1.SetPoolStateRequest
-	(*DeletePoolRequest)(nil),      // 40: driftproof.v1.DeletePoolRequest
-	(*ShrinkPoolRequest)(nil),      // 41: driftproof.v1.ShrinkPoolRequest
-	(*SeekRequest)(nil),            // 42: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),            // 43: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),            // 44: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),          // 45: driftproof.v1.RetentionRule
-	(*Key)(nil),                    // 46: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),       // 47: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),           // 48: driftproof.v1.StampRequest
-	(*SetRequest)(nil),             // 49: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),           // 50: driftproof.v1.EraseRequest
-	(*Reopen)(nil),                 // 51: driftproof.internal.Reopen
-	(*ArchivePlaces)(nil),          // 52: driftproof.internal.ArchivePlaces
-	(*SetSteps)(nil),               // 53: driftproof.internal.SetSteps
-	(*History)(nil),                // 54: driftproof.internal.History
-	(*Halt)(nil),                   // 55: driftproof.internal.Halt
-	(*LeaseRef)(nil),               // 56: driftproof.v1.LeaseRef
-	(*ChangesRequest)(nil),         // 57: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 58: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 59: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 60: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 61: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),            // 62: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 63: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 64: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 65: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 66: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 67: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 68: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 69: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 70: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 71: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 72: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 73: driftproof.v1.ActivityRequest
-	(*Member)(nil),                 // 74: driftproof.v1.Member
-	(*Done)(nil),                   // 75: driftproof.v1.Done
-	(*CompareRequest)(nil),         // 76: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 77: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 78: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 79: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 80: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 81: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 82: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 83: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 84: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 85: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 86: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 87: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 88: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 89: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 90: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 91: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 92: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 93: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 94: driftproof.v1.NodeProgram
-	(*LogMark)(nil),                // 95: driftproof.internal.LogMark
-	(*Layout)(nil),                 // 96: driftproof.internal.Layout
-	(*Epoch)(nil),                  // 97: driftproof.internal.Epoch
+	nil,                            // 30: driftproof.internal.Welcome.ZonesEntry
+	(*LabelSurvey_Stretch)(nil),    // 31: driftproof.internal.LabelSurvey.Stretch
+	nil,                            // 32: driftproof.internal.Topology.ZonesEntry
+	(*OpenSessionRequest)(nil),     // 33: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),           // 34: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),    // 35: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),         // 36: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),         // 37: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),        // 38: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),          // 39: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),               // 40: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),    // 41: driftproof.v1.SetPoolStateRequest
+	(*DeletePoolRequest)(nil),      // 42: driftproof.v1.DeletePoolRequest
+	(*ShrinkPoolRequest)(nil),      // 43: driftproof.v1.ShrinkPoolRequest
+	(*SeekRequest)(nil),            // 44: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),            // 45: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),            // 46: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),          // 47: driftproof.v1.RetentionRule
+	(*Key)(nil),                    // 48: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),       // 49: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),           // 50: driftproof.v1.StampRequest
+	(*SetRequest)(nil),             // 51: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),           // 52: driftproof.v1.EraseRequest
+	(*Reopen)(nil),                 // 53: driftproof.internal.Reopen
+	(*ArchivePlaces)(nil),          // 54: driftproof.internal.ArchivePlaces
+	(*SetSteps)(nil),               // 55: driftproof.internal.SetSteps
+	(*History)(nil),                // 56: driftproof.internal.History
+	(*Halt)(nil),                   // 57: driftproof.internal.Halt
+	(*LeaseRef)(nil),               // 58: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 59: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 60: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 61: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 62: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 63: driftproof.v1.ListPoolsRequest
+	(*ReadRequest)(nil),            // 64: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 65: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 66: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 67: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 68: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 69: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 70: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 71: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 72: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 73: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 74: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 75: driftproof.v1.ActivityRequest
+	(*Member)(nil),                 // 76: driftproof.v1.Member
+	(*Done)(nil),                   // 77: driftproof.v1.Done
+	(*CompareRequest)(nil),         // 78: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 79: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 80: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 81: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 82: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 83: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 84: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 85: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 86: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 87: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 88: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 89: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 90: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 91: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 92: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 93: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 94: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 95: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 96: driftproof.v1.NodeProgram
+	(*LogMark)(nil),                // 97: driftproof.internal.LogMark
+	(*Layout)(nil),                 // 98: driftproof.internal.Layout
+	(*Epoch)(nil),                  // 99: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	31, // 0: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	32, // 1: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	33, // 2: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	34, // 3: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	35, // 4: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	36, // 5: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	37, // 6: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	38, // 7: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	39, // 8: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	40, // 9: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
-	41, // 10: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
-	42, // 11: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	43, // 12: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	44, // 13: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	45, // 14: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	46, // 15: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	47, // 16: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	20, // 17: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	21, // 18: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	48, // 19: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	49, // 20: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	50, // 21: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	51, // 22: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
-	12, // 23: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	19, // 24: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	52, // 25: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
-	14, // 26: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	53, // 27: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	15, // 28: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	13, // 29: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	54, // 30: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	55, // 31: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	56, // 32: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
-	57, // 33: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	58, // 34: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	59, // 35: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	60, // 36: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	61, // 37: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	62, // 38: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	63, // 39: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	64, // 40: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	65, // 41: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	66, // 42: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	67, // 43: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	68, // 44: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	69, // 45: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	70, // 46: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	71, // 47: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	72, // 48: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
-	22, // 49: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	73, // 50: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	16, // 51: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	6,  // 52: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	10, // 53: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	66, // 54: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	74, // 55: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
-	75, // 56: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	76, // 57: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	77, // 58: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	78, // 59: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	79, // 60: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	80, // 61: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	81, // 62: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	82, // 63: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	83, // 64: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	84, // 65: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	85, // 66: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	46, // 67: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	86, // 68: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	87, // 69: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	23, // 70: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	88, // 71: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	89, // 72: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	11, // 73: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	90, // 74: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	91, // 75: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	92, // 76: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
-	7,  // 77: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	5,  // 78: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	6,  // 79: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,  // 80: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,  // 81: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	77, // 82: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	93, // 83: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	30, // 84: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	18, // 85: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	24, // 86: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	23, // 87: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	46, // 88: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	94, // 89: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	95, // 90: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	74, // 91: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	96, // 92: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	15, // 93: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	97, // 94: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	74, // 95: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	28, // 96: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	97, // [97:97] is the sub-list for method output_type
-	97, // [97:97] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	30, // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
+	33, // 1: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	34, // 2: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	35, // 3: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	36, // 4: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	37, // 5: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	38, // 6: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	39, // 7: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	40, // 8: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	41, // 9: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	42, // 10: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
+	43, // 11: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
+	44, // 12: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	45, // 13: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	46, // 14: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	47, // 15: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	48, // 16: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	49, // 17: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	20, // 18: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	21, // 19: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	50, // 20: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	51, // 21: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	52, // 22: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	53, // 23: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
+	12, // 24: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	19, // 25: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	54, // 26: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	14, // 27: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	55, // 28: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	15, // 29: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	13, // 30: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	56, // 31: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	57, // 32: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	58, // 33: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	59, // 34: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	60, // 35: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	61, // 36: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	62, // 37: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	63, // 38: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	64, // 39: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	65, // 40: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	66, // 41: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	67, // 42: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	68, // 43: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	69, // 44: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	70, // 45: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	71, // 46: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	72, // 47: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	73, // 48: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	74, // 49: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	22, // 50: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	75, // 51: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	16, // 52: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	6,  // 53: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	10, // 54: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	68, // 55: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	76, // 56: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	77, // 57: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	78, // 58: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	79, // 59: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	80, // 60: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	81, // 61: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	82, // 62: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	83, // 63: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	84, // 64: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	85, // 65: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	86, // 66: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	87, // 67: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	48, // 68: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	88, // 69: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	89, // 70: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	23, // 71: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	90, // 72: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	91, // 73: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	11, // 74: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	92, // 75: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	93, // 76: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	94, // 77: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	7,  // 78: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	5,  // 79: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	6,  // 80: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,  // 81: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,  // 82: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	79, // 83: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	95, // 84: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	31, // 85: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	18, // 86: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	24, // 87: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	23, // 88: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	48, // 89: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	96, // 90: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	97, // 91: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	76, // 92: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	98, // 93: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	15, // 94: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	99, // 95: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	32, // 96: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
+	76, // 97: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	28, // 98: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -4097,7 +4139,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -856,6 +856,7 @@ type NodeReport struct {
 	// From version 5: all that it has heard of where the archive is, and its own --archive if that is none of those places.
 	Archive        *ArchivePlaces `protobuf:"bytes,260,opt,name=archive,proto3" json:"archive,omitempty"`
 	ArchiveSetting string         `protobuf:"bytes,261,opt,name=archive_setting,json=archiveSetting,proto3" json:"archive_setting,omitempty"`
+	Zone           string         `protobuf:"bytes,400,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -970,6 +971,13 @@ func (x *NodeReport) GetArchive() *ArchivePlaces {
 func (x *NodeReport) GetArchiveSetting() string {
 	if x != nil {
 		return x.ArchiveSetting
+	}
+	return ""
+}
+
+func (x *NodeReport) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -1798,7 +1806,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\alineage\x18\x02 \x01(\aR\alineage\x12\x14\n" +
 	"\x05known\x18\x03 \x01(\x04R\x05known\x12=\n" +
 	"\aearlier\x18\x04 \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\"\xca\x03\n" +
+	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\"\xdf\x03\n" +
 	"\n" +
 	"NodeReport\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x122\n" +
@@ -1814,7 +1822,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12'\n" +
 	"\x0fcluster_version\x18* \x01(\rR\x0eclusterVersion\x12=\n" +
 	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesR\aarchive\x12(\n" +
-	"\x0farchive_setting\x18\x85\x02 \x01(\tR\x0earchiveSettingJ\x04\b\x01\x10\x02\"\x84\x06\n" +
+	"\x0farchive_setting\x18\x85\x02 \x01(\tR\x0earchiveSetting\x12\x13\n" +
+	"\x04zone\x18\x90\x03 \x01(\tR\x04zoneJ\x04\b\x01\x10\x02\"\x84\x06\n" +
 	"\tSetReport\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\x04R\bcomplete\x12\x12\n" +

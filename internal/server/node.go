@@ -37,6 +37,8 @@ type Node struct {
 	// TLS is nil for none, which confines the node to loopback unless Insecure is set.
 	TLS      *security.Node
 	Insecure bool
+	// Zone is where the node is, as zone.Parse returns it.
+	Zone string
 
 	// These may be nil.
 	Clock  clock.Clock
@@ -139,7 +141,7 @@ func (n *Node) listen(addr string) (net.Listener, error) {
 }
 
 func (n *Node) network(self *pb.Member, versions *version.Tracker) *transport.Network {
-	return transport.New(transport.Config{Cluster: n.Cluster, Self: self.GetId(), SelfAddr: self.GetPeerAddr(),
+	return transport.New(transport.Config{Cluster: n.Cluster, Self: self.GetId(), SelfAddr: self.GetPeerAddr(), Zone: n.Zone,
 		TLS: n.TLS, Sockets: n.Sockets, Clock: n.Clock, Faults: n.Faults, Logger: n.Logger, Versions: versions})
 }
 

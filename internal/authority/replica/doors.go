@@ -34,6 +34,8 @@ type doors struct {
 	carrying  atomic.Bool // see tellOfCarrying
 	diskHangs atomic.Bool // see tellOfHang
 	reached   atomic.Pointer[reached]
+
+	serverZones map[uint64]string // see noteZone
 }
 
 type doorLink struct {
@@ -42,6 +44,7 @@ type doorLink struct {
 	gateway string          // its address for clients, or empty for a server's door
 	program *pb.NodeProgram // a gateway's
 	server  uint64          // whose door it is, or 0
+	zone    string
 	silent  atomic.Int32
 	trips   outlier.Trips
 	load    atomic.Uint64                // see wire.LinkProbe
@@ -140,7 +143,7 @@ func (r *Replica) announce() {
 	defer r.doors.mu.Unlock()
 	s := r.raft.Load()
 	t := &pb.Topology{Term: s.Term, Leading: s.Leading && r.checkVersion() == nil, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.diskFull(),
-		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(),
+		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(), Zones: r.doors.zonesLocked(s.Members),
 		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all(), Version: r.clusterVersion(), Epochs: r.doors.reached.Load().chain()}
 	if t.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
@@ -190,10 +193,11 @@ func (r *Replica) serveLink(conn net.Conn, server uint64) {
 	if t, body, err := frames.Next(); err != nil || t != wire.TypeLinkHello || wire.ParseMessage(body, &hello) != nil {
 		return
 	}
-	l, d := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend), gateway: hello.GetGatewayAddr(), program: hello.GetProgram(), server: server}, &r.doors
+	l, d := &doorLink{conn: conn, out: wire.NewOutbox(conn, maxDoorSend), gateway: hello.GetGatewayAddr(), program: hello.GetProgram(), server: server, zone: hello.GetZone()}, &r.doors
 	if l.seen.Store(hello.GetSeen()); r.isAhead(l) {
 		return
 	}
+	d.noteZone(l)
 	link, remove := d.add(&d.links, l)
 	r.announce()
 	if r.raft.Load().Leading {

@@ -36,7 +36,7 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	own := &pb.MemberStatus{
 		Role: node.Role, Term: node.Term, LastIndex: node.Last, AppliedIndex: node.Applied,
 		Problem: r.ownProblem(node, stored), DiskFreeBytes: r.free.Load(),
-		SealedBytes: stored.Bytes, SealedEvents: stored.Events, Version: r.versions().Program.Release,
+		SealedBytes: stored.Bytes, SealedEvents: stored.Events, Version: r.versions().Program.Release, Zone: r.cfg.Net.Zone(),
 	}
 	if node.Leading && !health.Judged {
 		health.Reasons = []string{"the leader has yet to hear from the storage nodes"}
@@ -71,7 +71,7 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 		Reasons: health.Reasons, Leader: node.Leader, Term: node.Term, Members: members, Gateways: r.doors.gatewaysLocked(),
 		Sessions: uint64(totals.Sessions), Shards: uint64(totals.Shards), Events: totals.Events,
 		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: health.Sets, Slow: slow, FailingShards: uint64(totals.Failing),
-		ClusterVersion: r.clusterVersion().GetVersion(), Programs: programs,
+		ClusterVersion: r.clusterVersion().GetVersion(), Programs: programs, DoorZones: r.doors.zonesLocked(node.Members),
 	}}}
 }
 

@@ -125,7 +125,7 @@ func (l *link) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var hello pb.LinkHello
+	hello := pb.LinkHello{Zone: u.cfg.Net.Zone()}
 	if u.cfg.Server == 0 {
 		p := u.cfg.Net.Versions().Program
 		hello.GatewayAddr, hello.Program = u.cfg.Addr, &pb.NodeProgram{Release: p.Release, NewestVersion: uint32(p.Newest)}

@@ -74,6 +74,8 @@ type Config struct {
 	Clock    clock.Clock
 	Faults   *fault.Injector
 	Logger   *slog.Logger
+	// Zone is where the node is, or empty.
+	Zone string
 	// Sockets is TCP by default.
 	Sockets socket.Network
 	// Versions is by default that of this program, in a cluster of version.First.
@@ -119,6 +121,9 @@ func New(c Config) *Network {
 
 // Versions returns what the node knows of the cluster's version. Each handshake passes that on.
 func (n *Network) Versions() *version.Tracker { return n.config.Versions }
+
+// Zone returns where this node is, or "".
+func (n *Network) Zone() string { return n.config.Zone }
 
 // Identify asks a server or a storage node which program it runs now.
 func (n *Network) Identify(ctx context.Context, m *pb.Member) (version.Program, error) {

@@ -173,6 +173,9 @@ func (n *node) start(p *process, data, witness mount) (stop func() error, failed
 	w, s := n.c.w, n.c.w.setup
 	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), TLS: n.certificate(p), Clock: p, Sockets: p, Logger: w.logger(n.host, n.tempt)}
 	w.locked(func() { common.Program, s.WindowBytes = n.chooseProgram(), cmp.Or(n.c.windowBytes, s.WindowBytes) })
+	if s.NamedZones {
+		common.Zone = n.zoneName()
+	}
 	if n.id == 0 {
 		return supervise(server.StartGateway(server.GatewayConfig{Node: common}))
 	}

@@ -18,9 +18,14 @@ import (
 func tell(t *testing.T, story func(w *world, d dice)) { tellWithWindows(t, 1<<20, story) }
 
 func tellWithWindows(t *testing.T, windowBytes int, story func(w *world, d dice)) {
+	tellWith(t, func(s *setup) { s.WindowBytes = windowBytes }, story)
+}
+
+func tellWith(t *testing.T, change func(*setup), story func(w *world, d dice)) {
 	if seed, isChild := childSeed(t); isChild {
 		s := setup{Servers: 3 + 2*int(seed%2), Gateways: 1, Latency: time.Millisecond, Sync: time.Millisecond, SocketBytes: 4 << 20,
-			WindowBytes: windowBytes, FanIn: 4, Cores: 1, SnapshotBytes: 1 << 20, SegmentBytes: 64 << 10, ApplyBytes: 4 << 20, Lease: 10 * time.Second}
+			WindowBytes: 1 << 20, FanIn: 4, Cores: 1, SnapshotBytes: 1 << 20, SegmentBytes: 64 << 10, ApplyBytes: 4 << 20, Lease: 10 * time.Second}
+		change(&s)
 		report(t, simulate(seed, s, t.TempDir(), os.Stdout, func(w *world) {
 			w.stormy, w.loaded = ended(), context.Background()
 			w.cluster = w.found("server", s.Servers, s.Gateways, nil)

@@ -32,6 +32,7 @@ type setup struct {
 	Length        time.Duration // of the time with faults
 	Latency, Sync time.Duration
 	RoundTrip     time.Duration // between zones; no seed draws it
+	NamedZones    bool          // the nodes are told where they are
 	SocketBytes   int
 	Hiccups       float64
 	// Twitchy is the chance that a node has a fault as it logs something.
@@ -200,7 +201,7 @@ type world struct {
 // It takes over the Go runtime and leaves goroutines behind, so give each seed a process of its own.
 func Run(seed uint64, roundTrip time.Duration, dir string, story io.Writer) error {
 	s := newSetup(newDice(seed, "setup"))
-	s.RoundTrip = roundTrip
+	s.RoundTrip, s.NamedZones = roundTrip, roundTrip > 0 && seed%2 == 0
 	return simulate(seed, s, dir, story, (*world).play)
 }
 

@@ -9,6 +9,8 @@ import (
 // the first nodes of each set are spread evenly, and those that come later lie wherever they fall.
 const zones = 3
 
+func (h *host) zoneName() string { return string(rune('a' + h.zone)) }
+
 // distance is what a packet takes one way, beyond the latency within a zone.
 func (w *world) distance(from, to *host) time.Duration {
 	if to == nil || from.zone == to.zone {
