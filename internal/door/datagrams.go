@@ -1,43 +1,31 @@
 package door
 
 import (
-	"errors"
-	"net"
+	"context"
 
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/fault"
 )
 
-// ServeDatagrams takes renewals from conn, in the background, until the door closes. What is not
+// ServeDatagrams takes renewals from a port, in the background, until the door closes. What is not
 // authenticated gets no answer.
-func (d *Door) ServeDatagrams(conn socket.Receiver) {
-	d.tasks.Go(func() {
-		<-d.ctx.Done()
-		_ = conn.Close()
-	})
-	d.tasks.Go(func() {
-		for packet := make([]byte, datagram.MaxSize); ; {
-			n, from, err := conn.Receive(packet)
-			if errors.Is(err, net.ErrClosed) {
-				return
-			}
-			if err != nil {
-				_ = clock.Sleep(d.ctx, d.cfg.Clock, beat)
-				continue
-			}
-			r, err := d.passes.Open(packet[:n])
+func (d *Door) ServeDatagrams(port socket.Port) {
+	context.AfterFunc(d.ctx, port.Close)
+	read := func(packets []socket.Packet) {
+		for _, p := range packets {
+			r, err := d.passes.Open(p.Data)
 			if err != nil {
 				d.strayDatagrams.Add(1)
 				continue
 			}
 			d.datagrams.Add(1)
-			d.cfg.Faults.Arrive(fault.Clients, func() { d.onDatagram(r, from) })
+			d.cfg.Faults.Arrive(fault.Clients, func() { d.onDatagram(r, port, p.Peer) })
 		}
-	})
+	}
+	d.tasks.Go(func() { port.Serve(d.poller, func(bool) socket.PacketReader { return read }) })
 }
 
 func (d *Door) learnPassSecrets(t *pb.Topology) {
@@ -50,7 +38,7 @@ func (d *Door) learnPassSecrets(t *pb.Topology) {
 	}
 }
 
-func (d *Door) onDatagram(r *datagram.Request, from socket.Peer) {
+func (d *Door) onDatagram(r *datagram.Request, port socket.Port, from socket.Peer) {
 	req := &pb.Request{KeyId: r.Ticket.KeyID(), ByDatagram: true, Body: &pb.Request_Renew{Renew: r.Renew}}
 	if d.refuseUnknown(req) != nil {
 		return // its copy on the connection gets the refusal
@@ -60,7 +48,7 @@ func (d *Door) onDatagram(r *datagram.Request, from socket.Peer) {
 			return // the client tries another door in any case
 		}
 		if packet := r.Reply(response); packet != nil {
-			d.cfg.Faults.Leave(fault.Clients, func() { from.Send(packet) })
+			d.cfg.Faults.Leave(fault.Clients, func() { port.Send([]socket.Packet{{Data: packet, Peer: from}}) })
 		}
 	})
 }

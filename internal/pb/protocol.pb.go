@@ -1971,12 +1971,14 @@ func (x *PayloadRef) GetSecret() []byte {
 	return nil
 }
 
-// Pass lets a client send renewals to any door as datagrams, with no handshake. See internal/net/datagram.
+// Pass lets a client send renewals and appends to any door as datagrams, with no connection. See internal/net/datagram.
 type Pass struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Goes with each datagram in the clear. A door works out the key from it.
-	Ticket        []byte `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Ticket []byte `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Key    []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Lets the holder open a path for appends. Only doors can read it. It is empty if the API key cannot write.
+	Permit        []byte `protobuf:"bytes,3,opt,name=permit,proto3" json:"permit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2021,6 +2023,13 @@ func (x *Pass) GetTicket() []byte {
 func (x *Pass) GetKey() []byte {
 	if x != nil {
 		return x.Key
+	}
+	return nil
+}
+
+func (x *Pass) GetPermit() []byte {
+	if x != nil {
+		return x.Permit
 	}
 	return nil
 }
@@ -3693,10 +3702,11 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
 	"PayloadRef\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\fR\x06secret\"0\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\"H\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"D\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
+	"\x06permit\x18\x03 \x01(\fR\x06permit\"D\n" +
 	"\bCommands\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.driftproof.internal.RequestR\brequests\"H\n" +
 	"\tResponses\x12;\n" +

@@ -20,16 +20,24 @@ type crowd struct {
 	packets          int
 }
 
-// note counts a packet, and updates when its connection was last heard.
-func (c *crowd) note(heardAt *clock.Instant, now clock.Instant) {
+// WasQuiet takes a packet: it updates when its sender was last heard, and reports whether it counts toward a crowd.
+func WasQuiet(heardAt *clock.Instant, now clock.Instant) bool {
 	quiet := now.Sub(*heardAt) >= quietFor
-	if *heardAt = now; !quiet {
-		return
+	*heardAt = now
+	return quiet
+}
+
+func (c *crowd) note(heardAt *clock.Instant, now clock.Instant) {
+	if WasQuiet(heardAt, now) {
+		c.add(1, now)
 	}
+}
+
+func (c *crowd) add(packets int, now clock.Instant) {
 	if now >= c.periodEnd {
 		c.periodEnd, c.packets = now.Add(crowdPeriod), 0
 	}
-	if c.packets++; c.packets >= crowdFrom {
+	if c.packets += packets; c.packets >= crowdFrom {
 		c.until = c.periodEnd.Add(crowdPeriod)
 	}
 }

@@ -16,17 +16,8 @@ type Dialer interface {
 type Network interface {
 	Dialer
 	Listen(addr *net.TCPAddr) (net.Listener, error)
-	ListenDatagrams(beside *net.TCPAddr) (Receiver, error)
+	ListenDatagrams(beside *net.TCPAddr) (Port, error)
 }
-
-// Receiver takes datagrams, as Datagrams does.
-type Receiver interface {
-	Receive(p []byte) (int, Peer, error)
-	Close() error
-}
-
-// Peer is the sender of a datagram.
-type Peer interface{ Send(reply []byte) }
 
 // TCP is the machine's own network.
 type TCP struct {
@@ -43,4 +34,4 @@ func (t TCP) DialContext(ctx context.Context, network, addr string) (net.Conn, e
 func (TCP) Listen(addr *net.TCPAddr) (net.Listener, error) { return net.ListenTCP("tcp", addr) }
 
 // ListenDatagrams implements Network.
-func (TCP) ListenDatagrams(beside *net.TCPAddr) (Receiver, error) { return ListenDatagrams(beside) }
+func (TCP) ListenDatagrams(beside *net.TCPAddr) (Port, error) { return ListenDatagrams(beside) }

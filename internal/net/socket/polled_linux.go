@@ -120,18 +120,24 @@ func (s *polled) readAlone() {
 	}
 }
 
-// transfer makes one system call, which does not block.
-func (s *polled) transfer(call, flags uintptr, p []byte) (int, error) {
+// use calls f, which must not block, unless the socket is closed.
+func (s *polled) use(f func(fd uintptr)) error {
 	s.open.RLock()
 	defer s.open.RUnlock()
 	if s.state.Load()&closed != 0 {
-		return 0, net.ErrClosed
+		return net.ErrClosed
 	}
-	n, errno := rawTransfer(call, uintptr(s.fd), flags, p)
-	if errno != 0 {
+	f(uintptr(s.fd))
+	return nil
+}
+
+// transfer makes one system call, which does not block.
+func (s *polled) transfer(call, flags uintptr, p []byte) (n int, err error) {
+	var errno syscall.Errno
+	if err = s.use(func(fd uintptr) { n, errno = rawTransfer(call, fd, flags, p) }); errno != 0 {
 		return 0, errno
 	}
-	return n, nil
+	return n, err
 }
 
 func (s *polled) read(p []byte) (int, error) {

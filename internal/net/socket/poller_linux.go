@@ -35,6 +35,7 @@ type Poller struct {
 	gate    *os.File
 	timer   *clock.KernelTimer
 	stopped chan struct{}
+	quiet   atomic.Int32 // see NoteQuiet
 
 	mu   sync.Mutex
 	byFD []*polled
@@ -88,6 +89,9 @@ func (p *Poller) Take(conn net.Conn, onReadable Reader) bool {
 	return taken
 }
 
+// NoteQuiet counts datagrams for which WasQuiet was true. The Poller cannot tell their senders apart by itself.
+func (p *Poller) NoteQuiet(datagrams int) { p.quiet.Add(int32(datagrams)) }
+
 // Close follows that of every connection that the Poller took.
 func (p *Poller) Close() {
 	if p.stopped != nil {
@@ -138,6 +142,7 @@ func (p *Poller) loop() {
 		}
 		p.read(ready)
 		clear(ready)
+		crowd.add(int(p.quiet.Swap(0)), now)
 		if rest = 0; crowd.present(now) {
 			rest = p.config.Period - clock.System{}.Now().Sub(now)
 		}

@@ -27,6 +27,9 @@ func NewPoller(PollerConfig) *Poller { return nil }
 // Take returns false.
 func (*Poller) Take(net.Conn, Reader) bool { return false }
 
+// NoteQuiet does nothing.
+func (*Poller) NoteQuiet(int) {}
+
 // Close does nothing.
 func (*Poller) Close() {}
 

@@ -15,13 +15,14 @@ import (
 
 const pollHangUp = unix.POLLRDHUP
 
-// Wrap returns a faster conn if it is a TCP socket, and otherwise conn itself.
+// Wrap returns a faster conn if it is a TCP or UDP socket, and otherwise conn itself.
 func Wrap(conn net.Conn) net.Conn {
-	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
+	switch conn.(type) {
+	case *net.TCPConn, *net.UDPConn:
+	default:
 		return conn
 	}
-	raw, err := tcp.SyscallConn()
+	raw, err := conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return conn
 	}

@@ -3,6 +3,7 @@ package nodesim
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"net"
 	"net/netip"
 	"sync"
@@ -20,12 +21,14 @@ type port struct {
 	queue   []datagram
 	closed  bool
 	changed sync.Cond
+	// A door's port numbers its senders, and knows each by an address that is made of its number.
+	senders []*port
+	numbers map[*port]uint32
 }
 
-// A datagram is also the socket.Peer that sent it.
 type datagram struct {
-	data     []byte
-	from, to *port
+	data []byte
+	from *port
 }
 
 func (p *process) newPort() *port {
@@ -35,10 +38,11 @@ func (p *process) newPort() *port {
 }
 
 // ListenDatagrams implements socket.Network.
-func (p *process) ListenDatagrams(*net.TCPAddr) (socket.Receiver, error) {
+func (p *process) ListenDatagrams(*net.TCPAddr) (socket.Port, error) {
 	u := p.newPort()
+	u.numbers = map[*port]uint32{}
 	p.w.locked(func() { p.port = u })
-	return u, nil
+	return servingPort{u}, nil
 }
 
 func (p *process) dialDatagrams(_ context.Context, addr string) (_ net.Conn, err error) {
@@ -53,7 +57,7 @@ func (u *port) send(data []byte, to *port) {
 	if u.process.awake(); to == nil || w.net.blocked(from, to.process.host) {
 		return
 	}
-	d := datagram{bytes.Clone(data), u, to}
+	d := datagram{bytes.Clone(data), u}
 	for range pick(from.dice, 0, 1, 1, 1, 1, 2) {
 		w.after(w.latency(from, to.process.host)+from.dice.upTo(time.Microsecond, time.Microsecond, 3*time.Second), func() {
 			to.queue = append(to.queue, d)
@@ -62,7 +66,35 @@ func (u *port) send(data []byte, to *port) {
 	}
 }
 
-func (d datagram) Send(reply []byte) { d.to.process.w.locked(func() { d.to.send(reply, d.from) }) }
+// servingPort implements socket.Port.
+type servingPort struct{ *port }
+
+func (u servingPort) Serve(_ *socket.Poller, newReader func(bool) socket.PacketReader) {
+	for read := newReader(false); ; {
+		d, err := u.receive()
+		if err != nil {
+			return
+		}
+		var addr [4]byte
+		u.process.w.locked(func() {
+			if _, known := u.numbers[d.from]; !known {
+				u.numbers[d.from], u.senders = uint32(len(u.senders)), append(u.senders, d.from)
+			}
+			binary.BigEndian.PutUint32(addr[:], u.numbers[d.from])
+		})
+		read([]socket.Packet{{Data: bytes.Clone(d.data), Peer: socket.Peer{Addr: netip.AddrPortFrom(netip.AddrFrom4(addr), 0)}}})
+	}
+}
+
+func (u servingPort) Send(packets []socket.Packet) {
+	u.process.w.locked(func() {
+		for _, p := range packets {
+			u.send(p.Data, u.senders[binary.BigEndian.Uint32(p.Peer.Addr.Addr().AsSlice())])
+		}
+	})
+}
+
+func (u servingPort) Close() { _ = u.port.Close() }
 
 func (u *port) Write(b []byte) (int, error) {
 	w := u.process.w
@@ -74,23 +106,23 @@ func (u *port) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-func (u *port) Receive(b []byte) (int, socket.Peer, error) {
+func (u *port) receive() (datagram, error) {
 	u.changed.L.Lock()
 	defer u.changed.L.Unlock()
 	for u.process.awake(); !u.closed; u.process.awake() {
 		if len(u.queue) > 0 {
 			d := u.queue[0]
 			u.queue = u.queue[1:]
-			return copy(b, d.data), d, nil
+			return d, nil
 		}
 		u.changed.Wait()
 	}
-	return 0, nil, net.ErrClosed
+	return datagram{}, net.ErrClosed
 }
 
 func (u *port) Read(b []byte) (int, error) {
-	n, _, err := u.Receive(b)
-	return n, err
+	d, err := u.receive()
+	return copy(b, d.data), err
 }
 
 func (u *port) Close() error {
