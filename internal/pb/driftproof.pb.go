@@ -350,7 +350,7 @@ func (x SkipRequest_Trimmed) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SkipRequest_Trimmed.Descriptor instead.
 func (SkipRequest_Trimmed) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type ChangeSetsRequest_Action int32
@@ -425,7 +425,7 @@ func (x ChangeSetsRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeSetsRequest_Action.Descriptor instead.
 func (ChangeSetsRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62, 0}
 }
 
 type MemberRequest_Action int32
@@ -486,7 +486,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64, 0}
 }
 
 type Error struct {
@@ -803,8 +803,11 @@ func (x *RenewRequest) GetFlushing() bool {
 
 // CloseSessionRequest ends a session and frees all of its shards at once.
 type CloseSessionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	// Set by the successor of a worker that has died: the number of the last renewal that the worker is known to have sent.
+	// If the session has had a later one, a copy of that worker may be running, and the answer is CODE_REFUSED.
+	LastRenewal   *uint64 `protobuf:"varint,2,opt,name=last_renewal,json=lastRenewal,proto3,oneof" json:"last_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,6 +847,13 @@ func (x *CloseSessionRequest) GetSession() *Session {
 		return x.Session
 	}
 	return nil
+}
+
+func (x *CloseSessionRequest) GetLastRenewal() uint64 {
+	if x != nil && x.LastRenewal != nil {
+		return *x.LastRenewal
+	}
+	return 0
 }
 
 // Acquire, release, join and leave share one counter for each session, from 1. The next value
@@ -2601,10 +2611,12 @@ type PoolSpec struct {
 	MaxPerWorker uint32 `protobuf:"varint,4,opt,name=max_per_worker,json=maxPerWorker,proto3" json:"max_per_worker,omitempty"`
 	// How long membership must be calm before shards are moved. 0 means the default.
 	RebalanceDelayMs uint32 `protobuf:"varint,5,opt,name=rebalance_delay_ms,json=rebalanceDelayMs,proto3" json:"rebalance_delay_ms,omitempty"`
+	// Give each worker the same number of shards, whatever their load.
+	ByCount bool `protobuf:"varint,50,opt,name=by_count,json=byCount,proto3" json:"by_count,omitempty"`
 	// If set, the pool has this many equal blocks, one for each partition of a source, and each is dealt as one
 	// lease with one cursor. It must divide `shards`. Such a pool grows by whole blocks.
 	Partitions uint32 `protobuf:"varint,6,opt,name=partitions,proto3" json:"partitions,omitempty"`
-	// If set, the pool is a consumer group, and its shards are shares of the feed. Their number cannot change.
+	// If set, the pool is a consumer group, and its shards are shares of the feed. Only ResizeGroup changes their number.
 	// A share holds no events. Its cursor is the feed's position, which its holder sets with saves.
 	Group *GroupSpec `protobuf:"bytes,7,opt,name=group,proto3" json:"group,omitempty"`
 	// A new pool takes over the streams that have its shards' names, with their events, tokens and cursors.
@@ -2678,6 +2690,13 @@ func (x *PoolSpec) GetRebalanceDelayMs() uint32 {
 		return x.RebalanceDelayMs
 	}
 	return 0
+}
+
+func (x *PoolSpec) GetByCount() bool {
+	if x != nil {
+		return x.ByCount
+	}
+	return false
 }
 
 func (x *PoolSpec) GetPartitions() uint32 {
@@ -2912,6 +2931,58 @@ func (x *ShrinkPoolRequest) GetShards() uint32 {
 	return 0
 }
 
+type ResizeGroupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Shares        uint32                 `protobuf:"varint,2,opt,name=shares,proto3" json:"shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResizeGroupRequest) Reset() {
+	*x = ResizeGroupRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResizeGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResizeGroupRequest) ProtoMessage() {}
+
+func (x *ResizeGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResizeGroupRequest.ProtoReflect.Descriptor instead.
+func (*ResizeGroupRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ResizeGroupRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ResizeGroupRequest) GetShares() uint32 {
+	if x != nil {
+		return x.Shares
+	}
+	return 0
+}
+
 type SeekRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A consumer group, one of its shares ("billing/3"), or a block ("scans/block/3") or other shard.
@@ -2929,7 +3000,7 @@ type SeekRequest struct {
 
 func (x *SeekRequest) Reset() {
 	*x = SeekRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3012,7 @@ func (x *SeekRequest) String() string {
 func (*SeekRequest) ProtoMessage() {}
 
 func (x *SeekRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3025,7 @@ func (x *SeekRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekRequest.ProtoReflect.Descriptor instead.
 func (*SeekRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SeekRequest) GetName() string {
@@ -3054,7 +3125,7 @@ type SkipRequest struct {
 
 func (x *SkipRequest) Reset() {
 	*x = SkipRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3137,7 @@ func (x *SkipRequest) String() string {
 func (*SkipRequest) ProtoMessage() {}
 
 func (x *SkipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3150,7 @@ func (x *SkipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipRequest.ProtoReflect.Descriptor instead.
 func (*SkipRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SkipRequest) GetGroup() string {
@@ -3134,14 +3205,16 @@ func (*SkipRequest_Trimmed_) isSkipRequest_What() {}
 type ListPoolsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for every pool.
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// With a name: fill in PoolInfo.busiest.
+	Workers       bool `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPoolsRequest) Reset() {
 	*x = ListPoolsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3226,7 @@ func (x *ListPoolsRequest) String() string {
 func (*ListPoolsRequest) ProtoMessage() {}
 
 func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3239,7 @@ func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListPoolsRequest) GetName() string {
@@ -3174,6 +3247,75 @@ func (x *ListPoolsRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ListPoolsRequest) GetWorkers() bool {
+	if x != nil {
+		return x.Workers
+	}
+	return false
+}
+
+// PoolWorker is what one worker has of a pool.
+type PoolWorker struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Shards uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	// Events a second over about the last 20 s, where each KiB counts as one more event. It is estimated from a sample.
+	Load          float64 `protobuf:"fixed64,3,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolWorker) Reset() {
+	*x = PoolWorker{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolWorker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolWorker) ProtoMessage() {}
+
+func (x *PoolWorker) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolWorker.ProtoReflect.Descriptor instead.
+func (*PoolWorker) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *PoolWorker) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *PoolWorker) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *PoolWorker) GetLoad() float64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
 }
 
 type PoolInfo struct {
@@ -3190,6 +3332,10 @@ type PoolInfo struct {
 	OnProbation uint32 `protobuf:"varint,9,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
 	// Shards, blocks or shares whose handlers keep failing at each worker that was tried.
 	Failing uint32 `protobuf:"varint,39,opt,name=failing,proto3" json:"failing,omitempty"`
+	// If asked for: the workers, or the 1,000 busiest of them, the busiest first.
+	Busiest []*PoolWorker `protobuf:"bytes,50,rep,name=busiest,proto3" json:"busiest,omitempty"`
+	// With those: the names of the first 100 that are failing.
+	FailingShards []string `protobuf:"bytes,51,rep,name=failing_shards,json=failingShards,proto3" json:"failing_shards,omitempty"`
 	// For a consumer group: the age, in service time, of the oldest position that its shares have saved.
 	LagMs uint64 `protobuf:"varint,10,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// For a pool with partitions: the greatest cursor_age_ms among its blocks.
@@ -3202,7 +3348,7 @@ type PoolInfo struct {
 
 func (x *PoolInfo) Reset() {
 	*x = PoolInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3360,7 @@ func (x *PoolInfo) String() string {
 func (*PoolInfo) ProtoMessage() {}
 
 func (x *PoolInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3373,7 @@ func (x *PoolInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolInfo.ProtoReflect.Descriptor instead.
 func (*PoolInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PoolInfo) GetSpec() *PoolSpec {
@@ -3300,6 +3446,20 @@ func (x *PoolInfo) GetFailing() uint32 {
 	return 0
 }
 
+func (x *PoolInfo) GetBusiest() []*PoolWorker {
+	if x != nil {
+		return x.Busiest
+	}
+	return nil
+}
+
+func (x *PoolInfo) GetFailingShards() []string {
+	if x != nil {
+		return x.FailingShards
+	}
+	return nil
+}
+
 func (x *PoolInfo) GetLagMs() uint64 {
 	if x != nil {
 		return x.LagMs
@@ -3330,7 +3490,7 @@ type ListPoolsResponse struct {
 
 func (x *ListPoolsResponse) Reset() {
 	*x = ListPoolsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3502,7 @@ func (x *ListPoolsResponse) String() string {
 func (*ListPoolsResponse) ProtoMessage() {}
 
 func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3515,7 @@ func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListPoolsResponse) GetPools() []*PoolInfo {
@@ -3378,7 +3538,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3550,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3563,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Event) GetSeq() uint64 {
@@ -3456,7 +3616,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3628,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3641,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -3555,7 +3715,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3727,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3740,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadResponse) GetEvents() []*Event {
@@ -3640,7 +3800,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3812,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3825,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FeedRequest) GetPrefix() string {
@@ -3749,7 +3909,7 @@ type StreamEvents struct {
 
 func (x *StreamEvents) Reset() {
 	*x = StreamEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3921,7 @@ func (x *StreamEvents) String() string {
 func (*StreamEvents) ProtoMessage() {}
 
 func (x *StreamEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3934,7 @@ func (x *StreamEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEvents.ProtoReflect.Descriptor instead.
 func (*StreamEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StreamEvents) GetShard() string {
@@ -3810,7 +3970,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3982,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3995,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FeedResponse) GetStreams() []*StreamEvents {
@@ -3891,7 +4051,7 @@ type MissedEvents struct {
 
 func (x *MissedEvents) Reset() {
 	*x = MissedEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +4063,7 @@ func (x *MissedEvents) String() string {
 func (*MissedEvents) ProtoMessage() {}
 
 func (x *MissedEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3916,7 +4076,7 @@ func (x *MissedEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedEvents.ProtoReflect.Descriptor instead.
 func (*MissedEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MissedEvents) GetShard() string {
@@ -3944,7 +4104,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4116,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4129,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TrimRequest) GetShard() string {
@@ -4004,7 +4164,7 @@ type RetentionRule struct {
 
 func (x *RetentionRule) Reset() {
 	*x = RetentionRule{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4176,7 @@ func (x *RetentionRule) String() string {
 func (*RetentionRule) ProtoMessage() {}
 
 func (x *RetentionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4189,7 @@ func (x *RetentionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionRule.ProtoReflect.Descriptor instead.
 func (*RetentionRule) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RetentionRule) GetName() string {
@@ -4075,7 +4235,7 @@ type ListRetentionRequest struct {
 
 func (x *ListRetentionRequest) Reset() {
 	*x = ListRetentionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4247,7 @@ func (x *ListRetentionRequest) String() string {
 func (*ListRetentionRequest) ProtoMessage() {}
 
 func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4260,7 @@ func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ListRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
 }
 
 type ListRetentionResponse struct {
@@ -4112,7 +4272,7 @@ type ListRetentionResponse struct {
 
 func (x *ListRetentionResponse) Reset() {
 	*x = ListRetentionResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4284,7 @@ func (x *ListRetentionResponse) String() string {
 func (*ListRetentionResponse) ProtoMessage() {}
 
 func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4297,7 @@ func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ListRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListRetentionResponse) GetRules() []*RetentionRule {
@@ -4165,7 +4325,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4177,7 +4337,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4190,7 +4350,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Key) GetId() uint64 {
@@ -4237,7 +4397,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4249,7 +4409,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4262,7 +4422,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RevokeKeyRequest) GetId() uint64 {
@@ -4283,7 +4443,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4295,7 +4455,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4308,7 +4468,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListKeysRequest) GetAfterId() uint64 {
@@ -4334,7 +4494,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4346,7 +4506,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4359,7 +4519,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -4380,7 +4540,7 @@ type StorageNode struct {
 
 func (x *StorageNode) Reset() {
 	*x = StorageNode{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4392,7 +4552,7 @@ func (x *StorageNode) String() string {
 func (*StorageNode) ProtoMessage() {}
 
 func (x *StorageNode) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4405,7 +4565,7 @@ func (x *StorageNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNode.ProtoReflect.Descriptor instead.
 func (*StorageNode) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StorageNode) GetId() uint64 {
@@ -4440,7 +4600,7 @@ type StorageNodeStatus struct {
 
 func (x *StorageNodeStatus) Reset() {
 	*x = StorageNodeStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4452,7 +4612,7 @@ func (x *StorageNodeStatus) String() string {
 func (*StorageNodeStatus) ProtoMessage() {}
 
 func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4465,7 +4625,7 @@ func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNodeStatus.ProtoReflect.Descriptor instead.
 func (*StorageNodeStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StorageNodeStatus) GetNode() *StorageNode {
@@ -4547,7 +4707,7 @@ type StorageSet struct {
 
 func (x *StorageSet) Reset() {
 	*x = StorageSet{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4559,7 +4719,7 @@ func (x *StorageSet) String() string {
 func (*StorageSet) ProtoMessage() {}
 
 func (x *StorageSet) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4572,7 +4732,7 @@ func (x *StorageSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageSet.ProtoReflect.Descriptor instead.
 func (*StorageSet) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StorageSet) GetId() uint32 {
@@ -4667,7 +4827,7 @@ type ListSetsRequest struct {
 
 func (x *ListSetsRequest) Reset() {
 	*x = ListSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4679,7 +4839,7 @@ func (x *ListSetsRequest) String() string {
 func (*ListSetsRequest) ProtoMessage() {}
 
 func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4692,7 +4852,7 @@ func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsRequest.ProtoReflect.Descriptor instead.
 func (*ListSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
 }
 
 type ListSetsResponse struct {
@@ -4704,7 +4864,7 @@ type ListSetsResponse struct {
 
 func (x *ListSetsResponse) Reset() {
 	*x = ListSetsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4716,7 +4876,7 @@ func (x *ListSetsResponse) String() string {
 func (*ListSetsResponse) ProtoMessage() {}
 
 func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4729,7 +4889,7 @@ func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsResponse.ProtoReflect.Descriptor instead.
 func (*ListSetsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListSetsResponse) GetSets() []*StorageSet {
@@ -4755,7 +4915,7 @@ type ChangeSetsRequest struct {
 
 func (x *ChangeSetsRequest) Reset() {
 	*x = ChangeSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4767,7 +4927,7 @@ func (x *ChangeSetsRequest) String() string {
 func (*ChangeSetsRequest) ProtoMessage() {}
 
 func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +4940,7 @@ func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSetsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ChangeSetsRequest) GetAction() ChangeSetsRequest_Action {
@@ -4830,7 +4990,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4842,7 +5002,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4855,7 +5015,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Member) GetId() uint64 {
@@ -4897,7 +5057,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4909,7 +5069,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4922,7 +5082,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -4964,7 +5124,7 @@ type VouchOptions struct {
 
 func (x *VouchOptions) Reset() {
 	*x = VouchOptions{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4976,7 +5136,7 @@ func (x *VouchOptions) String() string {
 func (*VouchOptions) ProtoMessage() {}
 
 func (x *VouchOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4989,7 +5149,7 @@ func (x *VouchOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchOptions.ProtoReflect.Descriptor instead.
 func (*VouchOptions) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *VouchOptions) GetKeepKeys() []uint64 {
@@ -5038,7 +5198,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5050,7 +5210,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5063,7 +5223,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *StatusRequest) GetDoorsOnly() bool {
@@ -5081,7 +5241,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5093,7 +5253,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5106,7 +5266,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -5129,7 +5289,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5141,7 +5301,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5154,7 +5314,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -5230,7 +5390,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5242,7 +5402,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5255,7 +5415,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -5377,7 +5537,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5389,7 +5549,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5402,7 +5562,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -5545,7 +5705,7 @@ type NodeProgram struct {
 
 func (x *NodeProgram) Reset() {
 	*x = NodeProgram{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5557,7 +5717,7 @@ func (x *NodeProgram) String() string {
 func (*NodeProgram) ProtoMessage() {}
 
 func (x *NodeProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5570,7 +5730,7 @@ func (x *NodeProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgram.ProtoReflect.Descriptor instead.
 func (*NodeProgram) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *NodeProgram) GetNode() string {
@@ -5604,7 +5764,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5616,7 +5776,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5629,7 +5789,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -5648,7 +5808,7 @@ type EraseRequest struct {
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5660,7 +5820,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5673,7 +5833,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{73}
 }
 
 type GetErasureRequest struct {
@@ -5684,7 +5844,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5696,7 +5856,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5709,7 +5869,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{72}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{74}
 }
 
 // Erasure is the progress of the latest erasure.
@@ -5727,7 +5887,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5739,7 +5899,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5752,7 +5912,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{73}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Erasure) GetIndex() uint64 {
@@ -5786,7 +5946,7 @@ type SkipRequest_Event struct {
 
 func (x *SkipRequest_Event) Reset() {
 	*x = SkipRequest_Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5798,7 +5958,7 @@ func (x *SkipRequest_Event) String() string {
 func (*SkipRequest_Event) ProtoMessage() {}
 
 func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5811,7 +5971,7 @@ func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipRequest_Event.ProtoReflect.Descriptor instead.
 func (*SkipRequest_Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *SkipRequest_Event) GetShard() string {
@@ -5839,7 +5999,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5851,7 +6011,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5864,7 +6024,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -5892,7 +6052,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5904,7 +6064,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5917,7 +6077,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -5958,9 +6118,11 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x12\n" +
 	"\x04have\x18\x04 \x01(\x04R\x04have\x12\x19\n" +
 	"\bclock_ms\x18\x05 \x01(\x04R\aclockMs\x12\x1a\n" +
-	"\bflushing\x18\x06 \x01(\bR\bflushing\"G\n" +
+	"\bflushing\x18\x06 \x01(\bR\bflushing\"\x80\x01\n" +
 	"\x13CloseSessionRequest\x120\n" +
-	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\"\xb6\x01\n" +
+	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12&\n" +
+	"\flast_renewal\x18\x02 \x01(\x04H\x00R\vlastRenewal\x88\x01\x01B\x0f\n" +
+	"\r_last_renewal\"\xb6\x01\n" +
 	"\x0eAcquireRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x12\n" +
@@ -6109,13 +6271,14 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
 	"\fStampRequest\"%\n" +
 	"\rStampResponse\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\xa9\x02\n" +
+	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\xc4\x02\n" +
 	"\bPoolSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x14\n" +
 	"\x05block\x18\x03 \x01(\rR\x05block\x12$\n" +
 	"\x0emax_per_worker\x18\x04 \x01(\rR\fmaxPerWorker\x12,\n" +
-	"\x12rebalance_delay_ms\x18\x05 \x01(\rR\x10rebalanceDelayMs\x12\x1e\n" +
+	"\x12rebalance_delay_ms\x18\x05 \x01(\rR\x10rebalanceDelayMs\x12\x19\n" +
+	"\bby_count\x182 \x01(\bR\abyCount\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x06 \x01(\rR\n" +
 	"partitions\x12.\n" +
@@ -6132,7 +6295,10 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"?\n" +
 	"\x11ShrinkPoolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06shards\x18\x02 \x01(\rR\x06shards\"\xbd\x01\n" +
+	"\x06shards\x18\x02 \x01(\rR\x06shards\"@\n" +
+	"\x12ResizeGroupRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06shares\x18\x02 \x01(\rR\x06shares\"\xbd\x01\n" +
 	"\vSeekRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x05start\x18\x02 \x01(\v2\x13.driftproof.v1.DoneH\x00R\x05start\x12$\n" +
@@ -6151,9 +6317,15 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x13TRIMMED_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eTRIMMED_SO_FAR\x10\x01\x12\x12\n" +
 	"\x0eTRIMMED_ALWAYS\x10\x02B\x06\n" +
-	"\x04what\"&\n" +
+	"\x04what\"@\n" +
 	"\x10ListPoolsRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xba\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aworkers\x18\x02 \x01(\bR\aworkers\"P\n" +
+	"\n" +
+	"PoolWorker\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x16\n" +
+	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x12\n" +
+	"\x04load\x18\x03 \x01(\x01R\x04load\"\x96\x04\n" +
 	"\bPoolInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.driftproof.v1.PoolSpecR\x04spec\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x12\n" +
@@ -6164,7 +6336,9 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06grants\x18\a \x01(\x04R\x06grants\x12.\n" +
 	"\x05state\x18\b \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\x12!\n" +
 	"\fon_probation\x18\t \x01(\rR\vonProbation\x12\x18\n" +
-	"\afailing\x18' \x01(\rR\afailing\x12\x15\n" +
+	"\afailing\x18' \x01(\rR\afailing\x123\n" +
+	"\abusiest\x182 \x03(\v2\x19.driftproof.v1.PoolWorkerR\abusiest\x12%\n" +
+	"\x0efailing_shards\x183 \x03(\tR\rfailingShards\x12\x15\n" +
 	"\x06lag_ms\x18\n" +
 	" \x01(\x04R\x05lagMs\x12\"\n" +
 	"\rcursor_age_ms\x18\x1e \x01(\x04R\vcursorAgeMs\x12#\n" +
@@ -6416,7 +6590,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x032\xe5\x13\n" +
+	"ROLE_ADMIN\x10\x032\xac\x14\n" +
 	"\n" +
 	"Driftproof\x12N\n" +
 	"\vOpenSession\x12!.driftproof.v1.OpenSessionRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12B\n" +
@@ -6446,7 +6620,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"DeletePool\x12 .driftproof.v1.DeletePoolRequest\x1a\x13.driftproof.v1.Done\x12C\n" +
 	"\n" +
-	"ShrinkPool\x12 .driftproof.v1.ShrinkPoolRequest\x1a\x13.driftproof.v1.Done\x127\n" +
+	"ShrinkPool\x12 .driftproof.v1.ShrinkPoolRequest\x1a\x13.driftproof.v1.Done\x12E\n" +
+	"\vResizeGroup\x12!.driftproof.v1.ResizeGroupRequest\x1a\x13.driftproof.v1.Done\x127\n" +
 	"\x04Seek\x12\x1a.driftproof.v1.SeekRequest\x1a\x13.driftproof.v1.Done\x127\n" +
 	"\x04Skip\x12\x1a.driftproof.v1.SkipRequest\x1a\x13.driftproof.v1.Done\x12;\n" +
 	"\x06Revoke\x12\x1c.driftproof.v1.RevokeRequest\x1a\x13.driftproof.v1.Done\x12<\n" +
@@ -6474,7 +6649,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(PoolState)(0),                    // 1: driftproof.v1.PoolState
@@ -6518,49 +6693,51 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*SetPoolStateRequest)(nil),       // 39: driftproof.v1.SetPoolStateRequest
 	(*DeletePoolRequest)(nil),         // 40: driftproof.v1.DeletePoolRequest
 	(*ShrinkPoolRequest)(nil),         // 41: driftproof.v1.ShrinkPoolRequest
-	(*SeekRequest)(nil),               // 42: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),               // 43: driftproof.v1.SkipRequest
-	(*ListPoolsRequest)(nil),          // 44: driftproof.v1.ListPoolsRequest
-	(*PoolInfo)(nil),                  // 45: driftproof.v1.PoolInfo
-	(*ListPoolsResponse)(nil),         // 46: driftproof.v1.ListPoolsResponse
-	(*Event)(nil),                     // 47: driftproof.v1.Event
-	(*ReadRequest)(nil),               // 48: driftproof.v1.ReadRequest
-	(*ReadResponse)(nil),              // 49: driftproof.v1.ReadResponse
-	(*FeedRequest)(nil),               // 50: driftproof.v1.FeedRequest
-	(*StreamEvents)(nil),              // 51: driftproof.v1.StreamEvents
-	(*FeedResponse)(nil),              // 52: driftproof.v1.FeedResponse
-	(*MissedEvents)(nil),              // 53: driftproof.v1.MissedEvents
-	(*TrimRequest)(nil),               // 54: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),             // 55: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),      // 56: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil),     // 57: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                       // 58: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),          // 59: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),           // 60: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 61: driftproof.v1.ListKeysResponse
-	(*StorageNode)(nil),               // 62: driftproof.v1.StorageNode
-	(*StorageNodeStatus)(nil),         // 63: driftproof.v1.StorageNodeStatus
-	(*StorageSet)(nil),                // 64: driftproof.v1.StorageSet
-	(*ListSetsRequest)(nil),           // 65: driftproof.v1.ListSetsRequest
-	(*ListSetsResponse)(nil),          // 66: driftproof.v1.ListSetsResponse
-	(*ChangeSetsRequest)(nil),         // 67: driftproof.v1.ChangeSetsRequest
-	(*Member)(nil),                    // 68: driftproof.v1.Member
-	(*MemberRequest)(nil),             // 69: driftproof.v1.MemberRequest
-	(*VouchOptions)(nil),              // 70: driftproof.v1.VouchOptions
-	(*StatusRequest)(nil),             // 71: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 72: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 73: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 74: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 75: driftproof.v1.ClusterStatus
-	(*NodeProgram)(nil),               // 76: driftproof.v1.NodeProgram
-	(*RaiseVersionRequest)(nil),       // 77: driftproof.v1.RaiseVersionRequest
-	(*EraseRequest)(nil),              // 78: driftproof.v1.EraseRequest
-	(*GetErasureRequest)(nil),         // 79: driftproof.v1.GetErasureRequest
-	(*Erasure)(nil),                   // 80: driftproof.v1.Erasure
-	(*SkipRequest_Event)(nil),         // 81: driftproof.v1.SkipRequest.Event
-	(*ActivityResponse_HotShard)(nil), // 82: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 83: driftproof.v1.ActivityResponse.OddClock
-	nil,                               // 84: driftproof.v1.ClusterStatus.DoorZonesEntry
+	(*ResizeGroupRequest)(nil),        // 42: driftproof.v1.ResizeGroupRequest
+	(*SeekRequest)(nil),               // 43: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),               // 44: driftproof.v1.SkipRequest
+	(*ListPoolsRequest)(nil),          // 45: driftproof.v1.ListPoolsRequest
+	(*PoolWorker)(nil),                // 46: driftproof.v1.PoolWorker
+	(*PoolInfo)(nil),                  // 47: driftproof.v1.PoolInfo
+	(*ListPoolsResponse)(nil),         // 48: driftproof.v1.ListPoolsResponse
+	(*Event)(nil),                     // 49: driftproof.v1.Event
+	(*ReadRequest)(nil),               // 50: driftproof.v1.ReadRequest
+	(*ReadResponse)(nil),              // 51: driftproof.v1.ReadResponse
+	(*FeedRequest)(nil),               // 52: driftproof.v1.FeedRequest
+	(*StreamEvents)(nil),              // 53: driftproof.v1.StreamEvents
+	(*FeedResponse)(nil),              // 54: driftproof.v1.FeedResponse
+	(*MissedEvents)(nil),              // 55: driftproof.v1.MissedEvents
+	(*TrimRequest)(nil),               // 56: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),             // 57: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),      // 58: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil),     // 59: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                       // 60: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),          // 61: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 62: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 63: driftproof.v1.ListKeysResponse
+	(*StorageNode)(nil),               // 64: driftproof.v1.StorageNode
+	(*StorageNodeStatus)(nil),         // 65: driftproof.v1.StorageNodeStatus
+	(*StorageSet)(nil),                // 66: driftproof.v1.StorageSet
+	(*ListSetsRequest)(nil),           // 67: driftproof.v1.ListSetsRequest
+	(*ListSetsResponse)(nil),          // 68: driftproof.v1.ListSetsResponse
+	(*ChangeSetsRequest)(nil),         // 69: driftproof.v1.ChangeSetsRequest
+	(*Member)(nil),                    // 70: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 71: driftproof.v1.MemberRequest
+	(*VouchOptions)(nil),              // 72: driftproof.v1.VouchOptions
+	(*StatusRequest)(nil),             // 73: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 74: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 75: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 76: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 77: driftproof.v1.ClusterStatus
+	(*NodeProgram)(nil),               // 78: driftproof.v1.NodeProgram
+	(*RaiseVersionRequest)(nil),       // 79: driftproof.v1.RaiseVersionRequest
+	(*EraseRequest)(nil),              // 80: driftproof.v1.EraseRequest
+	(*GetErasureRequest)(nil),         // 81: driftproof.v1.GetErasureRequest
+	(*Erasure)(nil),                   // 82: driftproof.v1.Erasure
+	(*SkipRequest_Event)(nil),         // 83: driftproof.v1.SkipRequest.Event
+	(*ActivityResponse_HotShard)(nil), // 84: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 85: driftproof.v1.ActivityResponse.OddClock
+	nil,                               // 86: driftproof.v1.ClusterStatus.DoorZonesEntry
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -6589,111 +6766,114 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	1,  // 23: driftproof.v1.SetPoolStateRequest.state:type_name -> driftproof.v1.PoolState
 	8,  // 24: driftproof.v1.SeekRequest.start:type_name -> driftproof.v1.Done
 	8,  // 25: driftproof.v1.SeekRequest.now:type_name -> driftproof.v1.Done
-	81, // 26: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
+	83, // 26: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
 	4,  // 27: driftproof.v1.SkipRequest.trimmed:type_name -> driftproof.v1.SkipRequest.Trimmed
 	37, // 28: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
 	1,  // 29: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
-	45, // 30: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
-	47, // 31: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
-	47, // 32: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
-	51, // 33: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
-	53, // 34: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
-	53, // 35: driftproof.v1.FeedResponse.skipped:type_name -> driftproof.v1.MissedEvents
-	55, // 36: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
-	2,  // 37: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	58, // 38: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	62, // 39: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
-	63, // 40: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
-	53, // 41: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
-	64, // 42: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
-	5,  // 43: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
-	62, // 44: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
-	6,  // 45: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	68, // 46: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	70, // 47: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
-	82, // 48: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	83, // 49: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	45, // 50: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
-	68, // 51: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	74, // 52: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	64, // 53: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	76, // 54: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
-	84, // 55: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
-	10, // 56: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	11, // 57: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	12, // 58: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	13, // 59: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	15, // 60: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	16, // 61: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	17, // 62: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	20, // 63: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	24, // 64: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	24, // 65: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	27, // 66: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	48, // 67: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	48, // 68: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	50, // 69: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	31, // 70: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	33, // 71: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	44, // 72: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	71, // 73: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	72, // 74: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	35, // 75: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	37, // 76: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	39, // 77: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	40, // 78: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
-	41, // 79: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
-	42, // 80: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
-	43, // 81: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
-	30, // 82: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	54, // 83: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	55, // 84: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	56, // 85: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	78, // 86: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	79, // 87: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	65, // 88: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	67, // 89: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	77, // 90: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
-	19, // 91: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	19, // 92: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	8,  // 93: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	19, // 94: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	19, // 95: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	19, // 96: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	19, // 97: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	22, // 98: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	25, // 99: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	25, // 100: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	29, // 101: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	49, // 102: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	49, // 103: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	52, // 104: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	32, // 105: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	34, // 106: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	46, // 107: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	75, // 108: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	73, // 109: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	36, // 110: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	46, // 111: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	46, // 112: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	8,  // 113: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
-	8,  // 114: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
-	8,  // 115: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
-	8,  // 116: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
-	8,  // 117: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	32, // 118: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	8,  // 119: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	57, // 120: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	80, // 121: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	80, // 122: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	66, // 123: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	64, // 124: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	8,  // 125: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
-	91, // [91:126] is the sub-list for method output_type
-	56, // [56:91] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	46, // 30: driftproof.v1.PoolInfo.busiest:type_name -> driftproof.v1.PoolWorker
+	47, // 31: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
+	49, // 32: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
+	49, // 33: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
+	53, // 34: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
+	55, // 35: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
+	55, // 36: driftproof.v1.FeedResponse.skipped:type_name -> driftproof.v1.MissedEvents
+	57, // 37: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	2,  // 38: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
+	60, // 39: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	64, // 40: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
+	65, // 41: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
+	55, // 42: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
+	66, // 43: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
+	5,  // 44: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
+	64, // 45: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
+	6,  // 46: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	70, // 47: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	72, // 48: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
+	84, // 49: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	85, // 50: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	47, // 51: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
+	70, // 52: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	76, // 53: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	66, // 54: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
+	78, // 55: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
+	86, // 56: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
+	10, // 57: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	11, // 58: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	12, // 59: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	13, // 60: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	15, // 61: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	16, // 62: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	17, // 63: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	20, // 64: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	24, // 65: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	24, // 66: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	27, // 67: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	50, // 68: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	50, // 69: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	52, // 70: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	31, // 71: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	33, // 72: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	45, // 73: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	73, // 74: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	74, // 75: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	35, // 76: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	37, // 77: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	39, // 78: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	40, // 79: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
+	41, // 80: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
+	42, // 81: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
+	43, // 82: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
+	44, // 83: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
+	30, // 84: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	56, // 85: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	57, // 86: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	58, // 87: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	80, // 88: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	81, // 89: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	67, // 90: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	69, // 91: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	79, // 92: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
+	19, // 93: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	19, // 94: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	8,  // 95: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	19, // 96: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	19, // 97: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	19, // 98: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	19, // 99: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	22, // 100: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	25, // 101: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	25, // 102: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	29, // 103: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	51, // 104: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	51, // 105: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	54, // 106: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	32, // 107: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	34, // 108: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	48, // 109: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	77, // 110: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	75, // 111: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	36, // 112: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	48, // 113: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	48, // 114: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	8,  // 115: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
+	8,  // 116: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
+	8,  // 117: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
+	8,  // 118: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
+	8,  // 119: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
+	8,  // 120: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	32, // 121: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	8,  // 122: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	59, // 123: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	82, // 124: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	82, // 125: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	68, // 126: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	66, // 127: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	8,  // 128: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
+	93, // [93:129] is the sub-list for method output_type
+	57, // [57:93] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -6701,29 +6881,30 @@ func file_driftproof_v1_driftproof_proto_init() {
 	if File_driftproof_v1_driftproof_proto != nil {
 		return
 	}
+	file_driftproof_v1_driftproof_proto_msgTypes[5].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[13].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[14].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[16].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[25].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[35].OneofWrappers = []any{
+	file_driftproof_v1_driftproof_proto_msgTypes[36].OneofWrappers = []any{
 		(*SeekRequest_Start)(nil),
 		(*SeekRequest_SinceUnixMs)(nil),
 		(*SeekRequest_Now)(nil),
 		(*SeekRequest_Cursor)(nil),
 	}
-	file_driftproof_v1_driftproof_proto_msgTypes[36].OneofWrappers = []any{
+	file_driftproof_v1_driftproof_proto_msgTypes[37].OneofWrappers = []any{
 		(*SkipRequest_Event_)(nil),
 		(*SkipRequest_Trimmed_)(nil),
 	}
-	file_driftproof_v1_driftproof_proto_msgTypes[60].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[63].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[62].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   78,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

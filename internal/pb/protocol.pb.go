@@ -339,6 +339,8 @@ type Request struct {
 	//	*Request_SetSteps
 	//	*Request_SetVersion
 	//	*Request_LabelSurvey
+	//	*Request_Rebalance
+	//	*Request_SplitGroup
 	//	*Request_BeginEpoch
 	//	*Request_Halt
 	//	*Request_EndGrant
@@ -347,6 +349,7 @@ type Request struct {
 	//	*Request_Describe
 	//	*Request_ListShards
 	//	*Request_ListPools
+	//	*Request_ResizeGroup
 	//	*Request_Read
 	//	*Request_Feed
 	//	*Request_ListRetention
@@ -773,6 +776,24 @@ func (x *Request) GetLabelSurvey() *LabelSurvey {
 	return nil
 }
 
+func (x *Request) GetRebalance() *Rebalance {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Rebalance); ok {
+			return x.Rebalance
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSplitGroup() *SplitGroup {
+	if x != nil {
+		if x, ok := x.Body.(*Request_SplitGroup); ok {
+			return x.SplitGroup
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetBeginEpoch() *History {
 	if x != nil {
 		if x, ok := x.Body.(*Request_BeginEpoch); ok {
@@ -840,6 +861,15 @@ func (x *Request) GetListPools() *ListPoolsRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ListPools); ok {
 			return x.ListPools
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetResizeGroup() *ResizeGroupRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ResizeGroup); ok {
+			return x.ResizeGroup
 		}
 	}
 	return nil
@@ -1178,6 +1208,14 @@ type Request_LabelSurvey struct {
 	LabelSurvey *LabelSurvey `protobuf:"bytes,230,opt,name=label_survey,json=labelSurvey,proto3,oneof"` // no body
 }
 
+type Request_Rebalance struct {
+	Rebalance *Rebalance `protobuf:"bytes,541,opt,name=rebalance,proto3,oneof"` // no body
+}
+
+type Request_SplitGroup struct {
+	SplitGroup *SplitGroup `protobuf:"bytes,542,opt,name=split_group,json=splitGroup,proto3,oneof"` // no body
+}
+
 type Request_BeginEpoch struct {
 	BeginEpoch *History `protobuf:"bytes,240,opt,name=begin_epoch,json=beginEpoch,proto3,oneof"` // no body
 }
@@ -1210,6 +1248,10 @@ type Request_ListShards struct {
 
 type Request_ListPools struct {
 	ListPools *ListPoolsRequest `protobuf:"bytes,34,opt,name=list_pools,json=listPools,proto3,oneof"` // pools
+}
+
+type Request_ResizeGroup struct {
+	ResizeGroup *ResizeGroupRequest `protobuf:"bytes,543,opt,name=resize_group,json=resizeGroup,proto3,oneof"` // no body
 }
 
 type Request_Read struct {
@@ -1366,6 +1408,10 @@ func (*Request_SetVersion) isRequest_Body() {}
 
 func (*Request_LabelSurvey) isRequest_Body() {}
 
+func (*Request_Rebalance) isRequest_Body() {}
+
+func (*Request_SplitGroup) isRequest_Body() {}
+
 func (*Request_BeginEpoch) isRequest_Body() {}
 
 func (*Request_Halt) isRequest_Body() {}
@@ -1381,6 +1427,8 @@ func (*Request_Describe) isRequest_Body() {}
 func (*Request_ListShards) isRequest_Body() {}
 
 func (*Request_ListPools) isRequest_Body() {}
+
+func (*Request_ResizeGroup) isRequest_Body() {}
 
 func (*Request_Read) isRequest_Body() {}
 
@@ -3547,7 +3595,7 @@ var File_driftproof_internal_protocol_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
-	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a!driftproof/internal/archive.proto\x1a\x1fdriftproof/internal/epoch.proto\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"O\n" +
+	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a!driftproof/internal/archive.proto\x1a\x1fdriftproof/internal/epoch.proto\x1a\x1fdriftproof/internal/pools.proto\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"O\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
@@ -3571,7 +3619,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xe2 \n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xb1\"\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3627,7 +3675,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tset_steps\x18Q \x01(\v2\x1d.driftproof.internal.SetStepsH\x00R\bsetSteps\x12G\n" +
 	"\vset_version\x18\xbe\x01 \x01(\v2#.driftproof.internal.ClusterVersionH\x00R\n" +
 	"setVersion\x12F\n" +
-	"\flabel_survey\x18\xe6\x01 \x01(\v2 .driftproof.internal.LabelSurveyH\x00R\vlabelSurvey\x12@\n" +
+	"\flabel_survey\x18\xe6\x01 \x01(\v2 .driftproof.internal.LabelSurveyH\x00R\vlabelSurvey\x12?\n" +
+	"\trebalance\x18\x9d\x04 \x01(\v2\x1e.driftproof.internal.RebalanceH\x00R\trebalance\x12C\n" +
+	"\vsplit_group\x18\x9e\x04 \x01(\v2\x1f.driftproof.internal.SplitGroupH\x00R\n" +
+	"splitGroup\x12@\n" +
 	"\vbegin_epoch\x18\xf0\x01 \x01(\v2\x1c.driftproof.internal.HistoryH\x00R\n" +
 	"beginEpoch\x120\n" +
 	"\x04halt\x18\xf1\x01 \x01(\v2\x19.driftproof.internal.HaltH\x00R\x04halt\x127\n" +
@@ -3638,7 +3689,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\vlist_shards\x18! \x01(\v2 .driftproof.v1.ListShardsRequestH\x00R\n" +
 	"listShards\x12@\n" +
 	"\n" +
-	"list_pools\x18\" \x01(\v2\x1f.driftproof.v1.ListPoolsRequestH\x00R\tlistPools\x120\n" +
+	"list_pools\x18\" \x01(\v2\x1f.driftproof.v1.ListPoolsRequestH\x00R\tlistPools\x12G\n" +
+	"\fresize_group\x18\x9f\x04 \x01(\v2!.driftproof.v1.ResizeGroupRequestH\x00R\vresizeGroup\x120\n" +
 	"\x04read\x18# \x01(\v2\x1a.driftproof.v1.ReadRequestH\x00R\x04read\x120\n" +
 	"\x04feed\x18$ \x01(\v2\x1a.driftproof.v1.FeedRequestH\x00R\x04feed\x12L\n" +
 	"\x0elist_retention\x18% \x01(\v2#.driftproof.v1.ListRetentionRequestH\x00R\rlistRetention\x12=\n" +
@@ -3895,156 +3947,162 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Reopen)(nil),                 // 53: driftproof.internal.Reopen
 	(*ArchivePlaces)(nil),          // 54: driftproof.internal.ArchivePlaces
 	(*SetSteps)(nil),               // 55: driftproof.internal.SetSteps
-	(*History)(nil),                // 56: driftproof.internal.History
-	(*Halt)(nil),                   // 57: driftproof.internal.Halt
-	(*LeaseRef)(nil),               // 58: driftproof.v1.LeaseRef
-	(*ChangesRequest)(nil),         // 59: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 60: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 61: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 62: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 63: driftproof.v1.ListPoolsRequest
-	(*ReadRequest)(nil),            // 64: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 65: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 66: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 67: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 68: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 69: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 70: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 71: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 72: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 73: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 74: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 75: driftproof.v1.ActivityRequest
-	(*Member)(nil),                 // 76: driftproof.v1.Member
-	(*Done)(nil),                   // 77: driftproof.v1.Done
-	(*CompareRequest)(nil),         // 78: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 79: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 80: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 81: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 82: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 83: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 84: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 85: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 86: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 87: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 88: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 89: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 90: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 91: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 92: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 93: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 94: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 95: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 96: driftproof.v1.NodeProgram
-	(*LogMark)(nil),                // 97: driftproof.internal.LogMark
-	(*Layout)(nil),                 // 98: driftproof.internal.Layout
-	(*Epoch)(nil),                  // 99: driftproof.internal.Epoch
+	(*Rebalance)(nil),              // 56: driftproof.internal.Rebalance
+	(*SplitGroup)(nil),             // 57: driftproof.internal.SplitGroup
+	(*History)(nil),                // 58: driftproof.internal.History
+	(*Halt)(nil),                   // 59: driftproof.internal.Halt
+	(*LeaseRef)(nil),               // 60: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 61: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 62: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 63: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 64: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 65: driftproof.v1.ListPoolsRequest
+	(*ResizeGroupRequest)(nil),     // 66: driftproof.v1.ResizeGroupRequest
+	(*ReadRequest)(nil),            // 67: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 68: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 69: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 70: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 71: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 72: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 73: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 74: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 75: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 76: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 77: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 78: driftproof.v1.ActivityRequest
+	(*Member)(nil),                 // 79: driftproof.v1.Member
+	(*Done)(nil),                   // 80: driftproof.v1.Done
+	(*CompareRequest)(nil),         // 81: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 82: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 83: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 84: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 85: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 86: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 87: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 88: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 89: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 90: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 91: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 92: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 93: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 94: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 95: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 96: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 97: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 98: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 99: driftproof.v1.NodeProgram
+	(*LogMark)(nil),                // 100: driftproof.internal.LogMark
+	(*Layout)(nil),                 // 101: driftproof.internal.Layout
+	(*Epoch)(nil),                  // 102: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	30, // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
-	33, // 1: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	34, // 2: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	35, // 3: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	36, // 4: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	37, // 5: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	38, // 6: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	39, // 7: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	40, // 8: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	41, // 9: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	42, // 10: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
-	43, // 11: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
-	44, // 12: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	45, // 13: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	46, // 14: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	47, // 15: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	48, // 16: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	49, // 17: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	20, // 18: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	21, // 19: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	50, // 20: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	51, // 21: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	52, // 22: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	53, // 23: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
-	12, // 24: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	19, // 25: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	54, // 26: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
-	14, // 27: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	55, // 28: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	15, // 29: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	13, // 30: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	56, // 31: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	57, // 32: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	58, // 33: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
-	59, // 34: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	60, // 35: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	61, // 36: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	62, // 37: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	63, // 38: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	64, // 39: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	65, // 40: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	66, // 41: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	67, // 42: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	68, // 43: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	69, // 44: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	70, // 45: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	71, // 46: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	72, // 47: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	73, // 48: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	74, // 49: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
-	22, // 50: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	75, // 51: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	16, // 52: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	6,  // 53: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	10, // 54: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	68, // 55: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	76, // 56: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
-	77, // 57: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	78, // 58: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	79, // 59: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	80, // 60: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	81, // 61: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	82, // 62: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	83, // 63: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	84, // 64: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	85, // 65: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	86, // 66: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	87, // 67: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	48, // 68: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	88, // 69: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	89, // 70: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	23, // 71: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	90, // 72: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	91, // 73: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	11, // 74: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	92, // 75: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	93, // 76: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	94, // 77: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
-	7,  // 78: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	5,  // 79: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	6,  // 80: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,  // 81: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,  // 82: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	79, // 83: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	95, // 84: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	31, // 85: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	18, // 86: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	24, // 87: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	23, // 88: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	48, // 89: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	96, // 90: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	97, // 91: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	76, // 92: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	98, // 93: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	15, // 94: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	99, // 95: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	32, // 96: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
-	76, // 97: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	28, // 98: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	99, // [99:99] is the sub-list for method output_type
-	99, // [99:99] is the sub-list for method input_type
-	99, // [99:99] is the sub-list for extension type_name
-	99, // [99:99] is the sub-list for extension extendee
-	0,  // [0:99] is the sub-list for field type_name
+	30,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
+	33,  // 1: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	34,  // 2: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	35,  // 3: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	36,  // 4: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	37,  // 5: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	38,  // 6: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	39,  // 7: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	40,  // 8: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	41,  // 9: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	42,  // 10: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
+	43,  // 11: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
+	44,  // 12: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	45,  // 13: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	46,  // 14: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	47,  // 15: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	48,  // 16: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	49,  // 17: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	20,  // 18: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	21,  // 19: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	50,  // 20: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	51,  // 21: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	52,  // 22: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	53,  // 23: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
+	12,  // 24: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	19,  // 25: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	54,  // 26: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	14,  // 27: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	55,  // 28: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	15,  // 29: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	13,  // 30: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	56,  // 31: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
+	57,  // 32: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
+	58,  // 33: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	59,  // 34: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	60,  // 35: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	61,  // 36: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	62,  // 37: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	63,  // 38: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	64,  // 39: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	65,  // 40: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	66,  // 41: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
+	67,  // 42: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	68,  // 43: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	69,  // 44: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	70,  // 45: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	71,  // 46: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	72,  // 47: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	73,  // 48: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	74,  // 49: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	75,  // 50: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	76,  // 51: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	77,  // 52: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	22,  // 53: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	78,  // 54: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	16,  // 55: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	6,   // 56: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	10,  // 57: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	71,  // 58: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	79,  // 59: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	80,  // 60: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	81,  // 61: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	82,  // 62: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	83,  // 63: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	84,  // 64: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	85,  // 65: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	86,  // 66: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	87,  // 67: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	88,  // 68: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	89,  // 69: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	90,  // 70: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	48,  // 71: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	91,  // 72: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	92,  // 73: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	23,  // 74: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	93,  // 75: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	94,  // 76: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	11,  // 77: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	95,  // 78: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	96,  // 79: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	97,  // 80: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	7,   // 81: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	5,   // 82: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	6,   // 83: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,   // 84: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,   // 85: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	82,  // 86: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	98,  // 87: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	31,  // 88: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	18,  // 89: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	24,  // 90: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	23,  // 91: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	48,  // 92: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	99,  // 93: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	100, // 94: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	79,  // 95: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	101, // 96: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	15,  // 97: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	102, // 98: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	32,  // 99: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
+	79,  // 100: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	28,  // 101: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	102, // [102:102] is the sub-list for method output_type
+	102, // [102:102] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -4054,6 +4112,7 @@ func file_driftproof_internal_protocol_proto_init() {
 	}
 	file_driftproof_internal_archive_proto_init()
 	file_driftproof_internal_epoch_proto_init()
+	file_driftproof_internal_pools_proto_init()
 	file_driftproof_internal_sets_proto_init()
 	file_driftproof_v1_driftproof_proto_init()
 	file_driftproof_internal_protocol_proto_msgTypes[3].OneofWrappers = []any{
@@ -4087,6 +4146,8 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_SetSteps)(nil),
 		(*Request_SetVersion)(nil),
 		(*Request_LabelSurvey)(nil),
+		(*Request_Rebalance)(nil),
+		(*Request_SplitGroup)(nil),
 		(*Request_BeginEpoch)(nil),
 		(*Request_Halt)(nil),
 		(*Request_EndGrant)(nil),
@@ -4095,6 +4156,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_Describe)(nil),
 		(*Request_ListShards)(nil),
 		(*Request_ListPools)(nil),
+		(*Request_ResizeGroup)(nil),
 		(*Request_Read)(nil),
 		(*Request_Feed)(nil),
 		(*Request_ListRetention)(nil),

@@ -300,11 +300,15 @@ func (ss *sessionTable) setOverdue(s *session, overdue bool) {
 
 func (m *Machine) closeSession(key uint64, r *pb.CloseSessionRequest) error {
 	s, err := m.findSession(key, r.GetSession())
-	if err == nil {
-		m.endSession(s)
-	} else if pb.CodeOf(err) != pb.Code_CODE_SESSION_ENDED {
+	switch {
+	case pb.CodeOf(err) == pb.Code_CODE_SESSION_ENDED:
+		return nil
+	case err != nil:
 		return err
+	case r.LastRenewal != nil && s.number > r.GetLastRenewal():
+		return refused("the session has been renewed since its worker's last known renewal, so a copy of that worker may be running")
 	}
+	m.endSession(s)
 	return nil
 }
 

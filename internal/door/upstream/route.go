@@ -24,7 +24,7 @@ func (u *Upstream) routeFor(req *pb.Request) route {
 	switch {
 	case wire.IsVouch(req):
 		return route{server: req.GetMember().GetMember().GetId()}
-	case req.GetMember() != nil, req.GetChangeSets() != nil, req.GetChangeArchive() != nil, req.GetDescribeArchive() != nil, req.GetRaiseVersion() != nil, req.GetGetErasure() != nil, req.GetChanges() != nil:
+	case req.GetMember() != nil, req.GetChangeSets() != nil, req.GetResizeGroup() != nil, req.GetChangeArchive() != nil, req.GetDescribeArchive() != nil, req.GetRaiseVersion() != nil, req.GetGetErasure() != nil, req.GetChanges() != nil:
 		return route{leader: true}
 	case req.GetIncarnation() != nil:
 		return route{server: req.GetIncarnation().GetServer()}

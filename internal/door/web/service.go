@@ -190,6 +190,10 @@ func (s service) SetPoolState(ctx context.Context, req *pb.SetPoolStateRequest) 
 	return call(ctx, s, &pb.Request{Body: &pb.Request_SetPoolState{SetPoolState: req}}, (*pb.Response).GetPools)
 }
 
+func (s service) ResizeGroup(ctx context.Context, req *pb.ResizeGroupRequest) (*pb.Done, error) {
+	return call(ctx, s, &pb.Request{Body: &pb.Request_ResizeGroup{ResizeGroup: req}}, done)
+}
+
 func (s service) DeletePool(ctx context.Context, req *pb.DeletePoolRequest) (*pb.Done, error) {
 	return call(ctx, s, &pb.Request{Body: &pb.Request_DeletePool{DeletePool: req}}, done)
 }

@@ -42,6 +42,13 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.v1.RenewRequest.flushing":          4,
 
 	"driftproof.v1.MemberRequest.ACTION_REVOKE_CERTIFICATE": 5,
+
+	"driftproof.internal.Request.rebalance":          5,
+	"driftproof.internal.Request.resize_group":       5,
+	"driftproof.internal.Request.split_group":        5,
+	"driftproof.v1.CloseSessionRequest.last_renewal": 5,
+	"driftproof.v1.ListPoolsRequest.workers":         5,
+	"driftproof.v1.PoolSpec.by_count":                5,
 }
 
 // lastKind is the highest kind of entry that a version of the cluster has.

@@ -82,6 +82,8 @@ const (
 	DriftproofDeletePoolProcedure = "/driftproof.v1.Driftproof/DeletePool"
 	// DriftproofShrinkPoolProcedure is the fully-qualified name of the Driftproof's ShrinkPool RPC.
 	DriftproofShrinkPoolProcedure = "/driftproof.v1.Driftproof/ShrinkPool"
+	// DriftproofResizeGroupProcedure is the fully-qualified name of the Driftproof's ResizeGroup RPC.
+	DriftproofResizeGroupProcedure = "/driftproof.v1.Driftproof/ResizeGroup"
 	// DriftproofSeekProcedure is the fully-qualified name of the Driftproof's Seek RPC.
 	DriftproofSeekProcedure = "/driftproof.v1.Driftproof/Seek"
 	// DriftproofSkipProcedure is the fully-qualified name of the Driftproof's Skip RPC.
@@ -137,10 +139,12 @@ type DriftproofClient interface {
 	Stamp(context.Context, *pb.StampRequest) (*pb.StampResponse, error)
 	PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error)
 	SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error)
-	// DeletePool gives back the name and the shards of a pool that has never stored an event, and has no workers.
+	// DeletePool gives back the name and the shards of a consumer group, or of a pool that has never stored an event. It must have no workers.
 	DeletePool(context.Context, *pb.DeletePoolRequest) (*pb.Done, error)
 	// ShrinkPool gives back a pool's last shards, if none of those is held or has ever stored an event.
 	ShrinkPool(context.Context, *pb.ShrinkPoolRequest) (*pb.Done, error)
+	// ResizeGroup changes the number of a consumer group's shares, none of which may be held. Each begins where the slowest old one was.
+	ResizeGroup(context.Context, *pb.ResizeGroupRequest) (*pb.Done, error)
 	// Seek sets where the next holder of a share or a block begins, and revokes the present one.
 	Seek(context.Context, *pb.SeekRequest) (*pb.Done, error)
 	// Skip lets a consumer group go on without some events.
@@ -314,6 +318,12 @@ func NewDriftproofClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(driftproofMethods.ByName("ShrinkPool")),
 			connect.WithClientOptions(opts...),
 		),
+		resizeGroup: connect.NewClient[pb.ResizeGroupRequest, pb.Done](
+			httpClient,
+			baseURL+DriftproofResizeGroupProcedure,
+			connect.WithSchema(driftproofMethods.ByName("ResizeGroup")),
+			connect.WithClientOptions(opts...),
+		),
 		seek: connect.NewClient[pb.SeekRequest, pb.Done](
 			httpClient,
 			baseURL+DriftproofSeekProcedure,
@@ -409,6 +419,7 @@ type driftproofClient struct {
 	setPoolState  *connect.Client[pb.SetPoolStateRequest, pb.ListPoolsResponse]
 	deletePool    *connect.Client[pb.DeletePoolRequest, pb.Done]
 	shrinkPool    *connect.Client[pb.ShrinkPoolRequest, pb.Done]
+	resizeGroup   *connect.Client[pb.ResizeGroupRequest, pb.Done]
 	seek          *connect.Client[pb.SeekRequest, pb.Done]
 	skip          *connect.Client[pb.SkipRequest, pb.Done]
 	revoke        *connect.Client[pb.RevokeRequest, pb.Done]
@@ -630,6 +641,15 @@ func (c *driftproofClient) ShrinkPool(ctx context.Context, req *pb.ShrinkPoolReq
 	return nil, err
 }
 
+// ResizeGroup calls driftproof.v1.Driftproof.ResizeGroup.
+func (c *driftproofClient) ResizeGroup(ctx context.Context, req *pb.ResizeGroupRequest) (*pb.Done, error) {
+	response, err := c.resizeGroup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Seek calls driftproof.v1.Driftproof.Seek.
 func (c *driftproofClient) Seek(ctx context.Context, req *pb.SeekRequest) (*pb.Done, error) {
 	response, err := c.seek.CallUnary(ctx, connect.NewRequest(req))
@@ -759,10 +779,12 @@ type DriftproofHandler interface {
 	Stamp(context.Context, *pb.StampRequest) (*pb.StampResponse, error)
 	PutPool(context.Context, *pb.PoolSpec) (*pb.ListPoolsResponse, error)
 	SetPoolState(context.Context, *pb.SetPoolStateRequest) (*pb.ListPoolsResponse, error)
-	// DeletePool gives back the name and the shards of a pool that has never stored an event, and has no workers.
+	// DeletePool gives back the name and the shards of a consumer group, or of a pool that has never stored an event. It must have no workers.
 	DeletePool(context.Context, *pb.DeletePoolRequest) (*pb.Done, error)
 	// ShrinkPool gives back a pool's last shards, if none of those is held or has ever stored an event.
 	ShrinkPool(context.Context, *pb.ShrinkPoolRequest) (*pb.Done, error)
+	// ResizeGroup changes the number of a consumer group's shares, none of which may be held. Each begins where the slowest old one was.
+	ResizeGroup(context.Context, *pb.ResizeGroupRequest) (*pb.Done, error)
 	// Seek sets where the next holder of a share or a block begins, and revokes the present one.
 	Seek(context.Context, *pb.SeekRequest) (*pb.Done, error)
 	// Skip lets a consumer group go on without some events.
@@ -932,6 +954,12 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(driftproofMethods.ByName("ShrinkPool")),
 		connect.WithHandlerOptions(opts...),
 	)
+	driftproofResizeGroupHandler := connect.NewUnaryHandlerSimple(
+		DriftproofResizeGroupProcedure,
+		svc.ResizeGroup,
+		connect.WithSchema(driftproofMethods.ByName("ResizeGroup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	driftproofSeekHandler := connect.NewUnaryHandlerSimple(
 		DriftproofSeekProcedure,
 		svc.Seek,
@@ -1048,6 +1076,8 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 			driftproofDeletePoolHandler.ServeHTTP(w, r)
 		case DriftproofShrinkPoolProcedure:
 			driftproofShrinkPoolHandler.ServeHTTP(w, r)
+		case DriftproofResizeGroupProcedure:
+			driftproofResizeGroupHandler.ServeHTTP(w, r)
 		case DriftproofSeekProcedure:
 			driftproofSeekHandler.ServeHTTP(w, r)
 		case DriftproofSkipProcedure:
@@ -1173,6 +1203,10 @@ func (UnimplementedDriftproofHandler) DeletePool(context.Context, *pb.DeletePool
 
 func (UnimplementedDriftproofHandler) ShrinkPool(context.Context, *pb.ShrinkPoolRequest) (*pb.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.ShrinkPool is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) ResizeGroup(context.Context, *pb.ResizeGroupRequest) (*pb.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.ResizeGroup is not implemented"))
 }
 
 func (UnimplementedDriftproofHandler) Seek(context.Context, *pb.SeekRequest) (*pb.Done, error) {
