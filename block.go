@@ -19,10 +19,11 @@ func (c *Client) WorkBlocks(ctx context.Context, pool string, handler func(*Bloc
 // Block is one grant of adjacent shards of a pool, with one token and one cursor for them all.
 type Block struct{ lease *Lease }
 
-// Item is an event for one shard of a block. Shard is the shard's index in the pool.
+// Item is an event for one shard of a block. Shard is the shard's index in the pool, and Subject is as in a Message.
 type Item = struct {
-	Shard int
-	Data  []byte
+	Shard   int
+	Data    []byte
+	Subject string
 }
 
 // Name returns "<pool>/block/<index>". Describe shows the block's holder and cursor under that name.

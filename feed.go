@@ -2,6 +2,7 @@ package driftproof
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,9 @@ import (
 type FeedOptions struct {
 	// Prefix selects streams by name. Empty selects all.
 	Prefix string
-	// Position resumes after the FeedPage that it came from, and is refused with another Prefix, Share
+	// Subject, unless it is empty, leaves out the events that have another.
+	Subject string
+	// Position resumes after the FeedPage that it came from, and is refused with another Prefix, Subject, Share
 	// or Shares. Without one, the feed starts at the oldest event that is kept, or with FromNow at the newest.
 	Position []byte
 	FromNow  bool
@@ -61,14 +64,14 @@ type FeedPage struct {
 
 // Feed yields the events of many streams, page by page. An error is the last thing yielded.
 func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, error] {
-	err := checkPrefix(o.Prefix)
+	err := cmp.Or(checkPrefix(o.Prefix), checkSubject(o.Subject))
 	if err == nil && (!fitsUint32(o.Share, o.Shares) || o.Share >= max(o.Shares, 1)) {
 		err = invalid(fmt.Errorf("there is no share %d of %d: shares count from 0", o.Share, o.Shares))
 	}
 	if err != nil {
 		return iterate(func(func(FeedPage) bool) error { return err })
 	}
-	return c.feed(ctx, &pb.FeedRequest{Prefix: o.Prefix, Position: o.Position, FromNow: o.FromNow && len(o.Position) == 0,
+	return c.feed(ctx, &pb.FeedRequest{Prefix: o.Prefix, Subject: o.Subject, Position: o.Position, FromNow: o.FromNow && len(o.Position) == 0,
 		Part: uint32(o.Share), Parts: uint32(max(o.Shares, 1)), BlockSplit: o.BlockSplit}, o.Follow, o.SkipTrimmed, quickPage, nil)
 }
 
@@ -351,7 +354,8 @@ func feedPageOf(reply *pb.Response) (FeedPage, error) {
 			name = string(h.Name)
 		}
 		// Each event has memory of its own, so that keeping one does not keep its page.
-		page.Events = append(page.Events, Event{Shard: name, Seq: Seq(h.Seq), Token: Token(h.Token), Time: time.UnixMilli(h.UnixMilli), Data: bytes.Clone(data)})
+		page.Events = append(page.Events, Event{Shard: name, Seq: Seq(h.Seq), Token: Token(h.Token), Time: time.UnixMilli(h.UnixMilli),
+			Subject: string(data[:h.SubjectLen]), Data: bytes.Clone(data[h.SubjectLen:])})
 	})
 	return page, err
 }

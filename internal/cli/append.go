@@ -17,7 +17,10 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
-type appendCmd struct{ leaseFlags }
+type appendCmd struct {
+	leaseFlags
+	Subject subject `placeholder:"S" help:"What the events are about, such as a parcel."`
+}
 
 func (appendCmd) Help() string {
 	return `Takes the lease at once, prints each event's number as it is confirmed, and releases the lease at the end of the input. It waits out failovers and outages. If the lease is lost, it says which lines were stored and exits with code 76.
@@ -55,7 +58,7 @@ func (c appendCmd) Run(a *app) error {
 		}
 		done := make(chan outcome)
 		go func() {
-			end, err := appendLines(ctx, a, lease, os.Stdin)
+			end, err := appendLines(ctx, a, lease, c.Subject, os.Stdin)
 			done <- outcome{end, err}
 		}()
 		for {
@@ -74,7 +77,7 @@ func (c appendCmd) Run(a *app) error {
 }
 
 // appendLines appends until the input or the lease ends, and waits for the outcome of all that it sent.
-func appendLines(ctx context.Context, a *app, lease *driftproof.Lease, input io.Reader) (end driftproof.Seq, err error) {
+func appendLines(ctx context.Context, a *app, lease *driftproof.Lease, about subject, input io.Reader) (end driftproof.Seq, err error) {
 	// Nothing can interrupt a read of standard input, so it has a goroutine that may be left behind.
 	batches, sent := make(chan [][]byte), make(chan struct{})
 	var readErr error
@@ -88,7 +91,7 @@ func appendLines(ctx context.Context, a *app, lease *driftproof.Lease, input io.
 		case lines, more = <-batches:
 			if !more {
 				err = readErr
-			} else if err = lease.Send(ctx, nil, lines...); err == nil {
+			} else if err = lease.SendMessages(ctx, nil, about.messages(lines)...); err == nil {
 				sent <- struct{}{}
 			}
 		case <-lease.Done():

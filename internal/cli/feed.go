@@ -18,28 +18,30 @@ import (
 )
 
 type feedCmd struct {
-	Prefix         string `arg:"" optional:"" help:"Only the streams under this prefix."`
-	Follow         bool   `short:"f" help:"Wait for new events, instead of stopping once caught up."`
-	FromNow        bool   `help:"Without a saved position, start at the newest event instead of the oldest."`
-	PositionFile   string `placeholder:"FILE" help:"Resume from the position in this file, and keep it up to date."`
-	PrintPositions bool   `help:"Print the position after the events, each second, and leave it to the reader to write it to the position file."`
-	Share          int    `placeholder:"K" help:"Take only this share of the streams, counting from 0."`
-	Shares         int    `placeholder:"N" help:"How many shares there are."`
-	BlockSplit     bool   `help:"Split the streams among the shares in blocks of 4,096. Like --shares, it must be the same for all shares. With no --shares, resume such a share's position as the whole feed."`
-	SkipTrimmed    bool   `help:"Go on, with a warning, past events that were deleted before the feed reached them."`
-	Progress       bool   `help:"Report the lag on standard error each second."`
+	Prefix         string  `arg:"" optional:"" help:"Only the streams under this prefix."`
+	Subject        subject `placeholder:"S" help:"Only the events with this subject."`
+	Follow         bool    `short:"f" help:"Wait for new events, instead of stopping once caught up."`
+	FromNow        bool    `help:"Without a saved position, start at the newest event instead of the oldest."`
+	PositionFile   string  `placeholder:"FILE" help:"Resume from the position in this file, and keep it up to date."`
+	PrintPositions bool    `help:"Print the position after the events, each second, and leave it to the reader to write it to the position file."`
+	Share          int     `placeholder:"K" help:"Take only this share of the streams, counting from 0."`
+	Shares         int     `placeholder:"N" help:"How many shares there are."`
+	BlockSplit     bool    `help:"Split the streams among the shares in blocks of 4,096. Like --shares, it must be the same for all shares. With no --shares, resume such a share's position as the whole feed."`
+	SkipTrimmed    bool    `help:"Go on, with a warning, past events that were deleted before the feed reached them."`
+	Progress       bool    `help:"Report the lag on standard error each second."`
 	format
 }
 
 func (feedCmd) Help() string {
 	return `Prints shard, number and payload with tabs between them. Each stream comes in order, with no gap or repeat. If events were deleted before the feed reached them, it fails, unless --skip-trimmed is given.
 
-The position is saved each second and at the end, and only after the events before it were synced to the output file. After a crash up to a second's events come again, which their numbers show. A pipe does not tell what its reader has handled, so there it is saved only at a successful end, and --follow needs --print-positions. A position is good only with the prefix and share that it was saved with.
+The position is saved each second and at the end, and only after the events before it were synced to the output file. After a crash up to a second's events come again, which their numbers show. A pipe does not tell what its reader has handled, so there it is saved only at a successful end, and --follow needs --print-positions. A position is good only with the prefix, subject and share that it was saved with.
 
 Examples:
 
     driftproof feed scans/ --follow --json --position-file analytics.pos
-    driftproof feed scans/ --share 0 --shares 4`
+    driftproof feed scans/ --share 0 --shares 4
+    driftproof feed scans/ --subject parcel-17`
 }
 
 const checkpointEvery = time.Second
@@ -49,7 +51,7 @@ func (c feedCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	options := driftproof.FeedOptions{Prefix: c.Prefix, Position: position, FromNow: c.FromNow, Share: c.Share, Shares: c.Shares, Follow: c.Follow,
+	options := driftproof.FeedOptions{Prefix: c.Prefix, Subject: string(c.Subject), Position: position, FromNow: c.FromNow, Share: c.Share, Shares: c.Shares, Follow: c.Follow,
 		BlockSplit: c.BlockSplit, SkipTrimmed: c.SkipTrimmed}
 	out := &delivery{out: a.out}
 	if c.PositionFile != "" && !c.PrintPositions {

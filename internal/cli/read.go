@@ -11,31 +11,33 @@ import (
 )
 
 type readCmd struct {
-	Shard  string  `arg:"" help:"The shard's name."`
-	From   *uint64 `xor:"start" placeholder:"N" help:"Start at this number, instead of at the first event that is kept."`
-	Mark   string  `help:"With --from: the mark that --json gave with the event before. The read then fails if a recovery has lost events that you have had."`
-	Last   *uint32 `xor:"start" placeholder:"N" help:"Start this many events before the end."`
-	Since  string  `xor:"start" placeholder:"TIME" help:"Start at this time label: RFC 3339, or a duration ago such as 15m."`
-	Follow bool    `short:"f" help:"Wait for new events."`
-	Stale  bool    `help:"Read what one server has, even with no quorum if the key is an outage key. Recent events may be missing."`
+	Shard   string  `arg:"" help:"The shard's name."`
+	From    *uint64 `xor:"start" placeholder:"N" help:"Start at this number, instead of at the first event that is kept."`
+	Mark    string  `help:"With --from: the mark that --json gave with the event before. The read then fails if a recovery has lost events that you have had."`
+	Last    *uint32 `xor:"start" placeholder:"N" help:"Start this many events before the end."`
+	Since   string  `xor:"start" placeholder:"TIME" help:"Start at this time label: RFC 3339, or a duration ago such as 15m."`
+	Subject subject `placeholder:"S" help:"Only the events with this subject. It does not go with --last."`
+	Follow  bool    `short:"f" help:"Wait for new events."`
+	Stale   bool    `help:"Read what one server has, even with no quorum if the key is an outage key. Recent events may be missing."`
 	format
 }
 
 func (readCmd) Help() string {
 	return `Prints each payload and a line feed, including every event confirmed before the read began. A pipe or file gets the bytes unchanged; on a terminal, control characters are escaped.
 
-With --json each line has seq, token, time, data and mark. If the payload is not UTF-8, data_base64 has its exact bytes.
+With --json each line has seq, token, time, data, mark and any subject. If the payload is not UTF-8, data_base64 has its exact bytes.
 
 If a recovery loses events that the command has printed, it fails, and says where to read again. To have the same check when you resume, give the last event's mark.
 
 Examples:
 
     driftproof read dock-4 --from 1000
-    driftproof read dock-4 --last 10 --follow --json`
+    driftproof read dock-4 --last 10 --follow --json
+    driftproof read dock-4 --subject parcel-17`
 }
 
 func (c readCmd) Run(a *app) error {
-	options := driftproof.ReadOptions{Mark: c.Mark, Follow: c.Follow, Stale: c.Stale}
+	options := driftproof.ReadOptions{Mark: c.Mark, Subject: string(c.Subject), Follow: c.Follow, Stale: c.Stale}
 	if c.From != nil {
 		options.From = driftproof.Seq(*c.From)
 	}
@@ -103,6 +105,7 @@ type eventView struct {
 	Seq        driftproof.Seq   `json:"seq"`
 	Token      driftproof.Token `json:"token"`
 	Time       string           `json:"time"`
+	Subject    string           `json:"subject,omitempty"`
 	Data       string           `json:"data"`
 	DataBase64 []byte           `json:"data_base64,omitempty"`
 	Mark       string           `json:"mark,omitempty"`
@@ -121,7 +124,8 @@ type eventPrinter struct {
 
 func (p *eventPrinter) print(e driftproof.Event) error {
 	if p.printed = true; p.JSON {
-		view := eventView{Seq: e.Seq, Token: e.Token, Time: e.Time.UTC().Format(timeLayout), Data: string(e.Data), DataBase64: binaryOnly(e.Data), Mark: e.Mark}
+		view := eventView{Seq: e.Seq, Token: e.Token, Time: e.Time.UTC().Format(timeLayout),
+			Subject: e.Subject, Data: string(e.Data), DataBase64: binaryOnly(e.Data), Mark: e.Mark}
 		if p.labelled {
 			view.Shard = e.Shard
 		}

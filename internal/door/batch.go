@@ -8,15 +8,21 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// check says which limit the batch is past, if any.
-func (b *Batch) check() (err error) {
-	if b.Save != 0 {
+// check says why a cluster of some version cannot take the batch.
+func (b *Batch) check(cluster uint8) (err error) {
+	switch {
+	case b.Save != 0:
 		err = wire.CheckSave(b.Cursor, b.Items)
-	} else {
+	case len(b.Messages) > 0:
+		err = wire.CheckMessages(b.Cursor, b.Messages)
+	default:
 		err = wire.CheckAppend(b.Cursor, b.Events)
 	}
 	if err != nil {
 		return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
+	}
+	if wire.AnySubject(b.Messages, b.Items) {
+		return wire.AllowSubjects(cluster)
 	}
 	return nil
 }
@@ -27,11 +33,14 @@ func (b *Batch) code(t *bundler.Tagged, buf []byte, binding wire.Binding) []byte
 	for _, e := range b.Events {
 		buf = wire.AppendEvent(buf, e)
 	}
+	for _, m := range b.Messages {
+		buf = wire.AppendAbout(buf, m.Subject, m.Data)
+	}
 	for _, item := range b.Items {
-		buf = wire.AppendEvent(buf, item.Data)
+		buf = wire.AppendAbout(buf, item.Subject, item.Data)
 	}
 	t.Append, t.Coded = b.Append, buf[start:]
-	t.Secret, t.Count = b.Secret.Bound(binding), uint32(len(b.Events))
+	t.Secret, t.Count = b.Secret.Bound(binding), uint32(len(b.Events)+len(b.Messages))
 	if b.Save != 0 {
 		// The sum covers the events and the rest of the head.
 		s := wire.Save{Number: b.Save, Next: b.Seq, Cursor: b.Cursor, Sum: xxhash.Sum64(t.Coded)}

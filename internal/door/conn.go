@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -201,6 +202,9 @@ func (c *conn) onAppends(body []byte) error {
 		}
 		if err := t.CheckEvents(t.Coded); err != nil {
 			return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
+		}
+		if v := c.door.version(); v < version.V5 && wire.HasSubjects(t.Coded) {
+			return wire.AllowSubjects(v)
 		}
 		t.Secret = t.Secret.Bound(binding)
 		size += t.Events() * bundler.EventCost

@@ -24,6 +24,8 @@ const (
 type Batch struct {
 	wire.Append
 	Events [][]byte
+	// Messages take the place of Events in a batch that has subjects.
+	Messages []wire.Message
 	// Save is the number of a save, which has Items or none in place of Events.
 	Save  uint64
 	Items []wire.Item
@@ -80,7 +82,7 @@ func (s *AppendStream) Start(batches []Batch) *Appends {
 	for i := range batches {
 		if b := &batches[i]; b.Err != nil {
 			continue
-		} else if b.Err = b.check(); b.Err == nil {
+		} else if b.Err = b.check(s.door.version()); b.Err == nil {
 			a.left++
 		}
 	}

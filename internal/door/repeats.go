@@ -3,8 +3,6 @@ package door
 import (
 	"context"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -18,7 +16,10 @@ func (d *Door) compare(ctx context.Context, key *pb.Key, b *Batch) (wire.Status,
 	case b.Save == 0:
 		question.Seq, question.Cursor = uint64(b.Seq), b.Cursor
 		for _, e := range b.Events {
-			question.Sums = append(question.Sums, xxhash.Sum64(e))
+			question.Sums = append(question.Sums, wire.EventSum(e, 0))
+		}
+		for _, m := range b.Messages {
+			question.Sums = append(question.Sums, wire.MessageSum(m))
 		}
 	case len(b.Items) == 0:
 		return wire.Stored, nil // it only sets the cursor, which a later save has replaced

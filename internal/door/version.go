@@ -7,13 +7,21 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
+// version returns the cluster's.
+func (d *Door) version() uint8 { return d.cfg.Net.Versions().Current() }
+
 // refuseUnknown keeps what the cluster's version does not know out of the log, where it would stop the servers.
 // It returns a coded refusal, or nil. Queries change nothing, so their unknown fields are ignored.
 func (d *Door) refuseUnknown(req *pb.Request) []byte {
+	if req.GetRead().GetSubject() != "" || req.GetFeed().GetSubject() != "" { // a server of an earlier release would answer with every event
+		if err := wire.AllowSubjects(d.version()); err != nil {
+			return wire.AppendMessage(nil, pb.Failure(err))
+		}
+	}
 	if wire.Lane(req) == 0 && !wire.IsStamped(req) {
 		return nil
 	}
-	v := d.cfg.Net.Versions().Current()
+	v := d.version()
 	if wire.IsVouch(req) { // it is never logged, and raises the version by itself
 		v = d.cfg.Net.Versions().Program.Newest
 	}

@@ -1504,7 +1504,9 @@ type AppendRequest struct {
 	// stream's next number, and stays so. A late copy of a save never moves the cursor back.
 	Save uint64 `protobuf:"varint,7,opt,name=save,proto3" json:"save,omitempty"`
 	// Only in a block's save: events for the block's shards, which are stored with the cursor or not at all.
-	Parts         []*Part `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*Part `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Either none, or one for each of `events`, which is empty if that event has no subject.
+	Subjects      []string `protobuf:"bytes,9,rep,name=subjects,proto3" json:"subjects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1595,12 +1597,21 @@ func (x *AppendRequest) GetParts() []*Part {
 	return nil
 }
 
+func (x *AppendRequest) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
 // Part is events for one shard of a block. The service gives them that stream's next numbers.
 type Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required. The shard is "<pool>/<pool_index>". Several parts may name one shard.
-	PoolIndex     *uint32  `protobuf:"varint,1,opt,name=pool_index,json=poolIndex,proto3,oneof" json:"pool_index,omitempty"`
-	Events        [][]byte `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	PoolIndex *uint32  `protobuf:"varint,1,opt,name=pool_index,json=poolIndex,proto3,oneof" json:"pool_index,omitempty"`
+	Events    [][]byte `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// As in AppendRequest.
+	Subjects      []string `protobuf:"bytes,3,rep,name=subjects,proto3" json:"subjects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1645,6 +1656,13 @@ func (x *Part) GetPoolIndex() uint32 {
 func (x *Part) GetEvents() [][]byte {
 	if x != nil {
 		return x.Events
+	}
+	return nil
+}
+
+func (x *Part) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
 	}
 	return nil
 }
@@ -1713,6 +1731,7 @@ type Batch struct {
 	Cursor        []byte                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Save          uint64                 `protobuf:"varint,6,opt,name=save,proto3" json:"save,omitempty"`
 	Parts         []*Part                `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
+	Subjects      []string               `protobuf:"bytes,8,rep,name=subjects,proto3" json:"subjects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1792,6 +1811,13 @@ func (x *Batch) GetSave() uint64 {
 func (x *Batch) GetParts() []*Part {
 	if x != nil {
 		return x.Parts
+	}
+	return nil
+}
+
+func (x *Batch) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
 	}
 	return nil
 }
@@ -3530,8 +3556,10 @@ type Event struct {
 	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	Token uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
 	// The leader's wall clock. It is a label and decides nothing.
-	TimeUnixMs    int64  `protobuf:"varint,3,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
-	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	TimeUnixMs int64  `protobuf:"varint,3,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	Data       []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// What the event is about, such as a parcel. It has 1 to 255 bytes, and no control characters.
+	Subject       *string `protobuf:"bytes,5,opt,name=subject,proto3,oneof" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3594,6 +3622,13 @@ func (x *Event) GetData() []byte {
 	return nil
 }
 
+func (x *Event) GetSubject() string {
+	if x != nil && x.Subject != nil {
+		return *x.Subject
+	}
+	return ""
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -3609,7 +3644,9 @@ type ReadRequest struct {
 	Stale bool `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
 	// With from: the mark of the page that had the event before it. If a recovery has lost any event below `from` since
 	// then, the read fails with CODE_WRONG_CLUSTER. Without a mark it would skip the events that have taken those numbers.
-	Mark          string `protobuf:"bytes,8,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark string `protobuf:"bytes,8,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Return only the events with this subject. A page may then be empty before the end. It does not go with `last`.
+	Subject       string `protobuf:"bytes,9,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3696,6 +3733,13 @@ func (x *ReadRequest) GetStale() bool {
 func (x *ReadRequest) GetMark() string {
 	if x != nil {
 		return x.Mark
+	}
+	return ""
+}
+
+func (x *ReadRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
 	}
 	return ""
 }
@@ -3793,7 +3837,9 @@ type FeedRequest struct {
 	Limit uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Split the streams as positions of format version 1 do. Those are refused without it, and all others with it,
 	// since shares that are split in different ways skip streams. Give all parts of a feed the same value.
-	BlockSplit    bool `protobuf:"varint,10,opt,name=block_split,json=blockSplit,proto3" json:"block_split,omitempty"`
+	BlockSplit bool `protobuf:"varint,10,opt,name=block_split,json=blockSplit,proto3" json:"block_split,omitempty"`
+	// Return only the events with this subject. The position is then good only with it. It does not go with `group`.
+	Subject       string `protobuf:"bytes,11,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3898,7 +3944,14 @@ func (x *FeedRequest) GetBlockSplit() bool {
 	return false
 }
 
-// StreamEvents are consecutive events of one stream.
+func (x *FeedRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+// StreamEvents are events of one stream. They are consecutive, unless the feed has a subject.
 type StreamEvents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -6185,7 +6238,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\achanges\x18\x03 \x03(\v2\x15.driftproof.v1.ChangeR\achanges\x12\x17\n" +
 	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x12%\n" +
 	"\x0eseveral_places\x18\x05 \x01(\bR\rseveralPlaces\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x06R\x05epoch\"\x85\x02\n" +
+	"\x05epoch\x18\x06 \x01(\x06R\x05epoch\"\xa1\x02\n" +
 	"\rAppendRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x1e\n" +
 	"\bshard_id\x18\x02 \x01(\rH\x00R\ashardId\x88\x01\x01\x12\x14\n" +
@@ -6194,16 +6247,18 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06events\x18\x05 \x03(\fR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x06 \x01(\fR\x06cursor\x12\x12\n" +
 	"\x04save\x18\a \x01(\x04R\x04save\x12)\n" +
-	"\x05parts\x18\b \x03(\v2\x13.driftproof.v1.PartR\x05partsB\v\n" +
-	"\t_shard_id\"Q\n" +
+	"\x05parts\x18\b \x03(\v2\x13.driftproof.v1.PartR\x05parts\x12\x1a\n" +
+	"\bsubjects\x18\t \x03(\tR\bsubjectsB\v\n" +
+	"\t_shard_id\"m\n" +
 	"\x04Part\x12\"\n" +
 	"\n" +
 	"pool_index\x18\x01 \x01(\rH\x00R\tpoolIndex\x88\x01\x01\x12\x16\n" +
-	"\x06events\x18\x02 \x03(\fR\x06eventsB\r\n" +
+	"\x06events\x18\x02 \x03(\fR\x06events\x12\x1a\n" +
+	"\bsubjects\x18\x03 \x03(\tR\bsubjectsB\r\n" +
 	"\v_pool_index\"6\n" +
 	"\x0eAppendResponse\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xcb\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xe7\x01\n" +
 	"\x05Batch\x12\x1e\n" +
 	"\bshard_id\x18\x01 \x01(\rH\x00R\ashardId\x88\x01\x01\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x10\n" +
@@ -6211,7 +6266,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06events\x18\x04 \x03(\fR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12\x12\n" +
 	"\x04save\x18\x06 \x01(\x04R\x04save\x12)\n" +
-	"\x05parts\x18\a \x03(\v2\x13.driftproof.v1.PartR\x05partsB\v\n" +
+	"\x05parts\x18\a \x03(\v2\x13.driftproof.v1.PartR\x05parts\x12\x1a\n" +
+	"\bsubjects\x18\b \x03(\tR\bsubjectsB\v\n" +
 	"\t_shard_id\"u\n" +
 	"\x11AppendManyRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12.\n" +
@@ -6344,13 +6400,16 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rcursor_age_ms\x18\x1e \x01(\x04R\vcursorAgeMs\x12#\n" +
 	"\rskips_trimmed\x18\x1f \x01(\bR\fskipsTrimmed\"B\n" +
 	"\x11ListPoolsResponse\x12-\n" +
-	"\x05pools\x18\x01 \x03(\v2\x17.driftproof.v1.PoolInfoR\x05pools\"e\n" +
+	"\x05pools\x18\x01 \x03(\v2\x17.driftproof.v1.PoolInfoR\x05pools\"\x90\x01\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12 \n" +
 	"\ftime_unix_ms\x18\x03 \x01(\x03R\n" +
 	"timeUnixMs\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xc8\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1d\n" +
+	"\asubject\x18\x05 \x01(\tH\x00R\asubject\x88\x01\x01B\n" +
+	"\n" +
+	"\b_subject\"\xe2\x01\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -6359,12 +6418,13 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x14\n" +
 	"\x05stale\x18\a \x01(\bR\x05stale\x12\x12\n" +
-	"\x04mark\x18\b \x01(\tR\x04mark\"v\n" +
+	"\x04mark\x18\b \x01(\tR\x04mark\x12\x18\n" +
+	"\asubject\x18\t \x01(\tR\asubject\"v\n" +
 	"\fReadResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.driftproof.v1.EventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x12\n" +
-	"\x04mark\x18\x04 \x01(\tR\x04mark\"\x8f\x02\n" +
+	"\x04mark\x18\x04 \x01(\tR\x04mark\"\xa9\x02\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x19\n" +
@@ -6377,7 +6437,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05limit\x18\t \x01(\rR\x05limit\x12\x1f\n" +
 	"\vblock_split\x18\n" +
 	" \x01(\bR\n" +
-	"blockSplit\"R\n" +
+	"blockSplit\x12\x18\n" +
+	"\asubject\x18\v \x01(\tR\asubject\"R\n" +
 	"\fStreamEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12,\n" +
 	"\x06events\x18\x02 \x03(\v2\x14.driftproof.v1.EventR\x06events\"\x81\x02\n" +
@@ -6896,6 +6957,7 @@ func file_driftproof_v1_driftproof_proto_init() {
 		(*SkipRequest_Event_)(nil),
 		(*SkipRequest_Trimmed_)(nil),
 	}
+	file_driftproof_v1_driftproof_proto_msgTypes[42].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[62].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}

@@ -111,7 +111,9 @@ type Welcome struct {
 	// The cluster's first epoch, which tells it from one that is founded again under its id. It is 0 while the door knows of none.
 	Founding uint64 `protobuf:"fixed64,10,opt,name=founding,proto3" json:"founding,omitempty"`
 	// The zone of each of `doors` and `servers` that has one.
-	Zones         map[string]string `protobuf:"bytes,40,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Zones map[string]string `protobuf:"bytes,40,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The cluster's version. A door of an earlier release than 5 gives none.
+	Version       uint32 `protobuf:"varint,42,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *Welcome) GetZones() map[string]string {
 		return x.Zones
 	}
 	return nil
+}
+
+func (x *Welcome) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Shed is the leader's request that a busy door send one of its connections to another door.
@@ -3599,7 +3608,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
-	"\bfounding\x18\x03 \x01(\x06R\bfounding\"\xfb\x02\n" +
+	"\bfounding\x18\x03 \x01(\x06R\bfounding\"\x95\x03\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
@@ -3612,7 +3621,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\amove_to\x18\t \x01(\tR\x06moveTo\x12\x1a\n" +
 	"\bfounding\x18\n" +
 	" \x01(\x06R\bfounding\x12=\n" +
-	"\x05zones\x18( \x03(\v2'.driftproof.internal.Welcome.ZonesEntryR\x05zones\x1a8\n" +
+	"\x05zones\x18( \x03(\v2'.driftproof.internal.Welcome.ZonesEntryR\x05zones\x12\x18\n" +
+	"\aversion\x18* \x01(\rR\aversion\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

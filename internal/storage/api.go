@@ -84,6 +84,8 @@ type PageQuery struct {
 	Ranges []wire.ShardID
 	// Match, unless nil, picks among the rest.
 	Match func(wire.ShardID) bool
+	// Subject, unless empty, leaves out the events that have another. The order and the places stay the same.
+	Subject string
 	// A page ends at about Bytes, or 1 MiB if that is zero. Each change of stream counts for NameBytes, or else for the longest name.
 	Bytes, NameBytes int
 	// A local node, which can ask, also ends it once Full, unless nil, says so.

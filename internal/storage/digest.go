@@ -107,5 +107,5 @@ func hash(numbers ...uint64) uint64 {
 }
 
 func hashEvent(id wire.ShardID, e *Event) uint64 {
-	return hash(uint64(id), uint64(e.Seq), uint64(e.Token), uint64(e.UnixMilli), e.Index, uint64(e.ServiceMilli), xxhash.Sum64(e.Data))
+	return hash(uint64(id), uint64(e.Seq), uint64(e.Token), uint64(e.UnixMilli), e.Index, uint64(e.ServiceMilli), wire.EventSum(e.Data, e.SubjectLen))
 }

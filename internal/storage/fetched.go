@@ -16,7 +16,7 @@ import (
 
 // Items of a page.
 const (
-	itemEvent   = iota // shard, number, token, time label, log index, service time and the payload's size
+	itemEvent   = iota // shard, number, token, time label, log index, service time and wire.SizeWord
 	itemGone           // shard, before
 	itemStretch        // after, through and the service time
 )
@@ -43,7 +43,7 @@ func (c *pageCoder) Event(id wire.ShardID, e Event) {
 	if len(c.payloads)+len(e.Data) > cap(c.payloads) {
 		c.payloads = slices.Grow(c.payloads, len(c.payloads)) // append would copy a large page five times over
 	}
-	c.items = varint.Append(c.items, itemEvent, uint64(id), uint64(e.Seq), uint64(e.Token), uint64(e.UnixMilli), e.Index, uint64(e.ServiceMilli), uint64(len(e.Data)))
+	c.items = varint.Append(c.items, itemEvent, uint64(id), uint64(e.Seq), uint64(e.Token), uint64(e.UnixMilli), e.Index, uint64(e.ServiceMilli), e.SizeWord())
 	c.payloads, c.events = append(c.payloads, e.Data...), c.events+1
 }
 
@@ -71,7 +71,7 @@ func appendSized(b, part []byte) []byte { return append(varint.Append(b, uint64(
 func (c *historyCall) page(ctx context.Context) error {
 	a := c.args
 	q := PageQuery{From: a.GetPlace(), Goal: a.GetIndex(), Share: Share{a.GetShare(), a.GetShares(), a.GetInBlocks(), a.GetWideFirst(), a.GetWideCount()},
-		Bytes: int(a.GetBytes()), NameBytes: int(a.GetNameBytes())}
+		Bytes: int(a.GetBytes()), NameBytes: int(a.GetNameBytes()), Subject: a.GetSubject()}
 	if a.GetRanged() {
 		q.Ranges = make([]wire.ShardID, len(a.GetRanges()))
 		for i, id := range a.GetRanges() {
@@ -124,7 +124,7 @@ func (h remoteSet) Fetch(ctx context.Context, at At, q PageQuery) (*Fetched, err
 
 func (h remoteSet) fetch(ctx context.Context, at At, q PageQuery, labels bool) (*Fetched, error) {
 	args := &pb.HistoryCall{Place: q.From, Index: q.Goal, Share: q.Share.Number, Shares: q.Share.Of, InBlocks: q.Share.InBlocks,
-		WideFirst: q.Share.WideFirst, WideCount: q.Share.WideCount,
+		WideFirst: q.Share.WideFirst, WideCount: q.Share.WideCount, Subject: q.Subject,
 		Ranged: q.Ranges != nil, Bytes: uint32(q.Bytes), NameBytes: uint32(q.NameBytes), PayloadRefs: q.Refs, Labels: labels}
 	for _, id := range q.Ranges {
 		args.Ranges = append(args.Ranges, uint32(id))
@@ -195,7 +195,8 @@ func (p *Fetched) replay(match func(wire.ShardID) bool, to PageSink, withPayload
 		id, seq := wire.ShardID(r.Next()), wire.Seq(r.Next())
 		e := Event{Seq: seq}
 		if kind == itemEvent {
-			e.Token, e.UnixMilli, e.Index, e.ServiceMilli, e.Data = wire.Token(r.Next()), int64(r.Next()), r.Next(), int64(r.Next()), data.Bytes(r.Next())
+			e.Token, e.UnixMilli, e.Index, e.ServiceMilli = wire.Token(r.Next()), int64(r.Next()), r.Next(), int64(r.Next())
+			e.TakeData(&data, r.Next())
 		}
 		switch {
 		case r.Bad || data.Bad || match != nil && !match(id):

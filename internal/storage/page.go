@@ -98,6 +98,10 @@ func (p *pager) deliver(shard wire.ShardID, e Event) bool {
 		p.gone(shard, e.Seq+1)
 		return true
 	}
+	if !e.IsAbout(p.Subject) {
+		p.work += len(e.Data) / bytesPerWork
+		return true
+	}
 	if !p.named {
 		p.named, p.bytes = true, p.bytes+p.NameBytes
 	}

@@ -63,13 +63,14 @@ const (
 )
 
 func appendEvent(b []byte, e *Event) []byte {
-	b = varint.Append(b, uint64(e.Seq), uint64(e.Token), uint64(e.UnixMilli), e.Index, uint64(e.ServiceMilli), uint64(len(e.Data)))
+	b = varint.Append(b, uint64(e.Seq), uint64(e.Token), uint64(e.UnixMilli), e.Index, uint64(e.ServiceMilli), e.SizeWord())
 	return append(b, e.Data...)
 }
 
 func parseEvent(r *varint.Reader) Event {
-	return Event{Seq: wire.Seq(r.Next()), Token: wire.Token(r.Next()), UnixMilli: int64(r.Next()), Index: r.Next(),
-		ServiceMilli: int64(r.Next()), Data: r.Bytes(r.Next())}
+	e := Event{Seq: wire.Seq(r.Next()), Token: wire.Token(r.Next()), UnixMilli: int64(r.Next()), Index: r.Next(), ServiceMilli: int64(r.Next())}
+	e.TakeData(r, r.Next())
+	return e
 }
 
 func appendFingerprint(b []byte, f wire.Fingerprint) []byte {

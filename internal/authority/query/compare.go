@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -92,7 +90,7 @@ func (a Call) compareEvents(ctx context.Context, s stream, req *pb.CompareReques
 	for status = wire.Stored; from < end && status != wire.Conflict; {
 		err := a.readEvents(ctx, s, from, end, func(stored storage.Event) bool {
 			from = stored.Seq + 1
-			if xxhash.Sum64(stored.Data) != req.GetSums()[stored.Seq-first] || index != 0 && stored.Index != index || stored.Batch.Contradicts(batch) {
+			if wire.EventSum(stored.Data, stored.SubjectLen) != req.GetSums()[stored.Seq-first] || index != 0 && stored.Index != index || stored.Batch.Contradicts(batch) {
 				if status = wire.Conflict; s.mayBeMark(stored) {
 					status = wire.Repeated
 				}

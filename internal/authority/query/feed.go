@@ -24,6 +24,9 @@ const (
 
 // Feed sends a page of the feed.
 func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
+	if err := checkFeedSubject(req); err != nil {
+		return err
+	}
 	// An early page gets its barrier when it is confirmed, and never counts as caught up. This server has seen the feed's last page.
 	stale := a.isEarly && a.continues && a.server.KeepingUp()
 	if err := a.freshen(stale); err != nil {

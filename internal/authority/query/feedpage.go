@@ -32,10 +32,11 @@ func nameBytes(pageBytes int) int {
 // feedPage is one page of the feed being filled from the sets.
 type feedPage struct {
 	Call
-	page   *page
-	prefix prefix.Prefix
-	at     position     // exactly after what the page has
-	group  *state.Group // nil unless the feed is a share of one
+	page    *page
+	prefix  prefix.Prefix
+	subject string
+	at      position     // exactly after what the page has
+	group   *state.Group // nil unless the feed is a share of one
 	// inherited says that the prefix is wider than the caller gave it. See resumedPrefix.
 	inherited bool
 	// For a share that was moved to a time, start stands in for the position until that time has come and it has been told of the doubted streams.
@@ -82,7 +83,7 @@ type feedPage struct {
 
 // fill codes the page's events, and returns its other fields.
 func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) {
-	query := storage.PageQuery{Match: f.hasPrefix(&f.memory.names, f.prefix)}
+	query := storage.PageQuery{Match: f.hasPrefix(&f.memory.names, f.prefix), Subject: f.subject}
 	f.page, f.kept, f.lookUpStream, query.Ranges = p, 0, f.nameStream, f.ranges
 	if told := f.tellDoubts(); !told || f.start.FromNow {
 		return &pb.FeedResponse{Position: f.start.Encode(), CaughtUp: told, Missed: f.named(f.missed), Skipped: f.named(f.skipped)}, nil
@@ -121,7 +122,7 @@ func (f *feedPage) named(before passedOver) (list []*pb.MissedEvents) {
 
 // begin picks the state that the page goes up to, and waits for the server's own node to reach it.
 func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
-	f.at, f.prefix = newPosition(f.cfg.Cluster, req), prefix.Parse(req.GetPrefix())
+	f.at, f.prefix, f.subject = newPosition(f.cfg.Cluster, req), prefix.Parse(req.GetPrefix()), req.GetSubject()
 	var share state.Share
 	f.index, err = f.server.View(func(m *state.Machine) (err error) {
 		f.memory, f.log = f.memoryOf(m), m.Log()

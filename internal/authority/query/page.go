@@ -70,6 +70,7 @@ var (
 	eventToken   = field(&pb.Event{}, "token")
 	eventTime    = field(&pb.Event{}, "time_unix_ms")
 	eventData    = field(&pb.Event{}, "data")
+	eventSubject = field(&pb.Event{}, "subject")
 	readEvents   = field(&pb.ReadResponse{}, "events")
 	feedStreams  = field(&pb.FeedResponse{}, "streams")
 	streamShard  = field(&pb.StreamEvents{}, "shard")
@@ -111,7 +112,7 @@ func (p *page) size() int { return len(p.body) + len(p.stream) + p.payloadBytes 
 
 // addPacked adds an event of the stream in name.
 func (p *page) addPacked(e storage.Event) {
-	head := wire.PageHead{Seq: e.Seq, Token: e.Token, UnixMilli: e.UnixMilli, Size: len(e.Data)}
+	head := wire.PageHead{Seq: e.Seq, Token: e.Token, UnixMilli: e.UnixMilli, Size: len(e.Data), SubjectLen: e.SubjectLen}
 	if !p.named {
 		head.Name, p.named = p.name, true
 	}
@@ -155,13 +156,17 @@ func appendNumber(b []byte, n protowire.Number, v uint64) []byte {
 
 // appendEvent appends a pb.Event as field n.
 func appendEvent(b []byte, n protowire.Number, e storage.Event) []byte {
-	var room [48]byte
+	var room [128]byte
 	head := appendNumber(room[:0], eventSeq, uint64(e.Seq))
 	head = appendNumber(head, eventToken, uint64(e.Token))
 	head = appendNumber(head, eventTime, uint64(e.UnixMilli))
-	head = protowire.AppendVarint(protowire.AppendTag(head, eventData, protowire.BytesType), uint64(len(e.Data)))
-	b = protowire.AppendVarint(protowire.AppendTag(b, n, protowire.BytesType), uint64(len(head)+len(e.Data)))
-	return append(append(b, head...), e.Data...)
+	if e.SubjectLen > 0 {
+		head = appendBytes(head, eventSubject, e.Subject())
+	}
+	payload := e.Payload()
+	head = protowire.AppendVarint(protowire.AppendTag(head, eventData, protowire.BytesType), uint64(len(payload)))
+	b = protowire.AppendVarint(protowire.AppendTag(b, n, protowire.BytesType), uint64(len(head)+len(payload)))
+	return append(append(b, head...), payload...)
 }
 
 // sendPage has fill code a page in a turn, and if that is ready sends it as field n of a pb.Response.

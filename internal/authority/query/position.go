@@ -124,7 +124,7 @@ func placeOf(p *pb.FeedPlace) place {
 // newPosition returns a position that has no place yet.
 func newPosition(cluster string, req *pb.FeedRequest) position {
 	return position{positionHead: positionHead{Version: positionVersion, Cluster: crc32.ChecksumIEEE([]byte(cluster)),
-		Prefix: prefixSum(prefix.Parse(req.GetPrefix())), Share: storage.Share{Number: req.GetPart(), Of: max(req.GetParts(), 1), InBlocks: req.GetBlockSplit()}}}
+		Prefix: prefixSum(prefix.Parse(req.GetPrefix()), req.GetSubject()), Share: storage.Share{Number: req.GetPart(), Of: max(req.GetParts(), 1), InBlocks: req.GetBlockSplit()}}}
 }
 
 func (p *position) encode() []byte {
@@ -157,7 +157,7 @@ func parsePosition(cluster string, req *pb.FeedRequest) (position, error) {
 		return p, pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from another cluster than %s: start the feed again", cluster)
 	case p.Prefix != want.Prefix:
 		return p, pb.Errorf(pb.Code_CODE_INVALID,
-			"the feed's position is for another prefix than %q, and would skip events: give the prefix that it was saved with, or start a new feed", req.GetPrefix())
+			"the feed's position is for another prefix than %q or another subject, and would skip events: give those that it was saved with, or start a new feed", req.GetPrefix())
 	case p.Share.InBlocks && want.Share.InBlocks && want.Share.Of == 1: // see checkSplit
 		p.Share = want.Share
 	case p.Share.Number != want.Share.Number || p.Share.Of != want.Share.Of:

@@ -7,11 +7,14 @@ import (
 	"github.com/driftproof/driftproof/internal/prefix"
 )
 
-// prefixSum stands for a prefix in a position. For a partial prefix it is what release 3835a9c wrote, where all were partial.
-func prefixSum(p prefix.Prefix) [8]byte {
+// prefixSum stands for a prefix and a subject in a position. For a partial prefix alone it is what release 3835a9c wrote, where all were partial.
+func prefixSum(p prefix.Prefix, subject string) [8]byte {
 	text := []byte(p.Stem)
 	if p.Whole {
 		text = append(text, 0) // no name has this byte
+	}
+	if subject != "" {
+		text = append(append(text, 1), subject...) // nor this one
 	}
 	sum := sha256.Sum256(text)
 	return [8]byte(sum[:])
@@ -22,8 +25,8 @@ func prefixSum(p prefix.Prefix) [8]byte {
 // One whose reader asked for "dock*" does not.
 func resumedPrefix(req *pb.FeedRequest) string {
 	partial := prefix.Partial(req.GetPrefix())
-	saved := position{positionHead: positionHead{Prefix: prefixSum(partial)}} // version 1 does not say, and so leaves this
-	if prefix.Parse(req.GetPrefix()).Whole && saved.read(req.GetPosition()) == nil && saved.Prefix == prefixSum(partial) && !saved.OwnPrefix {
+	saved := position{positionHead: positionHead{Prefix: prefixSum(partial, "")}} // version 1 does not say, and so leaves this
+	if prefix.Parse(req.GetPrefix()).Whole && saved.read(req.GetPosition()) == nil && saved.Prefix == prefixSum(partial, "") && !saved.OwnPrefix {
 		return partial.String()
 	}
 	return req.GetPrefix()

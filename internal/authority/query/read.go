@@ -79,7 +79,10 @@ func checkRead(req *pb.ReadRequest) error {
 	if (from && last) || (from && since) || (last && since) {
 		return pb.Errorf(pb.Code_CODE_INVALID, "a read starts from a number, from the last N or from a time, not from several")
 	}
-	return nil
+	if last && req.GetSubject() != "" {
+		return pb.Errorf(pb.Code_CODE_INVALID, "a read of one subject cannot start at the last N events: start it at a number, at a time or at the beginning")
+	}
+	return checkSubject(req.GetSubject())
 }
 
 // freshen makes the state machine fit to read. Even a stale read must not come from a disk that may have gone back.
@@ -124,23 +127,22 @@ func (a Call) sendEvents(id uint64, s stream, from wire.Seq, req *pb.ReadRequest
 	if from < s.first {
 		return pb.Errorf(pb.Code_CODE_TRIMMED, "event %d was trimmed", from)
 	}
-	next, end := from, s.end
+	end := s.end
 	if from >= end {
-		page := &pb.ReadResponse{Next: uint64(next), End: uint64(end), Mark: s.markAt(s.index)}
+		page := &pb.ReadResponse{Next: uint64(from), End: uint64(end), Mark: s.markAt(s.index)}
 		if from > end { // the reader may have had more from a server that is not so far behind
 			page.Mark = cmp.Or(req.GetMark(), page.Mark)
 		}
 		a.door.SendCall(wire.TypeReply, id, &pb.Response{Body: &pb.Response_Read{Read: page}})
 		return nil
 	}
-	index := s.index // of the page's last event
 	if limit := req.GetLimit(); limit > 0 {
 		end = min(end, from+wire.Seq(limit))
 	}
 	a.nodes.AwaitOwn(a.ctx, s.eventSources[0])
 	_, err := a.admittedTo(s.eventSources).sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
-		err := a.readEvents(ctx, s, from, end, func(e storage.Event) bool {
-			p.body, next, index = appendEvent(p.body, readEvents, e), e.Seq+1, e.Index
+		next, index, err := a.readAbout(ctx, s, req.GetSubject(), from, end, func(e storage.Event) bool {
+			p.body = appendEvent(p.body, readEvents, e)
 			return len(p.body) < a.pageBytes
 		})
 		if code := pb.CodeOf(err); next > from && (code == pb.Code_CODE_TRIMMED || code == pb.Code_CODE_UNAVAILABLE) {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/socket"
@@ -63,6 +64,8 @@ type Finder struct {
 	config Config
 	gate   gate
 
+	version atomic.Uint32 // the highest that a door has told
+
 	mu             sync.Mutex
 	cluster        string
 	founding       uint64                   // of the cluster, once a door has told it
@@ -93,6 +96,9 @@ func (f *Finder) Cluster() string {
 	return f.cluster
 }
 
+// Version returns the cluster's version, as far as it is known.
+func (f *Finder) Version() uint8 { return wire.ClusterVersion(f.version.Load()) }
+
 func (f *Finder) hello() *pb.Hello {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -107,6 +113,7 @@ func (f *Finder) Learn(w *pb.Welcome) Reason {
 		f.cluster = w.Cluster
 	}
 	f.founding = cmp.Or(w.Founding, f.founding)
+	f.version.Store(max(f.version.Load(), w.Version))
 	if doors := f.preferred(w); len(doors) > 0 && !f.config.NoDiscovery {
 		f.drawLots(doors)
 		f.losses.note(len(f.doors), len(doors), f.config.Clock.Now())

@@ -158,7 +158,7 @@ func (l *Lease) Save(tag uint64, cursor []byte, items []wire.Item) error {
 	a := wire.Save{Number: l.rare.saves, Next: l.next, Cursor: cursor}.Head(c.window.scratch[:0], items)
 	b := c.bind(l, tag, &a)
 	for _, e := range items {
-		b.item = wire.AppendEvent(b.item, e.Data)
+		b.item = wire.AppendAbout(b.item, e.Subject, e.Data)
 	}
 	c.window.scratch = a.Cursor
 	c.send(l)

@@ -24,12 +24,26 @@ func readBatch(to *door.Batch, session *pb.Session, b *pb.Batch) error {
 	case to.Save > wire.MaxSave:
 		return refuse("a save's number is below 2^53")
 	}
+	if len(b.GetSubjects()) > 0 {
+		var err error
+		if to.Messages, err = wire.Messages(to.Events, b.GetSubjects()); err != nil {
+			return err
+		}
+		to.Events = nil
+	}
 	for _, p := range b.GetParts() {
 		if p.PoolIndex == nil || len(p.GetEvents()) == 0 {
 			return refuse("each part needs a pool_index and at least one event")
 		}
-		for _, e := range p.GetEvents() {
-			to.Items = append(to.Items, wire.Item{Shard: int(p.GetPoolIndex()), Data: e})
+		if err := wire.CheckPaired(p.GetEvents(), p.GetSubjects()); err != nil {
+			return err
+		}
+		for i, e := range p.GetEvents() {
+			item := wire.Item{Shard: int(p.GetPoolIndex()), Data: e}
+			if len(p.GetSubjects()) > 0 {
+				item.Subject = p.GetSubjects()[i]
+			}
+			to.Items = append(to.Items, item)
 		}
 	}
 	return nil

@@ -16,7 +16,7 @@ import (
 
 // Since zeros are written out, this also fails if the .proto gains a field that json.go lacks.
 func TestPagesMatchProtoJSON(t *testing.T) {
-	events := []*pb.Event{{}, {Seq: math.MaxUint64, Token: 2, TimeUnixMs: -3, Data: []byte{0xff, 0xfe, 0, '"'}}}
+	events := []*pb.Event{{}, {Seq: math.MaxUint64, Token: 2, TimeUnixMs: -3, Data: []byte{0xff, 0xfe, 0, '"'}}, {Subject: new(`é"<\`)}}
 	const name = `é/"<\` + "\u2028"
 	for _, page := range []proto.Message{
 		&pb.ReadResponse{}, &pb.ReadResponse{Events: events, Next: 4, End: 5}, &pb.FeedResponse{},

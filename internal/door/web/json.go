@@ -50,7 +50,7 @@ func openShard(out []byte, name string) []byte {
 func eventsSize(events []*pb.Event) int {
 	size := eventOverhead
 	for _, e := range events {
-		size += eventOverhead + base64.StdEncoding.EncodedLen(len(e.GetData()))
+		size += eventOverhead + len(e.GetSubject()) + base64.StdEncoding.EncodedLen(len(e.GetData()))
 	}
 	return size
 }
@@ -61,7 +61,11 @@ func appendEvents(out []byte, events []*pb.Event) []byte {
 		out = strconv.AppendUint(append(out, `","token":"`...), e.GetToken(), 10)
 		out = strconv.AppendInt(append(out, `","timeUnixMs":"`...), e.GetTimeUnixMs(), 10)
 		out = base64.StdEncoding.AppendEncode(append(out, `","data":"`...), e.GetData())
-		return append(out, `"}`...)
+		if out = append(out, '"'); e.Subject != nil {
+			quoted, _ := json.Marshal(e.Subject) // a string never fails
+			out = append(append(out, `,"subject":`...), quoted...)
+		}
+		return append(out, '}')
 	})
 }
 

@@ -47,7 +47,10 @@ func (s service) startAppends(to *door.AppendStream, req *pb.AppendManyRequest) 
 		batch := &a.batches[i]
 		batch.Err = readBatch(batch, req.GetSession(), b)
 		for _, item := range batch.Items {
-			a.size += int64(len(item.Data)) + itemCost
+			a.size += int64(len(item.Subject)+len(item.Data)) + itemCost
+		}
+		for _, m := range batch.Messages {
+			a.size += int64(len(m.Subject)+len(m.Data)) + itemCost
 		}
 		a.size += batchCost + int64(wire.CodedSize(batch.Events)) + eventCost*int64(len(batch.Events))
 	}

@@ -3,6 +3,7 @@ package web
 import (
 	"bytes"
 	"math"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -40,16 +41,18 @@ const (
 	sessionTag = 1<<3 | byte(protowire.BytesType)
 	batchTag   = 2<<3 | byte(protowire.BytesType)
 
-	shardTag  = 1<<3 | byte(protowire.VarintType)
-	tokenTag  = 2<<3 | byte(protowire.VarintType)
-	seqTag    = 3<<3 | byte(protowire.VarintType)
-	eventTag  = 4<<3 | byte(protowire.BytesType)
-	cursorTag = 5<<3 | byte(protowire.BytesType)
-	saveTag   = 6<<3 | byte(protowire.VarintType)
-	partTag   = 7<<3 | byte(protowire.BytesType)
+	shardTag   = 1<<3 | byte(protowire.VarintType)
+	tokenTag   = 2<<3 | byte(protowire.VarintType)
+	seqTag     = 3<<3 | byte(protowire.VarintType)
+	eventTag   = 4<<3 | byte(protowire.BytesType)
+	cursorTag  = 5<<3 | byte(protowire.BytesType)
+	saveTag    = 6<<3 | byte(protowire.VarintType)
+	partTag    = 7<<3 | byte(protowire.BytesType)
+	subjectTag = 8<<3 | byte(protowire.BytesType)
 
-	poolIndexTag = 1<<3 | byte(protowire.VarintType)
-	partEventTag = 2<<3 | byte(protowire.BytesType)
+	poolIndexTag   = 1<<3 | byte(protowire.VarintType)
+	partEventTag   = 2<<3 | byte(protowire.BytesType)
+	partSubjectTag = 3<<3 | byte(protowire.BytesType)
 )
 
 // nextField splits off a field that is a number or bytes. The tag is 0 if the field is cut short.
@@ -110,6 +113,10 @@ func parseMany(data []byte, req *pb.AppendManyRequest) bool {
 				b.Seq = number
 			case eventTag:
 				events = append(events, value)
+			case subjectTag:
+				if b.Subjects = append(b.Subjects, string(value)); !utf8.Valid(value) {
+					return false
+				}
 			case cursorTag:
 				b.Cursor = value
 			case saveTag:
@@ -155,6 +162,10 @@ func (p *partParser) parse(fields []byte) *pb.Part {
 			part.index, part.PoolIndex = uint32(number&math.MaxUint32), &part.index
 		case partEventTag:
 			part.Events = append(part.Events, value)
+		case partSubjectTag:
+			if part.Subjects = append(part.Subjects, string(value)); !utf8.Valid(value) {
+				return nil
+			}
 		default:
 			return nil
 		}

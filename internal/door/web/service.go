@@ -60,7 +60,7 @@ func (s service) Append(ctx context.Context, req *pb.AppendRequest) (*pb.AppendR
 	defer cancel()
 	var b door.Batch
 	err := readBatch(&b, req.GetSession(), &pb.Batch{ShardId: req.ShardId, Token: req.GetToken(), Seq: req.GetSeq(),
-		Events: req.GetEvents(), Cursor: req.GetCursor(), Save: req.GetSave(), Parts: req.GetParts()})
+		Events: req.GetEvents(), Subjects: req.GetSubjects(), Cursor: req.GetCursor(), Save: req.GetSave(), Parts: req.GetParts()})
 	if err == nil {
 		b.Status, err = s.door.Append(ctx, keyOf(ctx), &b)
 	}
@@ -95,7 +95,7 @@ func (s service) Follow(ctx context.Context, req *pb.ReadRequest, pages *connect
 			}
 			failures, sent = 0, min(sent+proto.Size(page), math.MaxInt32)
 			req = &pb.ReadRequest{Shard: req.GetShard(), From: page.GetNext(), Mark: page.GetMark(), Limit: req.GetLimit(), Stale: req.GetStale(),
-				WaitMs: uint32(wire.MaxWait.Milliseconds())}
+				Subject: req.GetSubject(), WaitMs: uint32(wire.MaxWait.Milliseconds())}
 		}
 		if page.GetNext() >= page.GetEnd() {
 			_ = clock.Sleep(ctx, s.clock, followPause)

@@ -35,6 +35,8 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.SetSteps.released":        4,
 	"driftproof.internal.TrimMany.leaves_gaps":     4,
 	"driftproof.v1.AcquireRequest.further":         4,
+	"driftproof.v1.FeedRequest.subject":            5,
+	"driftproof.v1.ReadRequest.subject":            5,
 	"driftproof.v1.ReadRequest.mark":               5,
 	"driftproof.v1.MemberRequest.vouch":            5,
 	"driftproof.v1.ReleaseRequest.places_behind":   4,

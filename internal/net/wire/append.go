@@ -12,7 +12,7 @@ import (
 //
 //	secret u64, then uvarints: shard, token, seq, count, size of the events, size of the cursor; cursor
 //
-// and each of its events as a uvarint length and the bytes.
+// and each of its events as a uvarint SizeWord and the bytes.
 type Append struct {
 	Secret Secret
 	Token  Token
@@ -36,14 +36,15 @@ func CodedSize(events [][]byte) (size uint32) {
 	return size
 }
 
-// NextEvent splits the first event off coded events.
-func NextEvent(events []byte) (event, rest []byte, ok bool) {
-	size, n := binary.Uvarint(events)
+// NextEvent splits the first event off coded events. Its bytes begin with its subject.
+func NextEvent(events []byte) (event []byte, subjectLen uint8, rest []byte, ok bool) {
+	word, n := binary.Uvarint(events)
+	size, subjectLen := SplitSize(word)
 	if n <= 0 || size > uint64(len(events)-n) {
-		return nil, nil, false
+		return nil, 0, nil, false
 	}
 	end := n + int(size)
-	return events[n:end:end], events[end:], true
+	return events[n:end:end], subjectLen, events[end:], true
 }
 
 // CheckEvents says why these are not the coded events of a, within the limits.
@@ -58,16 +59,18 @@ func (a *Append) CheckEvents(events []byte) error {
 	return checkBatch(len(a.Cursor), int(a.Count), total)
 }
 
-// measure returns the size of the payloads of so many coded events.
+// measure returns the size of the subjects and payloads of so many coded events.
 func measure(events []byte, claimed uint32) (total int, _ error) {
 	count := 0
 	for len(events) > 0 {
-		event, rest, ok := NextEvent(events)
+		event, subjectLen, rest, ok := NextEvent(events)
 		if !ok {
 			return 0, garbled("an event runs past the end of its append")
 		}
-		if len(event) > MaxEventBytes {
-			return 0, errEventSize(len(event))
+		if subjectLen > 0 || len(event) > MaxEventBytes {
+			if err := checkEvent(event[:subjectLen], len(event)-int(subjectLen)); err != nil {
+				return 0, err
+			}
 		}
 		count, total, events = count+1, total+len(event), rest
 	}

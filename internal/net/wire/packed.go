@@ -10,7 +10,7 @@ import (
 // storage node compressed them. The heads are one packed block, and the payloads, one after another, are in any number.
 //
 // A block is one or more pieces. A piece is uvarints of its size before compression and of its codec, its size after as a u32, and then its bytes.
-// A head is uvarints of the number, the token, the time label, the payload's size and the name's size, and then the
+// A head is uvarints of the number, the token, the time label, the event's SizeWord and the name's size, and then the
 // name. An empty name stands for that of the head before.
 
 // pieceBytes are compressed at a time. That runs in assembly, which Go cannot interrupt, and so holds up all other goroutines whenever
@@ -54,12 +54,14 @@ type PageHead struct {
 	Seq       Seq
 	Token     Token
 	UnixMilli int64
-	Size      int
+	// The event has Size bytes, of which the first SubjectLen are its subject.
+	Size       int
+	SubjectLen uint8
 }
 
 // Append appends the head.
 func (h PageHead) Append(b []byte) []byte {
-	return append(varint.Append(b, uint64(h.Seq), uint64(h.Token), uint64(h.UnixMilli), uint64(h.Size), uint64(len(h.Name))), h.Name...)
+	return append(varint.Append(b, uint64(h.Seq), uint64(h.Token), uint64(h.UnixMilli), SizeWord(h.Size, h.SubjectLen), uint64(len(h.Name))), h.Name...)
 }
 
 var unpacked = sync.Pool{New: func() any { return new([]byte) }}
@@ -78,8 +80,9 @@ func UnpackPage(heads []byte, payloads [][]byte, yield func(PageHead, []byte)) (
 	r, data := varint.Reader{Rest: (*buf)[:split]}, varint.Reader{Rest: (*buf)[split:]}
 	for named := false; err == nil && len(r.Rest) > 0; {
 		h := PageHead{Seq: Seq(r.Next()), Token: Token(r.Next()), UnixMilli: int64(r.Next())}
-		payload := data.Bytes(r.Next())
-		h.Size, h.Name = len(payload), r.Bytes(r.Next())
+		size, subjectLen := SplitSize(r.Next())
+		payload := data.Bytes(size)
+		h.Size, h.SubjectLen, h.Name = len(payload), subjectLen, r.Bytes(r.Next())
 		if named = named || len(h.Name) > 0; r.Bad || data.Bad || !named {
 			return garbled("a page's heads are cut short")
 		}

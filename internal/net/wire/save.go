@@ -28,8 +28,9 @@ type Save struct {
 
 // Item is one event for a shard of a block, which is named by its index in the pool.
 type Item = struct {
-	Shard int
-	Data  []byte
+	Shard   int
+	Data    []byte
+	Subject string
 }
 
 // Part is consecutive items for one shard. Size is that of their coded events.
@@ -45,10 +46,10 @@ func SaveSeq(number uint64) Seq { return Seq(1<<62 | number) }
 func CheckSave(cursor []byte, items []Item) error {
 	total := 0
 	for _, e := range items {
-		if len(e.Data) > MaxEventBytes {
-			return errEventSize(len(e.Data))
+		if err := checkEvent(e.Subject, len(e.Data)); err != nil {
+			return err
 		}
-		total += len(e.Data)
+		total += len(e.Subject) + len(e.Data)
 	}
 	return checkSave(len(cursor), len(items), total)
 }
@@ -67,7 +68,7 @@ func (s Save) Head(buf []byte, items []Item) Append {
 	for len(items) > 0 {
 		p := Part{Index: uint32(items[0].Shard)}
 		for ; len(items) > 0 && uint32(items[0].Shard) == p.Index; items = items[1:] {
-			p.Count, p.Size = p.Count+1, p.Size+CodedSize([][]byte{items[0].Data})
+			p.Count, p.Size = p.Count+1, p.Size+SizeAbout(items[0].Subject, items[0].Data)
 		}
 		a.Cursor, a.Size = varint.Append(a.Cursor, uint64(p.Index), uint64(p.Count), uint64(p.Size)), a.Size+p.Size
 	}

@@ -15,7 +15,7 @@ func codedSave(s Save, items ...Item) (a Append, events []byte) {
 
 func TestADoorTakesOnlyASaveWhosePartsMatchItsEvents(t *testing.T) {
 	save := Save{Number: 3, Next: 1, Cursor: []byte("c")}
-	a, events := codedSave(save, Item{7, []byte("ab")}, Item{7, nil}, Item{5, []byte("c")})
+	a, events := codedSave(save, Item{7, []byte("ab"), ""}, Item{7, nil, ""}, Item{5, []byte("c"), ""})
 	got, err := a.Save()
 	if parts := slices.Collect(got.Parts); err != nil || a.CheckEvents(events) != nil || got.Number != 3 || a.Events() != 3 || int(a.Size) != len(events) ||
 		!slices.Equal(parts, []Part{{7, 2, 4}, {5, 1, 2}}) {
@@ -33,8 +33,8 @@ func TestADoorTakesOnlyASaveWhosePartsMatchItsEvents(t *testing.T) {
 	}{
 		"no cursor":       {nil, nil},
 		"a long cursor":   {bytes.Repeat([]byte("c"), MaxCursorBytes+1), nil},
-		"a large event":   {save.Cursor, []Item{{0, append(mib.Data, 0)}}},
-		"too many bytes":  {save.Cursor, []Item{mib, mib, mib, mib, {1, save.Cursor}}},
+		"a large event":   {save.Cursor, []Item{{0, append(mib.Data, 0), ""}}},
+		"too many bytes":  {save.Cursor, []Item{mib, mib, mib, mib, {1, save.Cursor, ""}}},
 		"too many events": {save.Cursor, make([]Item, MaxAppendEvents+1)},
 	} {
 		if a, events := codedSave(Save{Number: 1, Cursor: c.cursor}, c.items...); a.CheckEvents(events) == nil || CheckSave(c.cursor, c.items) == nil {
@@ -44,7 +44,7 @@ func TestADoorTakesOnlyASaveWhosePartsMatchItsEvents(t *testing.T) {
 }
 
 func FuzzSave(f *testing.F) {
-	a, events := codedSave(Save{Number: 1, Next: 1, Cursor: []byte("c")}, Item{1, []byte("a")}, Item{2, []byte("b")})
+	a, events := codedSave(Save{Number: 1, Next: 1, Cursor: []byte("c")}, Item{1, []byte("a"), ""}, Item{2, []byte("b"), ""})
 	f.Add(a.Cursor, events)
 	f.Fuzz(func(t *testing.T, coded, events []byte) {
 		a := Append{Seq: SaveSeq(1), Cursor: coded}

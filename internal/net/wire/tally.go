@@ -1,10 +1,6 @@
 package wire
 
-import (
-	"math/bits"
-
-	"github.com/cespare/xxhash/v2"
-)
+import "math/bits"
 
 // Tally sums up events, and is the same in any order. A door makes a bundle's while the events are at hand,
 // so that the node that checks a run need not unpack the bundle.
@@ -13,9 +9,9 @@ type Tally struct{ Events, Sum uint64 }
 const tallySize = 16
 
 // Add counts one event.
-func (t *Tally) Add(shard ShardID, token Token, seq Seq, data []byte) {
+func (t *Tally) Add(shard ShardID, token Token, seq Seq, data []byte, subjectLen uint8) {
 	t.Events++
-	t.Sum += Mix(Mix(Mix(xxhash.Sum64(data), uint64(shard)), uint64(token)), uint64(seq))
+	t.Sum += Mix(Mix(Mix(EventSum(data, subjectLen), uint64(shard)), uint64(token)), uint64(seq))
 }
 
 // Mix hashes a number into a hash. With either one fixed, no two values of the other give the same.
@@ -35,8 +31,8 @@ func (b *BundleBuilder) appendTally(dst []byte) []byte {
 	var t Tally
 	rest := b.events
 	for _, a := range b.tallied {
-		for data, coded, ok := NextEvent(rest[:a.size]); ok; data, coded, ok = NextEvent(coded) {
-			t.Add(a.shard, a.token, a.seq, data)
+		for data, subjectLen, coded, ok := NextEvent(rest[:a.size]); ok; data, subjectLen, coded, ok = NextEvent(coded) {
+			t.Add(a.shard, a.token, a.seq, data, subjectLen)
 			a.seq++
 		}
 		rest = rest[a.size:]

@@ -7,9 +7,9 @@ func TestAStoredBundleCarriesTheTallyOfItsEvents(t *testing.T) {
 	b.Add(&Append{Shard: 7, Token: 3, Seq: 10, Count: 2}, AppendEvent(AppendEvent(nil, []byte("a")), nil))
 	b.Add(&Append{Shard: 8, Token: 4, Seq: 1, Count: 1}, AppendEvent(nil, []byte("c")))
 	tally := func(shard ShardID, token Token, seq Seq, data string) (all Tally) {
-		all.Add(8, 4, 1, []byte("c"))
-		all.Add(7, 3, 11, nil)
-		all.Add(shard, token, seq, []byte(data))
+		all.Add(8, 4, 1, []byte("c"), 0)
+		all.Add(7, 3, 11, nil, 0)
+		all.Add(shard, token, seq, []byte(data), 0)
 		return all
 	}
 	got, ok := TallyOf(b.AppendStored(nil))

@@ -5,8 +5,6 @@ package wire
 import (
 	"fmt"
 	"time"
-	"unicode"
-	"unicode/utf8"
 )
 
 // ShardID is a shard's dense number, from 0. The state machine gives it out and never reuses it.
@@ -61,15 +59,8 @@ func CheckName(name string) error {
 		return fmt.Errorf("a name cannot be empty")
 	case len(name) > MaxNameBytes:
 		return fmt.Errorf("a name is at most %d bytes, and this one has %d", MaxNameBytes, len(name))
-	case !utf8.ValidString(name):
-		return fmt.Errorf("the name %q is not valid UTF-8", name)
 	}
-	for _, r := range name {
-		if unicode.IsControl(r) || r == '\uFEFF' {
-			return fmt.Errorf("the name %q holds the invisible character %U", name, r)
-		}
-	}
-	return nil
+	return checkText("name", name)
 }
 
 // CheckAppend says which limit an append is past, if any.

@@ -112,7 +112,7 @@ type Builder struct {
 
 // Add adds one event.
 func (b *Builder) Add(e Event) {
-	b.add(&wire.Append{Shard: e.Shard, Token: e.Token, Seq: e.Seq, Count: 1}, wire.AppendEvent(nil, e.Data))
+	b.add(&wire.Append{Shard: e.Shard, Token: e.Token, Seq: e.Seq, Count: 1}, wire.AppendAbout(nil, string(e.Subject()), e.Payload()))
 }
 
 // AddGap marks each number from first up to end as lost. Many share an append, so that each takes only a byte.

@@ -103,7 +103,7 @@ func sameEvents(got, want *stepper, end wire.Seq) (bool, error) {
 	}
 	return slices.EqualFunc(has[got.at-got.span.First:end-got.span.First], wants[want.at-want.span.First:end-want.span.First], func(a, b Event) bool {
 		return a.Token == b.Token && a.Index == b.Index && a.UnixMilli == b.UnixMilli && a.ServiceMilli == b.ServiceMilli &&
-			!a.Batch.Contradicts(b.Batch) && bytes.Equal(a.Data, b.Data)
+			!a.Batch.Contradicts(b.Batch) && a.SubjectLen == b.SubjectLen && bytes.Equal(a.Data, b.Data)
 	}), nil
 }
 

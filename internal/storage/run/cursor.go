@@ -183,7 +183,8 @@ func (c *FileCursor) unpack() (err error) {
 			h.batch = wire.Fingerprint{Save: h.batch.Save + uint64(heads.Signed()), Sum: h.batch.Sum ^ uint32(heads.Next())}
 		}
 		c.events = append(c.events, Event{Token: wire.Token(h.token), UnixMilli: h.label, Index: uint64(h.index),
-			ServiceMilli: h.label + h.skew, Data: payloads.Bytes(uint64(h.size)), Batch: h.batch})
+			ServiceMilli: h.label + h.skew, Batch: h.batch})
+		c.events[len(c.events)-1].TakeData(&payloads, uint64(h.size))
 	}
 	if heads.Bad || payloads.Bad || len(payloads.Rest) > 0 {
 		return damaged("a block's heads do not match its payloads")

@@ -14,7 +14,7 @@
 //
 //	size of the heads uvarint | heads | payloads
 //
-// A head is five varints, each the difference from the block's previous head: payload size, token,
+// A head is five varints, each the difference from the block's previous head: wire.SizeWord, token,
 // log index, time label, and service time minus time label. In a block with fingerprints, which has a codec of
 // its own, two more follow: the difference of the save's number, and as a uvarint the sum XOR the previous one.
 //
@@ -99,8 +99,10 @@ type Event struct {
 	// Index and ServiceMilli are those of the log entry that stored the event.
 	Index        uint64
 	ServiceMilli int64
-	Data         []byte
-	Batch        wire.Fingerprint
+	// Data is the subject, which has SubjectLen bytes, and then the payload.
+	Data       []byte
+	SubjectLen uint8
+	Batch      wire.Fingerprint
 }
 
 // Span describes the events of one stream with numbers from First up to, not including, End.

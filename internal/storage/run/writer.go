@@ -230,7 +230,7 @@ func (w *writer) addEvent(shard wire.ShardID, e *Event) {
 	s := w.extend(shard, e.Seq, false, false)
 	w.fingerprinted = w.fingerprinted || e.Batch.Known()
 	s.End, s.LastIndex, s.Bytes = e.Seq+1, e.Index, s.Bytes+uint64(len(e.Data))
-	h, p := head{int64(len(e.Data)), int64(e.Token), int64(e.Index), e.UnixMilli, e.ServiceMilli - e.UnixMilli, e.Batch}, w.previous
+	h, p := head{int64(e.SizeWord()), int64(e.Token), int64(e.Index), e.UnixMilli, e.ServiceMilli - e.UnixMilli, e.Batch}, w.previous
 	for _, delta := range [...]int64{h.size - p.size, h.token - p.token, h.index - p.index, h.label - p.label, h.skew - p.skew} {
 		w.heads = binary.AppendVarint(w.heads, delta)
 	}

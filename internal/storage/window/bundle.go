@@ -85,7 +85,7 @@ func eventsOf(v *pb.Verdict, all []byte, shard wire.ShardID, a counted, yield fu
 	coded := all[a.offset : a.offset+a.size]
 	var ok bool
 	for ; e.Seq < a.seq+wire.Seq(a.count); e.Seq++ {
-		if e.Data, coded, ok = wire.NextEvent(coded); !ok {
+		if e.Data, e.SubjectLen, coded, ok = wire.NextEvent(coded); !ok {
 			return false, errShort(shard, e.Index)
 		}
 		if !yield(shard, e) {

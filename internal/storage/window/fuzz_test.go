@@ -26,7 +26,7 @@ func bundleOf(frame []byte, refused uint64) (body []byte, v *pb.Verdict, counted
 	var builder wire.BundleBuilder
 	v, last := &pb.Verdict{Index: 2, Name: []byte("name")}, map[wire.ShardID]wire.Seq{}
 	count := func(id wire.ShardID, events []byte) {
-		for data, rest, ok := wire.NextEvent(events); ok; data, rest, ok = wire.NextEvent(rest) {
+		for data, _, rest, ok := wire.NextEvent(events); ok; data, _, rest, ok = wire.NextEvent(rest) {
 			counted = append(counted, payload{id, data})
 			last[id]++
 		}
