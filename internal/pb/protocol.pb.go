@@ -30,7 +30,9 @@ type Hello struct {
 	Cluster string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Key     string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The last Welcome.founding that it has had, if any.
-	Founding      uint64 `protobuf:"fixed64,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding uint64 `protobuf:"fixed64,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The client has another door, and keeps this connection idle in case that one fails.
+	Standby       bool `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +86,13 @@ func (x *Hello) GetFounding() uint64 {
 		return x.Founding
 	}
 	return 0
+}
+
+func (x *Hello) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
 }
 
 // Welcome is sent again whenever the set of doors changes.
@@ -3604,11 +3613,12 @@ var File_driftproof_internal_protocol_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
-	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a!driftproof/internal/archive.proto\x1a\x1fdriftproof/internal/epoch.proto\x1a\x1fdriftproof/internal/pools.proto\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"O\n" +
+	"\"driftproof/internal/protocol.proto\x12\x13driftproof.internal\x1a!driftproof/internal/archive.proto\x1a\x1fdriftproof/internal/epoch.proto\x1a\x1fdriftproof/internal/pools.proto\x1a\x1edriftproof/internal/sets.proto\x1a\x1edriftproof/v1/driftproof.proto\"i\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
-	"\bfounding\x18\x03 \x01(\x06R\bfounding\"\x95\x03\n" +
+	"\bfounding\x18\x03 \x01(\x06R\bfounding\x12\x18\n" +
+	"\astandby\x18\x04 \x01(\bR\astandby\"\x95\x03\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
