@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/storage/archiver"
@@ -15,12 +16,15 @@ const (
 	behindGroups = 8
 	// Other upkeep is behind once it has had work waiting for this long without a break.
 	behindAfter = 10 * time.Minute
+	// It stops giving way to appends after this long.
+	hurryAfter = time.Minute
 )
 
 // unmerged counts, by level, the runs that are yet to be merged.
 func (s *set) unmerged(l *layout) (counts [topLevel]int) {
+	archives := s.node.archive.Any()
 	for _, r := range l.runs {
-		if r.Level < topLevel && (!s.node.archive.Any() || r.Level < archiver.Level) {
+		if r.Level < topLevel && (!archives || r.Level < archiver.Level) {
 			counts[r.Level]++
 		}
 	}
@@ -41,6 +45,15 @@ func (s *set) mergeBacklog() (runs int) {
 	return runs
 }
 
+// upkeepIsLate reports whether the work on sealed runs must stop giving way to appends. That comes before doors slow any writer.
+func (s *set) upkeepIsLate() bool { return s.short.Load() || s.late.Load() }
+
+// noteLateness brings upkeepIsLate up to date.
+func (s *set) noteLateness() {
+	counts := s.unmerged(s.layout.Load())
+	s.late.Store(slices.Max(counts[:]) > maxUnmerged+(busyGroups-1)*s.cfg.FanIn || s.problems.backlogOver(hurryAfter, s.cfg.Clock.Now()) != "")
+}
+
 // behind says how upkeep is falling behind, or returns "". It goes by what is on the disk, so it also shows a job that never runs.
 func (s *set) behind(l *layout) string {
 	for _, n := range s.unmerged(l) {
@@ -48,7 +61,7 @@ func (s *set) behind(l *layout) string {
 			return fmt.Sprintf("is behind with merging in set %d, where %d runs wait: it needs more free disk space, more CPU or fewer appends", s.id, n)
 		}
 	}
-	return s.problems.longBacklog(s.cfg.Clock.Now())
+	return s.problems.backlogOver(behindAfter, s.cfg.Clock.Now())
 }
 
 // noteBacklog notes whether an activity has work waiting.
@@ -65,11 +78,11 @@ func (p *problems) noteBacklog(a activity, clk clock.Clock, waiting bool) {
 	}
 }
 
-func (p *problems) longBacklog(now clock.Instant) string {
+func (p *problems) backlogOver(long time.Duration, now clock.Instant) string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for a := range activities {
-		if since, noted := p.backlogs[a]; noted && now.Sub(since) >= behindAfter {
+		if since, noted := p.backlogs[a]; noted && now.Sub(since) >= long {
 			return fmt.Sprintf("is behind: it has been working to %s for %v without catching up", activityNames[a], now.Sub(since).Round(time.Minute))
 		}
 	}

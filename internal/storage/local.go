@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/priority"
 	"github.com/driftproof/driftproof/internal/sys/turns"
 )
 
@@ -157,7 +158,7 @@ func (h local) reachToRead(ctx context.Context, at At) (s *set, serve serving, e
 	return s, s.serve, err
 }
 
-// long runs a call that may take a while, and ends it if the set closes.
+// long runs a call that may take a while in the background, and ends it if the set closes.
 func (h local) long(ctx context.Context, at At, call func(context.Context, *set) error) error {
 	s, err := h.reachWithin(ctx, at, longTimeout)
 	if err != nil {
@@ -166,7 +167,7 @@ func (h local) long(ctx context.Context, at At, call func(context.Context, *set)
 	// A call that writes must be over before the set's files are closed.
 	s.calls.RLock()
 	defer s.calls.RUnlock()
-	inner, cancel := context.WithCancel(ctx)
+	inner, cancel := context.WithCancel(priority.Background(ctx, s.upkeepIsLate))
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 	if s.ctx.Err() == nil {

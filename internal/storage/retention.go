@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/priority"
 )
 
 // An event may be kept for a sixteenth longer than its age limit, which is spent in two halves. The time up to which events
@@ -173,7 +174,9 @@ func (e *expiry) walk(ss *sources) error {
 	defer behind.Close()
 	defer e.dropDone()
 	ahead = spansThrough{ahead, e.through}
+	pacer := priority.PacerOf(e.ctx)
 	for more := ahead.Next(); more && e.ctx.Err() == nil; {
+		pacer.Worked(2 * run.SpanWork)
 		stream := ahead.Span()
 		e.stretches = append(e.stretches[:0], stream)
 		for more = ahead.Next(); more && ahead.Span().Shard == stream.Shard; more = ahead.Next() {

@@ -39,7 +39,7 @@ func (s *set) rewriteAs(ctx context.Context, w rewriting) (written run.Info, _ e
 		if err := s.withContents(ctx, w, func(c run.Contents) (err error) {
 			draft, err = s.write(ctx, c, func() {
 				// A bounded pause, since sealing may be waiting for the very space that this write will free.
-				if !s.keepsUp() {
+				if s.sealsLate() {
 					_ = clock.Sleep(ctx, s.cfg.Clock, 10*time.Millisecond)
 				}
 			})
@@ -71,7 +71,7 @@ func (s *set) withContents(ctx context.Context, w rewriting, use func(run.Conten
 		cursors, readers = append(cursors, c), append(readers, c.handle.Reader)
 	}
 	contents := run.Merged(readers, cursors, w.level)
-	contents.First, contents.Scratch, contents.CanWait = w.first, s.catalog.Scratch, func() bool { return true }
+	contents.First, contents.Scratch = w.first, s.catalog.Scratch
 	if w.through != nil {
 		contents.Spans = w.through(contents.Spans)
 	}

@@ -132,7 +132,7 @@ func TestANodeSaysWhenItsUpkeepIsBehind(t *testing.T) {
 	}
 	n.problems.noteBacklog(reclaiming, clock.System{}, true)
 	now := n.cfg.Clock.Now()
-	if soon, late := n.problems.longBacklog(now), n.problems.longBacklog(now.Add(behindAfter)); soon != "" || !strings.Contains(late, "free the space") {
+	if soon, late := n.problems.backlogOver(behindAfter, now), n.problems.backlogOver(behindAfter, now.Add(behindAfter)); soon != "" || !strings.Contains(late, "free the space") {
 		t.Errorf("it reports %q at first, and %q later", soon, late)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/priority"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
@@ -46,9 +47,9 @@ type work struct {
 	awaitsBundle atomic.Bool
 	// unlisted says that the set has dropped this node, which then copies no more and has no problem with it.
 	unlisted atomic.Bool
-	// starved says that less than logRoom is free, and copyingBytes is the size of the copies under way.
-	starved      atomic.Bool
-	copyingBytes atomic.Int64
+	// short and starved say that less than shortOfSpace and logRoom are free. copyingBytes is the size of the copies under way.
+	short, starved atomic.Bool
+	copyingBytes   atomic.Int64
 }
 
 // rest says when a task ended, and how.
@@ -68,10 +69,11 @@ func (s *set) planAll() {
 	defer tick.Stop()
 	dropping := wake.NewBell()
 	var below atomic.Uint64
-	var short atomic.Bool
+	short := &s.short
 	s.tasks.Go(func() { // a stalled disk must not hold up decisions
 		for dropping.Wait(s.ctx) {
 			short.Store(!s.hasRoom(shortOfSpace))
+			s.noteLateness()
 			s.starved.Store(short.Load() && !s.hasRoom(logRoom))
 			_ = s.problems.report(droppingLog, s.dropBundles(below.Load(), !short.Load()))
 		}
@@ -198,7 +200,7 @@ func (s *set) begin(t plan.Task, now clock.Instant) {
 	r := &running{Task: t}
 	r.progress.Store(int64(now))
 	s.busy = append(s.busy, r)
-	j := job{set: s, ctx: s.ctx, progressed: func() { r.progress.Store(int64(s.cfg.Clock.Now())) }}
+	j := job{set: s, ctx: priority.Background(s.ctx, s.sealsLate), progressed: func() { r.progress.Store(int64(s.cfg.Clock.Now())) }}
 	if i := slices.IndexFunc(s.windows, func(w *heldWindow) bool { return w.After == t.Run.After }); i >= 0 {
 		j.window = s.windows[i]
 	}

@@ -8,17 +8,14 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"runtime"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/priority"
 )
 
 // ErrDiffers is wrapped when a run has sound checksums, and still does not hold what it was made from.
 var ErrDiffers = errors.New("it differs from what it was made from")
-
-// Check lets other goroutines run after so many bytes. Go's scheduler would let it keep its core for 10 ms.
-const checkedPerTurn = 256 << 10
 
 // Check reads all of a run, and compares it with the contents that it was written from. Checksums are made from what
 // the writer had in memory, so they do not show a fault there. The contents must therefore be read afresh.
@@ -59,7 +56,8 @@ func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, first func(
 		first = func(wire.ShardID) wire.Seq { return 1 }
 	}
 	kept := firsts{of: first}
-	var events, sinceTurn uint64
+	pacer := priority.PacerOf(ctx)
+	var events uint64
 	for {
 		hasMore, wantsMore := got.more(), want.more()
 		if err := cmp.Or(got.Err(), want.Err(), ctx.Err()); err != nil {
@@ -81,9 +79,8 @@ func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, first func(
 		if !same {
 			return fmt.Errorf("%w: at or after event %d of stream %d", ErrDiffers, want.at, want.span.Shard)
 		}
-		if sinceTurn += got.span.Bytes + groupSpans; sinceTurn >= checkedPerTurn {
-			sinceTurn = 0
-			runtime.Gosched()
+		if end == got.span.End {
+			pacer.Worked(int(got.span.Bytes) + 4*SpanWork)
 		}
 		got.at, want.at = end, end
 	}

@@ -10,6 +10,7 @@ import (
 	"sort"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/priority"
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
@@ -195,16 +196,18 @@ func (r *Reader) VerifyBlock(blocks io.ReaderAt, offset int64) error {
 func (r *Reader) Verify(ctx context.Context, blocks io.ReaderAt) error {
 	c := r.Seek(blocks, 0, 0)
 	defer c.Close()
-	for checked := int64(-1); c.Next(); {
-		if err := ctx.Err(); err != nil {
+	for pacer := priority.PacerOf(ctx); c.Next(); {
+		if !c.BeginsBlock() {
+			continue
+		} else if err := ctx.Err(); err != nil {
 			return err
 		}
-		if blocks != nil && c.group.size > 0 && c.group.offset != checked {
+		if blocks != nil && c.group.size > 0 {
 			if err := c.readBlock(); err != nil {
 				return err
 			}
-			checked = c.group.offset
 		}
+		pacer.Worked(groupSpans * SpanWork / 4) // nothing is unpacked
 	}
 	if c.Err() != nil {
 		return c.Err()

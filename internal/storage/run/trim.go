@@ -29,7 +29,7 @@ func AnyTrimmed(c Cursor, first func(wire.ShardID) wire.Seq) (bool, error) {
 func (r *Reader) WriteKept(ctx context.Context, dst io.Writer, blocks io.ReaderAt, first func(wire.ShardID) wire.Seq) (Info, error) {
 	c := r.Seek(blocks, 0, 0)
 	defer c.Close()
-	return Write(ctx, dst, Contents{Header: r.Header(), Spans: c, Ended: r.Ended(), Cuts: r.cuts, First: first, CanWait: func() bool { return true }})
+	return Write(ctx, dst, Contents{Header: r.Header(), Spans: c, Ended: r.Ended(), Cuts: r.cuts, First: first})
 }
 
 // firsts asks for a stream's first kept number once, while its spans follow each other.

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/priority"
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
@@ -26,8 +27,6 @@ type Contents struct {
 	// Scratch, if set, makes a file in which a large index waits until the blocks have been written.
 	// Without it the index waits in memory, and a merge of millions of streams has tens of MB.
 	Scratch func() (Scratch, error)
-	// CanWait, if set, is asked after each block whether other threads may have the core first.
-	CanWait func() bool
 	// Helpers is how many other goroutines may compress. The bytes are the same with any number.
 	Helpers int
 }
@@ -44,7 +43,7 @@ func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 	w := writers.Get().(*writer)
 	defer w.recycle()
 	w.out.Reset(dst)
-	w.ctx, w.footer, w.makeScratch, w.canWait = ctx, footer{Header: c.Header}, c.Scratch, c.CanWait
+	w.ctx, w.footer, w.makeScratch, w.pacer = ctx, footer{Header: c.Header}, c.Scratch, priority.PacerOf(ctx)
 	w.helpers = c.Helpers
 	if err := w.addSpans(c.Spans, c.First); err != nil {
 		return Info{}, err
@@ -78,7 +77,7 @@ const spillBytes = 1 << 20
 // writer builds a run. Its buffers outlive the run, so that sealing makes no garbage.
 type writer struct {
 	ctx     context.Context
-	canWait func() bool // or nil
+	pacer   *priority.Pacer
 	out     *bufio.Writer
 	err     error // the first failure; nothing is written after it
 	offset  int64

@@ -7,6 +7,8 @@ import (
 	"path"
 	"slices"
 	"sync"
+
+	"github.com/driftproof/driftproof/internal/sys/priority"
 )
 
 const (
@@ -143,11 +145,13 @@ func (r *Recycler) track(name string, open func(string) (File, error)) (File, er
 		r.opened[name] = u
 	}
 	u.handles++
-	return &tracked{File: f, release: sync.OnceFunc(func() {
+	t := &tracked{File: f}
+	t.release = sync.OnceFunc(func() {
 		if r.release(u) {
-			r.free(u.name)
+			r.free(u.name, t.remover)
 		}
-	})}, nil
+	})
+	return t, nil
 }
 
 // release reports whether the file is now to be freed.
@@ -166,28 +170,30 @@ func (r *Recycler) release(u *usage) (free bool) {
 	return u.removed && u.keptIn == nil
 }
 
-// free removes a file that was set aside. If that fails, the next start does it.
-func (r *Recycler) free(name string) {
+// free removes a file that was set aside. If that fails, the next start does it. A reader that was the last to close it takes no rests.
+func (r *Recycler) free(name string, rest bool) {
 	if f, err := r.FS.Open(name); err == nil {
-		Discard(f)
+		discard(f, priority.NewPacer(func() bool { return !rest }))
 	}
 	_ = r.FS.Remove(name)
 }
 
 // Discard closes a file that is about to be removed. It first frees its blocks in steps, unless they have another name.
-func Discard(f File) {
+func Discard(f File) { discard(f, priority.NewPacer(func() bool { return true })) }
+
+func discard(f File, p *priority.Pacer) {
 	if !Shared(f) {
-		_ = shrink(f, 0)
+		_ = shrink(f, 0, p)
 	}
 	_ = f.Close() // nothing in it is needed
 }
 
 // shrink cuts a file down to a size, in steps.
-func shrink(f File, size int64) error {
+func shrink(f File, size int64, p *priority.Pacer) error {
 	at, err := f.Size()
 	for err == nil && at > size {
 		at = max(at-freeStep, size)
-		err = f.Truncate(at)
+		p.UseDisk(func() { err = f.Truncate(at) })
 	}
 	return err
 }
@@ -233,6 +239,7 @@ func (r *Recycler) setAside(name string, p *pool) (moved bool, _ error) {
 		return false, nil
 	}
 	defer f.Close()
+	f.(*tracked).remover = true
 	size, err := f.Size()
 	shared := Shared(f)
 	if free, _ := r.Free(); err != nil || size < minSpare || free < roomForSpares && !shared {
@@ -282,6 +289,8 @@ func (r *Recycler) Free() (uint64, error) {
 type tracked struct {
 	File
 	release func()
+	// remover says that this is the handle of the call that removes the file.
+	remover bool
 }
 
 func (f *tracked) Close() error {
@@ -334,7 +343,7 @@ func (f *reused) Truncate(size int64) error {
 
 func (f *reused) Close() error {
 	size, _ := f.Size()
-	err := errors.Join(shrink(f.File, size), f.Sync(), f.File.Close())
+	err := errors.Join(shrink(f.File, size, priority.NewPacer(nil)), f.Sync(), f.File.Close())
 	if err == nil {
 		f.cleaned()
 	}

@@ -1,4 +1,4 @@
-// Package priority has a mutex with two priorities.
+// Package priority lets urgent work go first: at a mutex, on a core and on the disk.
 package priority
 
 import "sync"

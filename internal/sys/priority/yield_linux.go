@@ -1,4 +1,4 @@
-package run
+package priority
 
 import "golang.org/x/sys/unix"
 

@@ -1,3 +1,3 @@
-package run
+package priority
 
 func yieldCore() {}
