@@ -54,6 +54,8 @@ type Client struct {
 	hooks  hookQueue
 	// session is the default one, or nil.
 	session *Session
+	// producers are those with unconfirmed events.
+	producers map[*Producer]struct{}
 
 	side       *dial.Side   // for the payloads of large pages
 	earlyPages atomic.Int32 // of all feeds; see maxEarlyPages
@@ -84,7 +86,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, public(err)
 	}
-	c.side = dial.NewSide(c.finder)
+	c.side, c.producers = dial.NewSide(c.finder), map[*Producer]struct{}{}
 	c.closing, c.beginClosing = context.WithCancel(context.Background())
 	c.driver = driver.New(driver.Config{Clock: clk, Finder: c.finder, DialDatagrams: config.datagramDialer(), Logger: config.Logger}, host{c})
 	c.core = c.driver.Core
@@ -149,6 +151,7 @@ func (c *Client) shutdown(ctx context.Context, limit time.Duration) error {
 	if err == nil {
 		err = c.awaitSettled(ctx)
 	}
+	unpublished := c.flushProducers(ctx)
 
 	c.lock()
 	defer c.unlock()
@@ -156,7 +159,7 @@ func (c *Client) shutdown(ctx context.Context, limit time.Duration) error {
 	if err != nil {
 		return fmt.Errorf("closed before every shard was handed on: %w", err)
 	}
-	return nil
+	return unpublished
 }
 
 // awaitSettled waits for the outcomes of appends under leases that were lost.

@@ -37,7 +37,8 @@ var (
 	ErrRecalled = errors.New("the pool has recalled the shard")
 	// ErrSessionEnded means that the service has ended the session, as it does when renewals stop, and in a recovery.
 	ErrSessionEnded = errors.New("the session has ended")
-	// ErrConflict means that an append's numbers hold other bytes. The client gives up the lease.
+	// ErrConflict means that an append's numbers hold other bytes. The client gives up the lease. From a Producer, it means that its numbers
+	// do not fit those that the inbox has under its id.
 	ErrConflict = holder.ErrConflict
 	// ErrBusy means that TryAcquire found the shard held.
 	ErrBusy = holder.ErrBusy

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -78,27 +79,9 @@ func (c appendCmd) Run(a *app) error {
 
 // appendLines appends until the input or the lease ends, and waits for the outcome of all that it sent.
 func appendLines(ctx context.Context, a *app, lease *driftproof.Lease, about subject, input io.Reader) (end driftproof.Seq, err error) {
-	// Nothing can interrupt a read of standard input, so it has a goroutine that may be left behind.
-	batches, sent := make(chan [][]byte), make(chan struct{})
-	var readErr error
-	go func() {
-		defer close(batches)
-		readErr = splitLines(input, func(lines [][]byte) { batches <- lines; <-sent })
-	}()
-	for more := true; more && err == nil; {
-		var lines [][]byte
-		select {
-		case lines, more = <-batches:
-			if !more {
-				err = readErr
-			} else if err = lease.SendMessages(ctx, nil, about.messages(lines)...); err == nil {
-				sent <- struct{}{}
-			}
-		case <-lease.Done():
-			err = lease.Err()
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
+	err = sendLines(ctx, input, lease.Done(), func(lines [][]byte) error { return lease.SendMessages(ctx, nil, about.messages(lines)...) })
+	if errors.Is(err, errStopped) {
+		err = lease.Err()
 	}
 	end, flushErr := lease.Flush(ctx)
 	if ctx.Err() != nil {
@@ -114,6 +97,40 @@ func appendLines(ctx context.Context, a *app, lease *driftproof.Lease, about sub
 	}
 	return end, err
 }
+
+var errStopped = errors.New("stopped")
+
+// sendLines gives send the lines of the input, a batch at a time, until that fails or stop is closed.
+func sendLines(ctx context.Context, input io.Reader, stop <-chan struct{}, send func(lines [][]byte) error) error {
+	// Nothing can interrupt a read of standard input, so it has a goroutine that may be left behind.
+	batches, sent := make(chan [][]byte), make(chan struct{})
+	var readErr error
+	go func() {
+		defer close(batches)
+		readErr = splitLines(input, func(lines [][]byte) { batches <- lines; <-sent })
+	}()
+	for {
+		select {
+		case lines, more := <-batches:
+			if !more {
+				return readErr
+			}
+			for some := range slices.Chunk(lines, linesInBatch) {
+				if err := send(some); err != nil {
+					return err
+				}
+			}
+			sent <- struct{}{}
+		case <-stop:
+			return errStopped
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// linesInBatch lines of one read fit in a batch, even with the longest subject on each.
+const linesInBatch = (driftproof.MaxAppendBytes - driftproof.MaxEventBytes) / driftproof.MaxSubjectBytes
 
 func summarize(err error, stored uint64) error {
 	switch {

@@ -28,6 +28,7 @@ type commands struct {
 	Version    kong.VersionFlag `help:"Print the version."`
 
 	Append   appendCmd   `cmd:"" group:"use" help:"Append each line of standard input to a shard's stream."`
+	Publish  publishCmd  `cmd:"" group:"use" help:"Publish each line of standard input to an inbox."`
 	Read     readCmd     `cmd:"" group:"use" help:"Print a stream's events."`
 	Feed     feedCmd     `cmd:"" group:"use" help:"Print the events of all streams."`
 	Run      runCmd      `cmd:"" group:"use" help:"Run a command while holding a shard."`
@@ -40,6 +41,7 @@ type commands struct {
 	Backup    backupCmd    `cmd:"" group:"operate" help:"Copy the cluster to a folder, a bucket or a file, while it runs."`
 	Pool      poolCmd      `cmd:"" group:"operate" help:"Manage pools of shards."`
 	Group     groupCmd     `cmd:"" group:"operate" help:"Manage consumer groups."`
+	Inbox     inboxCmd     `cmd:"" group:"operate" help:"Manage inboxes, which take events from anyone."`
 	Revoke    revokeCmd    `cmd:"" group:"operate" help:"End a shard's lease."`
 	Trim      trimCmd      `cmd:"" group:"operate" help:"Delete a stream's oldest events."`
 	Erase     eraseCmd     `cmd:"" group:"operate" help:"Remove trimmed events from every disk and from the archive."`

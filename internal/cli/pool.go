@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -176,7 +177,7 @@ func (c poolListCmd) Run(a *app) error {
 		if err != nil {
 			return err
 		}
-		return list(a.out, c.format, "POOL SHARDS HELD WORKERS STATE", pools, viewPool)
+		return list(a.out, c.format, "POOL SHARDS HELD WORKERS STATE", slices.DeleteFunc(pools, isInbox), viewPool)
 	})
 }
 

@@ -63,10 +63,11 @@ type conn struct {
 	gone        bool                     // guarded by sessions.mu
 
 	// These are the reader's.
-	phase   phase
-	tellAt  int64  // the beat from which the client is told that the frame being read is still arriving
-	next    *frame // one that was too slow to handle in a round
-	inRound bool
+	publisher *publisher // nil until it publishes
+	phase     phase
+	tellAt    int64  // the beat from which the client is told that the frame being read is still arriving
+	next      *frame // one that was too slow to handle in a round
+	inRound   bool
 	// releaseRoom is set while a large frame, of at most roomSize, has room.
 	releaseRoom func()
 	roomSize    int
@@ -221,6 +222,10 @@ func (c *conn) onRequest(body []byte) error {
 	from := caller{conn: c.raw, call: id}
 	if wire.IsWithdrawal(body) {
 		c.door.upstream.Queries.Withdraw(from.conn, from.call)
+		return nil
+	}
+	if item, ok := publishIn(body); ok {
+		c.onPublish(id, item)
 		return nil
 	}
 	req := new(pb.Request)

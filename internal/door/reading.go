@@ -68,7 +68,7 @@ func (f frame) isQuick() bool {
 	if f.kind == wire.TypeRequest {
 		_, request, _ := wire.SplitID(f.body)
 		field, _, size := protowire.ConsumeField(request)
-		return field == renewField && size == len(request) && size <= upstream.MaxRenewalBytes
+		return size == len(request) && (field == renewField && size <= upstream.MaxRenewalBytes || field == publishField && size <= quickBytes)
 	}
 	return f.kind == wire.TypeProbe || f.kind == wire.TypeAppends && len(f.body) <= quickBytes
 }

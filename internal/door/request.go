@@ -155,7 +155,7 @@ func receive[T any](ctx context.Context, d *Door, answer <-chan T) (none T, _ er
 func isReading(req *pb.Request) bool {
 	switch req.GetBody().(type) {
 	case *pb.Request_Read, *pb.Request_Feed, *pb.Request_ConfirmPage, *pb.Request_Describe, *pb.Request_Settle,
-		*pb.Request_ListShards, *pb.Request_ListPools, *pb.Request_ListRetention, *pb.Request_ListKeys:
+		*pb.Request_FindInbox, *pb.Request_ListShards, *pb.Request_ListPools, *pb.Request_ListRetention, *pb.Request_ListKeys:
 		return true
 	}
 	return req.GetChanges().GetWaitMs() > 0

@@ -13,7 +13,7 @@ func (d *Door) version() uint8 { return d.cfg.Net.Versions().Current() }
 // refuseUnknown keeps what the cluster's version does not know out of the log, where it would stop the servers.
 // It returns a coded refusal, or nil. Queries change nothing, so their unknown fields are ignored.
 func (d *Door) refuseUnknown(req *pb.Request) []byte {
-	if req.GetRead().GetSubject() != "" || req.GetFeed().GetSubject() != "" { // a server of an earlier release would answer with every event
+	if req.GetRead().GetSubject() != "" || req.GetFeed().GetSubject() != "" || req.GetFindInbox() != nil { // an earlier release would ignore a subject
 		if err := wire.AllowSubjects(d.version()); err != nil {
 			return wire.AppendMessage(nil, pb.Failure(err))
 		}

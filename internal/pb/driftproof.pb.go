@@ -57,6 +57,8 @@ const (
 	Code_CODE_SUPERSEDED Code = 16
 	// The request is sound, but unsafe or impossible as the cluster stands. The message says what to mend first.
 	Code_CODE_REFUSED Code = 15
+	// The inbox no longer remembers the producer, and stores nothing more under its id. An earlier copy may have been stored.
+	Code_CODE_FORGOTTEN Code = 42
 )
 
 // Enum value maps for Code.
@@ -79,6 +81,7 @@ var (
 		14: "CODE_CONFLICT",
 		16: "CODE_SUPERSEDED",
 		15: "CODE_REFUSED",
+		42: "CODE_FORGOTTEN",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":         0,
@@ -98,6 +101,7 @@ var (
 		"CODE_CONFLICT":            14,
 		"CODE_SUPERSEDED":          16,
 		"CODE_REFUSED":             15,
+		"CODE_FORGOTTEN":           42,
 	}
 )
 
@@ -350,7 +354,7 @@ func (x SkipRequest_Trimmed) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SkipRequest_Trimmed.Descriptor instead.
 func (SkipRequest_Trimmed) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type ChangeSetsRequest_Action int32
@@ -425,7 +429,7 @@ func (x ChangeSetsRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeSetsRequest_Action.Descriptor instead.
 func (ChangeSetsRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65, 0}
 }
 
 type MemberRequest_Action int32
@@ -486,7 +490,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67, 0}
 }
 
 type Error struct {
@@ -2545,6 +2549,149 @@ func (x *ListShardsResponse) GetNextPage() []byte {
 	return nil
 }
 
+type PublishRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Inbox string                 `protobuf:"bytes,1,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	// With none, the call only returns the producer's next number, and issues an id if none is given.
+	Events [][]byte `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// As in AppendRequest. An event goes to the partition XXH64(subject) mod the number of partitions.
+	Subjects []string `protobuf:"bytes,3,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	// An id that the inbox has issued, or a name of your own. Without one, a call that is made twice is stored twice.
+	Producer string `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
+	// The producer's number for the first event. A producer numbers its events from 1, with no gaps.
+	Number        uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishRequest) Reset() {
+	*x = PublishRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishRequest) ProtoMessage() {}
+
+func (x *PublishRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
+func (*PublishRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *PublishRequest) GetInbox() string {
+	if x != nil {
+		return x.Inbox
+	}
+	return ""
+}
+
+func (x *PublishRequest) GetEvents() [][]byte {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *PublishRequest) GetSubjects() []string {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
+func (x *PublishRequest) GetProducer() string {
+	if x != nil {
+		return x.Producer
+	}
+	return ""
+}
+
+func (x *PublishRequest) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+type PublishResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two are left out if the call had events and no producer.
+	Producer string `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
+	// The number after the call's last event, or with no events the first that the inbox lacks.
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// How many of the call's first events had been stored before.
+	Repeated      uint32 `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishResponse) Reset() {
+	*x = PublishResponse{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishResponse) ProtoMessage() {}
+
+func (x *PublishResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
+func (*PublishResponse) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *PublishResponse) GetProducer() string {
+	if x != nil {
+		return x.Producer
+	}
+	return ""
+}
+
+func (x *PublishResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *PublishResponse) GetRepeated() uint32 {
+	if x != nil {
+		return x.Repeated
+	}
+	return 0
+}
+
 type StampRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2553,7 +2700,7 @@ type StampRequest struct {
 
 func (x *StampRequest) Reset() {
 	*x = StampRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2712,7 @@ func (x *StampRequest) String() string {
 func (*StampRequest) ProtoMessage() {}
 
 func (x *StampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[28]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2725,7 @@ func (x *StampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampRequest.ProtoReflect.Descriptor instead.
 func (*StampRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{28}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
 }
 
 type StampResponse struct {
@@ -2591,7 +2738,7 @@ type StampResponse struct {
 
 func (x *StampResponse) Reset() {
 	*x = StampResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2750,7 @@ func (x *StampResponse) String() string {
 func (*StampResponse) ProtoMessage() {}
 
 func (x *StampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[29]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2763,7 @@ func (x *StampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
 func (*StampResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{29}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StampResponse) GetStamp() uint64 {
@@ -2648,14 +2795,16 @@ type PoolSpec struct {
 	// A new pool takes over the streams that have its shards' names, with their events, tokens and cursors.
 	Adopt bool `protobuf:"varint,8,opt,name=adopt,proto3" json:"adopt,omitempty"`
 	// A new pool starts out paused. One that exists stays as it is.
-	StartPaused   bool `protobuf:"varint,9,opt,name=start_paused,json=startPaused,proto3" json:"start_paused,omitempty"`
+	StartPaused bool `protobuf:"varint,9,opt,name=start_paused,json=startPaused,proto3" json:"start_paused,omitempty"`
+	// If set, the pool is an inbox, and its shards are the partitions. They have no holders, and their number cannot change.
+	Inbox         *InboxSpec `protobuf:"bytes,40,opt,name=inbox,proto3" json:"inbox,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PoolSpec) Reset() {
 	*x = PoolSpec{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2816,7 @@ func (x *PoolSpec) String() string {
 func (*PoolSpec) ProtoMessage() {}
 
 func (x *PoolSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[30]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2829,7 @@ func (x *PoolSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolSpec.ProtoReflect.Descriptor instead.
 func (*PoolSpec) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{30}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PoolSpec) GetName() string {
@@ -2753,6 +2902,58 @@ func (x *PoolSpec) GetStartPaused() bool {
 	return false
 }
 
+func (x *PoolSpec) GetInbox() *InboxSpec {
+	if x != nil {
+		return x.Inbox
+	}
+	return nil
+}
+
+type InboxSpec struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many producers the inbox remembers. It can only grow. 0 means 65,536 for a new inbox, and otherwise no change.
+	Producers     uint32 `protobuf:"varint,1,opt,name=producers,proto3" json:"producers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InboxSpec) Reset() {
+	*x = InboxSpec{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InboxSpec) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InboxSpec) ProtoMessage() {}
+
+func (x *InboxSpec) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InboxSpec.ProtoReflect.Descriptor instead.
+func (*InboxSpec) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *InboxSpec) GetProducers() uint32 {
+	if x != nil {
+		return x.Producers
+	}
+	return 0
+}
+
 // GroupSpec says what a consumer group reads. It cannot change.
 type GroupSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2766,7 +2967,7 @@ type GroupSpec struct {
 
 func (x *GroupSpec) Reset() {
 	*x = GroupSpec{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2979,7 @@ func (x *GroupSpec) String() string {
 func (*GroupSpec) ProtoMessage() {}
 
 func (x *GroupSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[31]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2992,7 @@ func (x *GroupSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSpec.ProtoReflect.Descriptor instead.
 func (*GroupSpec) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{31}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GroupSpec) GetPrefix() string {
@@ -2818,7 +3019,7 @@ type SetPoolStateRequest struct {
 
 func (x *SetPoolStateRequest) Reset() {
 	*x = SetPoolStateRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +3031,7 @@ func (x *SetPoolStateRequest) String() string {
 func (*SetPoolStateRequest) ProtoMessage() {}
 
 func (x *SetPoolStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[32]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +3044,7 @@ func (x *SetPoolStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPoolStateRequest.ProtoReflect.Descriptor instead.
 func (*SetPoolStateRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{32}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetPoolStateRequest) GetName() string {
@@ -2869,7 +3070,7 @@ type DeletePoolRequest struct {
 
 func (x *DeletePoolRequest) Reset() {
 	*x = DeletePoolRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +3082,7 @@ func (x *DeletePoolRequest) String() string {
 func (*DeletePoolRequest) ProtoMessage() {}
 
 func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[33]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3095,7 @@ func (x *DeletePoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePoolRequest.ProtoReflect.Descriptor instead.
 func (*DeletePoolRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DeletePoolRequest) GetName() string {
@@ -2915,7 +3116,7 @@ type ShrinkPoolRequest struct {
 
 func (x *ShrinkPoolRequest) Reset() {
 	*x = ShrinkPoolRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3128,7 @@ func (x *ShrinkPoolRequest) String() string {
 func (*ShrinkPoolRequest) ProtoMessage() {}
 
 func (x *ShrinkPoolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[34]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3141,7 @@ func (x *ShrinkPoolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShrinkPoolRequest.ProtoReflect.Descriptor instead.
 func (*ShrinkPoolRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{34}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShrinkPoolRequest) GetName() string {
@@ -2967,7 +3168,7 @@ type ResizeGroupRequest struct {
 
 func (x *ResizeGroupRequest) Reset() {
 	*x = ResizeGroupRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3180,7 @@ func (x *ResizeGroupRequest) String() string {
 func (*ResizeGroupRequest) ProtoMessage() {}
 
 func (x *ResizeGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[35]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3193,7 @@ func (x *ResizeGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeGroupRequest.ProtoReflect.Descriptor instead.
 func (*ResizeGroupRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{35}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ResizeGroupRequest) GetName() string {
@@ -3026,7 +3227,7 @@ type SeekRequest struct {
 
 func (x *SeekRequest) Reset() {
 	*x = SeekRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3239,7 @@ func (x *SeekRequest) String() string {
 func (*SeekRequest) ProtoMessage() {}
 
 func (x *SeekRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[36]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3252,7 @@ func (x *SeekRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekRequest.ProtoReflect.Descriptor instead.
 func (*SeekRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{36}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SeekRequest) GetName() string {
@@ -3151,7 +3352,7 @@ type SkipRequest struct {
 
 func (x *SkipRequest) Reset() {
 	*x = SkipRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3364,7 @@ func (x *SkipRequest) String() string {
 func (*SkipRequest) ProtoMessage() {}
 
 func (x *SkipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[37]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3377,7 @@ func (x *SkipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipRequest.ProtoReflect.Descriptor instead.
 func (*SkipRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SkipRequest) GetGroup() string {
@@ -3240,7 +3441,7 @@ type ListPoolsRequest struct {
 
 func (x *ListPoolsRequest) Reset() {
 	*x = ListPoolsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3453,7 @@ func (x *ListPoolsRequest) String() string {
 func (*ListPoolsRequest) ProtoMessage() {}
 
 func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[38]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3466,7 @@ func (x *ListPoolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsRequest.ProtoReflect.Descriptor instead.
 func (*ListPoolsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{38}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListPoolsRequest) GetName() string {
@@ -3295,7 +3496,7 @@ type PoolWorker struct {
 
 func (x *PoolWorker) Reset() {
 	*x = PoolWorker{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3508,7 @@ func (x *PoolWorker) String() string {
 func (*PoolWorker) ProtoMessage() {}
 
 func (x *PoolWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[39]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3521,7 @@ func (x *PoolWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolWorker.ProtoReflect.Descriptor instead.
 func (*PoolWorker) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{39}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PoolWorker) GetWorker() string {
@@ -3367,14 +3568,17 @@ type PoolInfo struct {
 	// For a pool with partitions: the greatest cursor_age_ms among its blocks.
 	CursorAgeMs uint64 `protobuf:"varint,30,opt,name=cursor_age_ms,json=cursorAgeMs,proto3" json:"cursor_age_ms,omitempty"`
 	// The consumer group always goes on past trimmed events.
-	SkipsTrimmed  bool `protobuf:"varint,31,opt,name=skips_trimmed,json=skipsTrimmed,proto3" json:"skips_trimmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SkipsTrimmed bool `protobuf:"varint,31,opt,name=skips_trimmed,json=skipsTrimmed,proto3" json:"skips_trimmed,omitempty"`
+	// For an inbox: the producers that it remembers, and those among them whose ids it has not issued.
+	Producers      uint32 `protobuf:"varint,42,opt,name=producers,proto3" json:"producers,omitempty"`
+	NamedProducers uint32 `protobuf:"varint,43,opt,name=named_producers,json=namedProducers,proto3" json:"named_producers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PoolInfo) Reset() {
 	*x = PoolInfo{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3590,7 @@ func (x *PoolInfo) String() string {
 func (*PoolInfo) ProtoMessage() {}
 
 func (x *PoolInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[40]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3603,7 @@ func (x *PoolInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolInfo.ProtoReflect.Descriptor instead.
 func (*PoolInfo) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PoolInfo) GetSpec() *PoolSpec {
@@ -3507,6 +3711,20 @@ func (x *PoolInfo) GetSkipsTrimmed() bool {
 	return false
 }
 
+func (x *PoolInfo) GetProducers() uint32 {
+	if x != nil {
+		return x.Producers
+	}
+	return 0
+}
+
+func (x *PoolInfo) GetNamedProducers() uint32 {
+	if x != nil {
+		return x.NamedProducers
+	}
+	return 0
+}
+
 type ListPoolsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pools         []*PoolInfo            `protobuf:"bytes,1,rep,name=pools,proto3" json:"pools,omitempty"`
@@ -3516,7 +3734,7 @@ type ListPoolsResponse struct {
 
 func (x *ListPoolsResponse) Reset() {
 	*x = ListPoolsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3746,7 @@ func (x *ListPoolsResponse) String() string {
 func (*ListPoolsResponse) ProtoMessage() {}
 
 func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[41]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3759,7 @@ func (x *ListPoolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoolsResponse.ProtoReflect.Descriptor instead.
 func (*ListPoolsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{41}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListPoolsResponse) GetPools() []*PoolInfo {
@@ -3566,7 +3784,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3796,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[42]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3809,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{42}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Event) GetSeq() uint64 {
@@ -3653,7 +3871,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3883,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[43]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3896,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{43}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReadRequest) GetShard() string {
@@ -3759,7 +3977,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3989,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[44]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +4002,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{44}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReadResponse) GetEvents() []*Event {
@@ -3846,7 +4064,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +4076,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[45]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +4089,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{45}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FeedRequest) GetPrefix() string {
@@ -3962,7 +4180,7 @@ type StreamEvents struct {
 
 func (x *StreamEvents) Reset() {
 	*x = StreamEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +4192,7 @@ func (x *StreamEvents) String() string {
 func (*StreamEvents) ProtoMessage() {}
 
 func (x *StreamEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[46]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +4205,7 @@ func (x *StreamEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEvents.ProtoReflect.Descriptor instead.
 func (*StreamEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{46}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StreamEvents) GetShard() string {
@@ -4023,7 +4241,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4035,7 +4253,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[47]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4048,7 +4266,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{47}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FeedResponse) GetStreams() []*StreamEvents {
@@ -4104,7 +4322,7 @@ type MissedEvents struct {
 
 func (x *MissedEvents) Reset() {
 	*x = MissedEvents{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4334,7 @@ func (x *MissedEvents) String() string {
 func (*MissedEvents) ProtoMessage() {}
 
 func (x *MissedEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[48]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4347,7 @@ func (x *MissedEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedEvents.ProtoReflect.Descriptor instead.
 func (*MissedEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{48}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *MissedEvents) GetShard() string {
@@ -4157,7 +4375,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4387,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[49]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4400,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{49}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TrimRequest) GetShard() string {
@@ -4217,7 +4435,7 @@ type RetentionRule struct {
 
 func (x *RetentionRule) Reset() {
 	*x = RetentionRule{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4229,7 +4447,7 @@ func (x *RetentionRule) String() string {
 func (*RetentionRule) ProtoMessage() {}
 
 func (x *RetentionRule) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[50]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4242,7 +4460,7 @@ func (x *RetentionRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionRule.ProtoReflect.Descriptor instead.
 func (*RetentionRule) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{50}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RetentionRule) GetName() string {
@@ -4288,7 +4506,7 @@ type ListRetentionRequest struct {
 
 func (x *ListRetentionRequest) Reset() {
 	*x = ListRetentionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4300,7 +4518,7 @@ func (x *ListRetentionRequest) String() string {
 func (*ListRetentionRequest) ProtoMessage() {}
 
 func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[51]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4313,7 +4531,7 @@ func (x *ListRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ListRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{51}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
 }
 
 type ListRetentionResponse struct {
@@ -4325,7 +4543,7 @@ type ListRetentionResponse struct {
 
 func (x *ListRetentionResponse) Reset() {
 	*x = ListRetentionResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4555,7 @@ func (x *ListRetentionResponse) String() string {
 func (*ListRetentionResponse) ProtoMessage() {}
 
 func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[52]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4350,7 +4568,7 @@ func (x *ListRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ListRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{52}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListRetentionResponse) GetRules() []*RetentionRule {
@@ -4378,7 +4596,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4608,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[53]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4621,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{53}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Key) GetId() uint64 {
@@ -4450,7 +4668,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4462,7 +4680,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[54]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4693,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{54}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RevokeKeyRequest) GetId() uint64 {
@@ -4496,7 +4714,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4508,7 +4726,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[55]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4521,7 +4739,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{55}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListKeysRequest) GetAfterId() uint64 {
@@ -4547,7 +4765,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4559,7 +4777,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[56]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4572,7 +4790,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{56}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -4593,7 +4811,7 @@ type StorageNode struct {
 
 func (x *StorageNode) Reset() {
 	*x = StorageNode{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4605,7 +4823,7 @@ func (x *StorageNode) String() string {
 func (*StorageNode) ProtoMessage() {}
 
 func (x *StorageNode) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4618,7 +4836,7 @@ func (x *StorageNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNode.ProtoReflect.Descriptor instead.
 func (*StorageNode) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *StorageNode) GetId() uint64 {
@@ -4653,7 +4871,7 @@ type StorageNodeStatus struct {
 
 func (x *StorageNodeStatus) Reset() {
 	*x = StorageNodeStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4665,7 +4883,7 @@ func (x *StorageNodeStatus) String() string {
 func (*StorageNodeStatus) ProtoMessage() {}
 
 func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4678,7 +4896,7 @@ func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNodeStatus.ProtoReflect.Descriptor instead.
 func (*StorageNodeStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StorageNodeStatus) GetNode() *StorageNode {
@@ -4760,7 +4978,7 @@ type StorageSet struct {
 
 func (x *StorageSet) Reset() {
 	*x = StorageSet{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4772,7 +4990,7 @@ func (x *StorageSet) String() string {
 func (*StorageSet) ProtoMessage() {}
 
 func (x *StorageSet) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4785,7 +5003,7 @@ func (x *StorageSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageSet.ProtoReflect.Descriptor instead.
 func (*StorageSet) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StorageSet) GetId() uint32 {
@@ -4880,7 +5098,7 @@ type ListSetsRequest struct {
 
 func (x *ListSetsRequest) Reset() {
 	*x = ListSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +5110,7 @@ func (x *ListSetsRequest) String() string {
 func (*ListSetsRequest) ProtoMessage() {}
 
 func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +5123,7 @@ func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsRequest.ProtoReflect.Descriptor instead.
 func (*ListSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
 }
 
 type ListSetsResponse struct {
@@ -4917,7 +5135,7 @@ type ListSetsResponse struct {
 
 func (x *ListSetsResponse) Reset() {
 	*x = ListSetsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4929,7 +5147,7 @@ func (x *ListSetsResponse) String() string {
 func (*ListSetsResponse) ProtoMessage() {}
 
 func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4942,7 +5160,7 @@ func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsResponse.ProtoReflect.Descriptor instead.
 func (*ListSetsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListSetsResponse) GetSets() []*StorageSet {
@@ -4968,7 +5186,7 @@ type ChangeSetsRequest struct {
 
 func (x *ChangeSetsRequest) Reset() {
 	*x = ChangeSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4980,7 +5198,7 @@ func (x *ChangeSetsRequest) String() string {
 func (*ChangeSetsRequest) ProtoMessage() {}
 
 func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4993,7 +5211,7 @@ func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSetsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ChangeSetsRequest) GetAction() ChangeSetsRequest_Action {
@@ -5043,7 +5261,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5055,7 +5273,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5068,7 +5286,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Member) GetId() uint64 {
@@ -5110,7 +5328,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5122,7 +5340,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5135,7 +5353,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -5177,7 +5395,7 @@ type VouchOptions struct {
 
 func (x *VouchOptions) Reset() {
 	*x = VouchOptions{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5189,7 +5407,7 @@ func (x *VouchOptions) String() string {
 func (*VouchOptions) ProtoMessage() {}
 
 func (x *VouchOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5202,7 +5420,7 @@ func (x *VouchOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchOptions.ProtoReflect.Descriptor instead.
 func (*VouchOptions) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *VouchOptions) GetKeepKeys() []uint64 {
@@ -5251,7 +5469,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5263,7 +5481,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5276,7 +5494,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *StatusRequest) GetDoorsOnly() bool {
@@ -5294,7 +5512,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5306,7 +5524,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +5537,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -5342,7 +5560,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5354,7 +5572,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5367,7 +5585,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -5443,7 +5661,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5455,7 +5673,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5468,7 +5686,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -5590,7 +5808,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5602,7 +5820,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5615,7 +5833,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -5758,7 +5976,7 @@ type NodeProgram struct {
 
 func (x *NodeProgram) Reset() {
 	*x = NodeProgram{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5770,7 +5988,7 @@ func (x *NodeProgram) String() string {
 func (*NodeProgram) ProtoMessage() {}
 
 func (x *NodeProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5783,7 +6001,7 @@ func (x *NodeProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgram.ProtoReflect.Descriptor instead.
 func (*NodeProgram) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *NodeProgram) GetNode() string {
@@ -5817,7 +6035,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5829,7 +6047,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5842,7 +6060,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{72}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -5861,7 +6079,7 @@ type EraseRequest struct {
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5873,7 +6091,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5886,7 +6104,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{73}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{76}
 }
 
 type GetErasureRequest struct {
@@ -5897,7 +6115,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5909,7 +6127,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5922,7 +6140,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{74}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{77}
 }
 
 // Erasure is the progress of the latest erasure.
@@ -5940,7 +6158,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5952,7 +6170,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5965,7 +6183,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{75}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Erasure) GetIndex() uint64 {
@@ -5999,7 +6217,7 @@ type SkipRequest_Event struct {
 
 func (x *SkipRequest_Event) Reset() {
 	*x = SkipRequest_Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6011,7 +6229,7 @@ func (x *SkipRequest_Event) String() string {
 func (*SkipRequest_Event) ProtoMessage() {}
 
 func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6024,7 +6242,7 @@ func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipRequest_Event.ProtoReflect.Descriptor instead.
 func (*SkipRequest_Event) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{37, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *SkipRequest_Event) GetShard() string {
@@ -6052,7 +6270,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6064,7 +6282,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6077,7 +6295,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -6105,7 +6323,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6117,7 +6335,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6130,7 +6348,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -6324,10 +6542,20 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"c\n" +
 	"\x12ListShardsResponse\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.driftproof.v1.ShardInfoR\x06shards\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x8e\x01\n" +
+	"\x0ePublishRequest\x12\x14\n" +
+	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x16\n" +
+	"\x06events\x18\x02 \x03(\fR\x06events\x12\x1a\n" +
+	"\bsubjects\x18\x03 \x03(\tR\bsubjects\x12\x1a\n" +
+	"\bproducer\x18\x04 \x01(\tR\bproducer\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\"]\n" +
+	"\x0fPublishResponse\x12\x1a\n" +
+	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1a\n" +
+	"\brepeated\x18\x03 \x01(\rR\brepeated\"\x0e\n" +
 	"\fStampRequest\"%\n" +
 	"\rStampResponse\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\xc4\x02\n" +
+	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\xf4\x02\n" +
 	"\bPoolSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x14\n" +
@@ -6340,7 +6568,10 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"partitions\x12.\n" +
 	"\x05group\x18\a \x01(\v2\x18.driftproof.v1.GroupSpecR\x05group\x12\x14\n" +
 	"\x05adopt\x18\b \x01(\bR\x05adopt\x12!\n" +
-	"\fstart_paused\x18\t \x01(\bR\vstartPaused\">\n" +
+	"\fstart_paused\x18\t \x01(\bR\vstartPaused\x12.\n" +
+	"\x05inbox\x18( \x01(\v2\x18.driftproof.v1.InboxSpecR\x05inbox\")\n" +
+	"\tInboxSpec\x12\x1c\n" +
+	"\tproducers\x18\x01 \x01(\rR\tproducers\">\n" +
 	"\tGroupSpec\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x19\n" +
 	"\bfrom_now\x18\x02 \x01(\bR\afromNow\"Y\n" +
@@ -6381,7 +6612,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"PoolWorker\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x12\n" +
-	"\x04load\x18\x03 \x01(\x01R\x04load\"\x96\x04\n" +
+	"\x04load\x18\x03 \x01(\x01R\x04load\"\xdd\x04\n" +
 	"\bPoolInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.driftproof.v1.PoolSpecR\x04spec\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\x12\x12\n" +
@@ -6398,7 +6629,9 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06lag_ms\x18\n" +
 	" \x01(\x04R\x05lagMs\x12\"\n" +
 	"\rcursor_age_ms\x18\x1e \x01(\x04R\vcursorAgeMs\x12#\n" +
-	"\rskips_trimmed\x18\x1f \x01(\bR\fskipsTrimmed\"B\n" +
+	"\rskips_trimmed\x18\x1f \x01(\bR\fskipsTrimmed\x12\x1c\n" +
+	"\tproducers\x18* \x01(\rR\tproducers\x12'\n" +
+	"\x0fnamed_producers\x18+ \x01(\rR\x0enamedProducers\"B\n" +
 	"\x11ListPoolsResponse\x12-\n" +
 	"\x05pools\x18\x01 \x03(\v2\x17.driftproof.v1.PoolInfoR\x05pools\"\x90\x01\n" +
 	"\x05Event\x12\x10\n" +
@@ -6619,7 +6852,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\aErasure\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x18\n" +
-	"\awaiting\x18\x03 \x03(\tR\awaiting*\xf1\x02\n" +
+	"\awaiting\x18\x03 \x03(\tR\awaiting*\x85\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +
@@ -6638,7 +6871,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\vCODE_FENCED\x10\r\x12\x11\n" +
 	"\rCODE_CONFLICT\x10\x0e\x12\x13\n" +
 	"\x0fCODE_SUPERSEDED\x10\x10\x12\x10\n" +
-	"\fCODE_REFUSED\x10\x0f*m\n" +
+	"\fCODE_REFUSED\x10\x0f\x12\x12\n" +
+	"\x0eCODE_FORGOTTEN\x10**m\n" +
 	"\tPoolState\x12\x1a\n" +
 	"\x16POOL_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11POOL_STATE_ACTIVE\x10\x01\x12\x15\n" +
@@ -6651,7 +6885,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"ROLE_WRITE\x10\x02\x12\x0e\n" +
 	"\n" +
-	"ROLE_ADMIN\x10\x032\xac\x14\n" +
+	"ROLE_ADMIN\x10\x032\xf6\x14\n" +
 	"\n" +
 	"Driftproof\x12N\n" +
 	"\vOpenSession\x12!.driftproof.v1.OpenSessionRequest\x1a\x1c.driftproof.v1.SessionUpdate\x12B\n" +
@@ -6665,7 +6899,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\n" +
 	"AppendMany\x12 .driftproof.v1.AppendManyRequest\x1a!.driftproof.v1.AppendManyResponse\x12W\n" +
 	"\fAppendStream\x12 .driftproof.v1.AppendManyRequest\x1a!.driftproof.v1.AppendManyResponse(\x010\x01\x12E\n" +
-	"\x06Settle\x12\x1c.driftproof.v1.SettleRequest\x1a\x1d.driftproof.v1.SettleResponse\x12?\n" +
+	"\x06Settle\x12\x1c.driftproof.v1.SettleRequest\x1a\x1d.driftproof.v1.SettleResponse\x12H\n" +
+	"\aPublish\x12\x1d.driftproof.v1.PublishRequest\x1a\x1e.driftproof.v1.PublishResponse\x12?\n" +
 	"\x04Read\x12\x1a.driftproof.v1.ReadRequest\x1a\x1b.driftproof.v1.ReadResponse\x12C\n" +
 	"\x06Follow\x12\x1a.driftproof.v1.ReadRequest\x1a\x1b.driftproof.v1.ReadResponse0\x01\x12?\n" +
 	"\x04Feed\x12\x1a.driftproof.v1.FeedRequest\x1a\x1b.driftproof.v1.FeedResponse\x12D\n" +
@@ -6710,7 +6945,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(PoolState)(0),                    // 1: driftproof.v1.PoolState
@@ -6747,58 +6982,61 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*ShardInfo)(nil),                 // 32: driftproof.v1.ShardInfo
 	(*ListShardsRequest)(nil),         // 33: driftproof.v1.ListShardsRequest
 	(*ListShardsResponse)(nil),        // 34: driftproof.v1.ListShardsResponse
-	(*StampRequest)(nil),              // 35: driftproof.v1.StampRequest
-	(*StampResponse)(nil),             // 36: driftproof.v1.StampResponse
-	(*PoolSpec)(nil),                  // 37: driftproof.v1.PoolSpec
-	(*GroupSpec)(nil),                 // 38: driftproof.v1.GroupSpec
-	(*SetPoolStateRequest)(nil),       // 39: driftproof.v1.SetPoolStateRequest
-	(*DeletePoolRequest)(nil),         // 40: driftproof.v1.DeletePoolRequest
-	(*ShrinkPoolRequest)(nil),         // 41: driftproof.v1.ShrinkPoolRequest
-	(*ResizeGroupRequest)(nil),        // 42: driftproof.v1.ResizeGroupRequest
-	(*SeekRequest)(nil),               // 43: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),               // 44: driftproof.v1.SkipRequest
-	(*ListPoolsRequest)(nil),          // 45: driftproof.v1.ListPoolsRequest
-	(*PoolWorker)(nil),                // 46: driftproof.v1.PoolWorker
-	(*PoolInfo)(nil),                  // 47: driftproof.v1.PoolInfo
-	(*ListPoolsResponse)(nil),         // 48: driftproof.v1.ListPoolsResponse
-	(*Event)(nil),                     // 49: driftproof.v1.Event
-	(*ReadRequest)(nil),               // 50: driftproof.v1.ReadRequest
-	(*ReadResponse)(nil),              // 51: driftproof.v1.ReadResponse
-	(*FeedRequest)(nil),               // 52: driftproof.v1.FeedRequest
-	(*StreamEvents)(nil),              // 53: driftproof.v1.StreamEvents
-	(*FeedResponse)(nil),              // 54: driftproof.v1.FeedResponse
-	(*MissedEvents)(nil),              // 55: driftproof.v1.MissedEvents
-	(*TrimRequest)(nil),               // 56: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),             // 57: driftproof.v1.RetentionRule
-	(*ListRetentionRequest)(nil),      // 58: driftproof.v1.ListRetentionRequest
-	(*ListRetentionResponse)(nil),     // 59: driftproof.v1.ListRetentionResponse
-	(*Key)(nil),                       // 60: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),          // 61: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),           // 62: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 63: driftproof.v1.ListKeysResponse
-	(*StorageNode)(nil),               // 64: driftproof.v1.StorageNode
-	(*StorageNodeStatus)(nil),         // 65: driftproof.v1.StorageNodeStatus
-	(*StorageSet)(nil),                // 66: driftproof.v1.StorageSet
-	(*ListSetsRequest)(nil),           // 67: driftproof.v1.ListSetsRequest
-	(*ListSetsResponse)(nil),          // 68: driftproof.v1.ListSetsResponse
-	(*ChangeSetsRequest)(nil),         // 69: driftproof.v1.ChangeSetsRequest
-	(*Member)(nil),                    // 70: driftproof.v1.Member
-	(*MemberRequest)(nil),             // 71: driftproof.v1.MemberRequest
-	(*VouchOptions)(nil),              // 72: driftproof.v1.VouchOptions
-	(*StatusRequest)(nil),             // 73: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 74: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 75: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 76: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 77: driftproof.v1.ClusterStatus
-	(*NodeProgram)(nil),               // 78: driftproof.v1.NodeProgram
-	(*RaiseVersionRequest)(nil),       // 79: driftproof.v1.RaiseVersionRequest
-	(*EraseRequest)(nil),              // 80: driftproof.v1.EraseRequest
-	(*GetErasureRequest)(nil),         // 81: driftproof.v1.GetErasureRequest
-	(*Erasure)(nil),                   // 82: driftproof.v1.Erasure
-	(*SkipRequest_Event)(nil),         // 83: driftproof.v1.SkipRequest.Event
-	(*ActivityResponse_HotShard)(nil), // 84: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 85: driftproof.v1.ActivityResponse.OddClock
-	nil,                               // 86: driftproof.v1.ClusterStatus.DoorZonesEntry
+	(*PublishRequest)(nil),            // 35: driftproof.v1.PublishRequest
+	(*PublishResponse)(nil),           // 36: driftproof.v1.PublishResponse
+	(*StampRequest)(nil),              // 37: driftproof.v1.StampRequest
+	(*StampResponse)(nil),             // 38: driftproof.v1.StampResponse
+	(*PoolSpec)(nil),                  // 39: driftproof.v1.PoolSpec
+	(*InboxSpec)(nil),                 // 40: driftproof.v1.InboxSpec
+	(*GroupSpec)(nil),                 // 41: driftproof.v1.GroupSpec
+	(*SetPoolStateRequest)(nil),       // 42: driftproof.v1.SetPoolStateRequest
+	(*DeletePoolRequest)(nil),         // 43: driftproof.v1.DeletePoolRequest
+	(*ShrinkPoolRequest)(nil),         // 44: driftproof.v1.ShrinkPoolRequest
+	(*ResizeGroupRequest)(nil),        // 45: driftproof.v1.ResizeGroupRequest
+	(*SeekRequest)(nil),               // 46: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),               // 47: driftproof.v1.SkipRequest
+	(*ListPoolsRequest)(nil),          // 48: driftproof.v1.ListPoolsRequest
+	(*PoolWorker)(nil),                // 49: driftproof.v1.PoolWorker
+	(*PoolInfo)(nil),                  // 50: driftproof.v1.PoolInfo
+	(*ListPoolsResponse)(nil),         // 51: driftproof.v1.ListPoolsResponse
+	(*Event)(nil),                     // 52: driftproof.v1.Event
+	(*ReadRequest)(nil),               // 53: driftproof.v1.ReadRequest
+	(*ReadResponse)(nil),              // 54: driftproof.v1.ReadResponse
+	(*FeedRequest)(nil),               // 55: driftproof.v1.FeedRequest
+	(*StreamEvents)(nil),              // 56: driftproof.v1.StreamEvents
+	(*FeedResponse)(nil),              // 57: driftproof.v1.FeedResponse
+	(*MissedEvents)(nil),              // 58: driftproof.v1.MissedEvents
+	(*TrimRequest)(nil),               // 59: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),             // 60: driftproof.v1.RetentionRule
+	(*ListRetentionRequest)(nil),      // 61: driftproof.v1.ListRetentionRequest
+	(*ListRetentionResponse)(nil),     // 62: driftproof.v1.ListRetentionResponse
+	(*Key)(nil),                       // 63: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),          // 64: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 65: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 66: driftproof.v1.ListKeysResponse
+	(*StorageNode)(nil),               // 67: driftproof.v1.StorageNode
+	(*StorageNodeStatus)(nil),         // 68: driftproof.v1.StorageNodeStatus
+	(*StorageSet)(nil),                // 69: driftproof.v1.StorageSet
+	(*ListSetsRequest)(nil),           // 70: driftproof.v1.ListSetsRequest
+	(*ListSetsResponse)(nil),          // 71: driftproof.v1.ListSetsResponse
+	(*ChangeSetsRequest)(nil),         // 72: driftproof.v1.ChangeSetsRequest
+	(*Member)(nil),                    // 73: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 74: driftproof.v1.MemberRequest
+	(*VouchOptions)(nil),              // 75: driftproof.v1.VouchOptions
+	(*StatusRequest)(nil),             // 76: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 77: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 78: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 79: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 80: driftproof.v1.ClusterStatus
+	(*NodeProgram)(nil),               // 81: driftproof.v1.NodeProgram
+	(*RaiseVersionRequest)(nil),       // 82: driftproof.v1.RaiseVersionRequest
+	(*EraseRequest)(nil),              // 83: driftproof.v1.EraseRequest
+	(*GetErasureRequest)(nil),         // 84: driftproof.v1.GetErasureRequest
+	(*Erasure)(nil),                   // 85: driftproof.v1.Erasure
+	(*SkipRequest_Event)(nil),         // 86: driftproof.v1.SkipRequest.Event
+	(*ActivityResponse_HotShard)(nil), // 87: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 88: driftproof.v1.ActivityResponse.OddClock
+	nil,                               // 89: driftproof.v1.ClusterStatus.DoorZonesEntry
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -6823,118 +7061,121 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	14, // 19: driftproof.v1.SettleRequest.leases:type_name -> driftproof.v1.LeaseRef
 	28, // 20: driftproof.v1.SettleResponse.settlements:type_name -> driftproof.v1.Settlement
 	32, // 21: driftproof.v1.ListShardsResponse.shards:type_name -> driftproof.v1.ShardInfo
-	38, // 22: driftproof.v1.PoolSpec.group:type_name -> driftproof.v1.GroupSpec
-	1,  // 23: driftproof.v1.SetPoolStateRequest.state:type_name -> driftproof.v1.PoolState
-	8,  // 24: driftproof.v1.SeekRequest.start:type_name -> driftproof.v1.Done
-	8,  // 25: driftproof.v1.SeekRequest.now:type_name -> driftproof.v1.Done
-	83, // 26: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
-	4,  // 27: driftproof.v1.SkipRequest.trimmed:type_name -> driftproof.v1.SkipRequest.Trimmed
-	37, // 28: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
-	1,  // 29: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
-	46, // 30: driftproof.v1.PoolInfo.busiest:type_name -> driftproof.v1.PoolWorker
-	47, // 31: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
-	49, // 32: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
-	49, // 33: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
-	53, // 34: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
-	55, // 35: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
-	55, // 36: driftproof.v1.FeedResponse.skipped:type_name -> driftproof.v1.MissedEvents
-	57, // 37: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
-	2,  // 38: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	60, // 39: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	64, // 40: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
-	65, // 41: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
-	55, // 42: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
-	66, // 43: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
-	5,  // 44: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
-	64, // 45: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
-	6,  // 46: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	70, // 47: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	72, // 48: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
-	84, // 49: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	85, // 50: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	47, // 51: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
-	70, // 52: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	76, // 53: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	66, // 54: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	78, // 55: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
-	86, // 56: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
-	10, // 57: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	11, // 58: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	12, // 59: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	13, // 60: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	15, // 61: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	16, // 62: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	17, // 63: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	20, // 64: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	24, // 65: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	24, // 66: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	27, // 67: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	50, // 68: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	50, // 69: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	52, // 70: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	31, // 71: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	33, // 72: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	45, // 73: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	73, // 74: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	74, // 75: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	35, // 76: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	37, // 77: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	39, // 78: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	40, // 79: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
-	41, // 80: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
-	42, // 81: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
-	43, // 82: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
-	44, // 83: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
-	30, // 84: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	56, // 85: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	57, // 86: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	58, // 87: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	80, // 88: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	81, // 89: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	67, // 90: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	69, // 91: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	79, // 92: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
-	19, // 93: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	19, // 94: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	8,  // 95: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	19, // 96: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	19, // 97: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	19, // 98: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	19, // 99: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	22, // 100: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	25, // 101: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	25, // 102: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	29, // 103: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	51, // 104: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	51, // 105: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	54, // 106: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	32, // 107: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	34, // 108: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	48, // 109: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	77, // 110: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	75, // 111: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	36, // 112: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	48, // 113: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	48, // 114: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	8,  // 115: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
-	8,  // 116: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
-	8,  // 117: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
-	8,  // 118: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
-	8,  // 119: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
-	8,  // 120: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	32, // 121: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	8,  // 122: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	59, // 123: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	82, // 124: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	82, // 125: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	68, // 126: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	66, // 127: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	8,  // 128: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
-	93, // [93:129] is the sub-list for method output_type
-	57, // [57:93] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	41, // 22: driftproof.v1.PoolSpec.group:type_name -> driftproof.v1.GroupSpec
+	40, // 23: driftproof.v1.PoolSpec.inbox:type_name -> driftproof.v1.InboxSpec
+	1,  // 24: driftproof.v1.SetPoolStateRequest.state:type_name -> driftproof.v1.PoolState
+	8,  // 25: driftproof.v1.SeekRequest.start:type_name -> driftproof.v1.Done
+	8,  // 26: driftproof.v1.SeekRequest.now:type_name -> driftproof.v1.Done
+	86, // 27: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
+	4,  // 28: driftproof.v1.SkipRequest.trimmed:type_name -> driftproof.v1.SkipRequest.Trimmed
+	39, // 29: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
+	1,  // 30: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
+	49, // 31: driftproof.v1.PoolInfo.busiest:type_name -> driftproof.v1.PoolWorker
+	50, // 32: driftproof.v1.ListPoolsResponse.pools:type_name -> driftproof.v1.PoolInfo
+	52, // 33: driftproof.v1.ReadResponse.events:type_name -> driftproof.v1.Event
+	52, // 34: driftproof.v1.StreamEvents.events:type_name -> driftproof.v1.Event
+	56, // 35: driftproof.v1.FeedResponse.streams:type_name -> driftproof.v1.StreamEvents
+	58, // 36: driftproof.v1.FeedResponse.missed:type_name -> driftproof.v1.MissedEvents
+	58, // 37: driftproof.v1.FeedResponse.skipped:type_name -> driftproof.v1.MissedEvents
+	60, // 38: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
+	2,  // 39: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
+	63, // 40: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	67, // 41: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
+	68, // 42: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
+	58, // 43: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
+	69, // 44: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
+	5,  // 45: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
+	67, // 46: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
+	6,  // 47: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	73, // 48: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	75, // 49: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
+	87, // 50: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	88, // 51: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	50, // 52: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
+	73, // 53: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	79, // 54: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	69, // 55: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
+	81, // 56: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
+	89, // 57: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
+	10, // 58: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	11, // 59: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	12, // 60: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	13, // 61: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	15, // 62: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	16, // 63: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	17, // 64: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	20, // 65: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	24, // 66: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	24, // 67: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	27, // 68: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	35, // 69: driftproof.v1.Driftproof.Publish:input_type -> driftproof.v1.PublishRequest
+	53, // 70: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	53, // 71: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	55, // 72: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	31, // 73: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	33, // 74: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	48, // 75: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	76, // 76: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	77, // 77: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	37, // 78: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	39, // 79: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	42, // 80: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	43, // 81: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
+	44, // 82: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
+	45, // 83: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
+	46, // 84: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
+	47, // 85: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
+	30, // 86: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	59, // 87: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	60, // 88: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	61, // 89: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	83, // 90: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	84, // 91: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	70, // 92: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	72, // 93: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	82, // 94: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
+	19, // 95: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	19, // 96: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	8,  // 97: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	19, // 98: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	19, // 99: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	19, // 100: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	19, // 101: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	22, // 102: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	25, // 103: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	25, // 104: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	29, // 105: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	36, // 106: driftproof.v1.Driftproof.Publish:output_type -> driftproof.v1.PublishResponse
+	54, // 107: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	54, // 108: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	57, // 109: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	32, // 110: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	34, // 111: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	51, // 112: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	80, // 113: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	78, // 114: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	38, // 115: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	51, // 116: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	51, // 117: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	8,  // 118: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
+	8,  // 119: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
+	8,  // 120: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
+	8,  // 121: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
+	8,  // 122: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
+	8,  // 123: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	32, // 124: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	8,  // 125: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	62, // 126: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	85, // 127: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	85, // 128: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	71, // 129: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	69, // 130: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	8,  // 131: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
+	95, // [95:132] is the sub-list for method output_type
+	58, // [58:95] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -6947,26 +7188,26 @@ func file_driftproof_v1_driftproof_proto_init() {
 	file_driftproof_v1_driftproof_proto_msgTypes[14].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[16].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[25].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[36].OneofWrappers = []any{
+	file_driftproof_v1_driftproof_proto_msgTypes[39].OneofWrappers = []any{
 		(*SeekRequest_Start)(nil),
 		(*SeekRequest_SinceUnixMs)(nil),
 		(*SeekRequest_Now)(nil),
 		(*SeekRequest_Cursor)(nil),
 	}
-	file_driftproof_v1_driftproof_proto_msgTypes[37].OneofWrappers = []any{
+	file_driftproof_v1_driftproof_proto_msgTypes[40].OneofWrappers = []any{
 		(*SkipRequest_Event_)(nil),
 		(*SkipRequest_Trimmed_)(nil),
 	}
-	file_driftproof_v1_driftproof_proto_msgTypes[42].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[62].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[45].OneofWrappers = []any{}
 	file_driftproof_v1_driftproof_proto_msgTypes[65].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[68].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   80,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -362,6 +362,8 @@ type Request struct {
 	//	*Request_BeginEpoch
 	//	*Request_Halt
 	//	*Request_EndGrant
+	//	*Request_Publish
+	//	*Request_FindInbox
 	//	*Request_Changes
 	//	*Request_Settle
 	//	*Request_Describe
@@ -839,6 +841,24 @@ func (x *Request) GetEndGrant() *LeaseRef {
 	return nil
 }
 
+func (x *Request) GetPublish() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Publish); ok {
+			return x.Publish
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetFindInbox() *FindInboxRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_FindInbox); ok {
+			return x.FindInbox
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetChanges() *ChangesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Changes); ok {
@@ -1247,8 +1267,17 @@ type Request_EndGrant struct {
 	EndGrant *LeaseRef `protobuf:"bytes,380,opt,name=end_grant,json=endGrant,proto3,oneof"` // no body
 }
 
-type Request_Changes struct {
+type Request_Publish struct {
+	// A publish, as one item of an Appends frame. The door adds it to a bundle.
+	Publish []byte `protobuf:"bytes,15,opt,name=publish,proto3,oneof"` // published
+}
+
+type Request_FindInbox struct {
 	// Queries.
+	FindInbox *FindInboxRequest `protobuf:"bytes,420,opt,name=find_inbox,json=findInbox,proto3,oneof"` // inbox
+}
+
+type Request_Changes struct {
 	Changes *ChangesRequest `protobuf:"bytes,30,opt,name=changes,proto3,oneof"` // update
 }
 
@@ -1436,6 +1465,10 @@ func (*Request_Halt) isRequest_Body() {}
 
 func (*Request_EndGrant) isRequest_Body() {}
 
+func (*Request_Publish) isRequest_Body() {}
+
+func (*Request_FindInbox) isRequest_Body() {}
+
 func (*Request_Changes) isRequest_Body() {}
 
 func (*Request_Settle) isRequest_Body() {}
@@ -1517,6 +1550,8 @@ type Response struct {
 	//	*Response_Set
 	//	*Response_Erasure
 	//	*Response_Archive
+	//	*Response_Inbox
+	//	*Response_Published
 	//	*Response_Compared
 	//	*Response_Screened
 	Body isResponse_Body `protobuf_oneof:"body"`
@@ -1735,6 +1770,24 @@ func (x *Response) GetArchive() *ArchiveStatus {
 	return nil
 }
 
+func (x *Response) GetInbox() *Inbox {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Inbox); ok {
+			return x.Inbox
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetPublished() uint32 {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Published); ok {
+			return x.Published
+		}
+	}
+	return 0
+}
+
 func (x *Response) GetCompared() uint32 {
 	if x != nil {
 		if x, ok := x.Body.(*Response_Compared); ok {
@@ -1847,6 +1900,14 @@ type Response_Archive struct {
 	Archive *ArchiveStatus `protobuf:"bytes,260,opt,name=archive,proto3,oneof"`
 }
 
+type Response_Inbox struct {
+	Inbox *Inbox `protobuf:"bytes,420,opt,name=inbox,proto3,oneof"`
+}
+
+type Response_Published struct {
+	Published uint32 `protobuf:"varint,15,opt,name=published,proto3,oneof"` // the append's status
+}
+
 type Response_Compared struct {
 	Compared uint32 `protobuf:"varint,80,opt,name=compared,proto3,oneof"` // the append's status
 }
@@ -1893,9 +1954,169 @@ func (*Response_Erasure) isResponse_Body() {}
 
 func (*Response_Archive) isResponse_Body() {}
 
+func (*Response_Inbox) isResponse_Body() {}
+
+func (*Response_Published) isResponse_Body() {}
+
 func (*Response_Compared) isResponse_Body() {}
 
 func (*Response_Screened) isResponse_Body() {}
+
+type FindInboxRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Inbox string                 `protobuf:"bytes,1,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	// It may be empty. The answer is an error if this producer cannot publish.
+	Producer      string `protobuf:"bytes,2,opt,name=producer,proto3" json:"producer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindInboxRequest) Reset() {
+	*x = FindInboxRequest{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindInboxRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindInboxRequest) ProtoMessage() {}
+
+func (x *FindInboxRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindInboxRequest.ProtoReflect.Descriptor instead.
+func (*FindInboxRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FindInboxRequest) GetInbox() string {
+	if x != nil {
+		return x.Inbox
+	}
+	return ""
+}
+
+func (x *FindInboxRequest) GetProducer() string {
+	if x != nil {
+		return x.Producer
+	}
+	return ""
+}
+
+// Inbox has what a key needs to publish to one. See internal/inbox.
+type Inbox struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstShard uint32                 `protobuf:"varint,1,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	Partitions uint32                 `protobuf:"varint,2,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	Shape      uint32                 `protobuf:"fixed32,3,opt,name=shape,proto3" json:"shape,omitempty"`
+	KeyId      uint64                 `protobuf:"varint,4,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// That of an id that is issued now.
+	Birth uint64 `protobuf:"varint,5,opt,name=birth,proto3" json:"birth,omitempty"`
+	// The producer's next number, and the checksums of its first and its latest event.
+	Next          uint64 `protobuf:"varint,6,opt,name=next,proto3" json:"next,omitempty"`
+	FirstSum      uint32 `protobuf:"fixed32,7,opt,name=first_sum,json=firstSum,proto3" json:"first_sum,omitempty"`
+	LastSum       uint32 `protobuf:"fixed32,8,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inbox) Reset() {
+	*x = Inbox{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inbox) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inbox) ProtoMessage() {}
+
+func (x *Inbox) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inbox.ProtoReflect.Descriptor instead.
+func (*Inbox) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Inbox) GetFirstShard() uint32 {
+	if x != nil {
+		return x.FirstShard
+	}
+	return 0
+}
+
+func (x *Inbox) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
+}
+
+func (x *Inbox) GetShape() uint32 {
+	if x != nil {
+		return x.Shape
+	}
+	return 0
+}
+
+func (x *Inbox) GetKeyId() uint64 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *Inbox) GetBirth() uint64 {
+	if x != nil {
+		return x.Birth
+	}
+	return 0
+}
+
+func (x *Inbox) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *Inbox) GetFirstSum() uint32 {
+	if x != nil {
+		return x.FirstSum
+	}
+	return 0
+}
+
+func (x *Inbox) GetLastSum() uint32 {
+	if x != nil {
+		return x.LastSum
+	}
+	return 0
+}
 
 // PackedEvents are the events of a page of the feed, compressed. wire/packed.go has the layout.
 type PackedEvents struct {
@@ -1914,7 +2135,7 @@ type PackedEvents struct {
 
 func (x *PackedEvents) Reset() {
 	*x = PackedEvents{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2147,7 @@ func (x *PackedEvents) String() string {
 func (*PackedEvents) ProtoMessage() {}
 
 func (x *PackedEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[5]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2160,7 @@ func (x *PackedEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedEvents.ProtoReflect.Descriptor instead.
 func (*PackedEvents) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{5}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PackedEvents) GetHeads() []byte {
@@ -1995,7 +2216,7 @@ type PayloadRef struct {
 
 func (x *PayloadRef) Reset() {
 	*x = PayloadRef{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2228,7 @@ func (x *PayloadRef) String() string {
 func (*PayloadRef) ProtoMessage() {}
 
 func (x *PayloadRef) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[6]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2241,7 @@ func (x *PayloadRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadRef.ProtoReflect.Descriptor instead.
 func (*PayloadRef) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{6}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PayloadRef) GetNode() uint64 {
@@ -2051,7 +2272,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2284,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[7]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2297,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{7}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pass) GetTicket() []byte {
@@ -2110,7 +2331,7 @@ type Commands struct {
 
 func (x *Commands) Reset() {
 	*x = Commands{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2343,7 @@ func (x *Commands) String() string {
 func (*Commands) ProtoMessage() {}
 
 func (x *Commands) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[8]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2356,7 @@ func (x *Commands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commands.ProtoReflect.Descriptor instead.
 func (*Commands) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{8}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Commands) GetRequests() []*Request {
@@ -2155,7 +2376,7 @@ type Responses struct {
 
 func (x *Responses) Reset() {
 	*x = Responses{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2388,7 @@ func (x *Responses) String() string {
 func (*Responses) ProtoMessage() {}
 
 func (x *Responses) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[9]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2401,7 @@ func (x *Responses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Responses.ProtoReflect.Descriptor instead.
 func (*Responses) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{9}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Responses) GetResponses() []*Response {
@@ -2200,7 +2421,7 @@ type AuthenticateRequest struct {
 
 func (x *AuthenticateRequest) Reset() {
 	*x = AuthenticateRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2433,7 @@ func (x *AuthenticateRequest) String() string {
 func (*AuthenticateRequest) ProtoMessage() {}
 
 func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[10]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2446,7 @@ func (x *AuthenticateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthenticateRequest.ProtoReflect.Descriptor instead.
 func (*AuthenticateRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{10}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuthenticateRequest) GetHash() []byte {
@@ -2254,7 +2475,7 @@ type KeyVerdict struct {
 
 func (x *KeyVerdict) Reset() {
 	*x = KeyVerdict{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2487,7 @@ func (x *KeyVerdict) String() string {
 func (*KeyVerdict) ProtoMessage() {}
 
 func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[11]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2500,7 @@ func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVerdict.ProtoReflect.Descriptor instead.
 func (*KeyVerdict) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{11}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyVerdict) GetIndex() uint64 {
@@ -2332,7 +2553,7 @@ type TrimMany struct {
 
 func (x *TrimMany) Reset() {
 	*x = TrimMany{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2565,7 @@ func (x *TrimMany) String() string {
 func (*TrimMany) ProtoMessage() {}
 
 func (x *TrimMany) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[12]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2578,7 @@ func (x *TrimMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimMany.ProtoReflect.Descriptor instead.
 func (*TrimMany) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{12}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TrimMany) GetShardIds() []uint32 {
@@ -2399,7 +2620,7 @@ type LabelSurvey struct {
 
 func (x *LabelSurvey) Reset() {
 	*x = LabelSurvey{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2632,7 @@ func (x *LabelSurvey) String() string {
 func (*LabelSurvey) ProtoMessage() {}
 
 func (x *LabelSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2645,7 @@ func (x *LabelSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSurvey.ProtoReflect.Descriptor instead.
 func (*LabelSurvey) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LabelSurvey) GetAfter() uint64 {
@@ -2452,7 +2673,7 @@ type MemberTurn struct {
 
 func (x *MemberTurn) Reset() {
 	*x = MemberTurn{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2685,7 @@ func (x *MemberTurn) String() string {
 func (*MemberTurn) ProtoMessage() {}
 
 func (x *MemberTurn) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2698,7 @@ func (x *MemberTurn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTurn.ProtoReflect.Descriptor instead.
 func (*MemberTurn) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MemberTurn) GetOver() bool {
@@ -2499,7 +2720,7 @@ type ClusterVersion struct {
 
 func (x *ClusterVersion) Reset() {
 	*x = ClusterVersion{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2732,7 @@ func (x *ClusterVersion) String() string {
 func (*ClusterVersion) ProtoMessage() {}
 
 func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2745,7 @@ func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersion.ProtoReflect.Descriptor instead.
 func (*ClusterVersion) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterVersion) GetVersion() uint32 {
@@ -2551,7 +2772,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2784,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2797,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IncarnationRequest) GetServer() uint64 {
@@ -2600,7 +2821,7 @@ type Stamps struct {
 
 func (x *Stamps) Reset() {
 	*x = Stamps{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2833,7 @@ func (x *Stamps) String() string {
 func (*Stamps) ProtoMessage() {}
 
 func (x *Stamps) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2846,7 @@ func (x *Stamps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamps.ProtoReflect.Descriptor instead.
 func (*Stamps) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Stamps) GetSubject() uint64 {
@@ -2662,7 +2883,7 @@ type ArchivedRun struct {
 
 func (x *ArchivedRun) Reset() {
 	*x = ArchivedRun{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2895,7 @@ func (x *ArchivedRun) String() string {
 func (*ArchivedRun) ProtoMessage() {}
 
 func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2908,7 @@ func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRun.ProtoReflect.Descriptor instead.
 func (*ArchivedRun) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ArchivedRun) GetName() string {
@@ -2723,7 +2944,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2956,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2969,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchiveChange) GetAdd() []*ArchivedRun {
@@ -2783,7 +3004,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +3016,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +3029,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CutRequest) GetMark() uint64 {
@@ -2827,7 +3048,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +3060,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +3073,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -2866,7 +3087,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +3099,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +3112,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -2929,7 +3150,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3162,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3175,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -3027,7 +3248,7 @@ type CopyDigest struct {
 
 func (x *CopyDigest) Reset() {
 	*x = CopyDigest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3260,7 @@ func (x *CopyDigest) String() string {
 func (*CopyDigest) ProtoMessage() {}
 
 func (x *CopyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3273,7 @@ func (x *CopyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDigest.ProtoReflect.Descriptor instead.
 func (*CopyDigest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CopyDigest) GetSet() uint32 {
@@ -3096,7 +3317,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3329,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3342,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -3155,7 +3376,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3388,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3401,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -3254,7 +3475,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3487,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3500,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Topology) GetTerm() uint64 {
@@ -3437,7 +3658,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3670,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3683,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -3498,7 +3719,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3731,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3744,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{29}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -3553,7 +3774,7 @@ type LabelSurvey_Stretch struct {
 
 func (x *LabelSurvey_Stretch) Reset() {
 	*x = LabelSurvey_Stretch{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3786,7 @@ func (x *LabelSurvey_Stretch) String() string {
 func (*LabelSurvey_Stretch) ProtoMessage() {}
 
 func (x *LabelSurvey_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3799,7 @@ func (x *LabelSurvey_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSurvey_Stretch.ProtoReflect.Descriptor instead.
 func (*LabelSurvey_Stretch) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13, 0}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *LabelSurvey_Stretch) GetThrough() uint64 {
@@ -3639,7 +3860,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xb1\"\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x96#\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3702,7 +3923,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\vbegin_epoch\x18\xf0\x01 \x01(\v2\x1c.driftproof.internal.HistoryH\x00R\n" +
 	"beginEpoch\x120\n" +
 	"\x04halt\x18\xf1\x01 \x01(\v2\x19.driftproof.internal.HaltH\x00R\x04halt\x127\n" +
-	"\tend_grant\x18\xfc\x02 \x01(\v2\x17.driftproof.v1.LeaseRefH\x00R\bendGrant\x129\n" +
+	"\tend_grant\x18\xfc\x02 \x01(\v2\x17.driftproof.v1.LeaseRefH\x00R\bendGrant\x12\x1a\n" +
+	"\apublish\x18\x0f \x01(\fH\x00R\apublish\x12G\n" +
+	"\n" +
+	"find_inbox\x18\xa4\x03 \x01(\v2%.driftproof.internal.FindInboxRequestH\x00R\tfindInbox\x129\n" +
 	"\achanges\x18\x1e \x01(\v2\x1d.driftproof.v1.ChangesRequestH\x00R\achanges\x126\n" +
 	"\x06settle\x18\x1f \x01(\v2\x1c.driftproof.v1.SettleRequestH\x00R\x06settle\x12<\n" +
 	"\bdescribe\x18  \x01(\v2\x1e.driftproof.v1.DescribeRequestH\x00R\bdescribe\x12C\n" +
@@ -3737,7 +3961,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompare\x12\x19\n" +
 	"\x06screen\x18\x84\x01 \x01(\fH\x00R\x06screen\x12&\n" +
 	"\rconfirm_epoch\x18\xfa\x01 \x01(\x06H\x00R\fconfirmEpochB\x06\n" +
-	"\x04body\"\xd2\t\n" +
+	"\x04body\"\xa7\n" +
+	"\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -3758,12 +3983,29 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\averdict\x18\x1e \x01(\v2\x1f.driftproof.internal.KeyVerdictH\x00R\averdict\x12-\n" +
 	"\x03set\x18n \x01(\v2\x19.driftproof.v1.StorageSetH\x00R\x03set\x123\n" +
 	"\aerasure\x18\x82\x01 \x01(\v2\x16.driftproof.v1.ErasureH\x00R\aerasure\x12?\n" +
-	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchiveStatusH\x00R\aarchive\x12\x1c\n" +
+	"\aarchive\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchiveStatusH\x00R\aarchive\x123\n" +
+	"\x05inbox\x18\xa4\x03 \x01(\v2\x1a.driftproof.internal.InboxH\x00R\x05inbox\x12\x1e\n" +
+	"\tpublished\x18\x0f \x01(\rH\x00R\tpublished\x12\x1c\n" +
 	"\bcompared\x18P \x01(\rH\x00R\bcompared\x12\x1d\n" +
 	"\bscreened\x18\x83\x01 \x01(\fH\x00R\bscreened\x12-\n" +
 	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04pass\x129\n" +
 	"\x06packed\x18\\ \x01(\v2!.driftproof.internal.PackedEventsR\x06packedB\x06\n" +
-	"\x04body\"\xbe\x01\n" +
+	"\x04body\"D\n" +
+	"\x10FindInboxRequest\x12\x14\n" +
+	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x1a\n" +
+	"\bproducer\x18\x02 \x01(\tR\bproducer\"\xd7\x01\n" +
+	"\x05Inbox\x12\x1f\n" +
+	"\vfirst_shard\x18\x01 \x01(\rR\n" +
+	"firstShard\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x02 \x01(\rR\n" +
+	"partitions\x12\x14\n" +
+	"\x05shape\x18\x03 \x01(\aR\x05shape\x12\x15\n" +
+	"\x06key_id\x18\x04 \x01(\x04R\x05keyId\x12\x14\n" +
+	"\x05birth\x18\x05 \x01(\x04R\x05birth\x12\x12\n" +
+	"\x04next\x18\x06 \x01(\x04R\x04next\x12\x1b\n" +
+	"\tfirst_sum\x18\a \x01(\aR\bfirstSum\x12\x19\n" +
+	"\blast_sum\x18\b \x01(\aR\alastSum\"\xbe\x01\n" +
 	"\fPackedEvents\x12\x14\n" +
 	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
 	"\bpayloads\x18\x02 \x03(\fR\bpayloads\x123\n" +
@@ -3909,220 +4151,224 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                  // 0: driftproof.internal.Hello
 	(*Welcome)(nil),                // 1: driftproof.internal.Welcome
 	(*Shed)(nil),                   // 2: driftproof.internal.Shed
 	(*Request)(nil),                // 3: driftproof.internal.Request
 	(*Response)(nil),               // 4: driftproof.internal.Response
-	(*PackedEvents)(nil),           // 5: driftproof.internal.PackedEvents
-	(*PayloadRef)(nil),             // 6: driftproof.internal.PayloadRef
-	(*Pass)(nil),                   // 7: driftproof.internal.Pass
-	(*Commands)(nil),               // 8: driftproof.internal.Commands
-	(*Responses)(nil),              // 9: driftproof.internal.Responses
-	(*AuthenticateRequest)(nil),    // 10: driftproof.internal.AuthenticateRequest
-	(*KeyVerdict)(nil),             // 11: driftproof.internal.KeyVerdict
-	(*TrimMany)(nil),               // 12: driftproof.internal.TrimMany
-	(*LabelSurvey)(nil),            // 13: driftproof.internal.LabelSurvey
-	(*MemberTurn)(nil),             // 14: driftproof.internal.MemberTurn
-	(*ClusterVersion)(nil),         // 15: driftproof.internal.ClusterVersion
-	(*IncarnationRequest)(nil),     // 16: driftproof.internal.IncarnationRequest
-	(*Stamps)(nil),                 // 17: driftproof.internal.Stamps
-	(*ArchivedRun)(nil),            // 18: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),          // 19: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),             // 20: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),          // 21: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),          // 22: driftproof.internal.DigestRequest
-	(*Digest)(nil),                 // 23: driftproof.internal.Digest
-	(*CopyDigest)(nil),             // 24: driftproof.internal.CopyDigest
-	(*Genesis)(nil),                // 25: driftproof.internal.Genesis
-	(*LinkHello)(nil),              // 26: driftproof.internal.LinkHello
-	(*Topology)(nil),               // 27: driftproof.internal.Topology
-	(*Membership)(nil),             // 28: driftproof.internal.Membership
-	(*Memberships)(nil),            // 29: driftproof.internal.Memberships
-	nil,                            // 30: driftproof.internal.Welcome.ZonesEntry
-	(*LabelSurvey_Stretch)(nil),    // 31: driftproof.internal.LabelSurvey.Stretch
-	nil,                            // 32: driftproof.internal.Topology.ZonesEntry
-	(*OpenSessionRequest)(nil),     // 33: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),           // 34: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),    // 35: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),         // 36: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),         // 37: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),        // 38: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),          // 39: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),               // 40: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),    // 41: driftproof.v1.SetPoolStateRequest
-	(*DeletePoolRequest)(nil),      // 42: driftproof.v1.DeletePoolRequest
-	(*ShrinkPoolRequest)(nil),      // 43: driftproof.v1.ShrinkPoolRequest
-	(*SeekRequest)(nil),            // 44: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),            // 45: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),            // 46: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),          // 47: driftproof.v1.RetentionRule
-	(*Key)(nil),                    // 48: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),       // 49: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),           // 50: driftproof.v1.StampRequest
-	(*SetRequest)(nil),             // 51: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),           // 52: driftproof.v1.EraseRequest
-	(*Reopen)(nil),                 // 53: driftproof.internal.Reopen
-	(*ArchivePlaces)(nil),          // 54: driftproof.internal.ArchivePlaces
-	(*SetSteps)(nil),               // 55: driftproof.internal.SetSteps
-	(*Rebalance)(nil),              // 56: driftproof.internal.Rebalance
-	(*SplitGroup)(nil),             // 57: driftproof.internal.SplitGroup
-	(*History)(nil),                // 58: driftproof.internal.History
-	(*Halt)(nil),                   // 59: driftproof.internal.Halt
-	(*LeaseRef)(nil),               // 60: driftproof.v1.LeaseRef
-	(*ChangesRequest)(nil),         // 61: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 62: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 63: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 64: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 65: driftproof.v1.ListPoolsRequest
-	(*ResizeGroupRequest)(nil),     // 66: driftproof.v1.ResizeGroupRequest
-	(*ReadRequest)(nil),            // 67: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 68: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 69: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 70: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 71: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 72: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 73: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 74: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 75: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 76: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 77: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 78: driftproof.v1.ActivityRequest
-	(*Member)(nil),                 // 79: driftproof.v1.Member
-	(*Done)(nil),                   // 80: driftproof.v1.Done
-	(*CompareRequest)(nil),         // 81: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 82: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 83: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 84: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 85: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 86: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 87: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 88: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 89: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 90: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 91: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 92: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 93: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 94: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 95: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 96: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 97: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 98: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 99: driftproof.v1.NodeProgram
-	(*LogMark)(nil),                // 100: driftproof.internal.LogMark
-	(*Layout)(nil),                 // 101: driftproof.internal.Layout
-	(*Epoch)(nil),                  // 102: driftproof.internal.Epoch
+	(*FindInboxRequest)(nil),       // 5: driftproof.internal.FindInboxRequest
+	(*Inbox)(nil),                  // 6: driftproof.internal.Inbox
+	(*PackedEvents)(nil),           // 7: driftproof.internal.PackedEvents
+	(*PayloadRef)(nil),             // 8: driftproof.internal.PayloadRef
+	(*Pass)(nil),                   // 9: driftproof.internal.Pass
+	(*Commands)(nil),               // 10: driftproof.internal.Commands
+	(*Responses)(nil),              // 11: driftproof.internal.Responses
+	(*AuthenticateRequest)(nil),    // 12: driftproof.internal.AuthenticateRequest
+	(*KeyVerdict)(nil),             // 13: driftproof.internal.KeyVerdict
+	(*TrimMany)(nil),               // 14: driftproof.internal.TrimMany
+	(*LabelSurvey)(nil),            // 15: driftproof.internal.LabelSurvey
+	(*MemberTurn)(nil),             // 16: driftproof.internal.MemberTurn
+	(*ClusterVersion)(nil),         // 17: driftproof.internal.ClusterVersion
+	(*IncarnationRequest)(nil),     // 18: driftproof.internal.IncarnationRequest
+	(*Stamps)(nil),                 // 19: driftproof.internal.Stamps
+	(*ArchivedRun)(nil),            // 20: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),          // 21: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),             // 22: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),          // 23: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),          // 24: driftproof.internal.DigestRequest
+	(*Digest)(nil),                 // 25: driftproof.internal.Digest
+	(*CopyDigest)(nil),             // 26: driftproof.internal.CopyDigest
+	(*Genesis)(nil),                // 27: driftproof.internal.Genesis
+	(*LinkHello)(nil),              // 28: driftproof.internal.LinkHello
+	(*Topology)(nil),               // 29: driftproof.internal.Topology
+	(*Membership)(nil),             // 30: driftproof.internal.Membership
+	(*Memberships)(nil),            // 31: driftproof.internal.Memberships
+	nil,                            // 32: driftproof.internal.Welcome.ZonesEntry
+	(*LabelSurvey_Stretch)(nil),    // 33: driftproof.internal.LabelSurvey.Stretch
+	nil,                            // 34: driftproof.internal.Topology.ZonesEntry
+	(*OpenSessionRequest)(nil),     // 35: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),           // 36: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),    // 37: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),         // 38: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),         // 39: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),        // 40: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),          // 41: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),               // 42: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),    // 43: driftproof.v1.SetPoolStateRequest
+	(*DeletePoolRequest)(nil),      // 44: driftproof.v1.DeletePoolRequest
+	(*ShrinkPoolRequest)(nil),      // 45: driftproof.v1.ShrinkPoolRequest
+	(*SeekRequest)(nil),            // 46: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),            // 47: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),            // 48: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),          // 49: driftproof.v1.RetentionRule
+	(*Key)(nil),                    // 50: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),       // 51: driftproof.v1.RevokeKeyRequest
+	(*StampRequest)(nil),           // 52: driftproof.v1.StampRequest
+	(*SetRequest)(nil),             // 53: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),           // 54: driftproof.v1.EraseRequest
+	(*Reopen)(nil),                 // 55: driftproof.internal.Reopen
+	(*ArchivePlaces)(nil),          // 56: driftproof.internal.ArchivePlaces
+	(*SetSteps)(nil),               // 57: driftproof.internal.SetSteps
+	(*Rebalance)(nil),              // 58: driftproof.internal.Rebalance
+	(*SplitGroup)(nil),             // 59: driftproof.internal.SplitGroup
+	(*History)(nil),                // 60: driftproof.internal.History
+	(*Halt)(nil),                   // 61: driftproof.internal.Halt
+	(*LeaseRef)(nil),               // 62: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 63: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 64: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 65: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 66: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 67: driftproof.v1.ListPoolsRequest
+	(*ResizeGroupRequest)(nil),     // 68: driftproof.v1.ResizeGroupRequest
+	(*ReadRequest)(nil),            // 69: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 70: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 71: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 72: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 73: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 74: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 75: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 76: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 77: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 78: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 79: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 80: driftproof.v1.ActivityRequest
+	(*Member)(nil),                 // 81: driftproof.v1.Member
+	(*Done)(nil),                   // 82: driftproof.v1.Done
+	(*CompareRequest)(nil),         // 83: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 84: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 85: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 86: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 87: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 88: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 89: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 90: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 91: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 92: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 93: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 94: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 95: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 96: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 97: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 98: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 99: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 100: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 101: driftproof.v1.NodeProgram
+	(*LogMark)(nil),                // 102: driftproof.internal.LogMark
+	(*Layout)(nil),                 // 103: driftproof.internal.Layout
+	(*Epoch)(nil),                  // 104: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	30,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
-	33,  // 1: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	34,  // 2: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	35,  // 3: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	36,  // 4: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	37,  // 5: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	38,  // 6: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	39,  // 7: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	40,  // 8: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	41,  // 9: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	42,  // 10: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
-	43,  // 11: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
-	44,  // 12: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	45,  // 13: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	46,  // 14: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	47,  // 15: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	48,  // 16: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	49,  // 17: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	20,  // 18: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	21,  // 19: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	50,  // 20: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	51,  // 21: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	52,  // 22: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	53,  // 23: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
-	12,  // 24: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	19,  // 25: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	54,  // 26: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
-	14,  // 27: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	55,  // 28: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	15,  // 29: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	13,  // 30: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	56,  // 31: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
-	57,  // 32: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
-	58,  // 33: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	59,  // 34: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	60,  // 35: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
-	61,  // 36: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	62,  // 37: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	63,  // 38: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	64,  // 39: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	65,  // 40: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	66,  // 41: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
-	67,  // 42: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	68,  // 43: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	69,  // 44: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	70,  // 45: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	71,  // 46: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	72,  // 47: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	73,  // 48: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	74,  // 49: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	75,  // 50: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	76,  // 51: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	77,  // 52: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
-	22,  // 53: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	78,  // 54: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	16,  // 55: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	6,   // 56: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	10,  // 57: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	71,  // 58: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	79,  // 59: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
-	80,  // 60: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	81,  // 61: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	82,  // 62: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	83,  // 63: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	84,  // 64: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	85,  // 65: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	86,  // 66: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	87,  // 67: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	88,  // 68: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	89,  // 69: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	90,  // 70: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	48,  // 71: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	91,  // 72: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	92,  // 73: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	23,  // 74: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	93,  // 75: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	94,  // 76: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	11,  // 77: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	95,  // 78: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	96,  // 79: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	97,  // 80: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
-	7,   // 81: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	5,   // 82: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	6,   // 83: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,   // 84: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,   // 85: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	82,  // 86: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	98,  // 87: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	31,  // 88: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	18,  // 89: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	24,  // 90: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	23,  // 91: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	48,  // 92: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	99,  // 93: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	100, // 94: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	79,  // 95: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	101, // 96: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	15,  // 97: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	102, // 98: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	32,  // 99: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
-	79,  // 100: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	28,  // 101: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	102, // [102:102] is the sub-list for method output_type
-	102, // [102:102] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	32,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
+	35,  // 1: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	36,  // 2: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	37,  // 3: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	38,  // 4: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	39,  // 5: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	40,  // 6: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	41,  // 7: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	42,  // 8: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	43,  // 9: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	44,  // 10: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
+	45,  // 11: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
+	46,  // 12: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	47,  // 13: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	48,  // 14: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	49,  // 15: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	50,  // 16: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	51,  // 17: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	22,  // 18: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	23,  // 19: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	52,  // 20: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	53,  // 21: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	54,  // 22: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	55,  // 23: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
+	14,  // 24: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	21,  // 25: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	56,  // 26: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	16,  // 27: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	57,  // 28: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	17,  // 29: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	15,  // 30: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	58,  // 31: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
+	59,  // 32: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
+	60,  // 33: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	61,  // 34: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	62,  // 35: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	5,   // 36: driftproof.internal.Request.find_inbox:type_name -> driftproof.internal.FindInboxRequest
+	63,  // 37: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	64,  // 38: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	65,  // 39: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	66,  // 40: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	67,  // 41: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	68,  // 42: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
+	69,  // 43: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	70,  // 44: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	71,  // 45: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	72,  // 46: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	73,  // 47: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	74,  // 48: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	75,  // 49: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	76,  // 50: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	77,  // 51: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	78,  // 52: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	79,  // 53: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	24,  // 54: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	80,  // 55: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	18,  // 56: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	8,   // 57: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	12,  // 58: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	73,  // 59: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	81,  // 60: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	82,  // 61: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	83,  // 62: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	84,  // 63: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	85,  // 64: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	86,  // 65: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	87,  // 66: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	88,  // 67: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	89,  // 68: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	90,  // 69: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	91,  // 70: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	92,  // 71: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	50,  // 72: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	93,  // 73: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	94,  // 74: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	25,  // 75: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	95,  // 76: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	96,  // 77: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	13,  // 78: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	97,  // 79: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	98,  // 80: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	99,  // 81: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	6,   // 82: driftproof.internal.Response.inbox:type_name -> driftproof.internal.Inbox
+	9,   // 83: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	7,   // 84: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	8,   // 85: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,   // 86: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,   // 87: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	84,  // 88: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	100, // 89: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	33,  // 90: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	20,  // 91: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	26,  // 92: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	25,  // 93: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	50,  // 94: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	101, // 95: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	102, // 96: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	81,  // 97: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	103, // 98: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	17,  // 99: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	104, // 100: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	34,  // 101: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
+	81,  // 102: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	30,  // 103: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -4171,6 +4417,8 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_BeginEpoch)(nil),
 		(*Request_Halt)(nil),
 		(*Request_EndGrant)(nil),
+		(*Request_Publish)(nil),
+		(*Request_FindInbox)(nil),
 		(*Request_Changes)(nil),
 		(*Request_Settle)(nil),
 		(*Request_Describe)(nil),
@@ -4221,17 +4469,19 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Set)(nil),
 		(*Response_Erasure)(nil),
 		(*Response_Archive)(nil),
+		(*Response_Inbox)(nil),
+		(*Response_Published)(nil),
 		(*Response_Compared)(nil),
 		(*Response_Screened)(nil),
 	}
-	file_driftproof_internal_protocol_proto_msgTypes[12].OneofWrappers = []any{}
+	file_driftproof_internal_protocol_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,12 @@ func (r *Replica) poolsInUse(wanted func(m *state.Machine, name string) bool) (p
 func (r *Replica) reportPools(m metrics.Sink) {
 	for _, p := range r.poolsInUse(func(*state.Machine, string) bool { return true }) {
 		spec := p.GetSpec()
+		if in := spec.GetInbox(); in != nil {
+			m.Gauge("inbox_producers", "The producers that an inbox remembers.", float64(p.GetProducers()), "inbox", spec.GetName())
+			m.Gauge("inbox_producers_named", "Those of them that have ids of their own, and are never forgotten.", float64(p.GetNamedProducers()), "inbox", spec.GetName())
+			m.Gauge("inbox_producers_limit", "How many it can remember. Half may have ids of their own.", float64(in.GetProducers()), "inbox", spec.GetName())
+			continue
+		}
 		gauge := func(name, help string, value float64) { m.Gauge(name, help, value, "pool", spec.GetName()) }
 		m.Flag("pool_paused", "1 while the pool or consumer group is paused.", p.GetState() == pb.PoolState_POOL_STATE_PAUSED, "pool", spec.GetName())
 		gauge("pool_shards", "The pool's shards, or the consumer group's shares.", float64(spec.GetShards()))

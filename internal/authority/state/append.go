@@ -141,8 +141,12 @@ func (ap *appender) applyBundle(version uint8, set wire.SetID) {
 		a := &appends[i]
 		switch sh := m.shard(a.Shard); {
 		case m.fences(a, sh, version, prechecked):
-			statuses[i] = wire.Fenced
-			ap.totals.Fenced++
+			if p := m.inboxOf(a); p == nil {
+				statuses[i] = wire.Fenced
+				ap.totals.Fenced++
+			} else if statuses[i] != wire.Busy {
+				statuses[i] = ap.publish(p, a, i)
+			}
 		case statuses[i] == wire.Busy:
 		case a.IsSave() && version > wire.FirstEntryVersion:
 			statuses[i] = ap.save(a, sh, i)

@@ -73,7 +73,9 @@ func (p *pool) holds(block uint32, s *wire.Save) bool {
 
 // blockOf returns the size of a spec's blocks, or 0 if it leaves that open.
 func blockOf(spec *pb.PoolSpec) uint32 {
-	if spec.GetPartitions() == 0 {
+	if spec.GetInbox() != nil {
+		return spec.GetShards()
+	} else if spec.GetPartitions() == 0 {
 		return spec.GetBlock()
 	}
 	return spec.GetShards() / spec.GetPartitions()

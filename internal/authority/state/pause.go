@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -24,7 +25,7 @@ func (p *pool) active() bool { return p.state == pb.PoolState_POOL_STATE_ACTIVE 
 
 func (m *Machine) setPoolState(key uint64, r *pb.SetPoolStateRequest, apply bool) (*pb.Response, error) {
 	p, err := m.findPool(key, pb.Role_ROLE_ADMIN, r.GetName())
-	if err != nil {
+	if err = cmp.Or(err, p.checkNotInbox()); err != nil {
 		return nil, err
 	}
 	if r.GetState() < pb.PoolState_POOL_STATE_ACTIVE || r.GetState() > pb.PoolState_POOL_STATE_RETIRED {
@@ -87,6 +88,8 @@ func (m *Machine) checkByName(p *pool, name string, index uint32) error {
 	switch {
 	case !m.has(pausedPools): // a refusal is part of the state, so entries of version 1 keep their wording
 		return invalid("%q belongs to the pool %q, which deals it: join the pool", name, p.name)
+	case p.inbox != nil:
+		return p.checkNotInbox()
 	case index >= p.size:
 		return invalid("%q belongs to the pool %q, and lies past its end: grow the pool first", name, p.named().name)
 	case p.inner != nil:

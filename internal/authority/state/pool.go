@@ -56,7 +56,8 @@ type pool struct {
 	adoptedToken wire.Token
 	// cursorTimes has the service time at which each partition's cursor was last stored. See progress.go.
 	cursorTimes []time.Duration
-	group       *Group // nil unless it is a consumer group
+	inbox       *inboxState // nil unless it is an inbox
+	group       *Group      // nil unless it is a consumer group
 	// Of a pool with partitions, the inner one has the state. The first toRecall blocks have yet to hear of a pause.
 	state    pb.PoolState
 	toRecall uint32
@@ -201,6 +202,8 @@ func (p *pool) tally(f indexKey, n int) {
 func (p *pool) info() *pb.PoolInfo {
 	if p.inner != nil {
 		return p.partitionedInfo()
+	} else if p.inbox != nil {
+		return p.inboxInfo()
 	}
 	info := &pb.PoolInfo{
 		Spec: &pb.PoolSpec{Name: p.name, Shards: p.size, Block: p.block, MaxPerWorker: p.maxPerWorker,

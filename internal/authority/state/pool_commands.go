@@ -41,6 +41,9 @@ func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 	if p.group != nil {
 		m.setGroupPrefix(p.group, spec.GetGroup().GetPrefix())
 	}
+	if spec.GetInbox() != nil {
+		p.putInbox(spec)
+	}
 	p.dealt().delay = delayOf(spec)
 	m.resize(p, spec.GetShards(), spec.GetMaxPerWorker())
 	if p.inner != nil {
@@ -121,6 +124,7 @@ func (m *Machine) confirmPool(key uint64, spec *pb.PoolSpec) (*pb.Response, erro
 		return nil, err
 	}
 	if spec.GetShards() == 0 || spec.GetShards() > p.size || cmp.Or(blockOf(spec), p.block) != p.block || m.checkPartitions(p, spec) != nil ||
+		(p.inbox != nil) != (spec.GetInbox() != nil) || p.inbox != nil && int(spec.GetInbox().GetProducers()) > p.inbox.limit ||
 		m.checkGroup(key, p, spec) != nil || cmp.Or(spec.GetMaxPerWorker(), p.block) < p.block {
 		return nil, superseded()
 	}
@@ -129,7 +133,7 @@ func (m *Machine) confirmPool(key uint64, spec *pb.PoolSpec) (*pb.Response, erro
 
 // checkSpec says why a spec cannot create a pool, or change p if it is not nil. If a new pool is to adopt streams, it returns the plan.
 func (m *Machine) checkSpec(key uint64, p *pool, spec *pb.PoolSpec) (plan []stretch, err error) {
-	if err := cmp.Or(m.checkGroup(key, p, spec), m.checkPartitions(p, spec)); err != nil {
+	if err := cmp.Or(m.checkInbox(p, spec), m.checkGroup(key, p, spec), m.checkPartitions(p, spec)); err != nil {
 		return nil, err
 	}
 	if id, _, taken := m.names.findStem(spec.GetName()); p == nil && taken {
@@ -182,7 +186,7 @@ func (m *Machine) checkSize(p *pool, spec *pb.PoolSpec, adopted int) error {
 func (m *Machine) joinPool(s *session, r *pb.JoinPoolRequest) error {
 	p, err := m.findPool(s.key, pb.Role_ROLE_WRITE, r.GetPool())
 	if err == nil {
-		p, err = p.dealt(), p.checkJoin(r)
+		p, err = p.dealt(), cmp.Or(p.checkNotInbox(), p.checkJoin(r))
 	}
 	if err == nil && m.has(poolReach) && !r.GetLeave() {
 		err = m.checkLending(s.key, p)

@@ -83,6 +83,8 @@ func (m *Machine) deletePool(p *pool) error {
 
 func (m *Machine) shrinkPool(p *pool, keep uint32) error {
 	switch {
+	case p.inbox != nil:
+		return invalid("%q is an inbox, whose subjects would move to other partitions if it shrank", p.name)
 	case keep == 0 || keep > p.size:
 		return invalid("the pool %q can keep from 1 to %d shards, and not %d", p.name, p.size, keep)
 	case p.inner != nil && keep%p.block != 0:

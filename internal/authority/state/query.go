@@ -31,6 +31,8 @@ func (m *Machine) query(r *pb.Request) (*pb.Response, error) {
 		return m.listShards(key, b.ListShards)
 	case *pb.Request_ListPools:
 		return m.listPools(key, b.ListPools.GetName())
+	case *pb.Request_FindInbox:
+		return m.findInbox(key, b.FindInbox)
 	case *pb.Request_ListRetention:
 		return m.listRetention(key)
 	case *pb.Request_ListKeys:

@@ -5,6 +5,9 @@ import "github.com/driftproof/driftproof/internal/net/wire"
 // Screen returns the status that apply would give to an append that can never be stored, and that may hold trimmed events.
 // For any other it returns 0. It changes nothing.
 func (m *Machine) Screen(a *wire.Append) wire.Status {
+	if p := m.inboxOf(a); p != nil {
+		return m.screenPublish(p, a)
+	}
 	sh := m.shard(a.Shard)
 	fenced := m.fences(a, sh, wire.EntryVersion, false)
 	if !a.IsSave() {

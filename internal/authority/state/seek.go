@@ -107,7 +107,7 @@ func (m *Machine) checkMoving(key uint64, p *pool) error {
 	if !m.has(seekReach) || p == nil {
 		return nil
 	}
-	return cmp.Or(m.checkBlockAccess(key, pb.Role_ROLE_ADMIN, p), m.checkLending(key, p))
+	return cmp.Or(p.checkNotInbox(), m.checkBlockAccess(key, pb.Role_ROLE_ADMIN, p), m.checkLending(key, p))
 }
 
 // orderInGroup returns what the seek of a name follows and marks. A group's seek moves every share and forgets the

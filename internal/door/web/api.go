@@ -20,7 +20,7 @@ const (
 
 // newAPI serves the .proto's service. Renewals use nothing that other calls can use up.
 func newAPI(s service) http.Handler {
-	s.pages = new(pageBudget)
+	s.pages, s.inboxes = new(pageBudget), new(inboxCache)
 	decoder := newDecoding()
 	handler := func(maxBytes int) http.Handler {
 		_, api := pbconnect.NewDriftproofHandler(s, codecs(s.door, decoder),

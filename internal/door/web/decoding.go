@@ -23,7 +23,7 @@ func newDecoding() decoding { return decoding{semaphore.NewWeighted(maxAppendIte
 func (d decoding) admit(m proto.Message, cost int, decode func() error) error {
 	limit := wire.MaxItemCost
 	switch m.(type) {
-	case *pb.AppendRequest, *pb.AppendManyRequest:
+	case *pb.AppendRequest, *pb.AppendManyRequest, *pb.PublishRequest:
 		limit = maxAppendItemCost
 	}
 	if cost > limit {

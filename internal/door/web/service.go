@@ -28,9 +28,10 @@ const (
 
 // service passes each call to the door, where it meets the native protocol's requests.
 type service struct {
-	door  *door.Door
-	clock clock.Clock
-	pages *pageBudget
+	door    *door.Door
+	clock   clock.Clock
+	pages   *pageBudget
+	inboxes *inboxCache
 }
 
 func call[T any](ctx context.Context, s service, req *pb.Request, body func(*pb.Response) *T) (*T, error) {

@@ -164,6 +164,9 @@ const (
 	Unmarked
 )
 
+// IsPushBack reports whether the append was turned back undecided, and should be sent again later.
+func (s Status) IsPushBack() bool { return s == Busy || s == DiskFull || s == SetStopped }
+
 func (s Status) String() string {
 	names := [...]string{Stored: "stored", Repeated: "repeated", OutOfOrder: "out of order", Fenced: "fenced",
 		Conflict: "conflict", CursorRequired: "cursor required", Busy: "busy", DiskFull: "disk full", Misplaced: "misplaced",

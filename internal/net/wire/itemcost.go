@@ -25,10 +25,12 @@ const (
 func ItemCost(m proto.Message) (cost int) {
 	switch m := m.(type) {
 	case *pb.AppendRequest:
-		return batchCost(m.GetEvents(), m.GetParts())
+		return batchCost(m.GetEvents(), m.GetSubjects(), m.GetParts())
+	case *pb.PublishRequest:
+		return batchCost(m.GetEvents(), m.GetSubjects(), nil)
 	case *pb.AppendManyRequest: // reflection would slow every append
 		for _, b := range m.GetBatches() {
-			cost += messageCost + batchCost(b.GetEvents(), b.GetParts())
+			cost += messageCost + batchCost(b.GetEvents(), b.GetSubjects(), b.GetParts())
 		}
 		return cost
 	case *pb.AcquireRequest:
@@ -45,10 +47,10 @@ func ItemCost(m proto.Message) (cost int) {
 	return 0
 }
 
-func batchCost(events [][]byte, parts []*pb.Part) int {
-	cost := stringCost * len(events)
+func batchCost(events [][]byte, subjects []string, parts []*pb.Part) int {
+	cost := stringCost * (len(events) + len(subjects))
 	for _, p := range parts {
-		cost += messageCost + stringCost*len(p.GetEvents())
+		cost += messageCost + stringCost*(len(p.GetEvents())+len(p.GetSubjects()))
 	}
 	return cost
 }

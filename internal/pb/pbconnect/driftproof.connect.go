@@ -56,6 +56,8 @@ const (
 	DriftproofAppendStreamProcedure = "/driftproof.v1.Driftproof/AppendStream"
 	// DriftproofSettleProcedure is the fully-qualified name of the Driftproof's Settle RPC.
 	DriftproofSettleProcedure = "/driftproof.v1.Driftproof/Settle"
+	// DriftproofPublishProcedure is the fully-qualified name of the Driftproof's Publish RPC.
+	DriftproofPublishProcedure = "/driftproof.v1.Driftproof/Publish"
 	// DriftproofReadProcedure is the fully-qualified name of the Driftproof's Read RPC.
 	DriftproofReadProcedure = "/driftproof.v1.Driftproof/Read"
 	// DriftproofFollowProcedure is the fully-qualified name of the Driftproof's Follow RPC.
@@ -125,6 +127,8 @@ type DriftproofClient interface {
 	// reply, in that order. The door ends a stream that has sent nothing for a minute.
 	AppendStream(context.Context) (*connect.BidiStreamForClientSimple[pb.AppendManyRequest, pb.AppendManyResponse], error)
 	Settle(context.Context, *pb.SettleRequest) (*pb.SettleResponse, error)
+	// Publish stores events in an inbox, all of them or none, and answers once they are durable. It needs no session.
+	Publish(context.Context, *pb.PublishRequest) (*pb.PublishResponse, error)
 	Read(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error)
 	// Follow sends the pages of a read, and then new events as they come.
 	Follow(context.Context, *pb.ReadRequest) (*connect.ServerStreamForClient[pb.ReadResponse], error)
@@ -238,6 +242,12 @@ func NewDriftproofClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+DriftproofSettleProcedure,
 			connect.WithSchema(driftproofMethods.ByName("Settle")),
+			connect.WithClientOptions(opts...),
+		),
+		publish: connect.NewClient[pb.PublishRequest, pb.PublishResponse](
+			httpClient,
+			baseURL+DriftproofPublishProcedure,
+			connect.WithSchema(driftproofMethods.ByName("Publish")),
 			connect.WithClientOptions(opts...),
 		),
 		read: connect.NewClient[pb.ReadRequest, pb.ReadResponse](
@@ -406,6 +416,7 @@ type driftproofClient struct {
 	appendMany    *connect.Client[pb.AppendManyRequest, pb.AppendManyResponse]
 	appendStream  *connect.Client[pb.AppendManyRequest, pb.AppendManyResponse]
 	settle        *connect.Client[pb.SettleRequest, pb.SettleResponse]
+	publish       *connect.Client[pb.PublishRequest, pb.PublishResponse]
 	read          *connect.Client[pb.ReadRequest, pb.ReadResponse]
 	follow        *connect.Client[pb.ReadRequest, pb.ReadResponse]
 	feed          *connect.Client[pb.FeedRequest, pb.FeedResponse]
@@ -522,6 +533,15 @@ func (c *driftproofClient) AppendStream(ctx context.Context) (*connect.BidiStrea
 // Settle calls driftproof.v1.Driftproof.Settle.
 func (c *driftproofClient) Settle(ctx context.Context, req *pb.SettleRequest) (*pb.SettleResponse, error) {
 	response, err := c.settle.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Publish calls driftproof.v1.Driftproof.Publish.
+func (c *driftproofClient) Publish(ctx context.Context, req *pb.PublishRequest) (*pb.PublishResponse, error) {
+	response, err := c.publish.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -765,6 +785,8 @@ type DriftproofHandler interface {
 	// reply, in that order. The door ends a stream that has sent nothing for a minute.
 	AppendStream(context.Context, *connect.BidiStream[pb.AppendManyRequest, pb.AppendManyResponse]) error
 	Settle(context.Context, *pb.SettleRequest) (*pb.SettleResponse, error)
+	// Publish stores events in an inbox, all of them or none, and answers once they are durable. It needs no session.
+	Publish(context.Context, *pb.PublishRequest) (*pb.PublishResponse, error)
 	Read(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error)
 	// Follow sends the pages of a read, and then new events as they come.
 	Follow(context.Context, *pb.ReadRequest, *connect.ServerStream[pb.ReadResponse]) error
@@ -874,6 +896,12 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 		DriftproofSettleProcedure,
 		svc.Settle,
 		connect.WithSchema(driftproofMethods.ByName("Settle")),
+		connect.WithHandlerOptions(opts...),
+	)
+	driftproofPublishHandler := connect.NewUnaryHandlerSimple(
+		DriftproofPublishProcedure,
+		svc.Publish,
+		connect.WithSchema(driftproofMethods.ByName("Publish")),
 		connect.WithHandlerOptions(opts...),
 	)
 	driftproofReadHandler := connect.NewUnaryHandlerSimple(
@@ -1050,6 +1078,8 @@ func NewDriftproofHandler(svc DriftproofHandler, opts ...connect.HandlerOption) 
 			driftproofAppendStreamHandler.ServeHTTP(w, r)
 		case DriftproofSettleProcedure:
 			driftproofSettleHandler.ServeHTTP(w, r)
+		case DriftproofPublishProcedure:
+			driftproofPublishHandler.ServeHTTP(w, r)
 		case DriftproofReadProcedure:
 			driftproofReadHandler.ServeHTTP(w, r)
 		case DriftproofFollowProcedure:
@@ -1151,6 +1181,10 @@ func (UnimplementedDriftproofHandler) AppendStream(context.Context, *connect.Bid
 
 func (UnimplementedDriftproofHandler) Settle(context.Context, *pb.SettleRequest) (*pb.SettleResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.Settle is not implemented"))
+}
+
+func (UnimplementedDriftproofHandler) Publish(context.Context, *pb.PublishRequest) (*pb.PublishResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("driftproof.v1.Driftproof.Publish is not implemented"))
 }
 
 func (UnimplementedDriftproofHandler) Read(context.Context, *pb.ReadRequest) (*pb.ReadResponse, error) {

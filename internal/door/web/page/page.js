@@ -11,7 +11,7 @@
  * @typedef {{hotShards: {shard: string, share: number}[], oddClocks: {worker: string, rate: number}[],
  *   hotShardsHidden: boolean, oddClocksHidden: boolean,
  *   waitBoundsMs: number[], waitCounts: string[], pools: Pool[]}} Activity
- * @typedef {{spec: {name: string, shards: number, group?: {prefix: string} | null}, state: string, held: number, workers: number,
+ * @typedef {{spec: {name: string, shards: number, group?: {prefix: string} | null, inbox?: object | null}, state: string, held: number, workers: number,
  *   onProbation: number, lagMs: string}} Pool
  * @typedef {{held: boolean, worker: string, token: string, first: string, next: string, cursor: string, waiters: number}} Shard
  */
@@ -130,10 +130,10 @@ function percentile(bounds, counts, share) {
 /** @param {Pool} p */
 const poolRow = (p) => [
   p.spec.name,
-  p.spec.group ? `group of ${p.spec.group.prefix || "all streams"}` : "pool",
+  p.spec.group ? `group of ${p.spec.group.prefix || "all streams"}` : p.spec.inbox ? "inbox" : "pool",
   p.state === "POOL_STATE_PAUSED" ? "paused" : "active",
   count(p.spec.shards),
-  count(p.spec.shards - p.held),
+  p.spec.inbox ? "–" : count(p.spec.shards - p.held),
   count(p.workers) + (p.onProbation ? ` (${count(p.onProbation)} on probation)` : ""),
   p.spec.group ? `${(Number(p.lagMs) / 1000).toFixed(1)} s` : "–",
 ];

@@ -1,0 +1,184 @@
+package state
+
+import (
+	"cmp"
+
+	"github.com/driftproof/driftproof/internal/inbox"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/varint"
+)
+
+// An inbox is a pool that nobody may join, and whose shards nobody may acquire. They are its partitions. They make one block, so one set
+// takes them all, and a publish is decided in one step, by the one appender that may touch the inbox. See journal/inboxes.md.
+
+const (
+	defaultProducers = 1 << 16
+	// maxProducers is what all inboxes together may remember.
+	maxProducers = 1 << 23
+)
+
+// inboxState is what a pool needs to be an inbox.
+type inboxState struct {
+	producers
+	shape uint32
+	reach string // the name that a producer's key must reach
+}
+
+func (p *pool) makeInbox() {
+	p.inbox = &inboxState{producers: newProducers(), shape: inbox.Shape(p.name, p.block), reach: p.name + "/"}
+}
+
+func producersOf(spec *pb.PoolSpec) int {
+	return int(cmp.Or(spec.GetInbox().GetProducers(), defaultProducers))
+}
+
+// checkInbox is the part of checkSpec about inboxes.
+func (m *Machine) checkInbox(p *pool, spec *pb.PoolSpec) error {
+	name, wanted := spec.GetName(), spec.GetInbox() != nil
+	switch {
+	case p != nil && p.inbox == nil && wanted:
+		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "%q is a pool or a consumer group, and cannot become an inbox: choose another name", name)
+	case p != nil && p.inbox != nil && (!wanted || spec.GetShards() != p.size):
+		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "%q is an inbox with %d partitions, and that cannot change: choose another name", name, p.size)
+	case !wanted:
+		return nil
+	case spec.GetShards() == 0 || spec.GetShards() > maxBlock:
+		return invalid("an inbox has from 1 to %d partitions, which are its shards, and this one has %d", maxBlock, spec.GetShards())
+	case spec.GetPartitions() != 0 || spec.GetGroup() != nil || spec.GetAdopt() || spec.GetStartPaused() || spec.GetMaxPerWorker() != 0 || spec.GetBlock() != 0:
+		return invalid("an inbox has no workers, so it takes only a name, its shards and its producers")
+	}
+	if id, _, taken := m.names.findStem(name); p == nil && taken {
+		return pb.Errorf(pb.Code_CODE_ALREADY_EXISTS, "the shard %q has a name that the inbox %q would need: choose another name", m.name(id), name)
+	}
+	total := producersOf(spec)
+	for _, other := range m.pools {
+		if other != p && other.inbox != nil {
+			total += other.inbox.limit
+		}
+	}
+	switch {
+	case total > maxProducers:
+		return invalid("all inboxes together remember at most %d producers, and this would make %d: give this one fewer", maxProducers, total)
+	case p != nil && spec.GetInbox().GetProducers() != 0 && producersOf(spec) < p.inbox.limit:
+		return invalid("the inbox %q remembers %d producers, and that can only grow", name, p.inbox.limit)
+	}
+	return nil
+}
+
+// putInbox follows checkInbox.
+func (p *pool) putInbox(spec *pb.PoolSpec) {
+	if p.inbox == nil {
+		p.makeInbox()
+		p.inbox.limit = producersOf(spec)
+	}
+	p.inbox.limit = max(p.inbox.limit, int(spec.GetInbox().GetProducers()))
+}
+
+// checkNotInbox refuses what only a shard with a holder can do. The pool may be nil.
+func (p *pool) checkNotInbox() error {
+	if p == nil || p.inbox == nil {
+		return nil
+	}
+	return invalid("%q is an inbox, whose partitions have no holders and no cursors: publish to it, or read it", p.name)
+}
+
+func (p *pool) inboxInfo() *pb.PoolInfo {
+	return &pb.PoolInfo{Spec: &pb.PoolSpec{Name: p.name, Shards: p.size, Inbox: &pb.InboxSpec{Producers: uint32(p.inbox.limit)}},
+		State: p.state, Producers: uint32(len(p.inbox.places)), NamedProducers: uint32(p.inbox.named)}
+}
+
+// inboxOf returns the inbox that an append publishes to, or nil.
+func (ps *poolTable) inboxOf(a *wire.Append) *pool {
+	if !a.IsSave() {
+		return nil
+	} else if p, _ := ps.poolOf(a.Shard); p != nil && p.inbox != nil {
+		return p
+	}
+	return nil
+}
+
+// judgePublish changes nothing. The sender learns more of a refusal from findInbox.
+func (m *Machine) judgePublish(p *pool, a *wire.Append) (s wire.Save, h inbox.Head, _ wire.Status) {
+	s, err := a.Save()
+	h, ok := inbox.ParseHead(s.Cursor)
+	switch {
+	case err != nil || !ok || a.Token != inbox.Token || h.Shape != p.inbox.shape || !s.HasParts() || !p.holds(0, &s):
+		return s, h, wire.Fenced
+	case m.Authorize(h.Key, pb.Role_ROLE_WRITE, p.inbox.reach) != nil || wire.Binding(a.Secret) != wire.BindingOf(m.key(h.Key)):
+		return s, h, wire.Fenced
+	}
+	known, err := p.inbox.find(h.Producer)
+	switch end := s.Number + uint64(a.Events()); {
+	case err != nil:
+		return s, h, wire.Fenced
+	case s.Number == known.next:
+		return s, h, wire.Stored
+	case s.Number > known.next:
+		return s, h, wire.OutOfOrder
+	case end > known.next, end == known.next && h.LastSum != known.lastSum, s.Number == 1 && h.FirstSum != known.firstSum:
+		return s, h, wire.Conflict
+	}
+	return s, h, wire.Repeated
+}
+
+// publish decides a publish that is at a place in its bundle.
+func (ap *appender) publish(p *pool, a *wire.Append, place int) wire.Status {
+	s, h, status := ap.m.judgePublish(p, a)
+	if status == wire.Stored {
+		p.inbox.advance(&h, s.Number+uint64(a.Events()))
+		ap.numberParts(p, &s, inbox.Token, place)
+	}
+	return status
+}
+
+// screenPublish is Screen for a publish.
+func (m *Machine) screenPublish(p *pool, a *wire.Append) wire.Status {
+	if _, _, status := m.judgePublish(p, a); status != wire.Stored && status != wire.OutOfOrder {
+		return status
+	}
+	return 0
+}
+
+func (m *Machine) findInbox(key uint64, r *pb.FindInboxRequest) (*pb.Response, error) {
+	p, err := m.findPool(key, pb.Role_ROLE_WRITE, r.GetInbox())
+	switch {
+	case pb.CodeOf(err) == pb.Code_CODE_NOT_FOUND:
+		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no inbox %q: create it with `driftproof inbox create`", r.GetInbox())
+	case err != nil:
+		return nil, err
+	case p.inbox == nil:
+		return nil, invalid("%q is not an inbox, and only the holders of its shards can append: publish to an inbox that they read", p.name)
+	}
+	found := &pb.Inbox{FirstShard: uint32(p.id(0)), Partitions: p.size, Shape: p.inbox.shape, KeyId: key, Birth: p.inbox.admitted + 1, Next: 1}
+	if r.GetProducer() != "" {
+		id, err := inbox.ParseID(r.GetProducer())
+		if err != nil {
+			return nil, err
+		}
+		known, err := p.inbox.find(id)
+		if err != nil {
+			return nil, err
+		}
+		found.Next, found.FirstSum, found.LastSum = known.next, known.firstSum, known.lastSum
+	}
+	return &pb.Response{Body: &pb.Response_Inbox{Inbox: found}}, nil
+}
+
+func (m *Machine) appendInboxes(b []byte) []byte {
+	for _, p := range m.pools {
+		if b = varint.Append(b, uint64(one(p.inbox != nil))); p.inbox != nil {
+			b = p.inbox.appendTo(b)
+		}
+	}
+	return b
+}
+
+func (m *Machine) readInboxes(d *decoder) {
+	for _, p := range m.pools {
+		if d.bool() && d.require(p.size == p.block && p.inner == nil && p.outer == nil && p.group == nil, "an inbox is not valid") {
+			p.makeInbox()
+			p.inbox.read(d)
+		}
+	}
+}

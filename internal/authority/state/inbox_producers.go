@@ -1,0 +1,123 @@
+package state
+
+import (
+	"github.com/driftproof/driftproof/internal/inbox"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/varint"
+)
+
+// producers is what an inbox remembers of those who have published to it.
+//
+// At its limit it forgets the issued id that has been idle for longest. An id that a user chose is never forgotten,
+// since nothing would tell its retry from a new producer's first event. Those may take half of the room.
+type producers struct {
+	limit int
+	// admitted counts all that ever published, and forgotten is the highest birth of any that was forgotten.
+	admitted, forgotten uint64
+
+	// The first of records is no producer's. It closes the ring of the issued ids.
+	records []producer
+	places  map[inbox.Producer]uint32
+	named   int
+}
+
+// producer has no pointers, so the garbage collector passes over the table.
+type producer struct {
+	id                inbox.Producer
+	next              uint64
+	firstSum, lastSum uint32
+	older, newer      uint32 // places in the ring, by the last publish
+}
+
+func newProducers() producers {
+	return producers{records: make([]producer, 1), places: map[inbox.Producer]uint32{}}
+}
+
+var newProducer = &producer{next: 1}
+
+// find returns a producer's record, for reading, or says why it may not publish.
+func (ps *producers) find(id inbox.Producer) (*producer, error) {
+	switch place := ps.places[id]; {
+	case place != 0:
+		return &ps.records[place], nil
+	case id.Birth == 0 && ps.named >= ps.limit/2:
+		return nil, refused("the inbox has its limit of %d producers with ids of their own, which it never forgets: "+
+			"let it issue the id, or raise its --producers with `driftproof inbox create`", ps.limit/2)
+	case id.Birth > ps.admitted+1:
+		return nil, invalid("this inbox has not issued that producer's id: an id is good only for the inbox that it came from")
+	case id.Birth != 0 && id.Birth <= ps.forgotten:
+		return nil, pb.Errorf(pb.Code_CODE_FORGOTTEN, "the inbox remembers only its latest %d producers, and has forgotten this one: "+
+			"it stores nothing more under that id, so go on with a new one", ps.limit)
+	}
+	return newProducer, nil
+}
+
+// advance notes a publish that find has allowed.
+func (ps *producers) advance(h *inbox.Head, next uint64) {
+	place := ps.places[h.Producer]
+	if place == 0 {
+		place = ps.add(producer{id: h.Producer, firstSum: h.FirstSum})
+		ps.admitted++
+	} else if h.Producer.Birth != 0 {
+		ps.unlink(place)
+		ps.linkNewest(place)
+	}
+	ps.records[place].next, ps.records[place].lastSum = next, h.LastSum
+}
+
+func (ps *producers) add(p producer) uint32 {
+	place := uint32(len(ps.records))
+	if len(ps.places) < ps.limit {
+		ps.records = append(ps.records, p)
+	} else {
+		place = ps.records[0].newer
+		oldest := ps.records[place].id
+		ps.unlink(place)
+		delete(ps.places, oldest)
+		ps.records[place], ps.forgotten = p, max(ps.forgotten, oldest.Birth)
+	}
+	if ps.places[p.id] = place; p.id.Birth != 0 {
+		ps.linkNewest(place)
+	} else {
+		ps.named++
+	}
+	return place
+}
+
+func (ps *producers) unlink(place uint32) {
+	p := &ps.records[place]
+	ps.records[p.older].newer, ps.records[p.newer].older = p.newer, p.older
+}
+
+func (ps *producers) linkNewest(place uint32) {
+	newest := ps.records[0].older
+	ps.records[place].older, ps.records[place].newer = newest, 0
+	ps.records[newest].newer, ps.records[0].older = place, place
+}
+
+// appendTo writes the records with their places, so that a table which was loaded goes on as its original does.
+func (ps *producers) appendTo(b []byte) []byte {
+	b = varint.Append(b, uint64(ps.limit), ps.admitted, ps.forgotten, uint64(len(ps.places)))
+	for i := range ps.records {
+		p := &ps.records[i]
+		b = varint.Append(b, p.id.Birth, p.id.Sum, p.next, uint64(p.firstSum), uint64(p.lastSum), uint64(p.newer))
+	}
+	return b
+}
+
+func (ps *producers) read(d *decoder) {
+	ps.limit, ps.admitted, ps.forgotten, ps.records = int(d.upTo(maxProducers)), d.count(), d.count(), nil
+	count := d.upTo(uint64(ps.limit))
+	for place := uint32(0); uint64(place) <= count && d.ok(); place++ {
+		p := producer{id: inbox.Producer{Birth: d.count(), Sum: d.any()}, next: d.count(), firstSum: d.uint32(), lastSum: d.uint32(), newer: uint32(d.upTo(count))}
+		if ps.records = append(ps.records, p); place > 0 {
+			ps.places[p.id], ps.named = place, ps.named+one(p.id.Birth == 0)
+		}
+	}
+	d.require(ps.limit > 0 && len(ps.places) == int(count) && ps.named <= ps.limit/2, "an inbox's producers are not valid")
+	for place, left := uint32(0), int(count)-ps.named; left >= 0 && d.ok(); left-- {
+		newer := ps.records[place].newer
+		d.require((newer == 0) == (left == 0) && (newer == 0 || ps.records[newer].id.Birth != 0), "an inbox's producers are out of order")
+		ps.records[newer].older, place = place, newer
+	}
+}

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+type publishCmd struct {
+	Inbox    string  `arg:"" help:"The inbox's name."`
+	Subject  subject `placeholder:"S" help:"What the events are about, such as a parcel. It chooses their partition."`
+	Producer *string `placeholder:"ID" help:"Publish under this id, and leave out the lines that an earlier run with it has stored."`
+	From     uint64  `placeholder:"N" help:"With --producer: the input starts at the producer's line N, and not at its first."`
+}
+
+func (publishCmd) Help() string {
+	return `Splits its input as "append" does, and exits once every line is durable. It waits out failovers and outages, and stores each line once.
+
+If it stops early, it says how to run it again so that no line is stored twice. To be safe from a kill too, choose the id yourself. An id stands for one input: its line 5 must always be the same. An inbox never forgets an id that you chose, and so takes a limited number of them.
+
+Examples:
+
+    echo '{"at": "dock 4"}' | driftproof publish arrivals --subject parcel-17
+    cat truck-9.log | driftproof publish arrivals --subject truck-9 --producer truck-9.log`
+}
+
+func (c publishCmd) Run(a *app) error {
+	options := driftproof.ProducerOptions{First: c.From}
+	if c.Producer != nil {
+		if options.ID = *c.Producer; options.ID == "" {
+			return misuse(errors.New("--producer is empty: is a variable not set?"))
+		}
+	} else if c.From != 0 {
+		return misuse(errors.New("--from needs --producer"))
+	}
+	return a.withClient(func(client *driftproof.Client) error {
+		var producer *driftproof.Producer
+		if err := a.within(func(ctx context.Context) (err error) {
+			producer, err = client.NewProducer(ctx, c.Inbox, options)
+			return err
+		}); err != nil {
+			return err
+		}
+		first := producer.Next()
+		end, err := c.publishLines(a, producer)
+		switch {
+		case err == nil:
+			a.out.printf("Lines published: %d\n", end-first)
+			return nil
+		case errors.Is(err, driftproof.ErrConflict):
+			return err
+		case errors.Is(err, driftproof.ErrForgotten):
+			return fmt.Errorf("%w\nLines published: the first %d, and maybe some more", err, end-first)
+		}
+		return fmt.Errorf("%w\nLines published: at least the first %d. To go on, give the same input again with --producer %q --from %d", err, end-first, producer.ID(), first)
+	})
+}
+
+// publishLines waits for the outcome of all that it sent, and returns one past the last number that is stored.
+func (c publishCmd) publishLines(a *app, producer *driftproof.Producer) (uint64, error) {
+	err := sendLines(a.ctx, os.Stdin, nil, func(lines [][]byte) error { return producer.Send(a.ctx, c.Subject.messages(lines)...) })
+	end, flushErr := producer.Flush(a.ctx)
+	if a.ctx.Err() != nil {
+		waiting, cancel := clock.WithTimeout(context.Background(), a.clock, a.connection.Timeout)
+		defer cancel()
+		err = errInterrupted
+		end, flushErr = producer.Flush(waiting)
+	}
+	return end, cmp.Or(flushErr, err) // the first is about earlier lines
+}

@@ -1,0 +1,195 @@
+// Package producer numbers the events that a Go client publishes, keeps several publishes on their way, and sends again whatever
+// is not stored. It has no clock, lock or goroutine of its own.
+package producer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/inbox"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+const (
+	// With so many publishes on their way, events gather for the next. More would cost packets and gain little time.
+	maxCalls = 8
+	// A publish of this weight takes no more events, and a producer with windowWeight unconfirmed takes none at all.
+	callWeight, windowWeight = 512 << 10, 4 << 20
+	eventWeight              = 64
+
+	firstPause, longestPause = 5 * time.Millisecond, 400 * time.Millisecond
+)
+
+// Host is the client, under whose lock all methods and callbacks run.
+type Host interface {
+	// Call and Cancel are those of holder.Core.
+	Call(r *pb.Request, wait time.Duration, done func(*pb.Response, error)) *holder.Call
+	Cancel(*holder.Call)
+	After(time.Duration, func())
+	// Changed says that Stored, Full or Err may have.
+	Changed()
+}
+
+// Producer publishes under one id.
+type Producer struct {
+	host  Host
+	find  *pb.Request
+	id    inbox.Producer
+	known *pb.Inbox // as a server last described it
+	coder *inbox.Coder
+
+	// unconfirmed are the events from the number `stored` on. Those below `sent` are in calls.
+	unconfirmed  []wire.Message
+	weight       int
+	stored, sent uint64
+	calls        []call
+	allowed      int // calls at a time; it is 0 while the producer waits after a refusal
+	pause        time.Duration
+	err          error
+}
+
+type call struct {
+	*holder.Call
+	end uint64
+}
+
+// New takes a request that names the inbox and the producer, its answer, and the number for the first event.
+func New(host Host, find *pb.FindInboxRequest, found *pb.Inbox, first uint64) (*Producer, error) {
+	id, err := inbox.ParseID(find.GetProducer())
+	if err != nil {
+		return nil, err
+	}
+	p := &Producer{host: host, find: &pb.Request{Body: &pb.Request_FindInbox{FindInbox: find}}, id: id, stored: first, sent: first, allowed: maxCalls}
+	p.known, p.coder = found, inbox.NewCoder(found, id)
+	_, err = inbox.Stored(found, first, nil)
+	return p, err
+}
+
+// Stored returns one past the last number that is confirmed.
+func (p *Producer) Stored() uint64 { return p.stored }
+
+// Next returns the number that the next event gets.
+func (p *Producer) Next() uint64 { return p.stored + uint64(len(p.unconfirmed)) }
+
+// Full reports whether Add must wait.
+func (p *Producer) Full() bool { return p.weight >= windowWeight }
+
+// Err returns why the producer has stopped for good, or nil.
+func (p *Producer) Err() error { return p.err }
+
+func weight(m wire.Message) int { return len(m.Subject) + len(m.Data) + eventWeight }
+
+// Add copies and numbers events that have passed wire.CheckMessages.
+func (p *Producer) Add(messages []wire.Message) {
+	for _, m := range messages {
+		m.Data = slices.Clone(m.Data)
+		p.unconfirmed, p.weight = append(p.unconfirmed, m), p.weight+weight(m)
+	}
+	if p.stored < p.known.GetNext() { // an earlier process has come further
+		p.skipStored()
+	}
+	p.send()
+}
+
+func (p *Producer) skipStored() {
+	if count, err := inbox.Stored(p.known, p.stored, p.unconfirmed); err != nil {
+		p.fail(err)
+	} else if count > 0 {
+		p.confirm(p.stored + uint64(count))
+	}
+}
+
+func (p *Producer) send() {
+	for len(p.calls) < p.allowed && p.sent < p.Next() {
+		waiting, count := p.unconfirmed[p.sent-p.stored:], 0
+		for room := callWeight; count < len(waiting) && room > 0; count++ {
+			room -= weight(waiting[count])
+		}
+		request := &pb.Request{Body: &pb.Request_Publish{Publish: p.coder.Code(p.sent, waiting[:count])}}
+		end := p.sent + uint64(count)
+		p.sent = end
+		if sent := p.host.Call(request, 0, func(r *pb.Response, err error) { p.answered(end, wire.Status(r.GetPublished()), err) }); p.err == nil {
+			p.calls = append(p.calls, call{sent, end})
+		}
+	}
+}
+
+func (p *Producer) answered(end uint64, status wire.Status, err error) {
+	switch {
+	case err != nil:
+		p.fail(err)
+	case status == wire.Stored:
+		p.allowed = min(p.allowed+1, maxCalls)
+		p.confirm(end)
+		p.send()
+	case status.IsPushBack():
+		p.pause = max(p.pause, firstPause)
+		p.afterPause(p.resume)
+	default:
+		p.afterPause(p.lookUp)
+	}
+}
+
+func (p *Producer) confirm(end uint64) {
+	done := p.unconfirmed[:end-p.stored]
+	for _, m := range done {
+		p.weight -= weight(m)
+	}
+	clear(done)
+	p.unconfirmed, p.stored, p.sent, p.pause = p.unconfirmed[len(done):], end, max(p.sent, end), 0
+	p.cancelThrough(end)
+	p.host.Changed()
+}
+
+func (p *Producer) cancelThrough(end uint64) {
+	count := 0
+	for ; count < len(p.calls) && p.calls[count].end <= end; count++ {
+		p.host.Cancel(p.calls[count].Call)
+	}
+	p.calls = slices.Delete(p.calls, 0, count)
+}
+
+// stop gives up on the publishes that are on their way. Those behind a refused one are out of order.
+func (p *Producer) stop() {
+	p.cancelThrough(p.sent)
+	p.sent, p.allowed = p.stored, 0
+}
+
+func (p *Producer) afterPause(goOn func()) {
+	p.stop()
+	p.host.After(p.pause, func() {
+		if p.err == nil {
+			goOn()
+		}
+	})
+	p.pause = min(max(2*p.pause, firstPause), longestPause)
+}
+
+// lookUp asks how far the producer has come, which also explains a refusal that will last.
+func (p *Producer) lookUp() {
+	p.host.Call(p.find, 0, func(r *pb.Response, err error) {
+		if err != nil {
+			p.fail(err)
+		} else if p.err == nil {
+			p.known, p.coder = r.GetInbox(), inbox.NewCoder(r.GetInbox(), p.id)
+			p.skipStored()
+			p.resume()
+		}
+	})
+}
+
+func (p *Producer) resume() {
+	if p.err == nil {
+		p.allowed = 1
+		p.send()
+	}
+}
+
+func (p *Producer) fail(err error) {
+	if p.stop(); p.err == nil {
+		p.err = err
+		p.host.Changed()
+	}
+}

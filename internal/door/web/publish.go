@@ -1,0 +1,169 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/inbox"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// After a refusal the door tries again, ever more slowly, since the caller might not wait at all.
+const firstPublishPause, lastPublishPause = 25 * time.Millisecond, 2 * time.Second
+
+func (s service) Publish(ctx context.Context, req *pb.PublishRequest) (*pb.PublishResponse, error) {
+	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout)
+	defer cancel()
+	resp, err := s.publish(ctx, req)
+	return resp, connectError(err)
+}
+
+func (s service) publish(ctx context.Context, req *pb.PublishRequest) (*pb.PublishResponse, error) {
+	name, from := req.GetInbox(), numbered{req.GetProducer(), req.GetNumber()}
+	messages, err := wire.Messages(req.GetEvents(), req.GetSubjects())
+	if err != nil {
+		return nil, err
+	} else if len(messages) == 0 && from.number == 0 {
+		from, err = s.findProducer(ctx, name, from.id)
+		return &pb.PublishResponse{Producer: from.id, Next: from.number}, err
+	}
+	switch err := wire.CheckMessages(nil, messages); {
+	case err != nil:
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
+	case (from.id == "") != (from.number == 0) || from.number > inbox.MaxNumber:
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "`producer` and `number` go together, and a producer numbers its events from 1, with no gaps")
+	case from.id == "":
+		return &pb.PublishResponse{}, s.publishAsDoor(ctx, name, messages)
+	}
+	repeated, err := s.publishAs(ctx, name, from, messages)
+	return &pb.PublishResponse{Producer: from.id, Next: from.number + uint64(len(messages)), Repeated: uint32(repeated)}, err
+}
+
+// numbered is a producer's id, and one of its numbers.
+type numbered struct {
+	id     string
+	number uint64
+}
+
+// findProducer returns a producer's next number. For an empty id it issues one.
+func (s service) findProducer(ctx context.Context, name, id string) (numbered, error) {
+	found, err := s.findInbox(ctx, name, id)
+	return numbered{cmp.Or(id, inbox.IssueID(found.GetBirth(), rand.Uint64())), found.GetNext()}, err
+}
+
+func (s service) findInbox(ctx context.Context, name, producer string) (*pb.Inbox, error) {
+	resp, err := s.door.Call(ctx, keyOf(ctx), &pb.Request{Body: &pb.Request_FindInbox{FindInbox: &pb.FindInboxRequest{Inbox: name, Producer: producer}}})
+	if err == nil {
+		s.inboxes.note(name, keyOf(ctx), resp.GetInbox())
+	}
+	return resp.GetInbox(), err
+}
+
+// publishAsDoor lends the call a producer, since the door itself sends a bundle again after a failover.
+func (s service) publishAsDoor(ctx context.Context, name string, messages []wire.Message) (err error) {
+	from, used := s.inboxes.takeIdle(name)
+	if used {
+		_, err = s.publishAs(ctx, name, from, messages)
+	}
+	// An idle producer may have been forgotten, or be of a deleted inbox or a history that a recovery has lost.
+	if code := pb.CodeOf(err); !used || code == pb.Code_CODE_FORGOTTEN || code == pb.Code_CODE_CONFLICT || code == pb.Code_CODE_INVALID {
+		if from, err = s.findProducer(ctx, name, ""); err == nil {
+			_, err = s.publishAs(ctx, name, from, messages)
+		}
+	}
+	if err == nil {
+		s.inboxes.putIdle(name, numbered{from.id, from.number + uint64(len(messages))})
+	}
+	return err
+}
+
+// publishAs stores those of the messages that the inbox lacks, and returns how many it had.
+func (s service) publishAs(ctx context.Context, name string, from numbered, messages []wire.Message) (repeated int, err error) {
+	id, err := inbox.ParseID(from.id)
+	if err != nil {
+		return 0, err
+	}
+	found := s.inboxes.known(name, keyOf(ctx))
+	for pause := time.Duration(0); ; pause = max(2*pause, firstPublishPause) {
+		if found == nil {
+			if found, err = s.findInbox(ctx, name, from.id); err == nil {
+				repeated, err = inbox.Stored(found, from.number, messages)
+			}
+			if err != nil || repeated == len(messages) {
+				return repeated, err
+			}
+		}
+		status, err := s.door.Publish(ctx, keyOf(ctx), inbox.NewCoder(found, id).Code(from.number+uint64(repeated), messages[repeated:]))
+		switch {
+		case err != nil || status == wire.Stored:
+			return repeated, err
+		case status == wire.Repeated:
+			return len(messages), nil
+		case pause > lastPublishPause || clock.Sleep(ctx, s.clock, pause) != nil:
+			return 0, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the publish was pushed back (%v): send it again unchanged", status)
+		case !status.IsPushBack():
+			found = nil
+		}
+	}
+}
+
+// inboxCache spares most calls a look-up. Apply checks all that it holds, so any of it may be out of date, or be dropped.
+type inboxCache struct {
+	mu    sync.Mutex
+	found map[inboxOfKey]*pb.Inbox
+	idle  map[string][]numbered // the door's own producers
+	size  int
+}
+
+const maxInboxCache = 1 << 16
+
+type inboxOfKey struct {
+	name string
+	key  uint64
+}
+
+// grow makes room for one more entry.
+func (c *inboxCache) grow() {
+	if c.size++; c.found == nil || c.size > maxInboxCache {
+		c.found, c.idle, c.size = map[inboxOfKey]*pb.Inbox{}, map[string][]numbered{}, 1
+	}
+}
+
+func (c *inboxCache) known(name string, key *pb.Key) *pb.Inbox {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.found[inboxOfKey{name, key.GetId()}]
+}
+
+func (c *inboxCache) note(name string, key *pb.Key, found *pb.Inbox) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	of := inboxOfKey{name, key.GetId()}
+	if c.found[of] == nil {
+		c.grow()
+	}
+	c.found[of] = found
+}
+
+func (c *inboxCache) takeIdle(name string) (_ numbered, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	idle := c.idle[name]
+	if len(idle) == 0 {
+		return numbered{}, false
+	}
+	c.idle[name], c.size = idle[:len(idle)-1], c.size-1
+	return idle[len(idle)-1], true
+}
+
+func (c *inboxCache) putIdle(name string, p numbered) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.grow()
+	c.idle[name] = append(c.idle[name], p)
+}

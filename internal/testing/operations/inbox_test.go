@@ -1,0 +1,56 @@
+package operations
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/local"
+)
+
+func TestPublishingOverHTTPAndOnTheCommandLine(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1, StorageSets: 1})
+	c.addSet(c.Storage)
+	fails(t, c.command("publish", "in"), "there is no inbox")
+	fails(t, c.command("inbox", "create", "in", "--partitions", "0"), "from 1 to 4096 partitions")
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "2"))
+	c.post("Publish", `{"inbox": "in"}`) // the door now knows an inbox that is about to be another
+	succeeds(t, c.command("pool", "delete", "in"))
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "7"))
+
+	var issued struct{ Producer string }
+	c.post("Publish", `{"inbox": "in", "subjects": ["p"], "events": ["MQ=="], "producer": "me", "number": 1}`, `"next":"2"`, `"repeated":0`)
+	check(t, json.Unmarshal([]byte(c.post("Publish", `{"inbox": "in"}`, `"next":"1"`)), &issued))
+	c.set("drain", "0")
+	for _, try := range []struct{ rest, want string }{
+		{`"subjects": ["p"], "events": ["MQ=="], "producer": "me", "number": 1`, `"repeated":1`},
+		{`"subjects": ["p"], "events": ["Mg=="], "producer": "me", "number": 1`, "another event as number 1"},
+		{`"subjects": ["p"], "events": ["Mw=="], "producer": "me", "number": 3`, "expects this producer's number 2"},
+		{`"subjects": ["p", "p"], "events": ["MQ==", "Mg=="], "producer": "me", "number": 1`, `"repeated":1`},
+		{`"producer": "me"`, `"next":"3"`},
+		{`"subjects": ["p"], "events": ["Mw=="], "producer": "me"`, "go together"},
+		{`"producer": "me", "number": 3`, "1 to 65536 events"},
+		{`"subjects": ["p"]`, "1 subjects for 0 events"},
+		{`"events": ["Mw=="], "number": 1, "producer": "` + issued.Producer[:len(issued.Producer)-1] + `"`, "copy it whole"},
+		{`"subjects": ["p"], "events": ["Mw=="], "number": 1, "producer": "` + issued.Producer + `"`, `"next":"2"`},
+		{`"subjects": ["p"], "events": ["NA=="]`, `"repeated":0`},
+		{`"subjects": ["p"], "events": ["NA=="]`, `"repeated":0`},
+	} {
+		c.post("Publish", `{"inbox": "in", `+try.rest+`}`, try.want)
+	}
+	publish := func(c cluster, lines string) {
+		cmd := c.command("publish", "in", "--subject", "p", "--producer", "file")
+		cmd.Stdin = strings.NewReader(lines)
+		succeeds(t, cmd)
+	}
+	publish(c, "5\n6\n")
+	succeeds(t, c.command("verify"))
+
+	restored := restore(t, c.backup(), freePort(t), nil)
+	publish(restored, "5\n6\n7\n")
+	if got := fmt.Sprint(about(t, restored.client(), "in", "p")); got != "map[in/3:[p=1 p=2 p=3 p=4 p=4 p=5 p=6 p=7]]" {
+		t.Errorf("the inbox has %s", got)
+	}
+	check(t, contains(succeeds(t, restored.command("inbox", "list", "--json")), `"partitions":7,"producers":4,"named_producers":2`))
+}
