@@ -14,7 +14,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -37,15 +36,15 @@ const (
 
 // conn is one client's connection.
 type conn struct {
-	door    *Door
-	raw     net.Conn   // beneath any TLS, so that closing it never blocks
-	paced   *pacedConn // nil without TLS
-	stream  net.Conn
-	frames  *wire.Reader
-	out     *wire.Outbox
-	appends bundler.Conn
-	key     *pb.Key // set by the handshake
-	full    error   // the refusal, if it came while the door was full
+	door   *Door
+	raw    net.Conn   // beneath any TLS, so that closing it never blocks
+	paced  *pacedConn // nil without TLS
+	stream net.Conn
+	frames *wire.Reader
+	out    *wire.Outbox
+	bundler.Account
+	key  *pb.Key // set by the handshake
+	full error   // the refusal, if it came while the door was full
 
 	dropAt     atomic.Int64  // the beat by which more of the frame being read must come, or 0
 	unanswered atomic.Int32  // requests
@@ -68,6 +67,7 @@ type conn struct {
 	tellAt    int64  // the beat from which the client is told that the frame being read is still arriving
 	next      *frame // one that was too slow to handle in a round
 	inRound   bool
+	polled    bool // the poller reads it, and then has the bundles sent
 	// releaseRoom is set while a large frame, of at most roomSize, has room.
 	releaseRoom func()
 	roomSize    int
@@ -83,7 +83,6 @@ func newConn(d *Door, raw net.Conn) *conn {
 		c.stream = socket.Secure(c.paced, tls.Server, d.cfg.TLS)
 	}
 	c.frames, c.out = wire.NewReader(c), wire.NewSharedOutbox(c.stream, maxUnread)
-	c.appends = d.bundler.NewConn(c.out)
 	c.dropAt.Store(d.beats.Load() + helloBeats)
 	return c
 }
@@ -179,7 +178,7 @@ func (c *conn) handleFrame(t wire.Type, body []byte) error {
 		if c.door.upstream.Carrying() && wire.AsksAboutAppends(body) {
 			c.sayReceiving() // or else the client would take the door for stuck, and send its appends again through another
 		}
-		answer := wire.Probed{HasLeader: c.door.InTouch(), HoldsAppends: wire.AsksAboutAppends(body) && c.appends.Held()}
+		answer := wire.Probed{HasLeader: c.door.InTouch(), HoldsAppends: wire.AsksAboutAppends(body) && c.door.bundler.Holds(c)}
 		c.out.Send(wire.TypeProbed, answer.AppendTo)
 		return nil
 	}
@@ -190,28 +189,16 @@ func (c *conn) onAppends(body []byte) error {
 	if err := c.door.mayAppend(c.key); err != nil {
 		return err
 	}
-	size, binding := len(body), wire.BindingOf(c.key)
-	c.load.taken.Add(uint64(size))
-	parsed := bundler.NewScratch()
-	defer parsed.Free()
-	for len(body) > 0 {
-		*parsed = append(*parsed, bundler.Tagged{})
-		t := &(*parsed)[len(*parsed)-1]
-		var err error
-		if t.Tag, t.Coded, body, err = wire.ParseTagged(body, &t.Append); err != nil {
-			return err
-		}
-		if err := t.CheckEvents(t.Coded); err != nil {
-			return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
-		}
-		if v := c.door.version(); v < version.V5 && wire.HasSubjects(t.Coded) {
-			return wire.AllowSubjects(v)
-		}
-		t.Secret = t.Secret.Bound(binding)
-		size += t.Events() * bundler.EventCost
+	c.load.taken.Add(uint64(len(body)))
+	in := c.door.intakes.Get().(*bundler.Intake)
+	defer c.door.intakes.Put(in)
+	err := in.Add(c, body, wire.BindingOf(c.key))
+	if c.polled {
+		in.Submit()
+	} else {
+		in.SubmitAndSend()
 	}
-	c.appends.Add(*parsed, size)
-	return nil
+	return err
 }
 
 func (c *conn) onRequest(body []byte) error {

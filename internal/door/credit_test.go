@@ -20,7 +20,7 @@ func (c *client) awaitAck() (credit int) {
 	}
 }
 
-func TestCreditFallsWithABacklogAndThenDoubles(t *testing.T) {
+func TestCreditFallsWithABacklogAndIsBackWithItsEnd(t *testing.T) {
 	r := newRig(t)
 	leader, c := r.servers[0], r.greet()
 	var seq wire.Seq
@@ -37,9 +37,9 @@ func TestCreditFallsWithABacklogAndThenDoubles(t *testing.T) {
 		}
 	}
 	want("at first", send(), wire.MaxCredit)
-	want("in the calm", send(), -1)
+	want("in the calm", send(), wire.MaxCredit)
 
-	const others = 31
+	const others = 40
 	held := send()
 	for range others {
 		other := r.greet()
@@ -47,76 +47,12 @@ func TestCreditFallsWithABacklogAndThenDoubles(t *testing.T) {
 			t.Fatal("an append was refused")
 		}
 	}
-	share := bundler.CreditBytes / (others + 1)
+	share := bundler.Budget / others
 	want("with a backlog", held, share)
 	for range others {
 		leader.Store(<-leader.Bundles)
 	}
-	for credit := 2 * share; credit <= bundler.SharedBytes/(others+1); credit *= 2 {
-		want("after it", send(), credit)
-	}
-	want("in the end", send(), -1)
-
-	r.door.bundler.SetConnections(1)
-	want("once the others have gone", send(), wire.MaxCredit)
-}
-
-func TestCreditIsCutBeforeAnyAnswerComes(t *testing.T) {
-	r := newRig(t)
-	c := r.greet()
-	for seq := range wire.Seq(4) {
-		c.append(1+seq, 1<<20)
-	}
-	c.sync()
-	for range bundler.CreditBytes >> 20 {
-		other := r.greet()
-		other.append(1, 1<<20)
-		other.sync()
-	}
-	c.append(5, 100)
-	if credit := must(wire.ParseCredit(c.expect(wire.TypeCredit))); credit.Bytes > 1<<20 {
-		t.Fatalf("the credit is %d", credit.Bytes)
-	}
-}
-
-func TestInACrowdCreditFollowsUse(t *testing.T) {
-	r := newRig(t)
-	leader, c := r.servers[0], r.greet()
-	const crowd = 8 << 10
-	r.door.bundler.SetConnections(crowd)
-	answer := func(seq wire.Seq, size int) int {
-		c.append(seq, size)
-		leader.Store(<-leader.Bundles)
-		return c.awaitAck()
-	}
-	credit := answer(1, 100)
-	if credit != bundler.SharedBytes/crowd {
-		t.Fatalf("a quiet connection has %d bytes of credit", credit)
-	}
-	for seq := range wire.Seq(5) {
-		if credit *= 2; answer(2+seq, credit/2) != credit {
-			t.Fatalf("the credit did not rise to %d", credit)
-		}
-	}
-}
-
-// A busy connection has little unanswered at the end of each burst, and needs its credit again for the next.
-func TestABusyConnectionKeepsItsCreditBetweenBursts(t *testing.T) {
-	r := newRig(t)
-	leader, c := r.servers[0], r.greet()
-	r.door.bundler.SetConnections(8 << 10)
-	const burst = 512 << 10
-	credit := 0
-	for seq, size := range []int{100, burst, 100} {
-		c.append(wire.Seq(1+seq), size)
-		leader.Store(<-leader.Bundles)
-		if told := c.awaitAck(); told > 0 {
-			credit = told
-		}
-	}
-	if credit < burst {
-		t.Fatalf("a connection that has just sent %d bytes has %d of credit", burst, credit)
-	}
+	want("after it", send(), wire.MaxCredit)
 }
 
 func TestOnlyACrowdIsToldHowLongTheDoorHeldItsAppends(t *testing.T) {

@@ -23,7 +23,7 @@ func TestAFloodIsTurnedBackAndItsNeighbourIsNot(t *testing.T) {
 		flood.append(1+i, 1<<20)
 	}
 	refused := flood.sync()[wire.Busy]
-	if taken := frames - refused; taken > bundler.SharedBytes>>20+1 || taken < bundler.CalmBytes>>20 {
+	if taken := frames - refused; taken > 2*bundler.Budget>>20+1 || taken < bundler.Budget>>20 {
 		t.Fatalf("the door took %d MiB from one connection", taken)
 	}
 	other.append(1, 100)

@@ -42,7 +42,7 @@ type Batch struct {
 type AppendStream struct {
 	door    *Door
 	key     *pb.Key
-	senders map[wire.SetID]*bundler.Sender // only Start uses it
+	senders map[wire.SetID]*bundler.Caller // only Start uses it
 
 	mu         sync.Mutex
 	unanswered map[uint32]*Appends
@@ -62,7 +62,7 @@ type Appends struct {
 
 // NewAppendStream begins a stream as if a client with this key had. It needs no closing.
 func (d *Door) NewAppendStream(key *pb.Key) (*AppendStream, error) {
-	return &AppendStream{door: d, key: key, senders: map[wire.SetID]*bundler.Sender{}, unanswered: map[uint32]*Appends{}}, d.mayAppend(key)
+	return &AppendStream{door: d, key: key, senders: map[wire.SetID]*bundler.Caller{}, unanswered: map[uint32]*Appends{}}, d.mayAppend(key)
 }
 
 // Refusal says why the stream's key may no longer append.
@@ -130,15 +130,15 @@ func (s *AppendStream) enlist(a *Appends) uint32 {
 
 func (s *AppendStream) add(set wire.SetID, part []bundler.Tagged) {
 	if s.senders[set] == nil {
-		s.senders[set] = bundler.NewSender(s.acknowledge)
+		s.senders[set] = &bundler.Caller{OnAcks: s.acknowledge}
 	}
 	if refused := s.door.bundler.Offer(set, s.senders[set], part); refused != 0 {
 		s.answer(len(part), func(i int) (uint32, wire.Status) { return part[i].Tag, refused })
 	}
 }
 
-func (s *AppendStream) acknowledge(acks []wire.Ack, statuses []byte) {
-	s.answer(len(acks), func(i int) (uint32, wire.Status) { return acks[i].Tag, wire.Status(statuses[i]) })
+func (s *AppendStream) acknowledge(acks []wire.Ack) {
+	s.answer(len(acks), func(i int) (uint32, wire.Status) { return acks[i].Tag, acks[i].Status })
 }
 
 // answer takes the statuses of some batches.

@@ -42,10 +42,10 @@ func (c *conn) serve() {
 		c.refuse(err)
 	} else {
 		c.dropAt.Store(0)
-		if c.appends.InRounds = true; c.door.poller.Take(c.raw, c.read) {
+		if c.polled = true; c.door.poller.Take(c.raw, c.read) {
 			return
 		}
-		c.appends.InRounds = false
+		c.polled = false
 	}
 	c.read(false)
 }

@@ -325,6 +325,8 @@ type Request struct {
 	Early bool `protobuf:"varint,95,opt,name=early,proto3" json:"early,omitempty"`
 	// The server that sent the page before, and so may have fetched this one already; or that can confirm a page.
 	PreferServer uint64 `protobuf:"varint,97,opt,name=prefer_server,json=preferServer,proto3" json:"prefer_server,omitempty"`
+	// With screen, from version 5: the erasure that the door knows of. A server that has applied it can clear appends without a barrier.
+	ScreenFor uint64 `protobuf:"varint,133,opt,name=screen_for,json=screenFor,proto3" json:"screen_for,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_OpenSession
@@ -515,6 +517,13 @@ func (x *Request) GetEarly() bool {
 func (x *Request) GetPreferServer() uint64 {
 	if x != nil {
 		return x.PreferServer
+	}
+	return 0
+}
+
+func (x *Request) GetScreenFor() uint64 {
+	if x != nil {
+		return x.ScreenFor
 	}
 	return 0
 }
@@ -3860,7 +3869,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x96#\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xb6#\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3877,7 +3886,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06packed\x18\\ \x01(\bR\x06packed\x12!\n" +
 	"\fpayload_refs\x18] \x01(\bR\vpayloadRefs\x12\x14\n" +
 	"\x05early\x18_ \x01(\bR\x05early\x12#\n" +
-	"\rprefer_server\x18a \x01(\x04R\fpreferServer\x12F\n" +
+	"\rprefer_server\x18a \x01(\x04R\fpreferServer\x12\x1e\n" +
+	"\n" +
+	"screen_for\x18\x85\x01 \x01(\x04R\tscreenFor\x12F\n" +
 	"\fopen_session\x18\x03 \x01(\v2!.driftproof.v1.OpenSessionRequestH\x00R\vopenSession\x123\n" +
 	"\x05renew\x18\x04 \x01(\v2\x1b.driftproof.v1.RenewRequestH\x00R\x05renew\x12I\n" +
 	"\rclose_session\x18\x05 \x01(\v2\".driftproof.v1.CloseSessionRequestH\x00R\fcloseSession\x129\n" +

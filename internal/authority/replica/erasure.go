@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/authority/controller"
@@ -88,19 +89,30 @@ func (l *doorLink) turnBack(number uint64, appends int) {
 	l.sendStatuses(number, slices.Repeat([]wire.Status{wire.Busy}, appends), true)
 }
 
-// screen tells a door which of a bundle's appends must reach no disk.
-func (a asked) screen(heads []byte) (*pb.Response, error) {
+// screen tells a door which of some appends must reach no disk, given the erasure that it knows of.
+//
+// That erasure's events were trimmed before it, so any state that has it can clear an append. But a status is the append's
+// answer, and a state that lags could give a wrong one. So only that takes a barrier.
+func (a asked) screen(heads []byte, erasure uint64) (*pb.Response, error) {
 	var b wire.Bundle
 	if err := b.Parse(heads); err != nil {
 		return nil, err
 	}
-	statuses := make([]byte, len(b.Appends))
-	_, err := a.view(func(m *state.Machine) error {
+	statuses, cleared := make([]byte, len(b.Appends)), false
+	judge := func(m *state.Machine) error {
+		cleared = erasure != 0 && m.Erasure().GetIndex() == erasure
 		for i := range b.Appends {
 			statuses[i] = byte(m.Screen(&b.Appends[i]))
+			cleared = cleared && statuses[i] == 0
 		}
 		return nil
-	})
+	}
+	_, err := a.view(judge)
+	if !cleared {
+		if err = cmp.Or(a.barrier(a.ctx), a.checkVersion()); err == nil {
+			_, err = a.view(judge)
+		}
+	}
 	return &pb.Response{Body: &pb.Response_Screened{Screened: statuses}}, err
 }
 

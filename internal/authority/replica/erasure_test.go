@@ -73,3 +73,30 @@ func TestABundleFromBeforeAnErasureStaysOutOfTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestScreeningTakesABarrierOnlyForAStatusOrAnotherErasure(t *testing.T) {
+	r := startAlone(t)
+	l := r.acquire("a")
+	r.append(l, 1, "secret")
+	r.call(trim("a", 2))
+	erasure := r.eraseAndCut()
+	noBarrier, cancel := context.WithCancel(r.ctx)
+	cancel()
+	screen := func(ctx context.Context, seq wire.Seq, erasure uint64) ([]byte, error) {
+		var heads wire.BundleBuilder
+		heads.Add(&wire.Append{Shard: wire.ShardID(l.grant.ShardId), Token: wire.Token(l.grant.Token), Seq: seq, Count: 1}, nil)
+		resp, err := asked{Replica: r.Replica, ctx: ctx}.screen(heads.AppendHeads(nil), erasure)
+		return resp.GetScreened(), err
+	}
+	if got, err := screen(noBarrier, 2, erasure); err != nil || got[0] != 0 {
+		t.Errorf("a new append gets %v, %v", got, err)
+	}
+	if got, err := screen(r.ctx, 1, erasure); err != nil || got[0] == 0 {
+		t.Errorf("an erased append gets %v, %v", got, err)
+	}
+	for _, c := range [][2]uint64{{1, erasure}, {2, erasure + 1}, {2, 0}} {
+		if _, err := screen(noBarrier, wire.Seq(c[0]), c[1]); err == nil {
+			t.Errorf("number %d was screened for erasure %d without a barrier", c[0], c[1])
+		}
+	}
+}

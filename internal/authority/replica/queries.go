@@ -104,6 +104,8 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 			return nil, err
 		}
 		return call.Changes(req)
+	case *pb.Request_Screen:
+		return a.screen(body.Screen, req.GetScreenFor())
 	case *pb.Request_Authenticate:
 		return a.authenticate(req)
 	case *pb.Request_Digest:
@@ -143,8 +145,6 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		return call.Compare(body.Compare)
 	case *pb.Request_ConfirmEpoch:
 		return a.confirmEpoch(body.ConfirmEpoch)
-	case *pb.Request_Screen:
-		return a.screen(body.Screen)
 	case *pb.Request_DescribeArchive:
 		return a.getArchive()
 	case *pb.Request_GetErasure:

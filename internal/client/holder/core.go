@@ -231,7 +231,7 @@ func (c *Core) Frame(t wire.Type, body []byte) (err error) {
 			return err
 		}
 		f := c.flowTo(uint8(credit.Set)) // it rises only ahead of acks, which make use of it
-		f.credit, f.credited = credit.Bytes, true
+		f.credit, c.window.mark = credit.Bytes, credit.Mark
 	case wire.TypeHeld:
 		p := &c.window.pacing
 		if p.held, err = wire.ParseHeld(body); err != nil {

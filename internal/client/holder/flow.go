@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -26,16 +27,13 @@ type flow struct {
 	blocked []*Session // those owed a Writable
 	ready   []*Lease   // those that wait for maySend, in turn
 
-	pending  int // bytes of the batches in its arena
-	inFlight int // bytes of the copies that await an answer
-	// credit is the door's bound on inFlight. A move keeps it until the new door has answered, so that a fleet's
-	// backlog does not arrive there at once.
-	credit   int
-	credited bool // by this door
-	// allowed is the client's own bound. A refusal halves it, and each batch that is stored raises it.
-	allowed  int
-	halvedAt clock.Instant
-	flight   flight
+	// These are in wire.Cost.
+	pending  int // the batches in its arena
+	inFlight int // the copies that await an answer
+	// credit is the door's bound on inFlight, and flight the client's own. A move keeps the credit until the new door has
+	// answered, so that a fleet's backlog does not arrive there at once.
+	credit int
+	flight flight
 
 	sentAt   clock.Instant // of the latest append
 	quickest time.Duration // answer
@@ -53,7 +51,7 @@ type flow struct {
 func (c *Core) flowTo(set uint8) *flow {
 	w := &c.window
 	for len(w.flows) <= int(set) {
-		f := &flow{credit: sendBufferBytes, allowed: sendBufferBytes, quickest: farthest}
+		f := &flow{credit: wire.MaxCredit, quickest: farthest}
 		f.retry.fire = func() { c.resendStalled(f) }
 		w.flows = append(w.flows, f)
 	}
@@ -84,37 +82,38 @@ func (c *Core) Place(slotSets []byte) {
 
 // newDoor does not forget the quickest answer, or a client that moved during an overload would take its delay for distance.
 func (f *flow) newDoor() {
-	f.allowed, f.turnedBack, f.credited = sendBufferBytes, false, false
+	f.flight.refused, f.turnedBack = false, false
 	f.quickest = min(f.quickest+fartherDoor, farthest)
 }
 
 // answered takes an answer that has been through the door's queue.
-func (f *flow) answered(bytes int, sentAt, now clock.Instant) {
-	took := now.Sub(sentAt)
-	f.flight.answered(bytes, took, now)
-	f.quickest = min(f.quickest, took)
-	f.queued, f.passedUpTo = took-f.quickest, max(f.passedUpTo, sentAt)
-	if !f.credited { // a door that gives credit does so with its first answer
-		f.credit = sendBufferBytes
+func (f *flow) answered(b *batch, stored bool, now clock.Instant) {
+	took := now.Sub(b.sentAt)
+	if stored {
+		f.flight.grow(b.cost(), took, now)
 	}
+	f.quickest = min(f.quickest, took)
+	f.queued, f.passedUpTo = took-f.quickest, max(f.passedUpTo, b.sentAt)
 }
 
 // maySend reports whether one more append may go now.
 func (f *flow) maySend(now clock.Instant) bool {
 	lingers := f.queued >= queueingFrom && f.inFlight < largeFlight && f.sentAt != now
-	return !f.turnedBack && (f.inFlight == 0 || f.inFlight < min(f.allowed, f.credit, f.flight.bound()) && !lingers)
+	return !f.turnedBack && (f.inFlight == 0 || f.inFlight < min(f.credit, f.flight.bound()) && !lingers)
 }
 
 // fits reports whether the pending batches fill less than so many quarters of the flow's room. That is twice the
 // credit, which is one flight on its way and one gathering. Any further backlog stays with the caller, who
 // can make larger batches of it, and those cost everyone less. While answers are slow, it is also no more than two flights,
 // except for a lease's first batch: a program that sends one from each grant's hook cannot wait.
+// A batch of any size is taken while there is room, so a large one cannot starve.
 func (f *flow) fits(quarters int, first bool) bool {
-	room := 2 * f.credit
+	ceiling := f.flight.ceiling(f.quickest)
+	room := min(2*f.credit, ceiling)
 	if f.flight.slow && !first {
 		room = min(room, 2*f.flight.bound())
 	}
-	return f.arena.used < sendBufferBytes*quarters/4 && f.pending <= room*quarters/4
+	return f.arena.used < ceiling*quarters/4 && f.pending <= room*quarters/4
 }
 
 // admit reports whether the flow has room for one more batch. If not, the session is owed a Writable.

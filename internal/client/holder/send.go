@@ -76,7 +76,7 @@ func (c *Core) Ack(ack wire.Ack) {
 	}
 	f := w.flows[b.sentBy]
 	if b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull && ack.Status != wire.SetStopped { // those skip the door's queue
-		f.answered(len(b.item), b.sentAt, c.now)
+		f.answered(b, ack.Status == wire.Stored, c.now)
 		c.delay.answered(b.sentAt, c.now)
 		w.pacing.answered(b.sentAt, c.now)
 	}
@@ -84,7 +84,6 @@ func (c *Core) Ack(ack wire.Ack) {
 	case wire.Stored:
 		f.pause, w.storingAt = min(f.pause, firstPause), c.now
 		for b.lease != nil && !w.batches[l.head].rejected {
-			f.allowed = min(f.allowed+len(w.batches[l.head].item)/4, sendBufferBytes)
 			c.answer(l, Stored, nil)
 		}
 	case wire.Fenced:
@@ -146,7 +145,7 @@ func (c *Core) send(l *Lease) {
 		c.noteSent()
 		l.unsent = b.next
 		l.inFlight++
-		f.inFlight += len(b.item)
+		f.inFlight += b.cost()
 		w.inFlight += len(b.item)
 		c.host.SendAppend(b.item)
 	}
@@ -182,10 +181,7 @@ func (c *Core) pushedBack(b *batch, pause time.Duration) {
 		return
 	}
 	f := c.window.flows[b.sentBy]
-	// One overload refuses many copies together, and counts once.
-	if b.sentAt >= f.halvedAt {
-		f.allowed, f.halvedAt = min(f.allowed, f.inFlight)/2, c.now+1
-	}
+	f.flight.halve(f.inFlight, b.sentAt, c.now)
 	c.refused(b, pause)
 	f.turnedBack = true
 	c.retryAfterPause(f)
@@ -225,7 +221,7 @@ func (c *Core) land(b *batch) {
 	if b.inFlight {
 		b.inFlight = false
 		b.lease.inFlight--
-		c.window.flows[b.sentBy].inFlight -= len(b.item)
+		c.window.flows[b.sentBy].inFlight -= b.cost()
 		c.window.inFlight -= len(b.item)
 	}
 }

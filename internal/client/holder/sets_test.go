@@ -132,8 +132,9 @@ func TestANewDoorGetsNoMoreThanTheLastAllowedUntilItAnswers(t *testing.T) {
 	h.core.Connected()
 	flight := h.copies()
 	h.want("at first", len(flight) == 3, len(flight))
+	h.credit(0, wire.MaxCredit)
 	h.ack(wire.Stored, flight...)
-	h.want("an answer with no credit lifts the bound", len(h.copies()) == taken-3)
+	h.want("its first answer lifts the bound", len(h.copies()) == taken-3)
 }
 
 func TestAppendsFollowASlotThatLeavesAStoppedSet(t *testing.T) {

@@ -5,14 +5,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-const (
-	// An append of any size is taken while those pending for its set fill less memory than this, so a large one cannot
-	// starve. The largest then still leaves the total under the 8 MiB that a door allows.
-	sendBufferBytes = 3584 << 10
-
-	// An item's tag and head are at most this long, apart from the cursor.
-	headRoom = 56
-)
+// An item's mark, tag and head are at most this long, apart from the cursor.
+const headRoom = wire.MarkSize + 56
 
 // batchID is a batch's place in window.batches, and the tag that its acks echo.
 type batchID uint32
@@ -31,6 +25,7 @@ type batch struct {
 	tag    uint64
 	sentAt clock.Instant
 	count  uint32
+	events uint32  // which a save can have too
 	next   batchID // in its lease's list, or in the free list
 
 	// heldBy is the flow whose memory it takes, and sentBy that of its latest copy. They differ if its slot has moved.
@@ -41,6 +36,8 @@ type batch struct {
 }
 
 func (b *batch) end() wire.Seq { return b.seq + wire.Seq(b.count) }
+
+func (b *batch) cost() int { return wire.Cost(cap(b.item), int(b.events)) }
 
 // isSave says that seq is wire.SaveSeq of the save's number.
 func (b *batch) isSave() bool { return b.count == 0 }
@@ -57,10 +54,12 @@ type window struct {
 	slotSets [256]byte
 	waiting  []*Lease // those that wait for a connection, a resumption or the end of a pause
 
+	mark wire.ErasureMark // for new batches
+
 	pacing     pacing
 	nextPacket timer
 
-	inFlight int           // in all flows
+	inFlight int           // bytes, in all flows
 	movedAt  clock.Instant // when an append was last answered, or the first was sent
 	// storingAt is when an append was last stored, or a door with a leader said that one is arriving.
 	storingAt clock.Instant
@@ -83,10 +82,10 @@ func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
 	f := c.flowTo(set)
 	ch := f.arena.reserve(headRoom + len(a.Cursor) + int(a.Size))
 	start := len(ch.bytes)
-	head := wire.AppendTagged(ch.bytes, uint32(at), a)
+	head := wire.AppendTagged(w.mark.AppendTo(ch.bytes), uint32(at), a)
 	ch.bytes = head[:len(head)+int(a.Size)]
-	w.batches[at] = batch{lease: l, chunk: ch, item: head[start:len(head):len(ch.bytes)], seq: a.Seq, tag: tag, count: a.Count, heldBy: set}
-	f.pending += cap(w.batches[at].item)
+	w.batches[at] = batch{lease: l, chunk: ch, item: head[start:len(head):len(ch.bytes)], seq: a.Seq, tag: tag, count: a.Count, events: uint32(a.Events()), heldBy: set}
+	f.pending += w.batches[at].cost()
 
 	l.session.pending++
 	if l.head == none {
@@ -122,7 +121,7 @@ func (c *Core) answer(l *Lease, outcome Outcome, cause error) {
 	}
 	l.session.pending--
 	f := w.flows[b.heldBy]
-	f.pending -= cap(b.item)
+	f.pending -= b.cost()
 	f.arena.release(b.chunk)
 	*b = batch{}
 	if w.firstFree == none {

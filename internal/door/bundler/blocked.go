@@ -53,7 +53,7 @@ func (s *storing) noteAnswer(b *bundle, statuses []byte) {
 
 func (q *queue) blockedFor(l *layout) int {
 	q.mu.Lock()
-	unanswered := q.inFlight > 0
+	unanswered := q.core.inFlight > 0
 	q.mu.Unlock()
 	q.pipelineMu.Lock()
 	defer q.pipelineMu.Unlock()

@@ -24,18 +24,20 @@ type Config struct {
 	Upstream *upstream.Upstream
 	Net      *transport.Network
 	Clock    clock.Clock
+	// Version returns the cluster's.
+	Version func() uint8
 	// InServer says that the door belongs to a server, which could lead.
 	InServer bool
 }
 
 // Bundler has a queue for each set, so that a slow one holds up no other, and a link to each storage node.
 type Bundler struct {
-	cfg         Config
-	ctx         context.Context
-	closing     sync.WaitGroup // links to nodes that have left the layout
-	connections atomic.Int64
-	taken       atomic.Uint64
-	beats       atomic.Int64
+	cfg     Config
+	ctx     context.Context
+	closing sync.WaitGroup // links to nodes that have left the layout
+	crowded atomic.Bool
+	taken   atomic.Uint64
+	beats   atomic.Int64
 	// id is random. A set's bundles are named with it plus the set's number.
 	id     uint64
 	layout atomic.Pointer[layout]
@@ -55,8 +57,8 @@ type layout struct {
 	// stopped are the sets that the leader finds unable to take appends.
 	stopped []uint32
 	doubted []*nodeLink
-	// erasure is the index of the latest.
-	erasure uint64
+	erasure erasure
+	marks   bool // the cluster has reached marksFrom
 }
 
 type nodeLink struct {
@@ -84,7 +86,7 @@ func (s *Bundler) OnTopology(t *pb.Topology) {
 	}
 	old := s.layout.Load()
 	next := &layout{Placement: sets.PlacementOf(t.GetLayout()), queues: slices.Clone(old.queues), nodes: map[uint64]*nodeLink{},
-		stopped: t.GetStoppedSets(), erasure: t.GetLayout().GetErasure()}
+		stopped: t.GetStoppedSets(), erasure: erasureOf(t), marks: t.GetVersion().GetVersion() >= marksFrom}
 	for id, set := range t.GetLayout().GetSets() {
 		if id == len(next.queues) {
 			next.queues = append(next.queues, s.newQueue(wire.SetID(id)))
@@ -102,9 +104,11 @@ func (s *Bundler) OnTopology(t *pb.Topology) {
 	}
 	next.doubted = next.doubtedLinks(t)
 	s.layout.Store(next)
+	for _, q := range next.queues {
+		q.follow(t)
+	}
 	for id, set := range t.GetLayout().GetSets() {
 		next.queues[id].setView(set, slices.Contains(t.GetFullSets(), uint32(id)))
-		next.queues[id].setBacklogs(t, id)
 		next.queues[id].setClosed(slices.Contains(next.stopped, uint32(id)) || len(next.Owners) > 0 && !slices.Contains(next.Owners, wire.SetID(id)))
 	}
 	for _, q := range next.queues[max(len(t.GetLayout().GetSets()), 1):] { // a recovery has lost these sets
@@ -173,8 +177,12 @@ func (s *Bundler) Trim() {
 	}
 }
 
-// SetConnections takes the number of the door's connections, among which credit is shared.
-func (s *Bundler) SetConnections(n int) { s.connections.Store(int64(n)) }
+// A door with so many connections tells its clients how long it held their appends, which lets them pace their packets.
+// Fewer clients cannot overload it with one packet each, and pacing would only delay them.
+const crowd = 256
+
+// SetConnections takes the number of the door's connections.
+func (s *Bundler) SetConnections(n int) { s.crowded.Store(n >= crowd) }
 
 // SetOf returns the set that takes a shard's appends.
 func (s *Bundler) SetOf(id wire.ShardID) wire.SetID { return s.layout.Load().SetOf(id) }

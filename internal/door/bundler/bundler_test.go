@@ -29,12 +29,12 @@ func TestABacklogLeavesNothingBehind(t *testing.T) {
 	a := Tagged{Append: wire.Append{Token: 1, Seq: 1, Count: 1}, Coded: wire.AppendEvent(nil, make([]byte, 1<<20))}
 	a.Size = uint32(len(a.Coded))
 	answered := make(chan struct{}, 100)
-	answer := func([]wire.Ack, []byte) { answered <- struct{}{} }
-	flood, taken := NewSender(answer), 0
+	answer := func([]wire.Ack) { answered <- struct{}{} }
+	flood, taken := &Caller{OnAcks: answer}, 0
 	for s.Offer(0, flood, []Tagged{a}) == 0 {
 		taken++
 	}
-	if refused := s.Offer(0, NewSender(answer), []Tagged{a}); refused != 0 {
+	if refused := s.Offer(0, &Caller{OnAcks: answer}, []Tagged{a}); refused != 0 {
 		t.Fatalf("the neighbour got %v", refused)
 	}
 	for range taken + 1 {
@@ -47,7 +47,7 @@ func TestABacklogLeavesNothingBehind(t *testing.T) {
 	q := s.queues()[0]
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.bytes != 0 || q.senders != 0 || len(q.free) > 2 {
-		t.Errorf("%d bytes of %d senders, and %d spare bundles, are left", q.bytes, q.senders, len(q.free))
+	if q.core.cost != 0 || q.core.senders != 0 || len(q.core.free) > 2 {
+		t.Errorf("%d bytes of %d senders, and %d spare bundles, are left", q.core.cost, q.core.senders, len(q.core.free))
 	}
 }

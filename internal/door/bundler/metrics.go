@@ -9,7 +9,7 @@ func (s *Bundler) Waits() []uint64 { return s.waits.Counts() }
 func (s *Bundler) Unanswered() (bytes int) {
 	for _, q := range s.queues() {
 		q.mu.Lock()
-		bytes += q.bytes
+		bytes += q.core.cost
 		q.mu.Unlock()
 	}
 	return bytes

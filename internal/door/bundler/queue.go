@@ -5,57 +5,25 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/priority"
 )
 
-// Batching follows load. A bundle fills until its spacing has passed, or it is
-// large enough to cost little for each event.
-const (
-	// LargeBundle is that size.
-	LargeBundle = 256 << 10
-	// No bundle goes while this much is on its way. A link to a storage node that keeps up thus never fills.
-	maxInFlight = remote.LinkBacklog / 2
-	// So many large bundles are compressed at once. One core packs about 300 MB/s.
-	maxPacking = 4
-)
-
-// Push-back. Below CalmBytes unanswered a door takes everything. Above, a connection gets at most
-// an even share of SharedBytes, so that a flood is turned back and its neighbours are not. The door
-// answers Busy rather than stop reading, because renewals come in on the same connections.
-//
-// A connection that was turned back stays so until all that the door took from it is answered. What it
-// sent behind the refused append would otherwise be written to the log, only to be found out of order.
-const (
-	CalmBytes   = 32 << 20
-	SharedBytes = 64 << 20
-	maxBytes    = 128 << 20
-)
-
-// queue packs clients' appends for one set into bundles. The bounds above hold for each queue.
+// queue joins one set's core to a lock, a clock and goroutines. Packing, sending and answering happen outside the lock.
 type queue struct {
 	storing
 	clock clock.Clock
 
-	mu            priority.Mutex
-	filling       []*bundle // oldest first; only the last takes more
-	inFlight      int       // bundles sent and not answered
-	inFlightBytes int
-	// packing are the bundles between filling and the set, oldest first. They leave in that order.
-	packing  []*bundle
-	timed    bool          // a timer will call sendOverdue
-	sending  bool          // a goroutine is passing packed bundles on
-	bytes    int           // unanswered
-	readAt   clock.Instant // the end of the last round of reading
-	sentAt   clock.Instant // when the last bundle was claimed
-	throttle throttle
-	senders  int // with unanswered bytes
-	tiny     int // unanswered events that tinyEvents counts
-	// free holds answered bundles. The first `unused` of them have not been taken since the last trim.
-	free   []*bundle
-	unused int
+	mu      priority.Mutex
+	core    core
+	sending bool          // a goroutine is passing packed bundles on
+	readAt  clock.Instant // the end of the last round of reading
+	// If timed is set, the timer fires at wakeAt.
+	timer  clock.Timer
+	timed  bool
+	wakeAt clock.Instant
 }
 
 func (s *Bundler) newQueue(set wire.SetID) *queue {
@@ -64,177 +32,173 @@ func (s *Bundler) newQueue(set wire.SetID) *queue {
 	return q
 }
 
-// add takes the appends of one frame of the given size, or returns the status that refuses them all.
-func (q *queue) add(c *Sender, appends []Tagged, size int) wire.Status {
-	if q.diskFull.Load() || q.bundler.cfg.Upstream.DiskFull() {
-		q.bundler.full.Add(uint64(len(appends)))
+// take takes or refuses each offer, and returns the credit. Unless send is set, sendDue must follow.
+func (q *queue) take(offers []offer, appends []Tagged, send bool) wire.Credit {
+	refusal, now := q.refusal(), q.clock.Now()
+	var first *bundle
+	queued := q.mu.LockLow()
+	if refusal == 0 {
+		q.core.take(offers, appends, now)
+	}
+	if send {
+		first = q.startAllButOne(q.clock.Now(), 0, queued)
+	}
+	credit := q.credit()
+	q.mu.UnlockLow(queued)
+
+	start := 0
+	for i := range offers {
+		o := &offers[i]
+		if o.refused = max(o.refused, refusal); o.refused == wire.DiskFull || o.refused != 0 && q.diskFull.Load() {
+			q.bundler.full.Add(uint64(o.end - start))
+		} else if o.refused != 0 {
+			q.bundler.busy.Add(uint64(o.end - start))
+		}
+		start = o.end
+	}
+	q.ship(first)
+	return credit
+}
+
+// refusal says why the set takes no appends at all. A stopped set's are turned back at once, and with their own status.
+// Were they kept waiting, or turned back as by a busy door, their clients would hold back the appends for other sets too.
+func (q *queue) refusal() wire.Status {
+	switch {
+	case slices.Contains(q.bundler.layout.Load().stopped, uint32(q.set)):
+		return wire.SetStopped
+	case q.diskFull.Load() || q.bundler.cfg.Upstream.DiskFull():
 		return wire.DiskFull
 	}
-	if len(appends) == 0 {
-		return 0
-	}
-	tiny := tinyEvents(appends)
-	queued := q.mu.LockLow()
-	defer q.mu.UnlockLow(queued)
-	defer q.cutCredit(c)
-	c.turnedBack = c.turnedBack && c.bytes > 0 || q.bytes >= maxBytes || q.bytes >= CalmBytes && c.bytes > SharedBytes/q.senders ||
-		tiny > 0 && q.tiny >= maxTiny
-	if c.turnedBack {
-		q.bundler.busy.Add(uint64(len(appends)))
-		return wire.Busy
-	}
-	if c.bytes == 0 {
-		q.senders++
-	}
-	c.bytes += size
-	q.bytes += size
-	q.tiny += tiny
-
-	var b *bundle
-	for i := range appends {
-		if b == nil || b.builder.Size() >= LargeBundle {
-			b = q.open()
-			b.spans = append(b.spans, span{from: c})
-		}
-		t := &appends[i]
-		b.builder.Add(&t.Append, t.Coded)
-		b.acks = append(b.acks, t.ack())
-		b.spans[len(b.spans)-1].count++
-	}
-	b.spans[len(b.spans)-1].bytes, b.spans[len(b.spans)-1].tiny = size, tiny
-	if !c.inRounds {
-		q.sendFromReader(queued, 0)
-	}
 	return 0
+}
+
+// credit needs the lock.
+func (q *queue) credit() wire.Credit {
+	credit := wire.Credit{Set: q.set, Bytes: q.core.credit()}
+	if q.bundler.layout.Load().marks {
+		credit.Mark = q.core.erasure.mark
+	}
+	return credit
 }
 
 // sendDue follows a round of reading. What is due before the middle of the next round goes now.
 func (q *queue) sendDue() {
 	queued := q.mu.LockLow()
-	defer q.mu.UnlockLow(queued)
-	// Without a crowd, rounds follow each other at once.
 	now := q.clock.Now()
-	period := min(now.Sub(q.readAt).Abs(), RoundPeriod)
+	period := min(now.Sub(q.readAt).Abs(), RoundPeriod) // without a crowd, rounds follow each other at once
 	q.readAt = now
-	q.sendFromReader(queued, period/2)
+	first := q.startAllButOne(now, period/2, queued)
+	q.mu.UnlockLow(queued)
+	q.ship(first)
 }
 
-func (q *queue) sendFromReader(queued bool, early time.Duration) {
-	if !queued && q.claimEarly(early) {
-		q.packOne()
+// startAllButOne leaves a reader one bundle to ship, which is quicker than waking a thread. One that had to queue for the lock
+// goes back to its clients instead.
+func (q *queue) startAllButOne(now clock.Instant, early time.Duration, queued bool) (first *bundle) {
+	if !queued {
+		first, _ = q.core.due(now, early)
 	}
-	if q.claimEarly(early) {
-		go q.packAll() // the reader goes back to its clients
-	}
+	q.startAll(now, early)
+	return first
 }
 
-// holds reports whether any of the sender's appends await the leader's answer.
-func (q *queue) holds(c *Sender) bool {
-	defer q.mu.UnlockLow(q.mu.LockLow())
-	return c.bytes > 0
+// startAll gives each piece of work that is due a goroutine. It needs the lock.
+func (q *queue) startAll(now clock.Instant, early time.Duration) {
+	b, wait := q.core.due(now, early)
+	for ; b != nil; b, wait = q.core.due(now, early) {
+		go q.ship(b)
+	}
+	q.wakeAfter(now, wait)
+	asked, wait := q.core.dueQuestion(now, early)
+	for ; asked != nil; asked, wait = q.core.dueQuestion(now, early) {
+		go q.screen(asked)
+	}
+	q.wakeAfter(now, wait)
 }
 
-// open returns a bundle that has room.
-func (q *queue) open() *bundle {
-	if n := len(q.filling); n > 0 && q.filling[n-1].builder.Size() < LargeBundle {
-		return q.filling[n-1]
-	}
-	if len(q.free) == 0 {
-		q.free = append(q.free, &bundle{queue: q})
-	}
-	n := len(q.free) - 1
-	b := q.free[n]
-	q.free, q.unused = slices.Delete(q.free, n, n+1), min(q.unused, n)
-	b.opened, b.clearFor, b.screened = q.clock.Now(), 0, nil
-	q.filling = append(q.filling, b)
-	return b
-}
-
-// trim drops half of the bundles that only a backlog needed. A sync.Pool would keep them for minutes,
-// since a door makes so little garbage.
-func (q *queue) trim() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.free = slices.Delete(q.free, 0, q.unused/2)
-	q.unused = len(q.free)
-}
-
-// claim reports whether a bundle is due to be sent and the caller is the one to do it.
-func (q *queue) claim() bool { return q.claimEarly(0) }
-
-func (q *queue) claimEarly(by time.Duration) bool {
-	if len(q.packing) >= maxPacking || len(q.filling) == 0 || q.inFlightBytes >= maxInFlight {
-		return false
-	}
-	b, now := q.filling[0], q.clock.Now()
-	wait, small := q.throttle.wait(now), b.builder.Size() < LargeBundle
-	if small {
-		wait = max(wait, spacing(q.inFlight)-now.Sub(q.sentAt)-by)
-	}
-	if wait > 0 && !q.timed {
-		q.timed = true
-		q.clock.AfterFunc(wait+timerOverdue, q.sendOverdue)
-	}
-	if wait > 0 || small && len(q.packing) > 0 {
-		return false
-	}
-	q.throttle.send(b.builder.Size())
-	q.bundler.taken.Add(uint64(b.builder.Size()))
-	q.filling, q.packing = slices.Delete(q.filling, 0, 1), append(q.packing, b)
-	q.inFlight, q.sentAt, b.taken, b.packed = q.inFlight+1, now, false, false
-	return true
-}
-
-// sendOverdue sends what would otherwise wait for an answer, if the load has paused.
-func (q *queue) sendOverdue() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.timed = false; q.claim() {
-		go q.packAll()
-	}
-}
-
-// packOne follows a claim. It lets go of the lock while it compresses and sends.
-func (q *queue) packOne() {
-	b := q.packing[slices.IndexFunc(q.packing, func(b *bundle) bool { return !b.taken })]
-	b.taken = true
-	q.mu.Unlock()
-	q.pack(b)
-	q.mu.Lock()
-	if b.packed, q.inFlightBytes = true, q.inFlightBytes+b.size; q.sending {
+// wakeAfter sees to what would otherwise wait for the next append or answer, if the load has paused.
+func (q *queue) wakeAfter(now clock.Instant, wait time.Duration) {
+	at := now.Add(wait + timerOverdue)
+	if wait <= 0 || q.timed && q.wakeAt <= at {
 		return
 	}
-	for q.sending = true; len(q.packing) > 0 && q.packing[0].packed; {
-		b = q.packing[0]
-		q.packing = slices.Delete(q.packing, 0, 1)
-		q.mu.Unlock()
-		q.send(b)
+	if q.timed, q.wakeAt = true, at; q.timer != nil {
+		q.timer.Reset(at.Sub(now))
+		return
+	}
+	q.timer = q.clock.AfterFunc(at.Sub(now), func() {
 		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.timed = false
+		q.startAll(q.clock.Now(), 0)
+	})
+}
+
+// ship packs a bundle, if there is one, and sends those whose turn has come.
+func (q *queue) ship(b *bundle) {
+	if b == nil {
+		return
+	}
+	b.queue = q
+	q.bundler.taken.Add(uint64(b.builder.Size()))
+	q.pack(b)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.core.packed(b); q.sending {
+		return
+	}
+	q.sending = true
+	for b = q.core.nextPacked(); b != nil; b = q.core.nextPacked() {
+		q.mu.Unlock()
+		if !q.send(b) {
+			b.turnBack()
+		}
+		q.mu.Lock()
+		q.startAll(q.clock.Now(), 0)
 	}
 	q.sending = false
 }
 
-func (q *queue) packAll() {
+// answer takes a status for each of a bundle's appends.
+func (q *queue) answer(b *bundle, statuses []byte) {
+	for i, status := range statuses {
+		b.replies.acks[i].Status = wire.Status(status)
+	}
+	q.mu.Lock()
+	now := q.clock.Now()
+	q.core.answered(b)
+	credit := q.credit()
+	q.startAll(now, 0)
+	q.mu.Unlock()
+
+	q.bundler.waits.Observe(now.Sub(b.opened), len(statuses))
+	b.replies.deliver(credit, now, q.bundler.crowded.Load())
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for ok := true; ok; ok = q.claim() {
-		if q.claim() {
-			go q.packAll()
-		}
-		q.packOne()
-	}
+	q.core.recycle(b)
 }
 
-// offer is add, except that a stopped set's appends are turned back at once. Were they kept waiting, or turned
-// back as by a busy door, their clients would hold back the appends for other sets too.
-func (q *queue) offer(from *Sender, appends []Tagged, size int) wire.Status {
-	if !slices.Contains(q.bundler.layout.Load().stopped, uint32(q.set)) {
-		return q.add(from, appends, size)
+func (q *queue) holds(from Sender) bool {
+	defer q.mu.UnlockLow(q.mu.LockLow())
+	return from.shareIn(q.set).cost > 0
+}
+
+// follow takes the leader's word on the latest erasure, and on how far the set is behind with sealing and with merging.
+func (q *queue) follow(t *pb.Topology) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.core.erasure = erasureOf(t)
+	if all := t.GetLayout().GetSets(); int(q.set) < len(all) {
+		q.core.brake.setBacklog(float64(all[q.set].GetBacklog()))
 	}
-	if q.diskFull.Load() {
-		q.bundler.full.Add(uint64(len(appends)))
-	} else {
-		q.bundler.busy.Add(uint64(len(appends)))
+	if all := t.GetMergeBacklogs(); int(q.set) < len(all) { // or else a new leader has yet to ask
+		q.core.brake.setMergeBacklog(all[q.set], t.GetLayout().GetWindowBytes())
 	}
-	return wire.SetStopped
+	q.startAll(q.clock.Now(), 0)
+}
+
+func (q *queue) trim() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.core.trim()
 }

@@ -14,7 +14,13 @@ func TestALateAppendOfErasedEventsIsAnsweredAndNotStored(t *testing.T) {
 	s, servers := start(t)
 	s.OnTopology(&pb.Topology{Term: 2, Layout: &pb.Layout{Erasure: 7, Sets: []*pb.Layout_Set{{}}}})
 	answers := make(chan []byte, 1)
-	from := NewSender(func(acks []wire.Ack, statuses []byte) { answers <- bytes.Clone(statuses[:len(acks)]) })
+	from := &Caller{OnAcks: func(acks []wire.Ack) {
+		var statuses []byte
+		for _, ack := range acks {
+			statuses = append(statuses, byte(ack.Seq), byte(ack.Status))
+		}
+		answers <- statuses
+	}}
 	offer := func(seqs ...wire.Seq) {
 		var appends []Tagged
 		for _, seq := range seqs {
@@ -35,13 +41,16 @@ func TestALateAppendOfErasedEventsIsAnsweredAndNotStored(t *testing.T) {
 	if events, _ := b.Events(nil); !bytes.Equal(events, []byte{1, kept, 1, kept + 1}) || b.Appends[1].Secret != 5 || entry.PredatesErasure(7) > 0 {
 		t.Fatalf("the leader got %+v, with the events %v", b.Appends, events)
 	}
+	if got := <-answers; !bytes.Equal(got, []byte{1, byte(wire.Repeated), 2, byte(wire.Repeated)}) {
+		t.Errorf("the first numbers and statuses are %v", got)
+	}
 	servers[0].Store(entry)
-	if got := <-answers; !bytes.Equal(got, []byte{byte(wire.Repeated), byte(wire.Stored), byte(wire.Repeated), byte(wire.Stored)}) {
-		t.Errorf("the statuses are %v", got)
+	if got := <-answers; !bytes.Equal(got, []byte{kept, byte(wire.Stored), kept + 1, byte(wire.Stored)}) {
+		t.Errorf("the other numbers and statuses are %v", got)
 	}
 
 	offer(3)
-	if got := <-answers; !bytes.Equal(got, []byte{byte(wire.Repeated)}) || len(servers[0].Bundles) > 0 {
+	if got := <-answers; !bytes.Equal(got, []byte{3, byte(wire.Repeated)}) || len(servers[0].Bundles) > 0 {
 		t.Errorf("the statuses are %v, and the leader got %d bundles", got, len(servers[0].Bundles))
 	}
 
@@ -53,7 +62,7 @@ func TestALateAppendOfErasedEventsIsAnsweredAndNotStored(t *testing.T) {
 	case <-servers[0].Bundles:
 		t.Error("an append that came an hour late was stored")
 	case got := <-answers:
-		if !bytes.Equal(got, []byte{byte(wire.Repeated)}) {
+		if !bytes.Equal(got, []byte{4, byte(wire.Repeated)}) {
 			t.Errorf("an hour later, the statuses are %v", got)
 		}
 	}

@@ -1,71 +1,108 @@
 package bundler
 
-import "github.com/driftproof/driftproof/internal/net/wire"
+import (
+	"sync/atomic"
+	"time"
 
-const (
-	// EventCost is what an event costs the servers, in bytes of payload, however small it is.
-	EventCost = 32
-	// callCost is roughly what a waiting call costs beyond its appends.
-	callCost = 256
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sets"
 )
 
 // Tagged is an append as its client sent it.
 type Tagged struct {
 	wire.Append
 	// Tag comes back in its ack.
-	Tag uint32
+	Tag  uint32
+	Mark wire.ErasureMark
 	// Coded has its events.
 	Coded []byte
 }
 
-func (t *Tagged) ack() wire.Ack {
-	return wire.Ack{Tag: t.Tag, Shard: t.Shard, Token: t.Token, Seq: t.Seq}
+// cost counts each head as large as an ack, which it is on average.
+func (t *Tagged) cost() int { return wire.Cost(wire.AckSize+len(t.Cursor)+len(t.Coded), t.Events()) }
+
+// Sender is whatever embeds an Account. The bundler refers to one only while it has appends unanswered.
+type Sender interface{ shareIn(set wire.SetID) *share }
+
+// Account is what a sender has unanswered in each set. The zero value is ready, and any goroutine may use it.
+type Account struct {
+	// The first sets lie in the sender's own memory, which its transport has just fetched.
+	near [nearSets]share
+	far  atomic.Pointer[[sets.Max - nearSets]share]
 }
 
-// cost is what a coded batch counts toward the door's bounds.
-func (t *Tagged) cost() int {
-	return wire.AckSize + len(t.Cursor) + len(t.Coded) + t.Events()*EventCost
-}
+const nearSets = 3
 
-// Sender is where appends come from: a connection of the binary protocol, or calls over HTTP.
-type Sender struct {
-	out    *wire.Outbox                           // a connection's
-	answer func(acks []wire.Ack, statuses []byte) // set if out is not
-	// inRounds says that SendDue follows, once all that has arrived on any connection is read.
-	inRounds bool
-
-	// Guarded by queue.mu.
-	bytes      int // unanswered
-	turnedBack bool
-	credit     int // as last told
-	used       use
-}
-
-func (s *Sender) acknowledge(acks []wire.Ack, statuses []byte) {
-	if s.out == nil {
-		s.answer(acks, statuses)
-		return
+func (a *Account) shareIn(set wire.SetID) *share {
+	if set < nearSets {
+		return &a.near[set]
 	}
-	s.out.StageMore(wire.TypeAcks, func(out []byte) []byte {
-		for i, ack := range acks {
-			if ack.Status = wire.Status(statuses[i]); ack.Status == wire.Repeated {
-				ack.Status = wire.Stored // a Go client never changes a batch, so its repeats need no comparing
-			}
-			out = ack.AppendTo(out)
-		}
-		return out
-	})
+	if a.far.Load() == nil {
+		a.far.CompareAndSwap(nil, new([sets.Max - nearSets]share))
+	}
+	return &a.far.Load()[set-nearSets]
 }
 
-// NewSender returns a sender whose answers go to a function, which must not block. It is given some of
-// the appends and as many statuses at least. A sender's unanswered appends must all be for one set.
-func NewSender(answer func(acks []wire.Ack, statuses []byte)) *Sender { return &Sender{answer: answer} }
+// Outlet is a transport's way back to its senders. Its values are compared, and a door should have only a few.
+type Outlet interface {
+	// Deliver takes all of a bundle's answers for this outlet, which are valid during the call. It must not block, and calls may overlap.
+	Deliver(answers []Answer)
+}
+
+// Answer is for some appends of one sender to one set. It is complete by itself, so it may be lost, repeated or overtaken.
+type Answer struct {
+	To     Sender
+	Acks   []wire.Ack
+	Credit wire.Credit
+	// Held is for how long the door had the appends, or 0 if the client is not to be told.
+	Held time.Duration
+}
+
+// AppendAcks appends the items of an Acks frame.
+func (a *Answer) AppendAcks(b []byte) []byte {
+	for _, ack := range a.Acks {
+		if ack.Status == wire.Repeated {
+			ack.Status = wire.Stored // a Go client never changes a batch, so its repeats need no comparing
+		}
+		b = ack.AppendTo(b)
+	}
+	return b
+}
+
+// Caller is a sender within the door's process, such as a call over HTTP.
+type Caller struct {
+	Account
+	// OnAcks must not block.
+	OnAcks func([]wire.Ack)
+}
+
+type callers struct{}
+
+func (callers) Deliver(answers []Answer) {
+	for i := range answers {
+		answers[i].To.(*Caller).OnAcks(answers[i].Acks)
+	}
+}
+
+// callCost is roughly what a waiting call costs beyond its appends.
+const callCost = 256
 
 // Offer takes one call's appends for a set, or returns the status that refuses them all.
-func (s *Bundler) Offer(set wire.SetID, from *Sender, appends []Tagged) wire.Status {
-	size := callCost
-	for i := range appends {
-		size += appends[i].cost()
+func (s *Bundler) Offer(set wire.SetID, from *Caller, appends []Tagged) wire.Status {
+	if len(appends) == 0 {
+		return 0
 	}
-	return s.queues()[set].offer(from, appends, size)
+	offers := []offer{{origin: origin{from, callers{}, from.shareIn(set)}, end: len(appends), overhead: callCost}}
+	s.queues()[set].take(offers, appends, true)
+	return offers[0].refused
+}
+
+// Holds reports whether any of a sender's appends await their answer.
+func (s *Bundler) Holds(from Sender) bool {
+	for _, q := range s.queues() {
+		if q.holds(from) {
+			return true
+		}
+	}
+	return false
 }

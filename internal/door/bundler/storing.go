@@ -1,7 +1,6 @@
 package bundler
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,54 +18,39 @@ type storing struct {
 
 	pipelineMu sync.Mutex
 	pipeline   *sets.Pipeline[*bundle]
-	// held are the packed bundles that wait for their screening or for an earlier one's, oldest first. They count as in flight.
-	held     []*bundle
-	members  []*pb.SetMember
-	blockage blockage
+	members    []*pb.SetMember
+	blockage   blockage
 }
 
 // pack compresses a bundle and empties its builder.
 func (s *storing) pack(b *bundle) {
 	b.number = s.bundler.cfg.Upstream.NextNumber()
-	b.size = s.code(b)
-}
-
-// code is pack for a bundle that has its number. It returns the size.
-func (s *storing) code(b *bundle) int {
 	if s.set == 0 {
 		b.entry = b.builder.Finish(b.entry[:0], b.number)
-		return len(b.entry)
+		b.size = len(b.entry)
+		return
 	}
 	b.stored = b.builder.AppendStored(b.stored[:0])
 	b.heads = wire.Heads{Set: s.set, Sum: wire.BundleSum(b.stored), EventBytes: b.builder.EventBytes(), Bundle: b.builder.AppendHeads(b.heads.Bundle[:0])}
 	b.builder.Reset()
-	return len(b.stored)
+	b.size = len(b.stored)
 }
 
-func (s *storing) send(b *bundle) {
+// send is false if the door has learned of an erasure since the bundle was opened. It judges that under the pipeline's
+// lock, so that a window which the bundle names is no later than the layout by which it was judged.
+func (s *storing) send(b *bundle) bool {
 	s.pipelineMu.Lock()
 	defer s.pipelineMu.Unlock()
-	s.held = append(s.held, b)
-	s.screenIfDue(b)
-	s.release()
-}
-
-// release passes on the bundles that need no more screening. It needs the pipeline's lock, so that a window which a
-// bundle names is no later than the layout by which it was judged.
-func (s *storing) release() {
-	done := 0
-	for _, b := range s.held {
-		if s.screenIfDue(b); b.asking {
-			break
-		}
-		if done++; s.set == 0 {
-			wire.MarkErasure(b.entry, b.clearFor)
-			s.bundler.cfg.Upstream.Submit(b.number, b.entry, b)
-		} else {
-			s.pipeline.Add(b)
-		}
+	switch {
+	case b.clearFor != s.bundler.layout.Load().erasure:
+		return false
+	case s.set == 0:
+		wire.MarkErasure(b.entry, b.clearFor.index)
+		s.bundler.cfg.Upstream.Submit(b.number, b.entry, b)
+	default:
+		s.pipeline.Add(b)
 	}
-	s.held = slices.Delete(s.held, 0, done)
+	return true
 }
 
 func (s *storing) receive(name wire.BundleName, r wire.Receipt) {

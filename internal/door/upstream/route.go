@@ -16,6 +16,8 @@ type route struct {
 	insist bool
 	// current leaves out the servers that have yet to join a recovery, and may have events that it lost.
 	current bool
+	// forAppends prefers the door's own server and then the leader, so that appends depend on no further node.
+	forAppends bool
 }
 
 func (r route) allowsAny() bool { return !r.leader && r.server == 0 && !r.insist }
@@ -26,6 +28,8 @@ func (u *Upstream) routeFor(req *pb.Request) route {
 		return route{server: req.GetMember().GetMember().GetId()}
 	case req.GetMember() != nil, req.GetChangeSets() != nil, req.GetResizeGroup() != nil, req.GetChangeArchive() != nil, req.GetDescribeArchive() != nil, req.GetRaiseVersion() != nil, req.GetGetErasure() != nil, req.GetChanges() != nil:
 		return route{leader: true}
+	case req.GetScreen() != nil:
+		return route{forAppends: true, current: true}
 	case req.GetIncarnation() != nil:
 		return route{server: req.GetIncarnation().GetServer()}
 	case req.GetDigest() != nil:
@@ -59,10 +63,10 @@ func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 		}
 		if l.id == r.prefer && r.insist {
 			rank += 32
-		} else if l.id == r.prefer && l != u.leader {
+		} else if l.id == r.prefer && l != u.leader || r.forAppends && l.id == u.cfg.Server {
 			rank += 4
 		}
-		if l != u.leader || len(u.inFlight) == 0 {
+		if r.forAppends && l == u.leader || !r.forAppends && (l != u.leader || len(u.inFlight) == 0) {
 			rank += 2
 		}
 		if l.id == u.cfg.Server {

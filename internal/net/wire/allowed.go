@@ -30,6 +30,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.Request.label_survey":     4,
 	"driftproof.internal.Request.refuse_durably":   4,
 	"driftproof.internal.Request.screen":           4,
+	"driftproof.internal.Request.screen_for":       5,
 	"driftproof.internal.Request.shrink_pool":      5,
 	"driftproof.internal.Request.status_of":        5,
 	"driftproof.internal.SetSteps.released":        4,

@@ -116,11 +116,14 @@ func AppendTagged(b []byte, tag uint32, a *Append) []byte {
 }
 
 // SetTag replaces the tag of an item that AppendTagged began.
-func SetTag(item []byte, tag uint32) { le.PutUint32(item, tag) }
+func SetTag(item []byte, tag uint32) {
+	_, item = cutMark(item)
+	le.PutUint32(item, tag)
+}
 
-// ParseTagged reads one item of an Appends frame into a. The results point into b.
+// ParseTagged reads one item of an Appends frame into a, and passes over any ErasureMark. The results point into b.
 func ParseTagged(b []byte, a *Append) (tag uint32, events, rest []byte, err error) {
-	if len(b) < 4 {
+	if _, b = cutMark(b); len(b) < 4 {
 		return 0, nil, nil, garbled("an append is cut short")
 	}
 	if rest, err = a.parseHead(b[4:]); err != nil {

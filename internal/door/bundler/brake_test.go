@@ -17,18 +17,18 @@ func TestThrottledDoorsSendWhatASetSealsAndNeverFillIt(t *testing.T) {
 		seals float64 // bytes a second
 	}{{1, 100e6}, {3, 500e6}, {10, 500e6}, {3, 1200e6}, {100, 500e6}} {
 		random := rand.New(rand.NewPCG(1, 2))
-		throttles, owed := make([]throttle, c.doors), make([]float64, c.doors)
+		brakes, owed := make([]brake, c.doors), make([]float64, c.doors)
 		var unsealed, open, told float64
 		var sentBy []float64 // each millisecond
 		total, sealAt, tellAt := 0.0, -1, -1
 		for ms := range 200_000 {
 			now := clock.Instant(time.Duration(ms) * time.Millisecond)
-			for i := range throttles {
+			for i := range brakes {
 				if ms == tellAt {
-					throttles[i].setBacklog(told, now)
+					brakes[i].setBacklog(told)
 				}
-				for owed[i] = min(owed[i]+2*c.seals/1000/float64(c.doors), CreditBytes); owed[i] >= LargeBundle && throttles[i].wait(now) == 0; owed[i] -= LargeBundle {
-					throttles[i].send(LargeBundle)
+				for owed[i] = min(owed[i]+2*c.seals/1000/float64(c.doors), Budget); owed[i] >= LargeBundle && brakes[i].wait(now) == 0; owed[i] -= LargeBundle {
+					brakes[i].send(LargeBundle, now)
 					unsealed, open, total = unsealed+LargeBundle, open+LargeBundle, total+LargeBundle
 				}
 			}
@@ -53,12 +53,12 @@ func TestThrottledDoorsSendWhatASetSealsAndNeverFillIt(t *testing.T) {
 }
 
 func TestALongWaitEndsWhenTheSetHasCaughtUp(t *testing.T) {
-	var b throttle
-	b.setBacklog(1, 0)
-	if b.send(4 << 20); b.wait(clock.Instant(time.Second)) == 0 {
+	var b brake
+	b.setBacklog(1)
+	if b.send(4<<20, 0); b.wait(clock.Instant(time.Second)) == 0 {
 		t.Error("a full set is sent 4 MiB a second")
 	}
-	if b.setBacklog(0.4, clock.Instant(time.Second)); b.wait(clock.Instant(time.Second+throttleRecheck)) > 0 {
+	if b.setBacklog(0.4); b.wait(clock.Instant(time.Second)) > 0 {
 		t.Error("the queue still waits")
 	}
 }
@@ -74,7 +74,7 @@ func TestThrottledDoorsSendWhatASetMergesAndItsBacklogLevelsOff(t *testing.T) {
 		share     float64
 	}{{1, 100e6, 0, 0.9}, {3, 200e6, 0, 0.9}, {10, 200e6, 0, 0.9}, {30, 500e6, 0, 0.9}, {10, 200e6, 5000, 0.65}} {
 		random := rand.New(rand.NewPCG(1, 2))
-		var each throttle // all doors are alike
+		var each brake // all doors are alike
 		var owed float64
 		var node sets.Smoother
 		perTick := c.merges * tick.Seconds()
@@ -85,10 +85,10 @@ func TestThrottledDoorsSendWhatASetMergesAndItsBacklogLevelsOff(t *testing.T) {
 		for n := range ticks {
 			now, backlog := clock.Instant(time.Duration(n)*tick), c.inherited+int(total/window)-merged
 			if n%50 == 0 {
-				each.setMergeBacklog(uint32(node.Next(backlog, now)), window, now)
+				each.setMergeBacklog(uint32(node.Next(backlog, now)), window)
 			}
-			for owed = min(owed+2*perTick/float64(c.doors), CreditBytes); owed >= LargeBundle && each.wait(now) == 0; owed -= LargeBundle {
-				each.send(LargeBundle)
+			for owed = min(owed+2*perTick/float64(c.doors), Budget); owed >= LargeBundle && each.wait(now) == 0; owed -= LargeBundle {
+				each.send(LargeBundle, now)
 				total += LargeBundle * float64(c.doors)
 			}
 			for i := range endAt {
@@ -107,8 +107,9 @@ func TestThrottledDoorsSendWhatASetMergesAndItsBacklogLevelsOff(t *testing.T) {
 }
 
 func TestAClockThatStepsBackHoldsUpNoThrottledQueue(t *testing.T) {
-	var b bucket
-	b.setRate(mergeTop, 1, clock.Instant(2*time.Hour))
+	var b brake
+	b.setMergeBacklog(runsPerHalving, 256<<20)
+	b.send(0, clock.Instant(2*time.Hour))
 	if wait := b.wait(clock.Instant(time.Hour)); wait != 0 {
 		t.Errorf("having sent nothing, it waits for %v", wait)
 	}

@@ -1,0 +1,74 @@
+package bundler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// origin says who sent an append, and how its answer gets back.
+type origin struct {
+	sender Sender
+	outlet Outlet
+	share  *share
+}
+
+// replies are the answers that some appends are owed.
+type replies struct {
+	acks     []wire.Ack // in the order of the appends
+	byOutlet []owed
+	answers  []Answer // scratch space
+}
+
+type owed struct {
+	outlet Outlet
+	spans  []span
+}
+
+// span is a stretch of acks for one sender.
+type span struct {
+	sender     Sender
+	share      *share
+	since      clock.Instant
+	start, end int32
+	cost       int
+}
+
+// add takes an append that has been at the door since about the given time. Its status may be filled in later.
+func (r *replies) add(from origin, t *Tagged, status wire.Status, cost int, since clock.Instant) {
+	i := slices.IndexFunc(r.byOutlet, func(o owed) bool { return o.outlet == from.outlet })
+	if i < 0 {
+		i, r.byOutlet = len(r.byOutlet), append(r.byOutlet, owed{outlet: from.outlet})
+	}
+	o, at := &r.byOutlet[i], int32(len(r.acks))
+	if n := len(o.spans); n == 0 || o.spans[n-1].share != from.share || o.spans[n-1].end != at {
+		o.spans = append(o.spans, span{sender: from.sender, share: from.share, since: since, start: at})
+	}
+	last := &o.spans[len(o.spans)-1]
+	last.end, last.cost = at+1, last.cost+cost
+	r.acks = append(r.acks, wire.Ack{Tag: t.Tag, Shard: t.Shard, Token: t.Token, Seq: t.Seq, Status: status})
+}
+
+// deliver gives each outlet its answers, and empties r. With tellHeld, they say how long the door had their appends until now.
+func (r *replies) deliver(credit wire.Credit, now clock.Instant, tellHeld bool) {
+	for i := range r.byOutlet {
+		o := &r.byOutlet[i]
+		if len(o.spans) == 0 {
+			continue
+		}
+		for _, s := range o.spans {
+			a := Answer{To: s.sender, Acks: r.acks[s.start:s.end], Credit: credit}
+			if tellHeld {
+				a.Held = max(now.Sub(s.since), time.Microsecond)
+			}
+			r.answers = append(r.answers, a)
+		}
+		o.outlet.Deliver(r.answers)
+		clear(r.answers)
+		clear(o.spans)
+		r.answers, o.spans = r.answers[:0], o.spans[:0]
+	}
+	r.acks = r.acks[:0]
+}
