@@ -61,7 +61,7 @@ func TestASilentSenderGivesUpItsRoomToOneThatWaits(t *testing.T) {
 	silent := r.greet()
 	conn := r.conns()[0]
 	defer must(r.door.frameRoom.take(t.Context(), conn.key.GetId(), maxArrivingPerKey-1<<20))()
-	must(silent.Write(wire.AppendFrame(nil, wire.TypeAppends, make([]byte, 600_000))[:sampleBytes+100]))
+	must(silent.Write(wire.AppendFrame(nil, wire.TypeAppends, make([]byte, 600_000))[:sampleBytes])) // any more might be read after the beats have passed
 	r.until("the door waits for the rest", func() bool { return conn.hasRoom.Load() && conn.dropAt.Load() > helloBeats })
 	if r.pass(frameBeats / 4); conn.dropEarlierBy() != 0 {
 		t.Fatal("it is to be dropped though nobody waits")
