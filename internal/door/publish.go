@@ -29,7 +29,7 @@ func publishIn(request []byte) (item []byte, ok bool) {
 }
 
 // offerPublish returns 0 if the sender will get an answer with the tag.
-func (d *Door) offerPublish(key *pb.Key, from *bundler.Sender, tag uint32, item []byte) (refused wire.Status, err error) {
+func (d *Door) offerPublish(key *pb.Key, from *bundler.Caller, tag uint32, item []byte) (refused wire.Status, err error) {
 	if err := d.mayAppend(key); err != nil {
 		return 0, err
 	} else if wire.AllowSubjects(d.version()) != nil {
@@ -52,7 +52,7 @@ func (d *Door) offerPublish(key *pb.Key, from *bundler.Sender, tag uint32, item 
 // error of CODE_UNAVAILABLE it may still be stored.
 func (d *Door) Publish(ctx context.Context, key *pb.Key, item []byte) (wire.Status, error) {
 	answer := make(chan wire.Status, 1)
-	from := bundler.NewSender(func(_ []wire.Ack, statuses []byte) { answer <- wire.Status(statuses[0]) })
+	from := &bundler.Caller{OnAcks: func(acks []wire.Ack) { answer <- acks[0].Status }}
 	if refused, err := d.offerPublish(key, from, 0, item); refused != 0 || err != nil {
 		return refused, err
 	}
@@ -61,7 +61,7 @@ func (d *Door) Publish(ctx context.Context, key *pb.Key, item []byte) (wire.Stat
 
 // publisher is the publishes of one connection.
 type publisher struct {
-	sender *bundler.Sender
+	sender *bundler.Caller
 	out    *wire.Outbox
 
 	mu      sync.Mutex
@@ -72,7 +72,7 @@ type publisher struct {
 func (c *conn) onPublish(id uint64, item []byte) {
 	if c.publisher == nil {
 		c.publisher = &publisher{out: c.out, calls: map[uint32]uint64{}}
-		c.publisher.sender = bundler.NewSender(c.publisher.acknowledge)
+		c.publisher.sender = &bundler.Caller{OnAcks: c.publisher.acknowledge}
 	}
 	c.load.taken.Add(uint64(len(item)))
 	p := c.publisher
@@ -99,9 +99,9 @@ func (p *publisher) end(tag uint32) (id uint64) {
 	return p.calls[tag]
 }
 
-func (p *publisher) acknowledge(acks []wire.Ack, statuses []byte) {
-	for i, ack := range acks {
-		p.answer(ack.Tag, wire.Status(statuses[i]))
+func (p *publisher) acknowledge(acks []wire.Ack) {
+	for _, ack := range acks {
+		p.answer(ack.Tag, ack.Status)
 	}
 }
 
