@@ -55,7 +55,7 @@ func (c *Client) NewProducer(ctx context.Context, name string, o ProducerOptions
 	if o.ID == "" && (o.First > 1 || o.Resume) || o.First != 0 && o.Resume {
 		return nil, invalid(errors.New("a producer takes at most one of First and Resume, and either needs an ID"))
 	}
-	if err := cmp.Or(checkNames(name, cmp.Or(o.ID, name)), public(wire.AllowSubjects(c.finder.Version()))); err != nil {
+	if err := checkNames(name, cmp.Or(o.ID, name)); err != nil {
 		return nil, err
 	}
 	reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_FindInbox{FindInbox: &pb.FindInboxRequest{Inbox: name, Producer: o.ID}}}, 0)
@@ -106,7 +106,7 @@ func (p *Producer) send(ctx context.Context, messages []Message) (end uint64, er
 	}
 	for c := p.client; ; {
 		c.driver.LockToAppend()
-		if err = cmp.Or(context.Cause(ctx), p.core.Err(), c.core.Err()); err != nil {
+		if err = cmp.Or(context.Cause(ctx), p.failure(), c.core.Err()); err != nil {
 			c.unlock()
 			return 0, fmt.Errorf("%w: %w", ErrNotStored, publishCause(err))
 		}
@@ -147,7 +147,15 @@ func (p *Producer) Await(ctx context.Context, number uint64) (next uint64, err e
 	if next = p.core.Stored(); next > number {
 		return next, nil
 	}
-	return next, fmt.Errorf("publishing from number %d on: %w: %w", next, ErrOutcomeUnknown, c.withObstacles(publishCause(cmp.Or(p.core.Err(), err))))
+	return next, fmt.Errorf("publishing from number %d on: %w: %w", next, ErrOutcomeUnknown, c.withObstacles(publishCause(cmp.Or(p.failure(), err))))
+}
+
+// failure returns why the producer has stopped, for the caller to report. If none does, closing the client will.
+func (p *Producer) failure() error {
+	if p.core.Err() != nil {
+		delete(p.client.producers, p)
+	}
+	return p.core.Err()
 }
 
 func publishCause(err error) error {
@@ -193,7 +201,7 @@ func (h producerHost) Changed() {
 		close(p.waiters[woken].done)
 	}
 	p.waiters = p.waiters[woken:]
-	if p.changed.Fire(); stopped || p.core.Stored() == p.core.Next() {
+	if p.changed.Fire(); p.core.Stored() == p.core.Next() {
 		delete(p.client.producers, p)
 	}
 }

@@ -14,7 +14,9 @@ func (d *Door) version() uint8 { return d.cfg.Net.Versions().Current() }
 // It returns a coded refusal, or nil. Queries change nothing, so their unknown fields are ignored.
 func (d *Door) refuseUnknown(req *pb.Request) []byte {
 	if req.GetRead().GetSubject() != "" || req.GetFeed().GetSubject() != "" || req.GetFindInbox() != nil { // an earlier release would ignore a subject
-		if err := wire.AllowSubjects(d.version()); err != nil {
+		if d.cfg.Net.Versions().Known() == 0 {
+			return wire.Failure(pb.Code_CODE_UNAVAILABLE, "this door has not yet heard from the cluster: ask again")
+		} else if err := wire.AllowSubjects(d.version()); err != nil {
 			return wire.AppendMessage(nil, pb.Failure(err))
 		}
 	}

@@ -7,6 +7,7 @@ import { closed, invalid } from "./errors.js";
 import type { Grant } from "./grant.js";
 import type { Lease } from "./lease.js";
 import { Named } from "./named.js";
+import { type Producer, type ProducerOptions, Producers } from "./producer.js";
 import * as reads from "./reads.js";
 import { shutDown } from "./session.js";
 import { type ClientOptions, Settings } from "./settings.js";
@@ -30,12 +31,14 @@ export class Client implements AsyncDisposable {
   readonly #workers = new Set<Worker>();
   readonly #closing = new AbortController();
   readonly #named: Named;
+  readonly #producers: Producers;
   #closed: Promise<void> | undefined;
 
   private constructor(settings: Settings, doors: Doors) {
     this.#settings = settings;
     this.#doors = doors;
     this.#named = new Named(doors, settings);
+    this.#producers = new Producers(doors);
     if (settings.discover) keepDiscovering(doors, this.#closing.signal);
   }
 
@@ -72,7 +75,7 @@ export class Client implements AsyncDisposable {
 
   /** Is `work` for a pool with partitions. The handler reads partition `block.index` from `block.cursor` on. */
   workBlocks(pool: string, handler: (block: Block) => Promise<unknown>, options: WorkOptions = {}): Promise<void> {
-    return this.#work(pool, "blocks", (grant) => new Block(grant), handler, options);
+    return this.#work(pool, "blocks", (grant) => new Block(grant, this.#doors), handler, options);
   }
 
   /** Is `work` for a consumer group. It calls the handler for each share that the group grants. */
@@ -107,6 +110,11 @@ export class Client implements AsyncDisposable {
     return await this.#named.acquire(shard, wait, signal);
   }
 
+  /** Looks up an inbox, and returns a producer for it. */
+  producer(inbox: string, options: ProducerOptions = {}): Promise<Producer> {
+    return this.#producers.open(inbox, options);
+  }
+
   /** Yields a stream's events in order, including every append that was confirmed before the read began. */
   read(shard: string, options: reads.ReadOptions = {}): AsyncGenerator<reads.MarkedEvent, void> {
     return reads.read(this.#doors, shard, options);
@@ -123,8 +131,8 @@ export class Client implements AsyncDisposable {
   }
 
   /**
-   * Stops any work, flushes and releases every lease, and disconnects. If the cluster is out of reach for a whole
-   * lease, it gives up and rejects with the code "unavailable".
+   * Stops any work, flushes and releases every lease, flushes every producer, and disconnects. If the cluster is out
+   * of reach for a whole lease, it gives up and rejects with the code "unavailable".
    */
   close(): Promise<void> {
     this.#closed ??= this.#close();
@@ -143,6 +151,7 @@ export class Client implements AsyncDisposable {
     this.#named.stopAcquiring();
     try {
       await shutDown(this.#named.sessions, this.#settings.leaseMs, Promise.allSettled(workers.map(({ done }) => done)));
+      await this.#producers.close(this.#settings.leaseMs);
     } finally {
       this.#doors.watch.close();
     }

@@ -1,7 +1,8 @@
-import { checkInteger, type Data } from "./checks.js";
+import { checkInteger, type Data, type Message } from "./checks.js";
 import type { Doors } from "./doors.js";
 import type { Grant } from "./grant.js";
-import { type FeedPage, feed } from "./reads.js";
+import { followPartition } from "./inbox.js";
+import { type FeedPage, feed, type StoredEvent } from "./reads.js";
 
 /** What blocks and shares have in common. Each has one lease under it, and these are as for a Lease. */
 export class Dealt {
@@ -38,10 +39,11 @@ export class Dealt {
 }
 
 /** An event for one shard of a block. `shard` is the shard's index in the pool. */
-export interface Item {
+export interface Item extends Message {
   readonly shard: number;
-  readonly data: Data;
 }
+
+type Items = Item | readonly Item[];
 
 /** One grant of adjacent shards of a pool, with one token and one cursor for them all. */
 export class Block extends Dealt {
@@ -52,10 +54,12 @@ export class Block extends Dealt {
   /** The cursor of the last batch that was stored before this grant. It is empty if there was none. */
   readonly cursor: Buffer;
   readonly #grant: Grant;
+  readonly #doors: Doors;
 
   /** @internal */
-  constructor(grant: Grant) {
+  constructor(grant: Grant, doors: Doors) {
     super(grant);
+    this.#doors = doors;
     this.length = grant.blockShards;
     this.first = this.index * this.length;
     this.cursor = grant.cursor;
@@ -71,13 +75,13 @@ export class Block extends Dealt {
    * Sends the items and the cursor as one batch: all of it is stored, or none. With no items it saves the cursor
    * alone. The order, the waiting and the errors are those of `Lease.send`.
    */
-  async send(items: Item | readonly Item[], options: { cursor: Data }): Promise<void> {
+  async send(items: Items, options: { cursor: Data }): Promise<void> {
     this.#add(items, options?.cursor);
     await this.#grant.room();
   }
 
   /** Is like `send`, but resolves once the batch is durable. */
-  async append(items: Item | readonly Item[], options: { cursor: Data }): Promise<void> {
+  async append(items: Items, options: { cursor: Data }): Promise<void> {
     await this.#grant.store(() => this.#add(items, options?.cursor));
   }
 
@@ -88,11 +92,24 @@ export class Block extends Dealt {
     return made;
   }
 
-  #add(items: Item | readonly Item[], cursor: Data): void {
+  /**
+   * Follows its partition of an inbox from its cursor on, and appends the items that `handle` gives for each event. It
+   * resolves once the block is draining. Each event's items are stored exactly once. But a later holder handles the
+   * event again if they were not stored, so `handle` should have no other effect.
+   */
+  async readInbox(inbox: string, handle: (event: StoredEvent) => Items | Promise<Items>): Promise<void> {
+    try {
+      for await (const event of await followPartition(this.#doors, inbox, this))
+        await this.send(await handle(event), { cursor: `${event.seq}` });
+    } catch (error) {
+      if (!this.draining || error !== this.signal.reason) throw error;
+    }
+  }
+
+  #add(items: Items, cursor: Data): void {
     const list = (Array.isArray(items) ? items : [items]) as readonly Item[];
-    const events = list.map((item) => item?.data);
     const shards = list.map((item) => item?.shard);
-    this.#grant.add(events, cursor, shards);
+    this.#grant.add(list, cursor, shards);
   }
 }
 

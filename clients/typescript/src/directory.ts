@@ -9,6 +9,8 @@ const MOST_SERVERS = 5;
 
 /** What a client knows of its cluster: the id, the doors' addresses, and how to be let in. */
 export class Directory {
+  /** The cluster's, as far as it is known. */
+  version = 0;
   readonly settings: Settings;
   cluster: string;
   /** Tells the cluster from one that is founded again under its id. */
@@ -38,6 +40,7 @@ export class Directory {
   }
 
   learn(status: ClusterStatus): void {
+    this.version = Math.max(this.version, status.clusterVersion);
     const { addrs, discover } = this.settings;
     const usable = (addr: string) => addrs.includes(addr) || (discover && !this.settings.objection(addr));
     this.gateways = status.gateways.filter(usable);

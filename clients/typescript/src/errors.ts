@@ -3,7 +3,7 @@ import * as pb from "./gen/driftproof/v1/driftproof_pb.js";
 /**
  * Why a call failed.
  *
- * - `invalid`: an argument is malformed or past a limit. `not_found`: there is no such pool.
+ * - `invalid`: an argument is malformed or past a limit. `not_found`: there is no such pool or inbox.
  * - `busy`: an acquire that does not wait found the shard held.
  * - `lost`: the service has ended the lease. `conflict`: another writer has used its numbers. After either, acquire
  *   the shard again and resume from its cursor.
@@ -12,6 +12,7 @@ import * as pb from "./gen/driftproof/v1/driftproof_pb.js";
  * - `unauthenticated`, `denied`: use another key.
  * - `wrong_cluster`: the doors belong to another cluster, or a position or a mark to a part of the log that a recovery
  *   has lost. A `LostEventsError` says where to read again.
+ * - `forgotten`: the inbox no longer remembers the producer, and stores nothing more under its id. Use a new one.
  * - `source_changed`: going on from a source's cursor could skip items. See `resumeSource`.
  * - `unavailable`: no door answered while the client connected, or for a whole lease while it stopped.
  * - `closed`: the client was closed. `other`: the message says what happened.
@@ -28,6 +29,7 @@ export type ErrorCode =
   | "unauthenticated"
   | "denied"
   | "wrong_cluster"
+  | "forgotten"
   | "source_changed"
   | "unavailable"
   | "closed"
@@ -129,6 +131,7 @@ const codes: Partial<Record<pb.Code, ErrorCode>> = {
   [pb.Code.WRONG_CLUSTER]: "wrong_cluster",
   [pb.Code.FENCED]: "lost",
   [pb.Code.CONFLICT]: "conflict",
+  [pb.Code.FORGOTTEN]: "forgotten",
 };
 
 /** @internal */

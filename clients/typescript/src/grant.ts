@@ -1,4 +1,4 @@
-import { checkInteger, copyEvents, copyOf, type Data, limits } from "./checks.js";
+import { checkInteger, copyEvents, copyOf, type Data, type Events, limits } from "./checks.js";
 import { AppendError, DriftproofError, invalid } from "./errors.js";
 import type { Change } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { AppendOptions, Lease } from "./lease.js";
@@ -17,6 +17,8 @@ const DRAINING = new DriftproofError("draining", "the shard is being handed on")
 /** What a lease needs of its session. */
 export interface Holder {
   readonly term: Term;
+  /** The cluster's. */
+  readonly version: number;
   pipelineFor(set: number): Pipeline;
   giveBack(grant: Grant): void;
 }
@@ -104,7 +106,7 @@ export class Grant implements Lease {
     while (!this.held && !this.draining) await Promise.race([this.pipeline.writable.wait(), this.#changed.wait()]);
   }
 
-  async send(events: Data | readonly Data[], options?: AppendOptions): Promise<number> {
+  async send(events: Events, options?: AppendOptions): Promise<number> {
     const seq = this.add(events, options?.cursor);
     const room = this.room();
     if (room) await room;
@@ -124,7 +126,7 @@ export class Grant implements Lease {
     this.#waitingForRoom--;
   }
 
-  append(events: Data | readonly Data[], options?: AppendOptions): Promise<number> {
+  append(events: Events, options?: AppendOptions): Promise<number> {
     return this.store(() => this.add(events, options?.cursor));
   }
 
@@ -155,7 +157,7 @@ export class Grant implements Lease {
   }
 
   /** Gives the events their numbers before anything is awaited, so the order of appends is that of the calls. */
-  add(events: Data | readonly Data[], cursor: Data | undefined, shards?: number[]): number {
+  add(events: Events, cursor: Data | undefined, shards?: number[]): number {
     const seq = this.outbox.next;
     try {
       // Refusing only this append would let a later one be stored without it.
@@ -164,7 +166,7 @@ export class Grant implements Lease {
         this.#refuse(invalid("1 GiB of appends were unanswered, so the lease is released: make fewer at once"));
       }
       if (this.#refusal) throw this.#refusal;
-      const { copies, bytes } = copyEvents(events);
+      const { copies, subjects, bytes } = copyEvents(events, this.#holder);
       const mark = cursor === undefined ? NO_CURSOR : copyOf("a cursor", cursor, limits.cursorBytes);
       if (this.#hasCursor && mark.length === 0)
         throw invalid("the stream has a cursor, so every append must carry one");
@@ -172,7 +174,7 @@ export class Grant implements Lease {
       else if (copies.length + mark.length === 0) throw invalid("an append needs an event or a cursor");
       this.#hasCursor = mark.length > 0;
       const size = bytes + EVENT_COST * Math.max(copies.length, 1);
-      this.pipeline.add(this.outbox, { events: copies, shards, cursor: mark, size });
+      this.pipeline.add(this.outbox, { events: copies, subjects, shards, cursor: mark, size });
     } catch (error) {
       throw error instanceof DriftproofError ? new AppendError(this, "not_stored", 0, error) : error;
     }

@@ -41,6 +41,10 @@ export class Holdings implements Holder {
     this.#dealt = dealt;
   }
 
+  get version(): number {
+    return this.#doors.directory.version;
+  }
+
   pipelineFor(set: number): Pipeline {
     let pipeline = this.#pipelines.get(set);
     if (!pipeline) {

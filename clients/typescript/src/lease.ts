@@ -1,4 +1,4 @@
-import type { Data } from "./checks.js";
+import type { Data, Events } from "./checks.js";
 
 export interface AppendOptions {
   /**
@@ -39,10 +39,10 @@ export interface Lease extends AsyncDisposable {
    * waits only while the lease is suspended or 4 MiB are unanswered. If it rejects, the events took no number.
    * With an empty list of events, it saves the cursor alone.
    */
-  send(events: Data | readonly Data[], options?: AppendOptions): Promise<number>;
+  send(events: Events, options?: AppendOptions): Promise<number>;
 
   /** Is like `send`, but resolves once the events are durable. It waits out failovers and suspensions. */
-  append(events: Data | readonly Data[], options?: AppendOptions): Promise<number>;
+  append(events: Events, options?: AppendOptions): Promise<number>;
 
   /**
    * Waits for every append so far. It resolves with the next number, or rejects with AppendError, also if a call of

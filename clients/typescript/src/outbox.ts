@@ -1,10 +1,15 @@
+import { padded } from "./checks.js";
+
 /** What an event counts for besides its bytes. With it, a joined batch is within both limits on an append. */
 export const EVENT_COST = 16;
 const JOINED_BYTES = 256 << 10;
+const NO_SUBJECTS: string[] = [];
 
 /** What one call appends. With no events, it saves the cursor. */
 export interface Append {
   readonly events: Uint8Array[];
+  /** Those of the first events, or undefined if none has one. */
+  subjects?: string[] | undefined;
   /** In a block, the shard of each event. */
   readonly shards?: number[] | undefined;
   cursor: Uint8Array;
@@ -65,17 +70,21 @@ export class Outbox {
   }
 
   /** Joins appends that gather before the next request into one batch, which costs far less than one each. */
-  add({ events, shards, cursor, size }: Append): void {
+  add({ events, subjects, shards, cursor, size }: Append): void {
     const last = this.#batches.at(-1);
     const made = ++this.made;
     if (last && !last.sent && last.size + size <= JOINED_BYTES) {
+      if (subjects) {
+        last.subjects = padded(last.subjects, last.events.length);
+        for (const subject of subjects) last.subjects.push(subject);
+      }
       for (const event of events) last.events.push(event);
       if (shards) for (const shard of shards) last.shards?.push(shard);
       last.cursor = cursor;
       last.size += size;
       last.made = made;
     } else {
-      this.#batches.push({ seq: this.next, events, shards, cursor, size, made, save: 0, sent: false });
+      this.#batches.push({ seq: this.next, events, subjects, shards, cursor, size, made, save: 0, sent: false });
     }
     if (!shards) this.next += events.length;
     this.size += size;
@@ -98,10 +107,25 @@ export class Outbox {
   }
 
   /** Returns a batch as a request has it. */
-  coded({ seq, events, shards, cursor, save }: Batch) {
+  coded({ seq, events, subjects, shards, cursor, save }: Batch) {
     const { shardId, token } = this.ref;
-    const parts = shards ? events.map((event, i) => ({ poolIndex: shards[i] as number, events: [event] })) : [];
-    return { shardId, token, seq: BigInt(seq), cursor, save: BigInt(save), events: shards ? [] : events, parts };
+    const parts = shards
+      ? events.map((event, i) => ({
+          poolIndex: shards[i] as number,
+          events: [event],
+          subjects: subjects?.slice(i, i + 1) ?? NO_SUBJECTS,
+        }))
+      : [];
+    return {
+      shardId,
+      token,
+      seq: BigInt(seq),
+      cursor,
+      save: BigInt(save),
+      events: shards ? [] : events,
+      subjects: subjects && !shards ? padded(subjects, events.length) : NO_SUBJECTS,
+      parts,
+    };
   }
 
   /** Has every unanswered batch sent again. */

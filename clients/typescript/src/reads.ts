@@ -1,4 +1,4 @@
-import { asBuffer, checkInteger, checkName } from "./checks.js";
+import { asBuffer, checkInteger, checkName, checkSubject } from "./checks.js";
 import { type Doors, POLL_MS } from "./doors.js";
 import { invalid } from "./errors.js";
 import type { Event } from "./gen/driftproof/v1/driftproof_pb.js";
@@ -19,6 +19,8 @@ export interface StoredEvent {
   readonly token: number;
   /** The leader's wall clock. It is a label, and need not grow along the stream. */
   readonly timeMs: number;
+  /** What it is about. It is left out if the event has no subject. */
+  readonly subject?: string;
   readonly data: Buffer;
 }
 
@@ -37,6 +39,8 @@ export interface ReadOptions extends Abortable {
   /** Start this many events before the end. */
   last?: number | undefined;
   since?: Date | undefined;
+  /** Leave out the events that have another subject. It does not go with `last`. */
+  subject?: string | undefined;
   /** Wait for new events at the end. */
   follow?: boolean | undefined;
   /** Read what one server has, even with no quorum. Recent appends may be missing. */
@@ -49,7 +53,9 @@ export interface FeedOptions extends Abortable {
    * not end in a letter or digit, such as "dock-", covers every name that starts with it, and so does "scans*".
    */
   prefix?: string | undefined;
-  /** Resume after an earlier page of a feed with the same prefix and share. */
+  /** Leave out the events that have another subject. */
+  subject?: string | undefined;
+  /** Resume after an earlier page of a feed with the same prefix, subject and share. */
   position?: Uint8Array | undefined;
   /** With no position, start at the newest event instead of the oldest. */
   fromNow?: boolean | undefined;
@@ -89,8 +95,9 @@ export interface ShardInfo {
   readonly waiters: number;
 }
 
-function stored(shard: string, { seq, token, timeUnixMs, data }: Event): StoredEvent {
-  return { shard, seq: Number(seq), token: Number(token), timeMs: Number(timeUnixMs), data: asBuffer(data) };
+function stored(shard: string, { seq, token, timeUnixMs, subject, data }: Event): StoredEvent {
+  const event = { shard, seq: Number(seq), token: Number(token), timeMs: Number(timeUnixMs), data: asBuffer(data) };
+  return subject ? Object.assign(event, { subject }) : event;
 }
 
 /** @internal */
@@ -98,6 +105,7 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
   const { signal, follow } = options;
   const stale = Boolean(options.stale);
   checkName(shard);
+  const subject = checkSubject(options.subject, doors.directory.version);
   let from = BigInt(checkInteger("from", options.from ?? 0, 0));
   const last = BigInt(checkInteger("last", options.last ?? 0, options.last === undefined ? 0 : 1));
   let since = BigInt(checkInteger("the time in since", options.since?.getTime() ?? 0, 0));
@@ -109,7 +117,7 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
   let waitMs = 0;
   let end: bigint | undefined;
   for (;;) {
-    const request = { ...start, shard, mark, stale, waitMs };
+    const request = { ...start, shard, subject, mark, stale, waitMs };
     const page = await doors.call((service, call) => service.read(request, call), { signal, waitMs, traffic: "reads" });
     // A page may stop inside a batch, and an end never does.
     end ??= page.end;
@@ -142,6 +150,7 @@ export async function* feed(
   const skipTrimmed = Boolean(options.skipTrimmed);
   const blockSplit = Boolean(options.blockSplit);
   if (prefix !== "") checkName(prefix);
+  const subject = checkSubject(options.subject, doors.directory.version);
   const parts = checkInteger("the number of shares", share.of, 1, 2 ** 32 - 1);
   const part = checkInteger("the index of a share", share.index, 0, parts - 1);
   let position = options.position ?? new Uint8Array();
@@ -149,7 +158,12 @@ export async function* feed(
 
   for (let waitMs = 0; ; ) {
     const fromNow = Boolean(options.fromNow) && position.length === 0;
-    const request = { ...(ofGroup ?? { prefix, fromNow, part, parts, blockSplit }), position, skipTrimmed, waitMs };
+    const request = {
+      ...(ofGroup ?? { prefix, subject, fromNow, part, parts, blockSplit }),
+      position,
+      skipTrimmed,
+      waitMs,
+    };
     const page = await doors.call((service, call) => service.feed(request, call), { signal, waitMs, traffic: "reads" });
     position = Buffer.from(page.position);
     yield {

@@ -1,4 +1,5 @@
-// Tests what is particular to this package, against the cluster in the environment, which has a pool "one" of one shard.
+// Tests what is particular to this package, against the cluster in the environment, which has a pool "one" of one shard,
+// and an inbox "arrivals" and a pool "tracked" with 2 partitions each.
 // Each test closes what it opens, and so the process must end by itself.
 
 import assert from "node:assert/strict";
@@ -225,4 +226,50 @@ test("replies that break off at any byte cost only time", async () => {
     assert.equal(await text(direct, shard), items.join(" "));
   };
   await Promise.all(["broken 1", "broken 2", "broken 3"].map(copy));
+});
+
+test("each published scan reaches its shard once", async () => {
+  const scan = (n: number) => ({ subject: `parcel-${n % 5}`, data: `${n}` });
+  const first = await Client.connect();
+  const producer = await first.producer("arrivals");
+  for (let n = 1; n <= 60; n++) await producer.send(scan(n));
+  await first.close();
+
+  await using client = await Client.connect({ logger: quiet });
+  const { id } = producer;
+  assert.equal((await client.producer("arrivals", { id, resume: true })).next, 61);
+  await assert.rejects((await client.producer("arrivals", { id })).publish(scan(2)), { code: "conflict" });
+  const again = await client.producer("arrivals", { id, first: 41 });
+  await Promise.all(Array.from({ length: 60 }, (_, i) => again.publish(scan(41 + i))));
+
+  const crashes = new Set(["23"]);
+  void client.workBlocks("tracked", (block) =>
+    block.readInbox("arrivals", ({ subject, data }) => {
+      if (crashes.delete(`${data}`)) throw new Error("crash");
+      return { shard: block.first, subject, data };
+    }),
+  );
+  const got: string[] = [];
+  for await (const page of client.feed({ prefix: "tracked", subject: "parcel-3", follow: true })) {
+    got.push(...page.events.map(({ subject, data }) => `${subject} ${data}`));
+    if (got.includes("parcel-3 98")) break;
+  }
+  assert.deepEqual(
+    got,
+    Array.from({ length: 20 }, (_, i) => `parcel-3 ${3 + 5 * i}`),
+  );
+});
+
+test("a read takes one subject", async () => {
+  await using client = await Client.connect();
+  await using lease = await client.acquire("about");
+  for (const subject of ["a\n", "s".repeat(256)]) await assert.rejects(lease.send({ subject, data: "" }), /subject/);
+  void lease.send("none");
+  void lease.send([{ subject: "a", data: "1" }, "2", { subject: "b", data: "3" }]);
+  await lease.append("4");
+  assert.equal(await text(client, "about", { subject: "b" }), "3");
+  const following = client.read("about", { subject: "a", follow: true });
+  assert.equal((await following.next()).value?.seq, 2);
+  await lease.append(["5", { subject: "a", data: "6" }]);
+  assert.equal(`${(await following.next()).value?.data}`, "6");
 });

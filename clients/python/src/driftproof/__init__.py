@@ -9,6 +9,7 @@ from ._errors import (
     ConflictError,
     DeniedError,
     DriftproofError,
+    ForgottenError,
     InvalidError,
     LostError,
     LostEventsError,
@@ -23,8 +24,10 @@ from ._errors import (
     WrongClusterError,
 )
 from ._lease import Lease
+from ._producer import Producer
 from ._reads import Event, FeedPage, MarkedEvent, Missed, ShardInfo
 from ._source import Source, SourceInfo, resume_source
+from ._subjects import Message
 from ._work import stop_on_signals
 
 __all__ = [
@@ -38,15 +41,18 @@ __all__ = [
     "DriftproofError",
     "Event",
     "FeedPage",
+    "ForgottenError",
     "InvalidError",
     "Lease",
     "LostError",
     "LostEventsError",
     "MarkedEvent",
+    "Message",
     "Missed",
     "NotFoundError",
     "NotStoredError",
     "OutcomeUnknownError",
+    "Producer",
     "ReleasedError",
     "ShardInfo",
     "Share",

@@ -10,13 +10,15 @@ from typing import Self
 from . import _reads
 from ._dealt import Block, Share
 from ._doors import Doors
-from ._errors import ClosedError, InvalidError
+from ._errors import ClosedError, InvalidError, UnavailableError
 from ._forks import claim_grpc
 from ._lease import Lease
 from ._named import Named
+from ._producer import Producer, flush_all, open_producer
 from ._reads import FeedPage, MarkedEvent, ShardInfo
 from ._session import SessionSettings, Takes, giving_up_if_cut_off
 from ._settings import Access, boot_clock, check_name
+from ._subjects import check_subject
 from ._work import Handler, Worker
 from .v1 import driftproof_pb2 as pb
 
@@ -68,6 +70,7 @@ class Client:
         self._connected, self._closing = False, asyncio.Event()
         self._named = Named(self._all_doors, self._settings)
         self._workers: set[asyncio.Task[None]] = set()
+        self._producers: set[Producer] = set()  # those with unconfirmed events
 
     async def connect(self) -> Self:
         """Find the cluster and check the key. `async with` does this."""
@@ -81,7 +84,7 @@ class Client:
         return self
 
     async def close(self) -> None:
-        """Stop any work, flush and release every lease, and disconnect. `async with` does this.
+        """Stop any work, flush and release every lease, flush every producer, and disconnect. `async with` does this.
 
         If the cluster is out of reach for a whole lease, it gives up with UnavailableError.
         """
@@ -94,6 +97,8 @@ class Client:
             with giving_up_if_cut_off(sessions, self._settings.lease):
                 for session in sessions:
                     await session.close()
+            unpublished = UnavailableError("the client closed before all events were published")
+            await flush_all(self._producers, self._settings.lease, unpublished)
         finally:
             for session in sessions:
                 session.abort(ClosedError("the client is closed"))
@@ -171,6 +176,17 @@ class Client:
         self._check_connected()
         return await self._named.acquire(shard, wait)
 
+    async def producer(
+        self, inbox: str, *, id: str | None = None, first: int | None = None, resume: bool = False
+    ) -> Producer:
+        """Return a producer for an inbox, which by default issues its id.
+
+        To go on after an earlier process, give its `id`, or always a name of your own. The events are then numbered
+        from `first`, from 1, or with `resume` from the first number that the inbox lacks. Under one id, a number must
+        stand for the same event in every process. Those that the inbox has are confirmed, and not stored again.
+        """
+        return await open_producer(self._doors, self._producers, inbox, id, first, resume)
+
     def read(
         self,
         shard: str,
@@ -179,6 +195,7 @@ class Client:
         mark: str = "",
         last: int = 0,
         since: datetime | None = None,
+        subject: str = "",
         follow: bool = False,
         stale: bool = False,
     ) -> AsyncIterator[MarkedEvent]:
@@ -186,6 +203,7 @@ class Client:
 
         It begins at the number `start`, at the `last` so many events, at the time `since`, or else at the first
         event that is kept. `follow` waits for new events. `stale` reads what one server has, even with no quorum.
+        A `subject` leaves out the events that have another. It does not go with `last`.
 
         If a recovery loses events that it has yielded, it raises LostEventsError. To have the same check when you
         resume at `start`, give the `mark` of the event before.
@@ -193,8 +211,11 @@ class Client:
         check_name(shard)
         if bool(start) + bool(last) + bool(since) > 1 or min(start, last) < 0:
             raise InvalidError("a read takes at most one of start, last and since, and no negative number")
+        check_subject(subject, self._doors.version)
         since_ms = int(since.timestamp() * 1000) if since else 0
-        request = pb.ReadRequest(shard=shard, mark=mark, last=last, since_unix_ms=since_ms, stale=stale)
+        request = pb.ReadRequest(
+            shard=shard, mark=mark, last=last, since_unix_ms=since_ms, subject=subject, stale=stale
+        )
         setattr(request, "from", start)
         return _reads.read(self._doors, request, follow)
 
@@ -202,6 +223,7 @@ class Client:
         self,
         prefix: str = "",
         *,
+        subject: str = "",
         position: bytes = b"",
         from_now: bool = False,
         share: int = 0,
@@ -210,7 +232,7 @@ class Client:
         skip_trimmed: bool = False,
         block_split: bool = False,
     ) -> AsyncIterator[FeedPage]:
-        """Yield the events of all streams under `prefix`, page by page.
+        """Yield the events of all streams under `prefix`, or only those with a `subject`, page by page.
 
         It resumes after `position`, or else starts at the oldest event, or with `from_now` at the newest. It takes
         part `share`, from 0, of `shares` parts of the streams. Events that were deleted before the feed reached
@@ -224,8 +246,10 @@ class Client:
             check_name(prefix)
         if not 0 <= share < shares:
             raise InvalidError(f"there is no share {share} of {shares}: shares count from 0")
+        check_subject(subject, self._doors.version)
         request = pb.FeedRequest(
             prefix=prefix,
+            subject=subject,
             position=position,
             from_now=from_now and not position,
             part=share,

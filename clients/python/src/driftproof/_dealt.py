@@ -1,6 +1,7 @@
 """What a pool with partitions and a consumer group deal: blocks and shares. Each has one lease under it."""
 
-from collections.abc import AsyncIterator, Coroutine
+import inspect
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from contextlib import AbstractAsyncContextManager
 from types import EllipsisType
 from typing import Any
@@ -8,9 +9,13 @@ from typing import Any
 from . import _reads
 from ._doors import Doors
 from ._errors import InvalidError
+from ._inbox import follow_partition
 from ._lease import Lease
-from ._reads import FeedPage
+from ._reads import Event, FeedPage
+from ._subjects import Data
 from .v1 import driftproof_pb2 as pb
+
+Items = Iterable[tuple[int, Data]]
 
 
 class _Dealt:
@@ -60,7 +65,7 @@ class Block(_Dealt):
         """How many of this grant's batches are known to be stored. They are the earliest."""
         return self._lease._outbox.confirmed
 
-    async def send(self, *items: tuple[int, bytes], cursor: bytes) -> None:
+    async def send(self, *items: tuple[int, Data], cursor: bytes) -> None:
         """Send pairs of a shard and an event, and the cursor, as one batch: all of it is stored, or none.
 
         With no items it saves the cursor alone. The order, the waiting and the errors are those of `Lease.send`.
@@ -71,8 +76,8 @@ class Block(_Dealt):
         lease._add(*batch)
 
     def _batch(
-        self, items: tuple[tuple[int, bytes], ...], cursor: bytes
-    ) -> tuple[tuple[bytes, ...], list[int], bytes, int]:
+        self, items: tuple[tuple[int, Data], ...], cursor: bytes
+    ) -> tuple[tuple[Data, ...], list[int], bytes, int]:
         lease = self._lease
         for item in items:
             if not isinstance(item, tuple) or len(item) != 2 or type(item[0]) is not int:
@@ -85,13 +90,24 @@ class Block(_Dealt):
         events = tuple([item[1] for item in items])
         return events, [item[0] for item in items], cursor, lease._check(events, cursor)
 
-    def append(self, *items: tuple[int, bytes], cursor: bytes) -> Coroutine[Any, Any, None]:
+    def append(self, *items: tuple[int, Data], cursor: bytes) -> Coroutine[Any, Any, None]:
         """Send a batch, and return once it is durable. Cancelling it does not withdraw the batch: `flush` tells."""
         return self._lease._append(lambda: self._batch(items, cursor), lambda _: None)
 
     async def flush(self) -> int:
         """Wait for every batch so far. Return how many there are, or raise AppendError unless all are stored."""
         return (await self._lease._flush()).made
+
+    async def read_inbox(self, inbox: str, handle: Callable[[Event], Items | Awaitable[Items]]) -> None:
+        """Follow its partition of an inbox from its cursor on, and append the items that `handle` gives for each event.
+
+        It returns once the block is draining. Each event's items are stored exactly once. But a later holder handles
+        the event again if they were not stored, so `handle` should have no other effect.
+        """
+        async with self.until_draining():
+            async for event in await follow_partition(self._lease._session._doors, inbox, self.name, self.cursor):
+                items = handle(event)
+                await self.send(*(await items if inspect.isawaitable(items) else items), cursor=b"%d" % event.seq)
 
 
 class Share(_Dealt):

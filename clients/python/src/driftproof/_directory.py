@@ -18,6 +18,8 @@ def _shuffled(addrs: Iterable[str]) -> list[str]:
 
 
 class Directory:
+    version = 0  # the cluster's, as far as it is known
+
     def __init__(self, access: Access, discover: bool) -> None:
         self.access, self.discover, self.cluster = access, discover, access.cluster
         self.founding = ""  # tells the cluster from one that is founded again under its id
@@ -46,6 +48,7 @@ class Directory:
         def usable(addrs: Iterable[str]) -> set[str]:
             return {a for a in addrs if a in self.access.addrs or (self.discover and not self.access.objection(a))}
 
+        self.version = max(self.version, status.cluster_version)
         self.gateways, self._servers = usable(status.gateways), usable(m.member.door_addr for m in status.members)
         for addr in self._servers:
             self.names.prepare(addr)

@@ -35,6 +35,10 @@ class Doors:
     def cluster(self) -> str:
         return self._directory.cluster
 
+    @property
+    def version(self) -> int:
+        return self._directory.version
+
     async def ask(
         self, door: Door, name: str, request: Message, wait_ms: int = 0, outlast: float | None = None
     ) -> bytes:
@@ -42,7 +46,7 @@ class Doors:
         began, wait = now(), wait_ms / 1000
         try:
             with self.watch.expecting(door, wait):
-                bulk = name in ("Read", "Feed")
+                bulk = name in ("Read", "Feed", "Publish")
                 reply = await door.ask(SERVICE + name, request.SerializeToString(), bulk=bulk, outlast=outlast)
         except NoAnswerError:
             self.watch.failed(door, name, min(began + wait, now()))

@@ -12,7 +12,7 @@ class InvalidError(DriftproofError, ValueError):
 
 
 class NotFoundError(DriftproofError):
-    """There is no such pool."""
+    """There is no such pool or inbox."""
 
 
 class BusyError(DriftproofError):
@@ -32,7 +32,11 @@ class ReleasedError(DriftproofError):
 
 
 class ConflictError(DriftproofError):
-    """An append's numbers hold other bytes. The client gives up the lease."""
+    """The numbers of an append or a producer hold other bytes. The lease is given up, or the producer stops."""
+
+
+class ForgottenError(DriftproofError):
+    """The inbox no longer remembers the producer, and stores nothing more under its id. Go on with a new one."""
 
 
 class ClosedError(DriftproofError):
@@ -117,6 +121,7 @@ _BY_CODE: dict[int, type[DriftproofError]] = {
     pb.CODE_WRONG_CLUSTER: WrongClusterError,
     pb.CODE_FENCED: LostError,
     pb.CODE_CONFLICT: ConflictError,
+    pb.CODE_FORGOTTEN: ForgottenError,
 }
 
 

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
 
 from ._errors import AppendError, DriftproofError, InvalidError, NotStoredError, OutcomeUnknownError, ReleasedError
 from ._outbox import EVENT_COST, Outbox
+from ._subjects import Data, check_events
 from ._tasks import Signal, Unwithdrawn
 from .v1 import driftproof_pb2 as pb
 
@@ -17,10 +18,10 @@ if TYPE_CHECKING:
     from ._pipeline import Pipeline
     from ._session import Session
 
-MAX_EVENT_BYTES, MAX_APPEND_BYTES, MAX_APPEND_EVENTS, MAX_CURSOR_BYTES = 1 << 20, 4 << 20, 65536, 128
+MAX_CURSOR_BYTES = 128
 
 T = TypeVar("T")
-Checked = tuple[tuple[bytes, ...], list[int] | None, bytes, int]  # the events, their shards, the cursor and the size
+Checked = tuple[tuple[Data, ...], list[int] | None, bytes, int]  # the events, their shards, the cursor and the size
 
 
 class _Mark(NamedTuple):
@@ -112,12 +113,12 @@ class Lease:
         finally:
             self._on_drain.remove(interrupt)
 
-    async def send(self, *events: bytes, cursor: bytes = b"") -> int:
+    async def send(self, *events: Data, cursor: bytes = b"") -> int:
         """Number the events as one atomic append, and return the first number. `flush` gives the outcome.
 
         Appends are stored in the order of their calls, and if one is not stored, no later one is. It waits only
         while the lease is suspended or 4 MiB are unanswered. If it raises or is cancelled, nothing was sent.
-        With no events, it saves the cursor alone.
+        With no events, it saves the cursor alone. An event is bytes, or a Message if it has a subject.
         """
         size = self._check(events, cursor)
         if not self._may_add():
@@ -182,7 +183,7 @@ class Lease:
         return Unwithdrawn(append(), begin_unheard)
 
     def _begin_append(
-        self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int
+        self, events: tuple[Data, ...], shards: list[int] | None, cursor: bytes, size: int
     ) -> Callable[[], Awaitable[int]]:
         """Add a batch, or put it in line. Return a function that waits for its outcome."""
         if self._let_go:  # before any wait, since no flush will report it
@@ -220,7 +221,7 @@ class Lease:
             adding.add_done_callback(self._appending.discard)
         return outcome
 
-    def _add(self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
+    def _add(self, events: tuple[Data, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
         if self._refusal:
             self._refused_calls += 1
             raise self._not_taken(0)
@@ -230,21 +231,16 @@ class Lease:
         assert self._refusal
         return NotStoredError(self.shard, self.token, seq, self._refusal)
 
-    def _check(self, events: tuple[bytes, ...], cursor: bytes) -> int:
+    def _check(self, events: tuple[Data, ...], cursor: bytes) -> int:
         """Take note of a call, which only the lease's end can refuse from now on. Return its size in the window."""
-        size = 0
-        for event in events:
-            if not isinstance(event, bytes):
-                raise self._invalid(f"an event must be bytes, not {type(event).__name__}")
-            if len(event) > MAX_EVENT_BYTES:
-                raise self._invalid(f"an event is at most {MAX_EVENT_BYTES} bytes, and this one has {len(event)}")
-            size += len(event)
+        try:
+            size, messages = check_events(events, self._session._doors.version)
+        except InvalidError as reason:
+            raise self._invalid(str(reason)) from None
+        if messages:
+            self._outbox.has_messages = True
         if not events and not cursor:
             raise self._invalid("an append needs an event or a cursor")
-        if len(events) > MAX_APPEND_EVENTS:
-            raise self._invalid(f"an append has at most {MAX_APPEND_EVENTS} events, and this one has {len(events)}")
-        if size > MAX_APPEND_BYTES:
-            raise self._invalid(f"an append is at most {MAX_APPEND_BYTES} bytes, and this one has {size}")
         if not isinstance(cursor, bytes):
             raise self._invalid(f"a cursor must be bytes, not {type(cursor).__name__}")
         if len(cursor) > MAX_CURSOR_BYTES:
@@ -258,7 +254,7 @@ class Lease:
     def _invalid(self, message: str) -> AppendError:
         return NotStoredError(self.shard, self.token, 0, InvalidError(message))
 
-    def append(self, *events: bytes, cursor: bytes = b"") -> Coroutine[Any, Any, int]:
+    def append(self, *events: Data, cursor: bytes = b"") -> Coroutine[Any, Any, int]:
         """Send the events, and return the first one's number once they are durable.
 
         It waits out failovers and suspensions. Cancelling it does not withdraw the append: `flush` tells its outcome.

@@ -3,7 +3,9 @@
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import cast
 
+from ._subjects import Data, put_events
 from .v1 import driftproof_pb2 as pb
 
 # What an event counts for besides its bytes. With it, a joined batch is within both limits on an append.
@@ -14,7 +16,7 @@ _JOINED_BYTES = 256 << 10
 @dataclass(slots=True)
 class Batch:
     seq: int
-    events: list[bytes]
+    events: list[Data]
     shards: list[int] | None  # in a block, the shard of each event
     cursor: bytes
     size: int
@@ -39,6 +41,7 @@ class Outbox:
         self.next = self.stored = seq
         self.made = self.confirmed = 0  # counts of appends, with or without events
         self.size = self._saves = 0
+        self.has_messages = False  # until then its events are all bytes, which are quicker to code
         self.flying: deque[Batch] = deque()
         self.waiting: deque[Batch] = deque()
         self.doubted = 0  # the appends after `confirmed`, up to this one, were given up and may be stored
@@ -53,7 +56,7 @@ class Outbox:
         """A parked lease tries only its first batch."""
         return bool(self.waiting) and not (self.parked and self.flying)
 
-    def add(self, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> None:
+    def add(self, events: tuple[Data, ...], shards: list[int] | None, cursor: bytes, size: int) -> None:
         """Join appends that gather before the next request into one batch, which costs far less than one each."""
         self.made += 1
         self.size += size
@@ -78,10 +81,16 @@ class Outbox:
         coded = request.batches.add(
             shard_id=self.shard_id, token=self.token, seq=batch.seq, cursor=batch.cursor, save=batch.save
         )
-        if batch.shards is None:
-            coded.events.extend(batch.events)
+        plain = cast("list[bytes]", batch.events)
+        if batch.shards is None and self.has_messages:
+            put_events(coded, batch.events)
+        elif batch.shards is None:
+            coded.events.extend(plain)
+        elif self.has_messages:
+            for shard, message in zip(batch.shards, batch.events, strict=True):
+                put_events(coded.parts.add(pool_index=shard), (message,))
         else:
-            for shard, event in zip(batch.shards, batch.events, strict=True):
+            for shard, event in zip(batch.shards, plain, strict=True):
                 coded.parts.add(pool_index=shard, events=(event,))
         return batch
 

@@ -10,6 +10,7 @@ from ._doors import FIRST_PAUSE, LONGEST_PAUSE, Doors
 from ._errors import DriftproofError, LostError, exception_for
 from ._outbox import Batch, Outbox
 from ._path import Path
+from ._subjects import Data
 from ._tasks import Signal, now, wait_up_to
 from ._term import Term
 from ._window import Window
@@ -58,7 +59,7 @@ class Pipeline:
     def has_room(self, outbox: Outbox) -> bool:
         return self._term.remaining() > 0 and self.window.has_room(outbox)
 
-    def add(self, outbox: Outbox, events: tuple[bytes, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
+    def add(self, outbox: Outbox, events: tuple[Data, ...], shards: list[int] | None, cursor: bytes, size: int) -> int:
         seq = outbox.next
         outbox.add(events, shards, cursor, size)
         self.window.count(outbox, size)

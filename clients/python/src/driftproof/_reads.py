@@ -28,8 +28,23 @@ class Event(NamedTuple):
         """The leader's wall clock. It is a label, and need not grow along the stream."""
         return datetime.fromtimestamp(self.time_unix_ms / 1000, UTC)
 
+    @property
+    def subject(self) -> str:
+        """What it is about, or empty."""
+        return ""
 
-class MarkedEvent(Event):
+
+class _EventAbout(Event):
+    subject: str = ""
+
+
+def _event_about(shard: str, e: pb.Event) -> Event:
+    event = _EventAbout(shard, e.seq, e.token, e.time_unix_ms, e.data)
+    event.subject = e.subject
+    return event
+
+
+class MarkedEvent(_EventAbout):
     """An event that `Client.read` yields."""
 
     mark: str = ""
@@ -84,13 +99,13 @@ async def read(doors: Doors, request: pb.ReadRequest, follow: bool) -> AsyncIter
                 if turn.is_over():
                     await asyncio.sleep(0)
                 event = MarkedEvent(shard, e.seq, e.token, e.time_unix_ms, e.data)
-                event.mark = mark
+                event.mark, event.subject = mark, e.subject
                 yield event
         if not follow and page.next >= end:
             return
         # A stale server's end may lie before the position that another has reached.
         start = max(getattr(request, "from"), page.next)
-        request = pb.ReadRequest(shard=shard, stale=request.stale, mark=mark)
+        request = pb.ReadRequest(shard=shard, subject=request.subject, stale=request.stale, mark=mark)
         setattr(request, "from", start)
         if page.next >= page.end:
             request.wait_ms = POLL_MS
@@ -100,7 +115,11 @@ async def read(doors: Doors, request: pb.ReadRequest, follow: bool) -> AsyncIter
 async def feed(doors: Doors, request: pb.FeedRequest, follow: bool) -> AsyncIterator[FeedPage]:
     while True:
         page = await doors.call("Feed", request, pb.FeedResponse, request.wait_ms)
-        events = [Event(s.shard, e.seq, e.token, e.time_unix_ms, e.data) for s in page.streams for e in s.events]
+        events = [
+            _event_about(s.shard, e) if e.subject else Event(s.shard, e.seq, e.token, e.time_unix_ms, e.data)
+            for s in page.streams
+            for e in s.events
+        ]
         missed = [Missed(m.shard, m.before) for m in page.missed]
         yield FeedPage(events, missed, page.position, page.caught_up, page.lag_ms / 1000)
         request.position, request.from_now = page.position, False

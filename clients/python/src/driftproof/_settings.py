@@ -33,11 +33,11 @@ def boot_clock() -> float:
     return time.monotonic()
 
 
-def check_name(name: str) -> None:
+def check_name(name: str, what: str = "name") -> None:
     if found := _INVISIBLE.search(name):
-        raise InvalidError(f"the name {name!r} holds the invisible character U+{ord(found[0]):04X}")
+        raise InvalidError(f"the {what} {name!r} holds the invisible character U+{ord(found[0]):04X}")
     if not 1 <= len(name.encode()) <= 255:
-        raise InvalidError(f"a name has 1 to 255 bytes, and this one has {len(name.encode())}")
+        raise InvalidError(f"a {what} has 1 to 255 bytes, and this one has {len(name.encode())}")
 
 
 def _switch(env: Mapping[str, str], name: str) -> bool:
