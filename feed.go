@@ -64,7 +64,7 @@ type FeedPage struct {
 
 // Feed yields the events of many streams, page by page. An error is the last thing yielded.
 func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, error] {
-	err := cmp.Or(checkPrefix(o.Prefix), checkSubject(o.Subject))
+	err := cmp.Or(checkPrefix(o.Prefix), CheckSubject(o.Subject))
 	if err == nil && (!fitsUint32(o.Share, o.Shares) || o.Share >= max(o.Shares, 1)) {
 		err = invalid(fmt.Errorf("there is no share %d of %d: shares count from 0", o.Share, o.Shares))
 	}

@@ -31,7 +31,8 @@ func (l *Lease) TrySendMessages(tag uint64, cursor []byte, messages ...Message) 
 	return l.trySend(tag, &batch{cursor: cursor, messages: messages})
 }
 
-func checkSubject(subject string) error {
+// CheckSubject returns an error that matches ErrInvalid if no event can have this subject. The empty one stands for none.
+func CheckSubject(subject string) error {
 	if err := wire.CheckSubject(subject); err != nil {
 		return invalid(err)
 	}

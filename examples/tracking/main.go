@@ -1,0 +1,148 @@
+// Tracking is a parcel-tracking system that needs no server but Driftproof. docs/inboxes.md explains it.
+//
+//	driftproof inbox create arrivals --partitions 4
+//	driftproof pool create depots --shards 64 --partitions 4
+//	tracking work &
+//	tracking serve 127.0.0.1:8080 &
+//	echo '{"parcel": "p17", "depot": "oslo", "note": "loaded", "to": "kiel"}' | tracking scan monday.log
+//	curl 127.0.0.1:8080/parcels/p17
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftproof/driftproof"
+)
+
+const inbox, pool = "arrivals", "depots"
+
+type scan struct {
+	Parcel string `json:"parcel"`
+	Depot  string `json:"depot"`
+	Note   string `json:"note"`
+	To     string `json:"to,omitempty"` // the depot that the parcel leaves for
+}
+
+func main() {
+	if err := run(driftproof.Config{}, os.Args[1:]); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(config driftproof.Config, args []string) error {
+	ctx := context.Background()
+	client, err := driftproof.Dial(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	switch {
+	case len(args) == 2 && args[0] == "scan":
+		return publishScans(ctx, client, args[1])
+	case len(args) == 1 && args[0] == "work":
+		ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		return client.WorkBlocks(ctx, pool, func(b *driftproof.Block) error { return work(client, b) })
+	case len(args) == 2 && args[0] == "serve":
+		http.HandleFunc("GET /parcels/{id}", func(w http.ResponseWriter, r *http.Request) { showParcel(client, w, r) })
+		return http.ListenAndServe(args[1], nil)
+	}
+	return errors.New("usage: tracking scan LOG | work | serve ADDRESS")
+}
+
+// publishScans publishes a scanner's log from standard input. Run it again after a crash, and it leaves out what is stored.
+func publishScans(ctx context.Context, client *driftproof.Client, logName string) error {
+	producer, err := client.NewProducer(ctx, inbox, driftproof.ProducerOptions{ID: logName})
+	if err != nil {
+		return err
+	}
+	lines := bufio.NewScanner(os.Stdin)
+	for lines.Scan() {
+		var s scan
+		if json.Unmarshal(lines.Bytes(), &s) != nil || !s.valid() {
+			return fmt.Errorf("line %d is not a scan with a parcel and a depot", producer.Next())
+		} else if err := producer.Send(ctx, driftproof.Message{Subject: s.Depot, Data: lines.Bytes()}); err != nil {
+			return err
+		}
+	}
+	_, err = producer.Flush(ctx)
+	return errors.Join(err, lines.Err())
+}
+
+func (s scan) valid() bool {
+	return s.Parcel != "" && s.Depot != "" && driftproof.CheckSubject(s.Parcel+s.Depot+s.To) == nil
+}
+
+// work stores each scan in its depot's shard. The block's first shard takes the notices for other depots.
+func work(client *driftproof.Client, b *driftproof.Block) error {
+	var relay errgroup.Group
+	ctx, stop := context.WithCancel(b.Draining())
+	relay.Go(func() error {
+		if err := handOver(ctx, client, fmt.Sprint(pool, "/", b.First())); ctx.Err() == nil {
+			return errors.Join(err, b.Release(context.Background())) // so that the next holder tries again
+		}
+		return nil
+	})
+	err := b.ReadInbox(inbox, func(e driftproof.Event) ([]driftproof.Item, error) {
+		var s scan
+		if json.Unmarshal(e.Data, &s) != nil || !s.valid() {
+			log.Printf("skipping event %d of %s, which is not a scan", e.Seq, e.Shard)
+			return nil, nil //nolint:nilerr // an error would stop the partition for good
+		}
+		shard := b.First() + 1 + int(crc32.ChecksumIEEE([]byte(s.Depot)))%(b.Len()-1)
+		items := []driftproof.Item{{Shard: shard, Subject: s.Parcel, Data: e.Data}}
+		if s.To == "" {
+			return items, nil
+		}
+		notice, err := json.Marshal(scan{Parcel: s.Parcel, Depot: s.To, Note: "expected after: " + s.Note})
+		return append(items, driftproof.Item{Shard: b.First(), Data: notice}), err
+	})
+	stop()
+	return errors.Join(err, relay.Wait())
+}
+
+// handOver publishes a stream of notices. Each goes under its number in that stream, so it arrives once, whoever sends it.
+func handOver(ctx context.Context, client *driftproof.Client, notices string) error {
+	producer, err := client.NewProducer(ctx, inbox, driftproof.ProducerOptions{ID: notices, Resume: true})
+	if err != nil {
+		return err
+	}
+	for e, err := range client.Read(ctx, notices, driftproof.ReadOptions{From: driftproof.Seq(producer.Next()), Follow: true}) {
+		var s scan
+		if err := errors.Join(err, json.Unmarshal(e.Data, &s)); err != nil {
+			return err
+		} else if err := producer.Send(ctx, driftproof.Message{Subject: s.Depot, Data: e.Data}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// showParcel sends a parcel's history over all depots, and then each new scan as it comes.
+func showParcel(client *driftproof.Client, w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	for page, err := range client.Feed(r.Context(), driftproof.FeedOptions{Prefix: pool, Subject: r.PathValue("id"), Follow: true, SkipTrimmed: true}) {
+		if r.Context().Err() != nil {
+			return
+		} else if err != nil {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+			return
+		}
+		for _, e := range page.Events {
+			fmt.Fprintf(w, "%s\n", e.Data)
+		}
+		_ = http.NewResponseController(w).Flush() // if the viewer has left, the feed ends
+	}
+}
