@@ -13,20 +13,26 @@ const flushShare = 12
 
 // Deliver implements bundler.Outlet.
 func (connOutlet) Deliver(answers []bundler.Answer) {
-	var staged [flushShare]*wire.Outbox
-	for i := range answers {
-		if i > 0 && i%flushShare == 0 {
-			go flush(staged)
-			clear(staged[:])
-		}
-		a := &answers[i]
+	deliver(answers, func(a *bundler.Answer) *wire.Outbox {
 		out := a.To.(*conn).out
 		out.Stage(wire.TypeCredit, a.Credit.AppendTo)
 		if a.Held > 0 {
 			out.Stage(wire.TypeHeld, func(b []byte) []byte { return wire.AppendHeld(b, a.Held) })
 		}
 		out.Stage(wire.TypeAcks, a.AppendAcks)
-		staged[i%flushShare] = out
+		return out
+	})
+}
+
+// deliver stages each answer on its connection, and then writes them.
+func deliver(answers []bundler.Answer, stage func(*bundler.Answer) *wire.Outbox) {
+	var staged [flushShare]*wire.Outbox
+	for i := range answers {
+		if i > 0 && i%flushShare == 0 {
+			go flush(staged)
+			clear(staged[:])
+		}
+		staged[i%flushShare] = stage(&answers[i])
 	}
 	flush(staged)
 }

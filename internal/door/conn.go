@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -185,14 +186,16 @@ func (c *conn) handleFrame(t wire.Type, body []byte) error {
 	return pb.Errorf(pb.Code_CODE_INVALID, "a client cannot send a frame of type %d", t)
 }
 
-func (c *conn) onAppends(body []byte) error {
+func (c *conn) onAppends(body []byte) error { return c.take(&c.door.intakes, c, body) }
+
+func (c *conn) take(intakes *sync.Pool, from bundler.Sender, body []byte) error {
 	if err := c.door.mayAppend(c.key); err != nil {
 		return err
 	}
 	c.load.taken.Add(uint64(len(body)))
-	in := c.door.intakes.Get().(*bundler.Intake)
-	defer c.door.intakes.Put(in)
-	err := in.Add(c, body, wire.BindingOf(c.key))
+	in := intakes.Get().(*bundler.Intake)
+	defer intakes.Put(in)
+	err := in.Add(from, body, wire.BindingOf(c.key))
 	if c.polled {
 		in.Submit()
 	} else {

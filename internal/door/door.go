@@ -83,7 +83,7 @@ type Door struct {
 
 	upstream                  *upstream.Upstream
 	bundler                   *bundler.Bundler
-	intakes                   sync.Pool // of *bundler.Intake, which connections share
+	intakes, publishIntakes   sync.Pool // of *bundler.Intake, which connections share
 	claims                    claims
 	unread                    unreadPages
 	frameRoom                 frameRoom
@@ -119,6 +119,7 @@ func Start(cfg Config) *Door {
 	d.upstream = upstream.New(d.ctx, upstream.Config{Server: cfg.Server, Addr: cfg.Addr, Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger})
 	d.bundler = bundler.New(d.ctx, bundler.Config{Upstream: d.upstream, Net: cfg.Net, Clock: cfg.Clock, Version: d.version, InServer: cfg.Server != 0})
 	d.intakes.New = func() any { return d.bundler.NewIntake(connOutlet{}) }
+	d.publishIntakes.New = func() any { return d.bundler.NewIntake(publishOutlet{}) }
 	d.poller = socket.NewPoller(socket.PollerConfig{Period: bundler.RoundPeriod, AfterRound: d.bundler.SendDue})
 	d.keys, d.claims.Claims = &keys{door: d}, remote.NewClaims(cfg.Net, cfg.Clock)
 	d.announce(&pb.Topology{Members: cfg.Seeds})

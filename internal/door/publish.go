@@ -1,7 +1,9 @@
 package door
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -16,6 +18,7 @@ import (
 var (
 	publishField   = (&pb.Request{}).ProtoReflect().Descriptor().Fields().ByName("publish").Number()
 	publishedField = (&pb.Response{}).ProtoReflect().Descriptor().Fields().ByName("published").Number()
+	creditField    = (&pb.Response{}).ProtoReflect().Descriptor().Fields().ByName("credit").Number()
 )
 
 // publishIn returns the publish that is all of a coded request, without copying it.
@@ -25,44 +28,30 @@ func publishIn(request []byte) (item []byte, ok bool) {
 		return nil, false
 	}
 	item, size := protowire.ConsumeBytes(request[tag:])
-	return item, tag+size == len(request)
+	return item, tag+size == len(request) && len(item) > wire.MarkSize+4
 }
 
-// offerPublish returns 0 if the sender will get an answer with the tag.
-func (d *Door) offerPublish(key *pb.Key, from *bundler.Caller, tag uint32, item []byte) (refused wire.Status, err error) {
-	if err := d.mayAppend(key); err != nil {
+// Publish sends a publish that the door itself has coded, as if a client with this key had, and waits for the answer.
+// After an error of CODE_UNAVAILABLE it may still be stored.
+func (d *Door) Publish(ctx context.Context, key *pb.Key, item []byte) (_ wire.Status, err error) {
+	var t bundler.Tagged
+	_, t.Coded, _, err = wire.ParseTagged(item, &t.Append)
+	if err = cmp.Or(d.mayAppend(key), err); err != nil {
 		return 0, err
-	} else if wire.AllowSubjects(d.version()) != nil {
-		return wire.Busy, nil // the producer has found an inbox, so this door is about to hear of the version
 	}
-	t := bundler.Tagged{Tag: tag}
-	if _, t.Coded, item, err = wire.ParseTagged(item, &t.Append); err == nil {
-		err = t.CheckEvents(t.Coded)
-	}
-	if err != nil {
-		return 0, pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
-	} else if len(item) > 0 {
-		return 0, pb.Errorf(pb.Code_CODE_INVALID, "a request holds only one publish")
-	}
-	t.Secret = wire.Secret(0).Bound(wire.BindingOf(key))
-	return d.bundler.Offer(d.bundler.SetOf(t.Shard), from, []bundler.Tagged{t}), nil
-}
-
-// Publish sends a coded publish as if a client with this key had, and waits for the answer. After an
-// error of CODE_UNAVAILABLE it may still be stored.
-func (d *Door) Publish(ctx context.Context, key *pb.Key, item []byte) (wire.Status, error) {
+	t.Secret = t.Secret.Bound(wire.BindingOf(key))
 	answer := make(chan wire.Status, 1)
 	from := &bundler.Caller{OnAcks: func(acks []wire.Ack) { answer <- acks[0].Status }}
-	if refused, err := d.offerPublish(key, from, 0, item); refused != 0 || err != nil {
-		return refused, err
+	if refused := d.bundler.Offer(d.bundler.SetOf(t.Shard), from, []bundler.Tagged{t}); refused != 0 {
+		return refused, nil
 	}
 	return receive(ctx, d, answer)
 }
 
 // publisher is the publishes of one connection.
 type publisher struct {
-	sender *bundler.Caller
-	out    *wire.Outbox
+	bundler.Account
+	out *wire.Outbox
 
 	mu      sync.Mutex
 	calls   map[uint32]uint64 // the ids of the unanswered ones, by tag
@@ -72,22 +61,18 @@ type publisher struct {
 func (c *conn) onPublish(id uint64, item []byte) {
 	if c.publisher == nil {
 		c.publisher = &publisher{out: c.out, calls: map[uint32]uint64{}}
-		c.publisher.sender = &bundler.Caller{OnAcks: c.publisher.acknowledge}
 	}
-	c.load.taken.Add(uint64(len(item)))
-	p := c.publisher
-	tag := p.begin(id)
-	if refused, err := c.door.offerPublish(c.key, p.sender, tag, item); err != nil {
-		c.out.SendCall(wire.TypeReply, p.end(tag), pb.Failure(err))
-	} else if refused != 0 {
-		p.answer(tag, refused)
+	tag := c.publisher.begin(id)
+	wire.SetTag(item, tag)
+	if err := c.take(&c.door.publishIntakes, c.publisher, item); err != nil {
+		c.out.SendCall(wire.TypeReply, c.publisher.end(tag), pb.Failure(err))
 	}
 }
 
 func (p *publisher) begin(id uint64) (tag uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.lastTag++
+	p.lastTag = (p.lastTag + 1) & math.MaxInt32 // the highest tag stands for a mark
 	p.calls[p.lastTag] = id
 	return p.lastTag
 }
@@ -99,15 +84,22 @@ func (p *publisher) end(tag uint32) (id uint64) {
 	return p.calls[tag]
 }
 
-func (p *publisher) acknowledge(acks []wire.Ack) {
-	for _, ack := range acks {
-		p.answer(ack.Tag, ack.Status)
-	}
-}
+// publishOutlet answers publishes as the requests that they came in.
+type publishOutlet struct{}
 
-func (p *publisher) answer(tag uint32, status wire.Status) {
-	id := p.end(tag)
-	p.out.Send(wire.TypeReply, func(b []byte) []byte {
-		return protowire.AppendVarint(protowire.AppendTag(wire.AppendID(b, id), publishedField, protowire.VarintType), uint64(status))
+// Deliver implements bundler.Outlet.
+func (publishOutlet) Deliver(answers []bundler.Answer) {
+	deliver(answers, func(a *bundler.Answer) *wire.Outbox {
+		p := a.To.(*publisher)
+		var room [16]byte
+		credit := a.Credit.AppendTo(room[:0])
+		for _, ack := range a.Acks {
+			id := p.end(ack.Tag)
+			p.out.Stage(wire.TypeReply, func(b []byte) []byte {
+				b = protowire.AppendVarint(protowire.AppendTag(wire.AppendID(b, id), publishedField, protowire.VarintType), uint64(ack.Status))
+				return protowire.AppendBytes(protowire.AppendTag(b, creditField, protowire.BytesType), credit)
+			})
+		}
+		return p.out
 	})
 }

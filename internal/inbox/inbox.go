@@ -104,7 +104,7 @@ func NewCoder(to *pb.Inbox, from Producer) *Coder {
 }
 
 // Code returns a publish as one item of an Appends frame. The messages have passed wire.CheckMessages.
-func (c *Coder) Code(number uint64, messages []wire.Message) []byte {
+func (c *Coder) Code(mark wire.ErasureMark, number uint64, messages []wire.Message) []byte {
 	items := c.items[:0]
 	for _, m := range messages {
 		hash := c.head.Producer.Sum // a producer's events without a subject thus stay in order
@@ -118,8 +118,8 @@ func (c *Coder) Code(number uint64, messages []wire.Message) []byte {
 	var head [48]byte
 	a := wire.Save{Number: number, Cursor: c.head.appendTo(head[:0])}.Head(c.save[:0], items)
 	a.Shard, a.Token = c.first, Token
-	const mostBeforeCursor = 48
-	coded := wire.AppendTagged(make([]byte, 0, mostBeforeCursor+len(a.Cursor)+int(a.Size)), 0, &a)
+	const mostBeforeCursor = wire.MarkSize + 48
+	coded := wire.AppendTagged(mark.AppendTo(make([]byte, 0, mostBeforeCursor+len(a.Cursor)+int(a.Size))), 0, &a)
 	for _, item := range items {
 		coded = wire.AppendAbout(coded, item.Subject, item.Data)
 	}

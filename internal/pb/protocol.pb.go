@@ -1565,7 +1565,9 @@ type Response struct {
 	//	*Response_Screened
 	Body isResponse_Body `protobuf_oneof:"body"`
 	// A door adds this to its answer to an open or a renewal, if the client lacks the latest.
-	Pass          *Pass         `protobuf:"bytes,70,opt,name=pass,proto3" json:"pass,omitempty"`
+	Pass *Pass `protobuf:"bytes,70,opt,name=pass,proto3" json:"pass,omitempty"`
+	// With published: the body of a Credit frame.
+	Credit        []byte        `protobuf:"bytes,14,opt,name=credit,proto3" json:"credit,omitempty"`
 	Packed        *PackedEvents `protobuf:"bytes,92,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1818,6 +1820,13 @@ func (x *Response) GetScreened() []byte {
 func (x *Response) GetPass() *Pass {
 	if x != nil {
 		return x.Pass
+	}
+	return nil
+}
+
+func (x *Response) GetCredit() []byte {
+	if x != nil {
+		return x.Credit
 	}
 	return nil
 }
@@ -3972,7 +3981,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompare\x12\x19\n" +
 	"\x06screen\x18\x84\x01 \x01(\fH\x00R\x06screen\x12&\n" +
 	"\rconfirm_epoch\x18\xfa\x01 \x01(\x06H\x00R\fconfirmEpochB\x06\n" +
-	"\x04body\"\xa7\n" +
+	"\x04body\"\xbf\n" +
 	"\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
@@ -3999,7 +4008,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tpublished\x18\x0f \x01(\rH\x00R\tpublished\x12\x1c\n" +
 	"\bcompared\x18P \x01(\rH\x00R\bcompared\x12\x1d\n" +
 	"\bscreened\x18\x83\x01 \x01(\fH\x00R\bscreened\x12-\n" +
-	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04pass\x129\n" +
+	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04pass\x12\x16\n" +
+	"\x06credit\x18\x0e \x01(\fR\x06credit\x129\n" +
 	"\x06packed\x18\\ \x01(\v2!.driftproof.internal.PackedEventsR\x06packedB\x06\n" +
 	"\x04body\"D\n" +
 	"\x10FindInboxRequest\x12\x14\n" +

@@ -17,7 +17,6 @@ const (
 	maxCalls = 8
 	// A publish of this weight takes no more events, and a producer with windowWeight unconfirmed takes none at all.
 	callWeight, windowWeight = 512 << 10, 4 << 20
-	eventWeight              = 64
 
 	firstPause, longestPause = 5 * time.Millisecond, 400 * time.Millisecond
 )
@@ -48,11 +47,17 @@ type Producer struct {
 	allowed      int // calls at a time; it is 0 while the producer waits after a refusal
 	pause        time.Duration
 	err          error
+
+	credit wire.Credit
+	flying int // the weight of the calls
+	// The events from this number on were added after the credit's mark had come.
+	markedFrom uint64
 }
 
 type call struct {
 	*holder.Call
-	end uint64
+	end    uint64
+	weight int
 }
 
 // New takes a request that names the inbox and the producer, its answer, and the number for the first event.
@@ -62,7 +67,7 @@ func New(host Host, find *pb.FindInboxRequest, found *pb.Inbox, first uint64) (*
 		return nil, err
 	}
 	p := &Producer{host: host, find: &pb.Request{Body: &pb.Request_FindInbox{FindInbox: find}}, id: id, stored: first, sent: first, allowed: maxCalls}
-	p.known, p.coder = found, inbox.NewCoder(found, id)
+	p.known, p.coder, p.credit.Bytes = found, inbox.NewCoder(found, id), callWeight
 	_, err = inbox.Stored(found, first, nil)
 	return p, err
 }
@@ -79,7 +84,7 @@ func (p *Producer) Full() bool { return p.weight >= windowWeight }
 // Err returns why the producer has stopped for good, or nil.
 func (p *Producer) Err() error { return p.err }
 
-func weight(m wire.Message) int { return len(m.Subject) + len(m.Data) + eventWeight }
+func weight(m wire.Message) int { return wire.Cost(len(m.Subject)+len(m.Data), 1) }
 
 // Add copies and numbers events that have passed wire.CheckMessages.
 func (p *Producer) Add(messages []wire.Message) {
@@ -102,22 +107,32 @@ func (p *Producer) skipStored() {
 }
 
 func (p *Producer) send() {
-	for len(p.calls) < p.allowed && p.sent < p.Next() {
-		waiting, count := p.unconfirmed[p.sent-p.stored:], 0
-		for room := callWeight; count < len(waiting) && room > 0; count++ {
-			room -= weight(waiting[count])
+	for len(p.calls) < p.allowed && p.sent < p.Next() && (p.flying == 0 || p.flying < p.credit.Bytes) {
+		waiting, count, total := p.unconfirmed[p.sent-p.stored:], 0, 0
+		for room := min(callWeight, max(p.credit.Bytes-p.flying, 1)); count < len(waiting) && total < room; count++ {
+			total += weight(waiting[count])
 		}
-		request := &pb.Request{Body: &pb.Request_Publish{Publish: p.coder.Code(p.sent, waiting[:count])}}
+		var mark wire.ErasureMark
+		if p.sent >= p.markedFrom {
+			mark = p.credit.Mark
+		}
+		request := &pb.Request{Body: &pb.Request_Publish{Publish: p.coder.Code(mark, p.sent, waiting[:count])}}
 		end := p.sent + uint64(count)
 		p.sent = end
-		if sent := p.host.Call(request, 0, func(r *pb.Response, err error) { p.answered(end, wire.Status(r.GetPublished()), err) }); p.err == nil {
-			p.calls = append(p.calls, call{sent, end})
+		if sent := p.host.Call(request, 0, func(r *pb.Response, err error) { p.answered(end, r, err) }); p.err == nil {
+			p.calls, p.flying = append(p.calls, call{sent, end, total}), p.flying+total
 		}
 	}
 }
 
-func (p *Producer) answered(end uint64, status wire.Status, err error) {
-	switch {
+func (p *Producer) answered(end uint64, r *pb.Response, err error) {
+	if credit, garbled := wire.ParseCredit(r.GetCredit()); garbled == nil {
+		if credit.Mark != p.credit.Mark {
+			p.markedFrom = p.Next()
+		}
+		p.credit = credit
+	}
+	switch status := wire.Status(r.GetPublished()); {
 	case err != nil:
 		p.fail(err)
 	case status == wire.Stored:
@@ -147,6 +162,7 @@ func (p *Producer) cancelThrough(end uint64) {
 	count := 0
 	for ; count < len(p.calls) && p.calls[count].end <= end; count++ {
 		p.host.Cancel(p.calls[count].Call)
+		p.flying -= p.calls[count].weight
 	}
 	p.calls = slices.Delete(p.calls, 0, count)
 }
