@@ -127,6 +127,7 @@ The last column marks each entry whose design has been replaced since.
 | [credit](credit.md) | Slowing clients with credit for each storage set, in place of refusing their appends | |
 | [pacing-clients](pacing-clients.md) | Spacing the packets of a crowd of clients, when the network or a door cannot carry them | |
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
+| [one-judge](one-judge.md) | Telling distance from illness, how soon a verdict comes, and one rest between moves of the lead | |
 | [slow-doors](slow-doors.md) | Moving clients off a door that is slower than the others | |
 | [spreading-busy-connections](spreading-busy-connections.md) | Moving a large connection from a busy door to an idle one | |
 | [braking-for-a-set](braking-for-a-set.md) | Slowing doors to the pace at which a set seals and merges | |

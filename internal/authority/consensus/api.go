@@ -39,7 +39,7 @@ type View struct {
 	Lagging bool
 	// Slow says that most other voters find this server much slower than its peers.
 	Slow bool
-	// SlowItself says that it is Slow because of its own disk or CPU, and not because it is far away.
+	// SlowItself says that it is Slow because of its own disk or CPU, and not because of its network.
 	SlowItself bool
 	// Members is sorted by id, and must not be changed.
 	Members []*pb.Member

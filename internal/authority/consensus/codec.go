@@ -38,7 +38,7 @@ func (m *Message) numbers() [12]*uint64 {
 }
 
 func (m *Message) flags() [8]*bool {
-	return [...]*bool{&m.Unfit, &m.Lost, &m.Reject, &m.Frozen, &m.Rating.Late, &m.Rating.Slow, &m.Busy, &m.Crawled}
+	return [...]*bool{&m.Unfit, &m.Lost, &m.Reject, &m.Frozen, &m.Rating.Late, &m.Rating.Slow, &m.Busy, &m.Rating.Far}
 }
 
 // A roster is its Self, and unless that is zero the count of incarnations and each one's four fields.

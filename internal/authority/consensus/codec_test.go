@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -26,7 +27,7 @@ func fullMessage() Message {
 	change := &raftpb.ConfChange{Context: wire.AppendMessage(nil, &pb.Membership{Members: []*pb.Member{member(1)}})}
 	return Message{
 		Roster: Roster{Self: 12, Known: []Incarnation{{1, 2, 3, 4}, {5, 6, 7, 1 << 63}}},
-		Kind:   KindAppend, To: 13, Nonce: 1 << 60, Unfit: true, Reject: true, Crawled: true, Term: 2, Index: 3, LogTerm: 4, Commit: 5, Hint: 6,
+		Kind:   KindAppend, To: 13, Nonce: 1 << 60, Unfit: true, Reject: true, Rating: health.Rating{Far: true}, Term: 2, Index: 3, LogTerm: 4, Commit: 5, Hint: 6,
 		Echo: 7, Round: 8, Beat: 9, Matched: 10, Snapshot: 11, Members: []*pb.Member{member(2)},
 		Entries: []*raftpb.Entry{
 			newEntry(4, 1, raftpb.EntryNormal, []byte("data")), newEntry(5, 2, raftpb.EntryNormal, nil),

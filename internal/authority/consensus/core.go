@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -56,7 +57,6 @@ type Core struct {
 	churn     churn
 	handover  handover
 	speed     speed
-	tenure    tenure
 	trust     trust
 	recovery  recovery
 	history   history
@@ -66,8 +66,6 @@ type Core struct {
 	record    record
 	reads     reads
 	barrier   barrier
-	// commitBefore is the leader's commit index one round of chores ago.
-	commitBefore uint64
 
 	incarnations     incarnations
 	keepIncarnations func(incarnations) error
@@ -132,7 +130,6 @@ func (c *Core) Step(m Message, now clock.Instant) {
 		c.election.fromVoter(c, &m)
 	case KindTimeoutNow:
 		if m.From == c.leader && c.mayCampaign() {
-			c.tenure.offered, c.tenure.offeredIn = time.Duration(m.Hint), m.Term
 			c.step(m.toRaft())
 		}
 	case KindRead:
@@ -141,6 +138,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 		c.step(m.toRaft())
 	case KindHello:
 		c.noteAddresses(m.Members)
+		c.handover.judge.Heard(health.Cause(m.Beat), health.Rest{Moves: m.Matched, Unproven: m.Beat >> 8}, c.time.age)
 	case KindNudge:
 		if c.leading() {
 			c.local(raftpb.MsgBeat)
@@ -211,7 +209,7 @@ func (c *Core) send(m Message) {
 		m.Snapshot = c.snapshot.index
 	}
 	if m.Kind == KindHeartbeatReply {
-		m.Hint, m.Beat, m.Crawled = c.repair.stranded, c.peer(m.To).arriving, c.handover.progress.crawl.lately(c)
+		m.Hint, m.Beat = c.repair.stranded, c.peer(m.To).arriving
 	}
 	if !c.sure() {
 		m.Nonce = c.nonce
@@ -316,8 +314,6 @@ func (c *Core) route(m *raftpb.Message) {
 		c.sendAppend(fromRaft(m))
 	case raftpb.MsgHeartbeat:
 		c.sendHeartbeat(fromRaft(m))
-	case raftpb.MsgTimeoutNow:
-		c.send(Message{Kind: KindTimeoutNow, To: m.GetTo(), Term: m.GetTerm(), Hint: uint64(c.handover.rest)})
 	default:
 		c.send(fromRaft(m))
 	}

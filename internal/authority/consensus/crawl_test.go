@@ -24,7 +24,7 @@ func (w *world) carry(size uint64, rate func(*server) uint64) (took time.Duratio
 	elections = w.electionsIn(func() {
 		for sent, term := uint64(0), uint64(0); sent < size; w.run(100 * ms) {
 			leader := w.leader()
-			if w.now-began > 3*longestRest {
+			if w.now-began > 30*time.Minute {
 				w.t.Fatal("the entry never arrives")
 			} else if leader == nil {
 				continue
@@ -83,11 +83,7 @@ func TestAnEntryArrivesIfAllLinksAreSlow(t *testing.T) {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			t.Parallel()
 			w := newLightWorld(t, 3)
-			first := &w.leader().core.handover.progress.crawl
-			took, n := w.carry(4<<20, func(*server) uint64 {
-				first.gaveUpAt -= longestRest / 200 // it forgets its crawl in 20 s, as if the entry took very long
-				return rate
-			})
+			took, n := w.carry(4<<20, func(*server) uint64 { return rate })
 			if n != want {
 				t.Errorf("it took %v and %d elections", took, n)
 			}

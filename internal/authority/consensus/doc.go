@@ -14,8 +14,8 @@
 //	repair.go                         damaged entries and snapshots are fetched from a peer
 //	election.go                       staggered elections, at once when the leader's connection closes
 //	churn.go                          an overloaded cluster tolerates longer silences
-//	handover.go                       a leader with a hung or full disk, or a stopped clock, hands over
-//	speed.go, tenure.go               so does one that is much slower than its peers
+//	speed.go, progress.go             servers time each other, and a leader its commits
+//	handover.go                       a leader gives way when package health says so
 //	time.go                           timers that survive pauses, steps and frozen clocks
 //	membership.go                     members join as learners, and their addresses travel in the log
 package consensus

@@ -129,18 +129,21 @@ func (e *election) retime(c *Core, term, leader uint64) {
 
 // await leaves time for the election under way to finish.
 func (e *election) await(c *Core) {
-	e.campaignAt = max(e.campaignAt, c.time.age+e.timeout()+e.jitter+e.turn(c))
+	trip, _ := c.distanceToMajority()
+	e.campaignAt = max(e.campaignAt, c.time.age+2*trip+e.timeout()+e.jitter+e.turn(c))
 }
 
 func (e *election) timeout() time.Duration {
 	return firstTimeout << min(max(e.attempts-1, 0), maxDoublings)
 }
 
-// turn returns how long this server lets the others go first.
+// turn returns how long this server lets the others go first. Those in a preferred zone do, and of its equals all if it is far.
 func (e *election) turn(c *Core) time.Duration {
 	var ahead time.Duration
 	for _, m := range c.members.GetMembers() {
-		if !m.Learner && m.Id != c.id && m.Id != e.lastLeader && (m.Id < c.id || c.unfit() || c.speed.rating.Slow) {
+		theirs, ours := c.handover.places[m.Id].Rank, c.handover.places[c.id].Rank
+		first := theirs < ours || theirs == ours && (m.Id < c.id || c.speed.rating.Far)
+		if !m.Learner && m.Id != c.id && m.Id != e.lastLeader && (first || c.unfit() || c.speed.rating.Slow) {
 			ahead++
 		}
 	}
@@ -148,7 +151,7 @@ func (e *election) turn(c *Core) time.Duration {
 }
 
 func (c *Core) mayCampaign() bool {
-	return c.sure() && !c.founders.contested(c) && !c.writer.stuck(c) && !c.handover.retiring && !c.handover.progress.gaveUpWithin(c, abstainFor) &&
+	return c.sure() && !c.founders.contested(c) && !c.writer.stuck(c) && !c.handover.retiring && !c.handover.gaveUpWithin(c, abstainFor) &&
 		slices.ContainsFunc(c.members.GetMembers(), func(m *pb.Member) bool { return m.Id == c.id && !m.Learner })
 }
 

@@ -2,23 +2,23 @@ package consensus
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (
-	// No proposal is taken during a handover, so it is given up after handoverLimit.
+	// No proposal is taken during a handover, so it is given up after handoverLimit and two round trips.
 	handoverLimit = 300 * time.Millisecond
 	// A slow leader must first get its queue of entries to the successor, and clients wait for that queue anyway.
 	slowHandoverLimit = time.Second
 	// A handover that an operator asks for is tried this often.
 	handoverTries = 15
-	// An unfit leader waits between handovers, twice as long each time, in case every server has the same fault.
-	firstBackoff = 500 * time.Millisecond
-	maxBackoff   = 30 * time.Second
+	// A leader that has stalled has the longest log, and would win the election. So it does not campaign for abstainFor,
+	// and is unfit for discreditFor.
+	abstainFor   = 3 * time.Second
+	discreditFor = 30 * time.Second
 	// With more than this to apply, a server would keep clients waiting if it led.
 	unfitBacklog = 64 << 20
 	// A new leader answers nobody until it has applied what earlier ones committed. With more than this
@@ -28,13 +28,15 @@ const (
 
 // handover passes leadership on. Raft alone lets a leader that cannot sync lead for ever.
 type handover struct {
-	to        uint64        // zero unless one is under way
-	rest      time.Duration // the successor's, if it is one for slowness
+	to        uint64       // zero unless one is under way
+	cause     health.Cause // unless it was asked for
 	startedAt time.Duration
-	nextAt    time.Duration
-	backoff   time.Duration
 	retiring  bool
-	progress  progress
+	gaveUpAt  time.Duration // when this server last stepped down for a stall, or zero
+
+	progress progress
+	judge    health.Judge
+	places   map[uint64]health.Place
 }
 
 // mustHandOver reports whether this server cannot go on leading.
@@ -53,75 +55,73 @@ func (a *applier) backlog(c *Core) uint64 {
 
 // unfit reports whether the server would fail as a leader. One that is only slow or far would not.
 func (c *Core) unfit() bool {
-	return c.mustHandOver() || c.handover.retiring || c.handover.progress.gaveUpWithin(c, discreditFor) ||
+	return c.mustHandOver() || c.handover.retiring || c.handover.gaveUpWithin(c, discreditFor) ||
 		c.time.since(c.writer.stuckAt) < time.Second || c.applier.backlog(c) > unfitBacklog
 }
 
+func (h *handover) gaveUpWithin(c *Core, d time.Duration) bool {
+	return h.gaveUpAt != 0 && c.time.since(h.gaveUpAt) < d
+}
+
+// tick does what the judge says.
 func (h *handover) tick(c *Core) {
 	limit := handoverLimit
-	if h.rest != 0 {
+	if h.cause == health.Slow {
 		limit = slowHandoverLimit
 	}
-	if h.to != 0 && c.time.since(h.startedAt) >= limit {
+	if h.to != 0 && c.time.since(h.startedAt) >= limit+2*c.distance(h.to) {
 		h.abort(c)
 	}
-	if h.to != 0 || c.time.age < h.nextAt {
+	if h.to != 0 {
 		return
 	}
-	var to uint64
-	var rest time.Duration
-	switch {
-	case c.mustHandOver():
-		to = c.successor()
-	case c.tenure.over(c):
-		to, rest = c.quickerSuccessor(), c.tenure.nextRest(c)
+	self := health.Leader{Place: h.places[c.id], Rating: c.speed.rating, Broken: c.mustHandOver(),
+		Stalled: h.progress.overdue(c), Carrying: h.progress.carrying(c), Quick: h.progress.quickIn == c.state.Term}
+	if c.writer.stuck(c) { // a disk is only the trouble if another has synced what this one has not
+		self.Synced = c.writer.synced
 	}
-	// A disk is only the trouble if another has synced what this one has not.
-	if to == 0 || c.writer.stuck(c) && c.match(to) <= c.writer.synced {
-		return
+	switch cause, to := h.judge.Decide(self, c.followers(), c.time.age); {
+	case cause == health.Stalled:
+		h.cause, h.gaveUpAt = cause, c.time.age
+		c.stepDown(cause.String())
+	case to != 0:
+		c.logger.Warn("handing leadership over", "to", to, "because", cmp.Or(c.problem(), cause.String()))
+		h.start(c, to, cause)
 	}
-	h.startAndBackOff(c, to, rest, cmp.Or(c.problem(), "it is much slower than its peers"))
 }
 
-func (h *handover) startAndBackOff(c *Core, to uint64, rest time.Duration, because string) {
-	if c.time.since(h.nextAt) > maxBackoff {
-		h.backoff = 0
-	}
-	h.backoff = min(max(2*h.backoff, firstBackoff), maxBackoff)
-	h.nextAt = c.time.age + h.backoff
-	c.logger.Warn("handing leadership over", "to", to, "because", because)
-	h.start(c, to, rest)
-}
-
-// GiveWay starts a handover to one of the servers that the application finds better placed to lead, if any is
-// eligible. It backs off as an unfit leader does, so call it for as long as the reason holds.
-func (c *Core) GiveWay(better []uint64, because string) {
-	if h := &c.handover; c.leading() && h.to == 0 && c.time.age >= h.nextAt {
-		voters := slices.DeleteFunc(c.otherVoters(), func(id uint64) bool { return !slices.Contains(better, id) || c.whyUnreliable(id) != "" })
-		if to := c.successorAmong(voters); to != 0 {
-			h.startAndBackOff(c, to, 0, because)
+// end follows the end of this server's lead, and tells the others how long the next move must wait.
+func (h *handover) end(c *Core) {
+	if rest, shared := h.judge.Moved(h.cause, c.time.age); shared {
+		for _, id := range c.otherVoters() {
+			c.send(Message{Kind: KindHello, To: id, Beat: uint64(h.cause) | rest.Unproven<<8, Matched: rest.Moves})
 		}
 	}
+	h.to, h.cause = 0, health.None
 }
 
-// GiveWay is Core.GiveWay. It does not wait for the handover.
-func (n *Node) GiveWay(better []uint64, because string) {
-	n.run(func(clock.Instant) { n.core.GiveWay(better, because) })
-}
-
-// successor returns the eligible voter with the longest log, or zero. A slow one is the last resort.
-func (c *Core) successor() uint64 { return c.successorAmong(c.otherVoters()) }
-
-func (c *Core) successorAmong(voters []uint64) (best uint64) {
-	var longest uint64
-	bestIsSlow := true
-	for _, id := range voters {
-		match, slow := c.match(id), c.peer(id).speed.ours.Slow
-		if c.eligible(id) && match > 0 && (bestIsSlow && !slow || slow == bestIsSlow && match > longest) {
-			best, longest, bestIsSlow = id, match, slow
-		}
+// followers describes the other voters.
+func (c *Core) followers() (all []health.Follower) {
+	for _, id := range c.otherVoters() {
+		p := &c.peer(id).speed
+		all = append(all, health.Follower{ID: id, Place: c.handover.places[id], Fit: c.eligible(id), Match: c.match(id), KeepsUp: c.keepsUp(id),
+			Busy: p.busy, Rating: p.ours, Finds: p.theirs})
 	}
-	return best
+	return all
+}
+
+// SetPlaces takes what the application knows of each server. rehomed says that the operator prefers other zones than before.
+func (c *Core) SetPlaces(places map[uint64]health.Place, rehomed bool) {
+	if c.handover.places = places; rehomed {
+		c.handover.judge.Rehome()
+	}
+}
+
+// SetPlaces is Core.SetPlaces.
+func (n *Node) SetPlaces(places map[uint64]health.Place, rehomed bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.core.SetPlaces(places, rehomed)
 }
 
 // eligible reports whether another member is present, sure and not unfit, and so could lead or be promoted.
@@ -129,14 +129,14 @@ func (c *Core) eligible(id uint64) bool {
 	return id != c.id && c.present(id) && !c.peer(id).unsure && !c.peer(id).unfit
 }
 
-func (h *handover) start(c *Core, to uint64, rest time.Duration) {
-	h.to, h.rest, h.startedAt = to, rest, c.time.age
+func (h *handover) start(c *Core, to uint64, cause health.Cause) {
+	h.to, h.cause, h.startedAt = to, cause, c.time.age
 	c.raft.TransferLeader(to)
 	c.drain()
 }
 
 func (h *handover) abort(c *Core) {
-	h.to, c.woken = 0, true
+	h.to, h.cause, c.woken = 0, health.None, true
 	c.raft.TransferLeader(c.id)
 	c.drain()
 }
@@ -154,7 +154,7 @@ func (c *Core) Transfer(id uint64) error {
 	case c.whyUnreliable(id) != "": // appends would wait for a handover that cannot succeed
 		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d cannot lead now: it is %s", id, c.whyUnreliable(id))
 	case c.handover.to != id:
-		c.handover.start(c, id, 0)
+		c.handover.start(c, id, health.None)
 	}
 	return nil
 }
@@ -162,7 +162,8 @@ func (c *Core) Transfer(id uint64) error {
 // TransferEnded reports whether the handover that Transfer or Retire began is over, and who leads.
 func (c *Core) TransferEnded() (leader uint64, ended bool) {
 	h := &c.handover
-	return c.leader, h.to == 0 && (c.leader != 0 || c.time.since(h.startedAt) >= 2*handoverLimit)
+	trip, _ := c.distanceToMajority()
+	return c.leader, h.to == 0 && (c.leader != 0 || c.time.since(h.startedAt) >= 2*(handoverLimit+2*trip))
 }
 
 // Retire prepares the server to stop: it will not campaign again, and hands over if it leads and
@@ -170,8 +171,8 @@ func (c *Core) TransferEnded() (leader uint64, ended bool) {
 func (c *Core) Retire() (wait bool) {
 	c.handover.retiring = true
 	if c.leading() && c.handover.to == 0 {
-		if to := c.successor(); to != 0 {
-			c.handover.start(c, to, 0)
+		if to := health.Successor(c.followers()); to != 0 {
+			c.handover.start(c, to, health.None)
 		}
 	}
 	return c.handover.to != 0

@@ -16,7 +16,7 @@ const maxSkipped = 5
 func (c *Core) Skippable() int {
 	var until time.Duration
 	switch {
-	case c.leader == 0 || !c.sure() || c.handover.to != 0 || len(c.repair.damage) > 0:
+	case c.leader == 0 || !c.sure() || c.handover.to != 0 || c.speed.doubts || len(c.repair.damage) > 0:
 	case c.leading():
 		until = beatEvery - c.time.since(c.election.beatAt)
 	default:

@@ -34,17 +34,17 @@ type follower struct {
 	snapshot uint64 // the index of its snapshot
 	// restarts counts the large appends that have begun to arrive afresh since it last took entries.
 	restarts int
-	crawled  bool // as in its replies to heartbeats
+	chase    chase
 }
 
 func (c *Core) beginLeading() {
 	c.incarnations.renew(c)
 	for _, p := range c.peers {
-		p.follower = follower{countedAt: c.time.age, probedAt: never}
+		p.follower = follower{countedAt: c.time.age, probedAt: never, chase: chase{index: c.log.last().index, since: c.time.age}}
 	}
-	c.election.beatAt, c.commitBefore, c.woken = never, c.log.last().index, true
+	c.election.beatAt, c.woken = never, true
 	c.barrier = barrier{}
-	c.tenure.begin(c)
+	c.handover.judge.Begin(c.time.age)
 	c.history.begin(c)
 }
 
@@ -61,7 +61,7 @@ func (c *Core) endLeading(term uint64) {
 			c.election.await(c)
 		}
 	}
-	c.handover.to = 0
+	c.handover.end(c)
 }
 
 // established reports whether this server leads and has settled all that earlier leaders committed.
@@ -88,7 +88,7 @@ func (c *Core) tickLeader() {
 		}
 		c.local(raftpb.MsgBeat)
 	}
-	c.tenure.tick(c)
+	c.chaseFollowers()
 	c.handover.tick(c)
 }
 

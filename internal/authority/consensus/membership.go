@@ -223,7 +223,7 @@ func (c *Core) whyUnreliable(id uint64) string {
 	case id == c.id:
 	case !c.present(id) || c.peer(id).unsure:
 		return c.absence(id)
-	case c.match(id) < c.commitBefore:
+	case !c.keepsUp(id):
 		return "not keeping up with the log"
 	}
 	return ""
@@ -242,10 +242,8 @@ func (c *Core) promote() {
 	if !c.membersSettled() {
 		return
 	}
-	target := c.commitBefore
-	c.commitBefore = c.state.Commit
 	for _, m := range c.members.Members {
-		if m.Learner && c.eligible(m.Id) && c.match(m.Id) >= max(target, c.members.Index) && c.hasData(m.Id) {
+		if m.Learner && c.eligible(m.Id) && c.keepsUp(m.Id) && c.match(m.Id) >= c.members.Index && c.hasData(m.Id) {
 			c.proposeMembers(union([]*pb.Member{{Id: m.Id, PeerAddr: m.PeerAddr, DoorAddr: m.DoorAddr}}, c.members.Members))
 			return
 		}

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -21,13 +22,12 @@ const (
 	// nonce, and is committed.
 	KindHeartbeat
 	// KindHeartbeatReply has in Hint a damaged entry that the sender cannot repair or drop, or zero.
-	// Beat is how many bytes of the latest large append had come when that was last seen unfinished. It has Crawled.
+	// Beat is how many bytes of the latest large append had come when that was last seen unfinished.
 	KindHeartbeatReply
 	KindPreVote
 	KindPreVoteReply
 	KindVote
 	KindVoteReply
-	// KindTimeoutNow has in Hint the successor's rest, in nanoseconds, if the leader hands over for slowness.
 	KindTimeoutNow
 	// KindRead and its reply name the request by Echo and Round.
 	KindRead
@@ -38,6 +38,7 @@ const (
 const (
 	// KindHello starts a connection. Members holds the sender, whom the receiver may not know yet.
 	// With Members or Echo it has the sender's charter (founders.go). With neither it only brings the Roster.
+	// One with Beat says why the sender gave up the lead: that is a health.Cause and, above its 8 bits, Rest.Unproven. Matched is Rest.Moves.
 	KindHello Kind = KindReadReply + 1 + iota
 	// KindNudge tells a leader that its heartbeats have stopped.
 	KindNudge
@@ -96,11 +97,9 @@ type Message struct {
 	// Frozen says that the sender runs on borrowed time, which it cannot lend on.
 	Frozen bool
 	// Rating is the sender's on the receiver's speed.
-	Rating Rating
+	Rating health.Rating
 	// Busy says that the sender has no room for a leader's work.
 	Busy bool
-	// Crawled says that the sender has lately given up the lead because its entries arrived too slowly.
-	Crawled bool
 
 	Term, Index, LogTerm, Commit, Hint uint64
 	// Reject refuses an append or a vote. In a KindVote it marks a handover, which no voter may ignore.

@@ -13,39 +13,35 @@ const (
 	giveUpAfter  = 3 * time.Second
 	// Once a commit has waited for carryAfter, the leader says so if that is for an entry which is on its way.
 	carryAfter = time.Second
-	// It has the longest log, and would win the election. So it does not campaign for this long,
-	abstainFor = 3 * time.Second
-	// and is unfit for this long, which also keeps its successor from giving up in turn.
-	discreditFor = 30 * time.Second
+	// Bytes also arrive on a link that only crawls. So such an entry gets the time that it needs at so many bytes a second.
+	leastRate = 256 << 10
 )
 
 // progress times the standstill of the commit index.
 type progress struct {
-	reached uint64
-	movedAt time.Duration
-	commit  uint64 // at the last tick, under any leader
+	// The next commit last came nearer at movedAt, and by a whole entry at reachedAt. Since then, one follower has got arrived bytes.
+	reached, arrived   uint64
+	movedAt, reachedAt time.Duration
+	commit             uint64 // at the last tick, under any leader
 	// committedAt is when there was last nothing to commit, or a commit. pieceAt is when a follower last got a piece of what is next.
 	committedAt, pieceAt time.Duration
-	crawl                crawl
-
-	gaveUp   bool // until a successor has shown that it does better
-	gaveUpAt time.Duration
-	rest     time.Duration // before it gives up again; it doubles while every leader has the same fault
+	// quickIn is the latest term in which this server, as the leader, committed much at once and in good time.
+	quickIn uint64
 }
 
+func timeToCarry(bytes uint64) time.Duration { return time.Duration(bytes) * (time.Second / leastRate) }
+
 func (p *progress) tick(c *Core) {
-	p.crawl.replaced = p.crawl.replaced || c.leader != 0 && c.leader != c.id
 	if c.state.Commit != p.commit {
-		before := p.commit
-		p.crawl.committed(c, before, c.time.since(p.committedAt))
-		p.commit, p.committedAt = c.state.Commit, c.time.age
-		if p.gaveUp && c.time.since(p.gaveUpAt) >= discreditFor && c.log.holds(position{before, c.state.Term}) { // more than a term's first entry, which is small
-			p.gaveUp, p.rest = false, 0
+		if c.leading() && c.log.holds(position{p.commit, c.state.Term}) {
+			if bytes := c.log.end(c.state.Commit) - c.log.end(p.commit); bytes >= leastRate && c.time.since(p.committedAt) < timeToCarry(bytes) {
+				p.quickIn = c.state.Term
+			}
 		}
+		p.commit, p.committedAt = c.state.Commit, c.time.age
 	}
 	if !c.leading() || c.writer.synced <= c.state.Commit {
-		p.movedAt, p.committedAt = c.time.age, c.time.age
-		p.crawl.restart(c)
+		p.movedAt, p.reachedAt, p.committedAt, p.arrived = c.time.age, c.time.age, c.time.age, 0
 		return
 	}
 	// A follower that is catching up brings the next commit nearer too.
@@ -54,45 +50,27 @@ func (p *progress) tick(c *Core) {
 		reached += min(c.match(id), c.state.Commit+1)
 	}
 	if reached != p.reached {
-		p.reached, p.movedAt = reached, c.time.age
-		p.crawl.restart(c)
+		p.reached, p.movedAt, p.reachedAt, p.arrived = reached, c.time.age, c.time.age, 0
 	} else if p.carrying(c) {
 		p.movedAt = c.time.age
-	}
-	if c.time.since(p.gaveUpAt) >= p.rest && p.overdue(c) && p.othersMayDoBetter(c) {
-		p.giveUp(c)
 	}
 }
 
 // overdue allows an entry that is arriving the time to do so.
 func (p *progress) overdue(c *Core) bool {
-	return c.time.since(p.movedAt) >= giveUpAfter || p.carrying(c) && p.crawl.overdue(c)
-}
-
-// othersMayDoBetter asks for a majority without this server. Those whose own disks are the trouble say that they are unfit.
-func (p *progress) othersMayDoBetter(c *Core) bool {
-	return majority(c.members.GetMembers(), func(id uint64) bool { return c.eligible(id) && (!p.carrying(c) || !p.crawl.tried(c, id)) })
-}
-
-func (p *progress) giveUp(c *Core) {
-	if p.carrying(c) {
-		p.crawl.gaveUp, p.crawl.gaveUpAt, p.crawl.replaced = true, c.time.age, false
-	}
-	p.gaveUp, p.gaveUpAt, p.rest = true, c.time.age, min(max(2*p.rest, discreditFor), longestRest)
-	c.stepDown("its entries do not reach the others in time, although they answer its heartbeats: check its network")
+	return c.time.since(p.movedAt) >= giveUpAfter || p.carrying(c) && c.time.since(p.reachedAt) >= giveUpAfter+timeToCarry(p.arrived)
 }
 
 // takePieces takes a reply to a heartbeat. An entry that is arriving at a voter brings the next commit nearer, if that voter lacks it.
 func (p *progress) takePieces(c *Core, m *Message) {
 	from := c.peer(m.From)
-	from.crawled = m.Crawled || from.crawled && p.crawl.overdue(c) // a transfer that was allowed to go on may take any time
 	if from.taken == m.Beat {
 		return
 	} else if m.Beat < from.taken {
 		from.restarts++
 	}
 	if from.taken = m.Beat; c.leading() && from.restarts <= mostRestarts && slices.Contains(c.otherVoters(), m.From) && c.match(m.From) <= c.state.Commit {
-		p.pieceAt, p.crawl.arrived = c.time.age, max(p.crawl.arrived, m.Beat)
+		p.pieceAt, p.arrived = c.time.age, max(p.arrived, m.Beat)
 	}
 }
 
@@ -104,6 +82,27 @@ func (p *progress) stalled(c *Core) bool {
 	return c.leading() && c.time.since(p.movedAt) >= stalledAfter
 }
 
-func (p *progress) gaveUpWithin(c *Core, d time.Duration) bool {
-	return p.gaveUp && c.time.since(p.gaveUpAt) < d
+// chase times one committed entry at a time on its way to a member's disk.
+type chase struct {
+	index uint64
+	since time.Duration
+	quick bool // the last came in time
+}
+
+// chaseFollowers runs at each tick of a leader.
+func (c *Core) chaseFollowers() {
+	for _, m := range c.members.GetMembers() {
+		if p := c.peer(m.Id); c.match(m.Id) >= max(p.chase.index, 1) {
+			p.chase = chase{c.state.Commit, c.time.age, p.chase.index > 0 && c.inTime(m.Id)}
+		}
+	}
+}
+
+func (c *Core) inTime(id uint64) bool {
+	return c.time.since(c.peer(id).chase.since) < presentFor+c.distance(id)
+}
+
+// keepsUp reports whether a member syncs what is committed about as soon as its distance allows.
+func (c *Core) keepsUp(id uint64) bool {
+	return c.match(id) >= max(c.state.Commit, c.peer(id).chase.index) || c.peer(id).chase.quick && c.inTime(id)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/sets"
 )
 
@@ -75,7 +76,7 @@ func TestAFarServerTakesOverIfNoOtherCan(t *testing.T) {
 	leader, far := w.leader(), w.followers()[0]
 	far.delay = 15 * ms
 	w.run(4 * time.Second)
-	if w.expectSlow(far); leader.core.successor() != w.followers()[1].id || leader.core.successorAmong([]uint64{far.id}) != far.id {
+	if w.expectSlow(far); health.Successor(leader.core.followers()) != w.followers()[1].id || health.Successor(leader.core.followers()[:1]) != far.id {
 		t.Error("the far server is not the last resort")
 	}
 }

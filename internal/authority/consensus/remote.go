@@ -80,6 +80,7 @@ func (n *Node) updateRemotes() {
 		}
 	}
 	for id, r := range n.remotes {
+		n.core.SetDistance(id, n.config.Net.Distance(id))
 		n.noteArrival(id, r)
 		r.redialStalledBulk()
 		member := find(members, id) != nil

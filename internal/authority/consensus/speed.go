@@ -4,64 +4,56 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/health"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // Each server probes every other, which answers once it has synced and applied what it had when the probe came.
-// So an answer takes long whether the network, the disk or the CPU is slow. A server compares its peers only
-// with each other and on its own clock, and tells each what it found. When all are slow, none stands out.
-// See journal/slow-servers.md.
+// So an answer takes long whether the network, the disk or the CPU is slow. A server has package health compare its peers only
+// with each other and on its own clock, and tells each what that found. See journal/slow-servers.md.
 const (
-	// A round of probes waits for so many entries, so an idle cluster sends almost none. A busy one sends a round in each probeEvery.
+	// A round of probes waits for so many entries, so an idle cluster sends almost none. A busy one sends a round in each
+	// probeEvery. While a server is in doubt, there is one at every other tick, since two in a beat say little of one that runs in bursts.
 	probeEvery   = 50 * time.Millisecond
 	probeEntries = 8
-	// A probe counts as lost after this long. Until then no other follows it.
-	probeTimeout = time.Second
-
-	// A peer is late in a period if its mean answer took lateFactor times as long as the others', and lateMargin more.
-	speedPeriod = 400 * time.Millisecond
-	lateFactor  = 3
-	lateMargin  = 3 * time.Millisecond
-	// A rating changes once the periods that contradict it are this many ahead of those that agree.
-	ratingPeriods = 5
-	// A peer that has sent no probe or answer in this many periods is away, which is not slow.
-	awayPeriods = 3
+	doubtEvery   = 3 * TickEvery / 2
+	// A peer that has sent no probe or answer for this long is away, which is not slow.
+	awayAfter = 1200 * time.Millisecond
+	mostOwed  = int(awayAfter / doubtEvery)
 )
-
-// Rating is what one server has found of another's speed.
-type Rating struct {
-	// Late is about the latest period, and Slow about several.
-	Late, Slow bool
-}
 
 // peerSpeed is what a server knows of the speed of one peer, and that peer of its own.
 type peerSpeed struct {
-	// The probe of this round is unanswered since askedAt. The round is zero if none is.
-	round   uint64
-	askedAt time.Duration
-	waited  time.Duration // for this period's answers
-	answers int
-	mean    time.Duration // of the last period; zero if there is none
-	silent  int           // periods
+	distance time.Duration
+	meter    health.Meter
+	trips    mean
+	// askedAt is when the first probe since the last answer left, or zero. heardAt is when a probe or an answer last came.
+	askedAt, heardAt time.Duration
 
-	ours, theirs Rating
-	contrary     int // how far the periods that contradict ours.Slow are ahead
+	ours, theirs health.Rating
 	busy         bool
-
-	// The peer's probe of round owed is answered once the log is synced and applied this far.
-	owed, toSync, toApply uint64
-	owedSince             time.Duration
+	owed         []owedAnswer // oldest first
 }
 
-// ownDelay is how long this server has kept its peers' probes waiting, which distance does not add to.
-type ownDelay struct {
-	waited  time.Duration // in this period
-	answers int
-	// late says that, in the last period with answers, this was over twice what the peers' answers took to come.
-	late bool
+// owedAnswer is given once the log is synced and applied so far.
+type owedAnswer struct {
+	round, toSync, toApply uint64
+	since                  time.Duration
 }
 
-// speed finds the servers that are much slower than their peers.
+// mean adds up the times of one beat.
+type mean struct{ sum, count time.Duration }
+
+func (m *mean) add(d time.Duration) { m.sum, m.count = m.sum+d, m.count+1 }
+
+func (m *mean) take() (_ time.Duration, ok bool) {
+	all := *m
+	*m = mean{}
+	return all.sum / max(all.count, 1), all.count > 0
+}
+
+// speed measures the other servers.
 type speed struct {
 	// elapsed is the time on this server's clock. Unlike the age, it is exact and includes pauses.
 	elapsed time.Duration
@@ -70,23 +62,44 @@ type speed struct {
 	round, logEnd uint64
 	probedAt      time.Duration
 	dueAt         time.Duration // of the next round, or zero until it has its entries
+	doubts        bool          // this server doubts another, or another finds it late
 	// replaying is set during a skipped tick, which sends no probe. Its time is past, which would make every peer look late.
 	replaying bool
 
-	periodAt, applying time.Duration // when the period began, and how much of it apply has worked
-	applyOut           bool          // a job was out at the end of the last Advance
-	// busy says that apply worked for over half of the last period, which leaves no room for a leader's work.
-	busy           bool
-	weight         uint64 // of the log when the period began
-	leaderOverhead leaderOverhead
-	excuse         excuse
-	own            ownDelay
+	beatAt, applying time.Duration // when the beat began, and how much of it apply has worked
+	applyOut         bool          // a job was out at the end of the last Advance
+	applyShare       float64       // of the last few beats; over a half leaves no room for a leader's work
+	weight           uint64        // of the log when the beat began
+	overhead         health.Overhead
+	// held is how long this server has kept its peers' probes waiting, which no network adds to.
+	held       mean
+	own        health.Meter
+	lateItself bool
 	// rating is that of most other voters on this server.
-	rating Rating
+	rating health.Rating
+}
+
+// SetDistance takes the round trip to another server at its best, as in health.Distance.
+func (c *Core) SetDistance(id uint64, trip time.Duration) { c.peer(id).speed.distance = trip }
+
+func (c *Core) distance(id uint64) time.Duration { return c.peer(id).speed.distance }
+
+// distanceToMajority returns the round trip to the farthest of the other voters that this server needs, and how many
+// more it could turn to. It leaves out those that are away.
+func (c *Core) distanceToMajority() (_ time.Duration, spare int) {
+	others, distances := c.otherVoters(), []time.Duration{0}
+	for _, id := range others {
+		if c.peer(id).speed.meter.Latest() > 0 {
+			distances = append(distances, c.distance(id))
+		}
+	}
+	slices.Sort(distances)
+	needed := (len(others) + 1) / 2
+	return distances[min(needed, len(distances)-1)], len(distances) - 1 - needed
 }
 
 func (s *speed) read(now clock.Instant) {
-	passed := min(max(now.Sub(s.readAt), 0), probeTimeout)
+	passed := min(max(now.Sub(s.readAt), 0), time.Second)
 	s.elapsed, s.readAt = s.elapsed+passed, now
 	if s.applyOut {
 		s.applying += passed
@@ -94,11 +107,13 @@ func (s *speed) read(now clock.Instant) {
 }
 
 func (s *speed) tick(c *Core) {
-	if s.probedAt >= s.periodAt && s.elapsed-s.periodAt >= speedPeriod {
-		s.endPeriod(c)
+	if s.elapsed-s.beatAt >= wire.Beat-TickEvery/2 {
+		s.endBeat(c)
 	}
 	last := c.log.last().index
-	if s.dueAt == 0 && s.elapsed-s.probedAt >= probeEvery/2 && (last < s.logEnd || last >= s.logEnd+probeEntries) {
+	if s.doubts {
+		s.dueAt = s.probedAt + doubtEvery
+	} else if s.dueAt == 0 && s.elapsed-s.probedAt >= probeEvery/2 && (last < s.logEnd || last >= s.logEnd+probeEntries) {
 		s.dueAt = s.elapsed + scatter(s.round)
 	}
 	if c.leader == 0 || s.replaying || s.dueAt == 0 || s.elapsed < s.dueAt {
@@ -106,10 +121,10 @@ func (s *speed) tick(c *Core) {
 	}
 	s.round, s.logEnd, s.probedAt, s.dueAt = s.round+1, last, s.elapsed, 0
 	for _, id := range c.otherVoters() {
-		if p := &c.peer(id).speed; p.round == 0 || s.elapsed-p.askedAt >= probeTimeout {
-			p.round, p.askedAt = s.round, s.elapsed
-			c.send(Message{Kind: KindProbe, To: id, Round: s.round})
+		if p := &c.peer(id).speed; p.askedAt == 0 {
+			p.askedAt = s.elapsed
 		}
+		c.send(Message{Kind: KindProbe, To: id, Round: uint64(s.elapsed)})
 	}
 }
 
@@ -129,10 +144,10 @@ func (c *Core) otherVoters() (ids []uint64) {
 }
 
 func (s *speed) takeProbe(c *Core, m *Message) {
-	p := &c.peer(m.From).speed
-	last := c.log.last().index
-	p.silent, p.owed, p.toSync, p.toApply = 0, m.Round, last, min(c.state.Commit, last)
-	p.owedSince = s.elapsed
+	p, last := &c.peer(m.From).speed, c.log.last().index
+	if p.heardAt = s.elapsed; len(p.owed) < mostOwed {
+		p.owed = append(p.owed, owedAnswer{m.Round, last, min(c.state.Commit, last), s.elapsed})
+	}
 }
 
 // answer answers the probes for which the server has come far enough.
@@ -142,97 +157,84 @@ func (s *speed) answer(c *Core) {
 		if peer == nil {
 			continue
 		}
-		if p := &peer.speed; p.owed != 0 && c.writer.synced >= min(p.toSync, c.log.last().index) && c.applier.applied >= p.toApply {
-			if c.time.frozen { // its periods do not end
-				p.ours = Rating{}
+		p := &peer.speed
+		for len(p.owed) > 0 && c.writer.synced >= min(p.owed[0].toSync, c.log.last().index) && c.applier.applied >= p.owed[0].toApply {
+			if c.time.frozen { // its beats do not end
+				p.ours = health.Rating{}
 			}
-			c.send(Message{Kind: KindProbeReply, To: m.Id, Round: p.owed, Rating: p.ours, Busy: s.busy})
-			p.owed, s.own.waited, s.own.answers = 0, s.own.waited+s.elapsed-p.owedSince, s.own.answers+1
+			c.send(Message{Kind: KindProbeReply, To: m.Id, Round: p.owed[0].round, Rating: p.ours, Busy: s.applyShare > 0.5})
+			s.held.add(s.elapsed - p.owed[0].since)
+			p.owed = slices.Delete(p.owed, 0, 1)
 		}
 	}
 }
 
 func (s *speed) takeAnswer(c *Core, m *Message) {
 	p := &c.peer(m.From).speed
-	p.silent, p.theirs, p.busy = 0, m.Rating, m.Busy
-	if p.round != 0 && p.round == m.Round {
-		p.round, p.waited, p.answers = 0, p.waited+s.elapsed-p.askedAt, p.answers+1
+	p.askedAt, p.heardAt, p.theirs, p.busy = 0, s.elapsed, m.Rating, m.Busy
+	if m.Round <= uint64(s.probedAt) { // or else an earlier process asked
+		p.trips.add(s.elapsed - time.Duration(m.Round))
 	}
 	s.count(c)
 }
 
-func (s *speed) endPeriod(c *Core) {
-	s.busy = 2*s.applying > s.elapsed-s.periodAt
-	weight := c.log.end(c.log.last().index)
-	rate := float64(weight-min(s.weight, weight)) / (s.elapsed - s.periodAt).Seconds()
-	s.periodAt, s.applying, s.weight = s.elapsed, 0, weight
+func (s *speed) endBeat(c *Core) {
+	length, weight := (s.elapsed - s.beatAt).Seconds(), c.log.end(c.log.last().index)
+	voters := health.Voters{Own: &s.own, Rate: float64(weight-min(s.weight, weight)) / length, Behind: c.behind()}
+	s.applyShare += (s.applying.Seconds()/length - s.applyShare) / 4
+	s.beatAt, s.applying, s.weight = s.elapsed, 0, weight
+	if held, ok := s.held.take(); ok {
+		s.own.Add(held)
+	}
 	others := c.otherVoters()
-	var means []time.Duration
-	for _, id := range others {
-		if p := &c.peer(id).speed; p.endPeriod(s.elapsed) {
-			means = append(means, p.mean)
-		}
-	}
-	slices.Sort(means)
-	// The measure is the slowest of the peers that this server would need for a majority.
-	needed := (len(others) + 1) / 2
-	if s.own.answers > 0 && needed > 0 && len(means) >= needed {
-		s.own = ownDelay{late: s.own.waited/time.Duration(s.own.answers) > 2*means[needed-1]}
-	}
 	for _, id := range others {
 		p := &c.peer(id).speed
-		switch {
-		case len(means) <= needed || p.mean == 0 || c.behind():
-			p.judge(false)
-		case id == c.leader:
-			explained := s.leaderOverhead.explains(p.mean, means[needed-1], rate, p.ours.Slow)
-			p.judge(!s.excuse.stands(id, explained && late(p.mean, means[needed-1])) || !explained)
-		default:
-			p.judge(late(p.mean, means[needed-1]))
+		p.measure(s.elapsed, c.present(id))
+		if voters.Others = append(voters.Others, &p.meter); id == c.leader {
+			voters.Leader, voters.LeaderID, voters.LeaderDistance = &p.meter, id, c.distance(id)
 		}
+	}
+	s.lateItself = voters.Compare(&s.overhead)
+	near, spare := c.distanceToMajority()
+	for _, id := range others {
+		p := &c.peer(id).speed
+		p.ours = health.Rating{Late: p.meter.Late(), Slow: p.meter.Slow(), Far: spare > 0 && health.Farther(c.distance(id), near)}
 	}
 	s.count(c)
 }
 
-func late(mean, peers time.Duration) bool { return mean > lateFactor*peers+lateMargin }
-
-// endPeriod reports whether the peer was measured.
-func (p *peerSpeed) endPeriod(elapsed time.Duration) bool {
-	switch p.silent++; {
-	case p.silent > awayPeriods:
-		p.mean, p.ours, p.theirs, p.contrary = 0, Rating{}, Rating{}, 0
-	case p.answers > 0:
-		p.mean = max(p.waited/time.Duration(p.answers), 1)
-	case p.round != 0:
-		p.mean = max(p.mean, elapsed-p.askedAt)
-	}
-	p.waited, p.answers = 0, 0
-	return p.mean != 0
-}
-
-func (p *peerSpeed) judge(isLate bool) {
-	if p.ours.Late = isLate; isLate == p.ours.Slow {
-		p.contrary = max(p.contrary-1, 0)
-	} else if p.contrary++; p.contrary == ratingPeriods {
-		p.ours.Slow, p.contrary = isLate, 0
+// measure ends a beat. A probe that is still unanswered counts only if it is news, and the peer speaks.
+func (p *peerSpeed) measure(now time.Duration, present bool) {
+	trip, answered := p.trips.take()
+	switch waiting := health.Delay(now-p.askedAt, p.distance); {
+	case answered:
+		p.meter.Add(health.Delay(trip, p.distance))
+	case p.askedAt == 0:
+	case now-max(p.heardAt, p.askedAt) > awayAfter:
+		p.meter, p.theirs = health.Meter{}, health.Rating{}
+	case present && waiting > max(p.meter.Latest(), probeEvery):
+		p.meter.Add(waiting)
 	}
 }
 
 // count sums up the other voters' ratings on this server. One peer alone may only have a bad link to it.
 func (s *speed) count(c *Core) {
 	others := c.otherVoters()
-	var findLate, findSlow int
-	for _, id := range others {
-		theirs := c.peer(id).speed.theirs
-		if theirs.Late {
-			findLate++
+	those := func(holds func(*peerSpeed) bool) (n int) {
+		for _, id := range others {
+			if holds(&c.peer(id).speed) {
+				n++
+			}
 		}
-		if theirs.Slow {
-			findSlow++
-		}
+		return n
 	}
 	was := s.rating.Slow
-	s.rating = Rating{Late: 2*findLate > len(others), Slow: 2*findSlow > len(others)}
+	s.doubts = those(func(p *peerSpeed) bool { return p.meter.Doubted() || p.theirs.Late }) > 0
+	s.rating = health.Rating{
+		Late: 2*those(func(p *peerSpeed) bool { return p.theirs.Late }) > len(others),
+		Slow: 2*those(func(p *peerSpeed) bool { return p.theirs.Slow }) > len(others),
+		Far:  2*those(func(p *peerSpeed) bool { return p.theirs.Far }) > len(others),
+	}
 	switch {
 	case s.rating.Slow && !was:
 		c.logger.Warn("this server is much slower than its peers: check its disk, network and CPU")

@@ -214,41 +214,6 @@ func TestALeadersOwnWorkDoesNotMakeItSlow(t *testing.T) {
 	}
 }
 
-func TestADelayThatBeganInASurgeIsNotExcusedOnceTheLoadHasGone(t *testing.T) {
-	const peers, calm, surge = 20 * ms, 10_000, 500_000
-	var h leaderOverhead
-	for range 200 {
-		h.explains(peers, peers, calm, false)
-	}
-	for range 6 {
-		h.explains(9*peers, peers, surge, false)
-	}
-	if loaded := h; !loaded.explains(9*peers, peers, surge/4, false) {
-		t.Error("the delay is not excused while there is load")
-	}
-	for period := range ratingPeriods {
-		if h.explains(9*peers, peers, calm, false) {
-			t.Fatalf("the delay is excused in period %d after the surge", period)
-		}
-	}
-}
-
-func TestALightLoadExcusesNoDelay(t *testing.T) {
-	const peers, before, after = 15 * ms, 500, 16_000
-	var h leaderOverhead
-	for range 200 {
-		h.explains(peers, peers, before, false)
-	}
-	for range 12 { // a few more appends look like a surge, in which the delay begins
-		h.explains(9*peers, peers, after, false)
-	}
-	for period := range ratingPeriods {
-		if h.explains(9*peers, peers, after, false) {
-			t.Fatalf("the delay is excused in period %d", period)
-		}
-	}
-}
-
 // Its log grows only while it runs, and a probe follows that growth.
 func TestALeaderThatRunsInBurstsHandsOver(t *testing.T) {
 	const period, burst = 50 * ms, 10 * ms
@@ -260,7 +225,7 @@ func TestALeaderThatRunsInBurstsHandsOver(t *testing.T) {
 			old := w.leader()
 			w.loadEvery = 0
 			for passed := time.Duration(0); old.core.leading(); passed += ms {
-				if passed > 8*time.Second {
+				if passed > time.Second {
 					t.Fatal("it still leads")
 				}
 				if old.paused, w.load = passed%period >= burst, 0; passed%period == 0 {
@@ -269,5 +234,69 @@ func TestALeaderThatRunsInBurstsHandsOver(t *testing.T) {
 				w.step()
 			}
 		})
+	}
+}
+
+func TestDistanceMakesNobodySlowAndHidesNoFault(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			w := newLightWorld(t, size)
+			for _, s := range w.all() {
+				s.distance = 20 * ms
+			}
+			w.followers()[0].distance = 60 * ms
+			if n := w.electionsIn(func() { w.run(6 * time.Second) }); n != 0 {
+				t.Fatalf("distance caused %d elections", n)
+			}
+			w.expectSlow(nil)
+			old := w.leader()
+			old.syncTime = 100 * ms
+			if n := w.electionsIn(func() { w.run(2 * time.Second) }); n != 1 || w.leader() == old {
+				t.Errorf("after %d elections, server %d leads, and server %d is slow", n, w.leader().id, old.id)
+			}
+		})
+	}
+}
+
+func TestAFarLeaderHandsOverWithoutBeingCalledSlow(t *testing.T) {
+	t.Parallel()
+	w := newLightWorld(t, 3)
+	far := w.leader()
+	far.distance = 40 * ms
+	if n := w.electionsIn(func() { w.run(15 * time.Second) }); n != 1 || w.leader() == far {
+		t.Errorf("after %d elections, server %d leads", n, w.leader().id)
+	}
+	w.expectSlow(nil)
+}
+
+func TestAServerOnAnotherContinentVotesAndCanLead(t *testing.T) {
+	t.Parallel()
+	w := newLightWorld(t, 3)
+	far := w.newServer()
+	far.distance = 120 * ms
+	far.start()
+	w.must(w.add(member(far.id)))
+	w.settle()
+	w.run(time.Second)
+	w.must(w.leader().core.Transfer(far.id))
+	w.until("it leads", func() bool { return w.leader() == far })
+}
+
+// Each server is off the CPU for a fifth of the time, in stalls of up to 60 ms.
+func TestABusyMachineMovesNothing(t *testing.T) {
+	t.Parallel()
+	w := newLightWorld(t, 3)
+	wakeAt := map[*server]time.Duration{}
+	if n := w.electionsIn(func() {
+		for end := w.now + time.Minute; w.now < end; w.step() {
+			for _, s := range w.all() {
+				if s.paused = w.now < wakeAt[s]; !s.paused && w.rand.IntN(120) == 0 {
+					wakeAt[s] = w.now + time.Duration(w.rand.IntN(60))*ms
+				}
+			}
+		}
+	}); n != 0 {
+		t.Errorf("there were %d elections", n)
 	}
 }

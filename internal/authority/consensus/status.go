@@ -19,7 +19,7 @@ func (c *Core) View() View {
 		Behind: c.behind() || c.stalled(),
 		Slow:   c.speed.rating.Slow, Lagging: c.time.age < c.lag.until || c.speed.rating.Slow,
 		Members: c.knownMembers(), MembersIndex: c.members.GetIndex(),
-		SlowItself: c.speed.rating.Slow && c.speed.own.late,
+		SlowItself: c.speed.rating.Slow && c.speed.lateItself,
 	}
 }
 

@@ -79,12 +79,12 @@ func (c *Core) pass(d time.Duration) {
 	}
 	c.time.age += d
 	c.woken = true
+	c.handover.progress.tick(c)
 	if c.leading() {
 		c.tickLeader()
 	} else {
 		c.election.tick(c)
 	}
-	c.handover.progress.tick(c)
 	c.speed.tick(c)
 	c.history.tick(c)
 	c.recovery.tick(c)

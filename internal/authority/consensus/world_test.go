@@ -72,6 +72,7 @@ type server struct {
 	syncFails                 bool // one was set to, so one start may fail
 	ownHistory                bool // what it applies was given up, and is not compared
 	delay, syncTime           time.Duration
+	distance                  time.Duration // like delay, but it was always there
 	fetchTime, applyTime      time.Duration
 	drift                     time.Duration // what the clock gains in a step
 	clock                     clock.Instant
@@ -241,6 +242,11 @@ func (s *server) now() clock.Instant {
 func (s *server) step() {
 	w := s.w
 	if !s.frozen && (w.now/time.Millisecond+time.Duration(3*s.id))%10 == 0 {
+		for _, m := range s.core.members.GetMembers() {
+			if m.Id != s.id && m.Id < uint64(len(w.servers)) {
+				s.core.SetDistance(m.Id, 2*max(s.distance+w.servers[m.Id].distance, time.Millisecond))
+			}
+		}
 		s.core.Tick(s.now())
 	}
 	if job := s.write; job != nil && w.now >= s.writeAt+s.syncTime {
@@ -346,7 +352,7 @@ func (s *server) transmit(m *Message) {
 	e.encode(m)
 	w.must(e.Flush())
 	for again := true; again; again = w.rand.Float64() < w.loss {
-		due := w.now + s.delay + w.servers[m.To].delay + time.Duration(w.rand.Int64N(int64(w.jitter)+1))
+		due := w.now + s.delay + s.distance + w.servers[m.To].delay + w.servers[m.To].distance + time.Duration(w.rand.Int64N(int64(w.jitter)+1))
 		w.flight = append(w.flight, packet{due, to, s.id, data.Bytes()})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
@@ -69,8 +70,8 @@ func (c *Controller) reconcile(s *RaftView) {
 	}
 	c.managed.Store(&managed)
 	c.judgeNodes(views)
-	health := judgeSets(views, votersOf(s), reports)
-	if health.isNewsAfter(c.health.Swap(health)) {
+	found := judgeSets(views, votersOf(s), reports)
+	if found.isNewsAfter(c.health.Swap(found)) {
 		c.server.Announce()
 	}
 	if steps := sets.DecideErasure(sets.Decide(views, c.holdersOf(s, views, reports), reports), erasure, views, s.Members, reports); steps != nil {
@@ -84,7 +85,7 @@ func (c *Controller) watchNode(s *RaftView, n *Node, m *pb.SetMember, isServer b
 	n.watched = s.Term
 	n.report.Store(nil)
 	n.timedOut.Store(false)
-	n.speed.trips.Clear()
+	n.speed.meter = health.Meter{}
 	ctx, cancel := context.WithCancel(s.Ctx)
 	stop := context.AfterFunc(n.ctx, cancel)
 	if !isServer {
@@ -128,7 +129,7 @@ func (c *Controller) poll(leading context.Context, s *RaftView, n *Node) {
 	report.NodeReport, due, _ = c.askReport(ctx, n) // status says that it does not answer
 	if leading.Err() == nil {
 		c.recoverNode(leading, s, n, due)
-		n.speed.note(report.NodeReport, c.cfg.Clock.Now().Sub(asked))
+		c.noteSpeed(n, report.NodeReport, c.cfg.Clock.Now().Sub(asked))
 		n.timedOut.Store(report.NodeReport == nil && ctx.Err() != nil)
 		report.Follow(n.report.Load(), open)
 		n.report.Store(&report)

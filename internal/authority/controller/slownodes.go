@@ -2,11 +2,10 @@ package controller
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/authority/outlier"
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 )
@@ -20,10 +19,12 @@ const (
 
 // nodeSpeed is what a server knows of another node's speed.
 type nodeSpeed struct {
-	// trips and judged are the leader's. A trip is that of a poll, with the time that the node's latest write took.
-	trips  outlier.Trips
+	// These three are the leader's. delay is that of the last poll, with the time that the node's latest write took, until
+	// judgeNodes takes it. It is negative if the node did not answer, for one that is down is not slow.
+	delay  atomic.Int64
+	meter  health.Meter
 	judged atomic.Bool
-	// byDisk says that the write was most of the latest trip that had one, so that distance does not explain it.
+	// byDisk says that the write was most of the latest delay that had one, so that the network is not to blame.
 	byDisk atomic.Bool
 	// said is the node's own word, from beat askedAt.
 	said    atomic.Bool
@@ -31,15 +32,16 @@ type nodeSpeed struct {
 	asking  atomic.Bool
 }
 
-// note takes the outcome of a poll. A node that does not answer is down, which is not slow.
-func (s *nodeSpeed) note(report *pb.NodeReport, took time.Duration) {
+// noteSpeed takes the outcome of a poll.
+func (c *Controller) noteSpeed(n *Node, report *pb.NodeReport, took time.Duration) {
 	if report == nil {
-		s.trips.Clear()
+		n.speed.delay.Store(-1)
 		return
 	}
-	write := time.Duration(report.GetWriteMicros()) * time.Microsecond
-	if s.trips.Add(took + write); write > 0 {
-		s.byDisk.Store(write > 2*took)
+	c.cfg.Net.NoteTrip(n.id, took)
+	delay, write := health.Delay(took, c.cfg.Net.Distance(n.id)), time.Duration(report.GetWriteMicros())*time.Microsecond
+	if n.speed.delay.Store(int64(delay + write)); write > 0 {
+		n.speed.byDisk.Store(write > 2*delay)
 	}
 }
 
@@ -50,20 +52,19 @@ func (c *Controller) judgeNodes(views []sets.View) {
 			continue
 		}
 		var nodes []*Node
-		var group []outlier.Speed
-		var were []string
+		var group []*health.Meter
 		for _, m := range sets.Nodes(v) {
 			n := c.Nodes.Of(m)
-			if speed, known := n.speed.trips.Speed(n.addr); known {
-				group = append(group, speed)
+			if delay := time.Duration(n.speed.delay.Swap(0)); delay < 0 {
+				n.speed.meter = health.Meter{}
+			} else if delay > 0 {
+				n.speed.meter.Add(delay)
 			}
-			if nodes = append(nodes, n); n.speed.judged.Load() {
-				were = append(were, n.addr)
-			}
+			nodes, group = append(nodes, n), append(group, &n.speed.meter)
 		}
-		slow := outlier.Slow(group, were)
+		health.Compare(group)
 		for _, n := range nodes {
-			if is := slices.Contains(slow, n.addr); !n.speed.judged.Swap(is) && is {
+			if is := n.speed.meter.Slow(); !n.speed.judged.Swap(is) && is {
 				c.cfg.Logger.Info("work leaves a storage node that is much slower than its peers", "node", n.id, "set", v.ID)
 			}
 		}

@@ -9,14 +9,14 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/driftproof/driftproof/internal/authority/outlier"
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
 const (
-	// A door probes on every beat. One that has been silent for this many is gone.
-	silentBeats = 30
+	// A door probes on every beat. One that has been silent for quietBeats does not count, and after silentBeats it is gone.
+	quietBeats, silentBeats = 6, 30
 	// If this many probes come within one of the server's beats, its clock has stopped, and the probes drive the
 	// controller instead.
 	stoppedProbes = 3
@@ -46,13 +46,14 @@ type doorLink struct {
 	server  uint64          // whose door it is, or 0
 	zone    string
 	silent  atomic.Int32
-	trips   outlier.Trips
+	delay   atomic.Int64                 // the latest wire.LinkProbe.LastTrip, until judgeDoors takes it
+	meter   health.Meter                 // belongs to judgeDoors
 	load    atomic.Uint64                // see wire.LinkProbe
 	blocked atomic.Pointer[wire.Blocked] // nil until the door has said
 	sighting
 }
 
-func (l *doorLink) answers() bool { return l.silent.Load() <= outlier.Kept }
+func (l *doorLink) answers() bool { return l.silent.Load() <= quietBeats }
 
 // doorAddr returns where clients reach a gateway or another server's door, and otherwise "".
 func (r *Replica) doorAddr(l *doorLink) string {
@@ -247,7 +248,7 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 				r.controller.Wake()
 			}
 			if probe, _ := wire.ParseLinkProbe(body); probe.LastTrip > 0 {
-				l.trips.Add(probe.LastTrip)
+				l.delay.Store(int64(probe.LastTrip))
 				l.load.Store(probe.Load)
 			}
 			if blocked := wire.ParseBlocked(body); blocked != nil {

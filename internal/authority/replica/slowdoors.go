@@ -2,8 +2,9 @@ package replica
 
 import (
 	"slices"
+	"time"
 
-	"github.com/driftproof/driftproof/internal/authority/outlier"
+	"github.com/driftproof/driftproof/internal/health"
 )
 
 // judgeDoors compares gateways with gateways, and followers' doors with each other. The leader's own has no network to cross.
@@ -16,23 +17,29 @@ func (r *Replica) judgeDoors() {
 	r.leader.mu.Unlock()
 	backlogged = backlogged || r.doors.carrying.Load()
 	s, d := r.raft.Load(), &r.doors
-	var gateways, servers []outlier.Speed
+	groups, addrs := map[bool][]*health.Meter{}, map[*health.Meter]string{}
 	d.mu.RLock()
 	for _, l := range d.links {
-		if backlogged {
-			l.trips.Clear()
+		delay, addr := time.Duration(l.delay.Swap(0)), r.doorAddr(l)
+		if backlogged || addr == "" || !s.Leading || !l.answers() {
+			l.meter = health.Meter{}
+			continue
+		} else if delay > 0 {
+			l.meter.Add(delay)
 		}
-		group, addr := &gateways, r.doorAddr(l)
-		if l.gateway == "" {
-			group = &servers
-		}
-		if speed, known := l.trips.Speed(addr); known && addr != "" && s.Leading && l.answers() {
-			*group = append(*group, speed)
-		}
+		groups[l.gateway != ""], addrs[&l.meter] = append(groups[l.gateway != ""], &l.meter), addr
 	}
 	were := d.slow
 	d.mu.RUnlock()
-	slow := append(outlier.Slow(gateways, were), outlier.Slow(servers, were)...)
+	var slow []string
+	for _, group := range groups {
+		health.Compare(group)
+	}
+	for meter, addr := range addrs {
+		if meter.Slow() {
+			slow = append(slow, addr)
+		}
+	}
 	for _, b := range r.blockedDoors() {
 		if b.othersWork && !slices.Contains(slow, b.addr) {
 			slow = append(slow, b.addr)

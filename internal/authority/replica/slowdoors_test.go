@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/authority/outlier"
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
@@ -15,17 +14,21 @@ func TestNoDoorIsSlowWhileTheLogIsTheBottleneck(t *testing.T) {
 	judge := &Replica{cfg: r.cfg} // one whose beats do not run
 	judge.raft.Store(r.raft.Load())
 	judge.controller, judge.passes = r.controller, r.passes
-	for gateway, trip := range map[string]time.Duration{"idle": time.Millisecond, "sending": time.Second} {
+	trips := map[string]time.Duration{"idle": time.Millisecond, "sending": time.Second}
+	for gateway := range trips {
 		near, far := net.Pipe()
 		defer near.Close()
 		go func() { _, _ = io.Copy(io.Discard, far) }()
 		l := &doorLink{gateway: gateway, out: wire.NewOutbox(near, maxDoorSend)}
-		for range outlier.Kept {
-			l.trips.Add(trip)
-		}
 		judge.doors.add(&judge.doors.links, l)
 	}
-	if judge.judgeDoors(); len(judge.doors.slow) != 1 {
+	for range 6 {
+		for _, l := range judge.doors.links {
+			l.delay.Store(int64(trips[l.gateway]))
+		}
+		judge.judgeDoors()
+	}
+	if len(judge.doors.slow) != 1 {
 		t.Fatalf("with room in the log, the slow doors are %v", judge.doors.slow)
 	}
 	judge.leader.lanes.Lead(1)

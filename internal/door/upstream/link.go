@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -39,7 +40,7 @@ type link struct {
 	silent   atomic.Int64 // beats since anything last arrived
 	// renewalsSilent is the same for the connection for renewals, which may be the only one that breaks.
 	renewalsSilent atomic.Int64
-	// lastTrip is that of the latest probe among the bundles. By these the leader tells a slow door from the others.
+	// lastTrip is that of the latest probe among the bundles, less the distance. By these the leader tells a slow door from the others.
 	lastTrip atomic.Int64
 	proving  atomic.Bool // see askForProofs
 
@@ -198,7 +199,9 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 			u.carryingUntil.Store(u.beats.Load() + quietBeats)
 		case wire.TypeProbed:
 			if probe, timed := wire.ParseLinkProbe(body); timed {
-				l.lastTrip.Store(int64(u.cfg.Clock.Now()) - probe.SentAt)
+				trip := u.cfg.Clock.Now().Sub(clock.Instant(probe.SentAt))
+				u.cfg.Net.NoteTrip(l.id, trip)
+				l.lastTrip.Store(int64(health.Delay(trip, u.cfg.Net.Distance(l.id))))
 			}
 		default:
 			err = fmt.Errorf("%w: a server sent a frame of type %d", wire.ErrGarbled, t)

@@ -88,6 +88,7 @@ func (n *Network) greet(raw net.Conn, to *pb.Member, svc Service) (_ net.Conn, e
 	if certified != nil && certified.Identity != want {
 		return nil, wrongServer(want.Server, certified.Identity)
 	}
+	began := n.config.Clock.Now()
 	if err := n.sayHello(conn, svc, want.Server); err != nil {
 		return nil, err
 	}
@@ -105,6 +106,7 @@ func (n *Network) greet(raw net.Conn, to *pb.Member, svc Service) (_ net.Conn, e
 	if h.from != want {
 		return nil, wrongServer(want.Server, h.from)
 	}
+	n.NoteTrip(want.Server, n.config.Clock.Now().Sub(began))
 	n.reached(to, h)
 	if err := n.agree(h); err != nil {
 		return nil, err

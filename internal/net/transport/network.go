@@ -88,9 +88,10 @@ type Network struct {
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
 	// process is random, and tells this node from another that claims the same id.
-	process uint64
-	clones  clones
-	bars    bars
+	process   uint64
+	clones    clones
+	bars      bars
+	distances distances
 
 	mu       sync.Mutex
 	handlers map[Service]func(net.Conn, uint64)

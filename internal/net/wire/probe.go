@@ -52,7 +52,7 @@ func ParseProbed(body []byte) Probed {
 type LinkProbe struct {
 	// SentAt is a reading of the door's clock.
 	SentAt int64
-	// LastTrip is how long the last probe took to come back, or 0.
+	// LastTrip is how long the last probe took to come back, less what distance explains, or 0.
 	LastTrip time.Duration
 	// Load is how many bytes of appends the door takes a second.
 	Load uint64

@@ -1,0 +1,75 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
+
+// wellPlaced returns sound followers, with ids from 2 on.
+func wellPlaced(places ...Place) (all []Follower) {
+	for i, p := range places {
+		all = append(all, Follower{ID: uint64(i + 2), Place: p, Fit: true, Match: 1, KeepsUp: true, Finds: Rating{Slow: true, Far: true}})
+	}
+	return all
+}
+
+// firstMove lets a term begin, and returns how and when it ends. It waits for an hour at most.
+func (j *Judge) firstMove(l Leader, others []Follower, now time.Duration) (c Cause, to uint64, at time.Duration) {
+	j.Begin(now)
+	for at = now; at < now+time.Hour; at += 100 * ms {
+		if c, to = j.Decide(l, others, at); c != None {
+			j.Moved(c, at)
+			break
+		}
+	}
+	return c, to, at
+}
+
+func TestTheLeadGoesOnlyToABetterServer(t *testing.T) {
+	lacking := func(sets ...wire.SetID) Place { return Place{Space: Roomy, Lacks: sets, Stops: sets, SaysReach: true} }
+	full, tight, roomy := Place{Space: Full}, Place{Space: Tight}, Place{Space: Roomy}
+	second, third, slow := Place{Rank: 1}, Place{Rank: 2}, Rating{Late: true, Slow: true}
+	for name, c := range map[string]struct {
+		leader Leader
+		others []Follower
+		cause  Cause
+		to     uint64
+	}{
+		"one reaches more":            {Leader{Place: lacking(1, 3)}, wellPlaced(lacking(2, 3), lacking(1, 3), roomy, lacking(3)), CutOff, 5},
+		"none reaches more":           {Leader{Place: lacking(3)}, wellPlaced(lacking(2, 3), lacking(1, 3), roomy, lacking(3)), None, 0},
+		"one has room":                {Leader{Place: full}, wellPlaced(tight, roomy), NoSpace, 3},
+		"most are full":               {Leader{Place: full}, wellPlaced(full, roomy), None, 0},
+		"the best zone":               {Leader{Place: third}, wellPlaced(second, Place{}), Misplaced, 3},
+		"the best zone is full":       {Leader{Place: second}, wellPlaced(full, third), None, 0},
+		"the best zone is cut off":    {Leader{Place: second}, wellPlaced(lacking(1), third), None, 0},
+		"slow at home":                {Leader{Rating: slow}, wellPlaced(third, second), Slow, 3},
+		"far":                         {Leader{Rating: Rating{Far: true}}, wellPlaced(Place{}, Place{}), Misplaced, 2},
+		"far, as the operator wishes": {Leader{Rating: Rating{Far: true}}, wellPlaced(second, second), None, 0},
+		"every disk hangs":            {Leader{Broken: true, Synced: 1}, wellPlaced(roomy, roomy), None, 0},
+	} {
+		if cause, to, _ := new(Judge).firstMove(c.leader, c.others, 0); cause != c.cause || to != c.to {
+			t.Errorf("%s: the lead goes to %d, because %q", name, to, cause)
+		}
+	}
+}
+
+// One judge stands for all the servers, since they pass the rests on.
+func TestTheLeadReturnsEverMoreSeldomToAHomeThatCannotBearIt(t *testing.T) {
+	var j Judge
+	var stays []time.Duration
+	for now := time.Duration(0); len(stays) < 8; {
+		_, _, left := j.firstMove(Leader{Rating: Rating{Late: true, Slow: true}}, wellPlaced(Place{Rank: 1}, Place{Rank: 1}), now)
+		if left-now > 3*time.Second {
+			t.Fatalf("it was slow at home for %v", left-now)
+		}
+		j.tries = Rest{}
+		_, _, now = j.firstMove(Leader{Place: Place{Rank: 1}}, wellPlaced(Place{}, Place{Rank: 1}), left)
+		stays, j.tries = append(stays, (now-left)/time.Second), Rest{}
+	}
+	if !slices.Equal(stays, []time.Duration{8, 16, 32, 64, 128, 256, 512, 600}) {
+		t.Errorf("it stayed away for %d seconds", stays)
+	}
+}
