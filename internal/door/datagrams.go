@@ -1,8 +1,10 @@
 package door
 
 import (
+	"bytes"
 	"context"
 
+	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -10,22 +12,104 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/fault"
 )
 
-// ServeDatagrams takes renewals from a port, in the background, until the door closes. What is not
+// ServeDatagrams takes renewals and appends from a port, in the background, until the door closes. What is not
 // authenticated gets no answer.
 func (d *Door) ServeDatagrams(port socket.Port) {
+	d.port, d.paths.openings = port, make(chan opening, maxOpenings)
 	context.AfterFunc(d.ctx, port.Close)
-	read := func(packets []socket.Packet) {
-		for _, p := range packets {
-			r, err := d.passes.Open(p.Data)
-			if err != nil {
-				d.strayDatagrams.Add(1)
-				continue
-			}
-			d.datagrams.Add(1)
-			d.cfg.Faults.Arrive(fault.Clients, func() { d.onDatagram(r, port, p.Peer) })
+	d.tasks.Go(d.acceptPaths)
+	d.tasks.Go(func() {
+		port.Serve(d.poller, func(inRounds bool) socket.PacketReader { return d.newDatagramReader(inRounds).arrive })
+	})
+}
+
+type datagramReader struct {
+	door     *Door
+	inRounds bool
+	intake   *bundler.Intake
+	paths    []*path // of the packets that are being read
+	replies  replies
+}
+
+func (d *Door) newDatagramReader(inRounds bool) *datagramReader {
+	return &datagramReader{door: d, inRounds: inRounds, intake: d.bundler.NewIntake(pathOutlet{d})}
+}
+
+func (r *datagramReader) arrive(packets []socket.Packet) {
+	d := r.door
+	if d.cfg.Faults.Clear(fault.Clients) {
+		r.read(packets)
+		return
+	}
+	for _, p := range packets {
+		p.Data = bytes.Clone(p.Data)
+		d.cfg.Faults.Arrive(fault.Clients, func() { d.newDatagramReader(false).read([]socket.Packet{p}) })
+	}
+}
+
+func (d *Door) sendDatagrams(packets []socket.Packet) {
+	if d.cfg.Faults.Clear(fault.Clients) {
+		d.port.Send(packets)
+		return
+	}
+	for _, p := range packets {
+		p.Data = bytes.Clone(p.Data)
+		d.cfg.Faults.Leave(fault.Clients, func() { d.port.Send([]socket.Packet{p}) })
+	}
+}
+
+func (r *datagramReader) read(packets []socket.Packet) {
+	d := r.door
+	r.findPaths(packets)
+	now, beat, taken, wereQuiet := d.cfg.Clock.Now(), d.beats.Load(), 0, 0
+	for i, p := range r.paths {
+		if p == nil {
+			d.readOther(packets[i])
+		} else if valid, quiet := r.take(p, &packets[i], now, beat); !valid {
+			d.strayDatagrams.Add(1)
+		} else if taken++; quiet {
+			wereQuiet++
 		}
 	}
-	d.tasks.Go(func() { port.Serve(d.poller, func(bool) socket.PacketReader { return read }) })
+	clear(r.paths)
+	d.paths.appends.Add(uint64(taken))
+	if r.inRounds {
+		r.intake.Submit()
+		d.poller.NoteQuiet(wereQuiet)
+	} else {
+		r.intake.SubmitAndSend()
+	}
+	r.replies.send(d)
+	r.replies = replies{}
+}
+
+func (r *datagramReader) findPaths(packets []socket.Packet) {
+	t := &r.door.paths
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	r.paths = r.paths[:0]
+	for i := range packets {
+		var p *path
+		if handle, ok := datagram.HandleOf(packets[i].Data); ok && uint64(handle) < uint64(len(t.byHandle)) {
+			p = t.byHandle[handle]
+		}
+		r.paths = append(r.paths, p)
+	}
+}
+
+// readOther takes a packet that is on no path.
+func (d *Door) readOther(p socket.Packet) {
+	if o, err := d.passes.Opening(p.Data); err == nil {
+		select {
+		case d.paths.openings <- opening{o, p.Peer}:
+		default:
+		}
+	} else if r, err := d.passes.Open(p.Data); err == nil {
+		d.datagrams.Add(1)
+		d.onRenewal(r, p.Peer)
+	} else {
+		d.strayDatagrams.Add(1)
+	}
 }
 
 func (d *Door) learnPassSecrets(t *pb.Topology) {
@@ -38,7 +122,7 @@ func (d *Door) learnPassSecrets(t *pb.Topology) {
 	}
 }
 
-func (d *Door) onDatagram(r *datagram.Request, port socket.Port, from socket.Peer) {
+func (d *Door) onRenewal(r *datagram.Request, from socket.Peer) {
 	req := &pb.Request{KeyId: r.Ticket.KeyID(), ByDatagram: true, Body: &pb.Request_Renew{Renew: r.Renew}}
 	if d.refuseUnknown(req) != nil {
 		return // its copy on the connection gets the refusal
@@ -48,7 +132,7 @@ func (d *Door) onDatagram(r *datagram.Request, port socket.Port, from socket.Pee
 			return // the client tries another door in any case
 		}
 		if packet := r.Reply(response); packet != nil {
-			d.cfg.Faults.Leave(fault.Clients, func() { port.Send([]socket.Packet{{Data: packet, Peer: from}}) })
+			d.sendDatagrams([]socket.Packet{{Data: packet, Peer: from}})
 		}
 	})
 }

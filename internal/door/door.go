@@ -90,6 +90,8 @@ type Door struct {
 	keys                      *keys
 	sessions                  sessions
 	passes                    datagram.Issuer
+	port                      socket.Port
+	paths                     paths
 	datagrams, strayDatagrams atomic.Uint64
 
 	load     load
@@ -111,6 +113,7 @@ type Door struct {
 // Start links a door to the servers. Call Serve to take clients.
 func Start(cfg Config) *Door {
 	d := &Door{cfg: cfg, conns: map[*conn]struct{}{}, maxConns: connectionLimit()}
+	d.paths.byTicket = map[datagram.Ticket]*path{}
 	d.frameRoom.all = semaphore.NewWeighted(maxArriving)
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	if cfg.TLS != nil {
@@ -200,6 +203,9 @@ func (d *Door) onBeat() {
 
 func (d *Door) onSecond(now int64) {
 	d.keys.expire(now)
+	if now%(10*beatsPerSecond) == 0 {
+		d.expirePaths(now)
+	}
 	d.bundler.Trim()
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -14,6 +14,7 @@ func (d *Door) onEpoch(lost bool) {
 		d.keys.forgetAll()
 		d.sessions.endAll()
 	}
+	d.expirePaths(d.beats.Load())
 	chain := d.upstream.Epochs()
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -20,6 +20,8 @@ func (d *Door) Metrics() metrics.Collector {
 		const datagrams = "Renewals that came as datagrams, which clients send when their connections are late."
 		m.Counter("door_datagrams_total", datagrams, d.datagrams.Load(), "pass", "valid")
 		m.Counter("door_datagrams_total", datagrams, d.strayDatagrams.Load(), "pass", "invalid")
+		m.Gauge("door_paths", "Clients that can send the door appends as datagrams.", float64(d.paths.count()))
+		m.Counter("door_path_datagrams_total", "Datagrams with appends, and probes for their answers.", d.paths.appends.Load())
 		d.bundler.Collect(m)
 	}
 }

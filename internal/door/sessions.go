@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/door/upstream"
+	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -41,7 +42,11 @@ func (s *sessions) bind(secret wire.Secret, c *conn, response []byte) []byte {
 	if s.conns == nil {
 		s.conns, s.passes = map[wire.Secret]*conn{}, map[*conn]uint64{}
 	}
-	if response, s.passes[c] = c.door.passes.Refresh(response, c.key.GetId(), s.passes[c]); s.conns[secret] == c {
+	var permit *datagram.Permit
+	if c.key.GetRole() >= pb.Role_ROLE_WRITE {
+		permit = &datagram.Permit{Binding: wire.BindingOf(c.key), Founding: c.door.Founding()}
+	}
+	if response, s.passes[c] = c.door.passes.Refresh(response, c.key.GetId(), permit, s.passes[c]); s.conns[secret] == c {
 		return response
 	}
 	s.unbind(secret)

@@ -5,7 +5,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// takePass lets late renewals go as datagrams from now on. The lock is held.
+// takePass lets late renewals and small appends go as datagrams from now on. The lock is held.
 func (d *Driver) takePass(pass *pb.Pass) {
 	if pass == nil || d.cfg.DialDatagrams == nil {
 		return
@@ -15,6 +15,9 @@ func (d *Driver) takePass(pass *pb.Pass) {
 	}
 	if d.connection.datagrams.SetPass(pass) {
 		d.Core.UseDatagrams(d.connection.datagrams.Send)
+		if len(pass.GetPermit()) > 0 {
+			d.Core.UsePaths(pathHost{d})
+		}
 	}
 }
 

@@ -60,6 +60,7 @@ type Driver struct {
 	// Mu guards all that follows, and whatever the owner likes. To use the core, take it with Lock.
 	Mu         sync.Mutex
 	Core       *holder.Core
+	paths      paths
 	connection connection
 	// These call Advance: see holder.Core.Wakes.
 	watchAlarm, alarm alarm
@@ -149,6 +150,7 @@ func (d *Driver) unlockAndRunHooks() {
 
 // release gives up the lock, and says whether the caller must have the hooks run.
 func (d *Driver) release() bool {
+	d.sendStaged()
 	watch, rest := d.Core.Wakes()
 	d.watchAlarm.follow(d.Core, watch)
 	d.alarm.follow(d.Core, rest)
@@ -302,6 +304,7 @@ func (d *Driver) Abort(cause error) {
 	if d.connection.datagrams != nil {
 		d.connection.datagrams.Close()
 	}
+	d.paths.close()
 	d.detours.Close()
 	d.watchAlarm.close()
 	d.alarm.close()

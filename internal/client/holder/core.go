@@ -87,7 +87,7 @@ type Core struct {
 	now     clock.Instant
 	shift   time.Duration
 	started bool
-	timers  timerHeap
+	timers  timers
 
 	connected bool
 	aborted   error
@@ -96,6 +96,7 @@ type Core struct {
 
 	calls    callTable
 	window   window
+	path     path
 	settling settling
 	watch    watch
 	delay    delay
@@ -111,7 +112,8 @@ func New(host Host, random *rand.Rand) *Core {
 	c.calls.byID = map[uint64]*Call{}
 	c.window.batches = make([]batch, 1) // batchID 0 stands for none
 	c.settling.timer.fire = c.settle
-	c.watch.timer.fire = c.checkDoor
+	c.watch.timer.fire, c.path.loss.timer.fire, c.path.opening.timer.fire = c.checkDoor, c.checkPath, c.tryOpening
+	c.timers.init(&c.watch.timer, &c.path.loss.timer)
 	c.window.nextPacket.fire = c.sendReady
 	return c
 }
@@ -133,34 +135,33 @@ func (c *Core) Advance(boot clock.Instant) {
 	default:
 		c.now = now
 	}
-	for len(c.timers) > 0 && c.timers[0].at <= c.now {
-		t := c.timers[0]
+	for t := c.timers.due(c.now); t != nil; t = c.timers.due(c.now) {
 		c.stop(t)
 		c.delay.lateTimer(c.now.Sub(t.at), c.now)
 		t.fire()
 	}
 }
 
+// Now returns the time of the last Advance, on a scale that never goes back.
+func (c *Core) Now() clock.Instant { return c.now }
+
 // Wake returns the reading of the boot clock at which Advance next has work, if it has any.
 func (c *Core) Wake() (clock.Instant, bool) {
-	if len(c.timers) == 0 {
-		return 0, false
-	}
-	return c.timers[0].at.Add(-c.shift), true
+	due := c.dueAt(min(c.timers.firstWatch(), c.timers.firstInHeap))
+	return due.At, due.Set
 }
 
-// Wakes is Wake in two parts. The watch for overdue answers begins and ends with every lone append, and
-// may be left out while the rest comes first. The rest, on which leases depend, seldom moves.
+// Wakes is Wake in two parts. The watch for overdue answers begins and ends with every lone append.
+// The rest, on which leases depend, seldom moves.
 func (c *Core) Wakes() (watch, rest Due) {
-	for _, t := range c.timers[:min(len(c.timers), 3)] { // the heap's two earliest are among these
-		switch due := (Due{t.at.Add(-c.shift), true}); {
-		case t == &c.watch.timer:
-			watch = due
-		case !rest.Set || due.At < rest.At:
-			rest = due
-		}
+	return c.dueAt(c.timers.firstWatch()), c.dueAt(c.timers.firstInHeap)
+}
+
+func (c *Core) dueAt(at clock.Instant) Due {
+	if at == never {
+		return Due{}
 	}
-	return watch, rest
+	return Due{at.Add(-c.shift), true}
 }
 
 // Due is a reading of the boot clock, if it is set.
@@ -188,6 +189,8 @@ func (c *Core) Connected() {
 	for _, s := range c.sessions {
 		s.dropRenewals()
 	}
+	c.path.stranded, c.path.rerouted = false, false
+	c.reviewPath()
 	c.resendCalls()
 	for _, s := range c.sessions {
 		s.renew() // also tells the new door where the session's notices go
@@ -199,14 +202,21 @@ func (c *Core) Connected() {
 func (c *Core) Disconnected() {
 	if c.connected {
 		c.connected = false
-		c.rewindAll()
+		c.path.own, c.path.rerouted = false, false
+		c.reviewPath()
+		c.rewindConnection()
 		c.leaveDoor()
 	}
 }
 
 // Frame takes a frame from the door. An error means that the connection is of no more use.
-func (c *Core) Frame(t wire.Type, body []byte) (err error) {
+func (c *Core) Frame(t wire.Type, body []byte) error {
 	c.heard()
+	return c.take(t, body)
+}
+
+// take is for a frame that came on the connection or on the path.
+func (c *Core) take(t wire.Type, body []byte) (err error) {
 	switch t {
 	case wire.TypeAcks:
 		c.window.fetchLeases(body)

@@ -93,7 +93,9 @@ func (f *flow) answered(b *batch, stored bool, now clock.Instant) {
 		f.flight.grow(b.cost(), took, now)
 	}
 	f.quickest = min(f.quickest, took)
-	f.queued, f.passedUpTo = took-f.quickest, max(f.passedUpTo, b.sentAt)
+	if f.queued = took - f.quickest; b.slot == 0 { // a datagram overtakes the connection
+		f.passedUpTo = max(f.passedUpTo, b.sentAt)
+	}
 }
 
 // maySend reports whether one more append may go now.

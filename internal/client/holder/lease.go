@@ -46,6 +46,7 @@ type Lease struct {
 	stalled bool
 	listed  bool // it is in window.waiting
 	queued  bool // it is in a flow's ready
+	onPath  bool // its latest copy went as a datagram
 
 	hasCursor bool
 	phase     Phase

@@ -50,7 +50,7 @@ type Answer struct {
 func (w *window) fetchLeases(acks []byte) {
 	var sum int
 	for ; len(acks) >= wire.AckSize; acks = acks[wire.AckSize:] {
-		if tag := wire.AckTag(acks) &^ sentAsHead; uint64(tag) < uint64(len(w.batches)) && w.batches[tag].lease != nil {
+		if tag := wire.AckTag(acks) &^ aboutCopy; uint64(tag) < uint64(len(w.batches)) && w.batches[tag].lease != nil {
 			l := w.batches[tag].lease
 			sum += len(l.Shard) + int(l.head) // one from each line
 		}
@@ -60,12 +60,13 @@ func (w *window) fetchLeases(acks []byte) {
 
 // Ack takes the answer to one copy of an append.
 func (c *Core) Ack(ack wire.Ack) {
-	w := &c.window
-	if ack.Status != wire.Busy && ack.Status != wire.SetStopped { // which a door that is cut off says by itself
+	w, slot := &c.window, wire.WindowSlotOf(ack.Tag)
+	// A door that is cut off refuses by itself. And answers on the path must not hide that the connection has stalled.
+	if ack.Status != wire.Busy && ack.Status != wire.SetStopped && (slot == 0 || w.inFlight == c.path.bytes && c.calls.overdue == 0) {
 		w.movedAt, c.watch.progressAt = c.now, c.now
 		c.watch.leaderless = c.watch.leaderless && ack.Status == wire.DiskFull
 	}
-	at := ack.Tag &^ sentAsHead
+	at := ack.Tag &^ aboutCopy
 	if uint64(at) >= uint64(len(w.batches)) {
 		return
 	}
@@ -74,15 +75,17 @@ func (c *Core) Ack(ack wire.Ack) {
 	if l == nil || l.ID != ack.Shard || l.Token != ack.Token || b.seq != ack.Seq {
 		return // about a batch that has had its answer
 	}
-	f := w.flows[b.sentBy]
-	if b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull && ack.Status != wire.SetStopped { // those skip the door's queue
+	f, latest := w.flows[b.sentBy], slot == b.slot
+	if latest && b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull && ack.Status != wire.SetStopped { // those skip the door's queue
 		f.answered(b, ack.Status == wire.Stored, c.now)
 		c.delay.answered(b.sentAt, c.now)
 		w.pacing.answered(b.sentAt, c.now)
 	}
 	switch ack.Status {
 	case wire.Stored:
-		f.pause, w.storingAt = min(f.pause, firstPause), c.now
+		if f.pause = min(f.pause, firstPause); slot == 0 || !c.path.stranded {
+			w.storingAt = c.now
+		}
 		for b.lease != nil && !w.batches[l.head].rejected {
 			c.answer(l, Stored, nil)
 		}
@@ -99,7 +102,7 @@ func (c *Core) Ack(ack wire.Ack) {
 	case wire.OutOfOrder:
 		if ack.Tag&sentAsHead != 0 {
 			l.giveUp(errConfirmedIsGone)
-		} else {
+		} else if latest {
 			c.refused(b, firstPause)
 		}
 	case wire.DiskFull, wire.SetStopped:
@@ -122,24 +125,23 @@ func (c *Core) send(l *Lease) {
 	}
 	set := c.setOf(l)
 	f := c.flowTo(set)
-	if l.stalled || !c.connected || l.session.Remaining() == 0 {
-		if !l.listed {
-			l.listed, w.waiting = true, append(w.waiting, l)
-		}
-		if l.stalled && l.inFlight == 0 {
+	if l.stalled || l.session.Remaining() == 0 {
+		if w.enlist(l); l.stalled && l.inFlight == 0 {
 			c.retryAfterPause(f)
 		}
 		return
 	}
 	for l.unsent != none && f.maySend(c.now) && !c.paced(f) {
+		by := c.wayFor(l, f)
+		if by == noWay {
+			w.enlist(l)
+			return
+		}
 		if w.inFlight == 0 {
 			w.movedAt = c.now
 			c.watchBy(c.now.Add(overdueAfter))
 		}
-		b := &w.batches[l.unsent]
-		if l.unsent == l.head {
-			wire.SetTag(b.item, uint32(l.head)|sentAsHead)
-		}
+		at, b := l.unsent, &w.batches[l.unsent]
 		b.everSent, b.inFlight, b.sentAt, b.sentBy = true, true, c.now, set
 		f.sentAt = c.now
 		c.noteSent()
@@ -147,10 +149,17 @@ func (c *Core) send(l *Lease) {
 		l.inFlight++
 		f.inFlight += b.cost()
 		w.inFlight += len(b.item)
-		c.host.SendAppend(b.item)
+		c.transmit(at, by)
 	}
 	if l.unsent != none && !l.queued {
 		l.queued, f.ready = true, append(f.ready, l)
+	}
+}
+
+// enlist has the lease looked at again by sendWaiting.
+func (w *window) enlist(l *Lease) {
+	if !l.listed {
+		l.listed, w.waiting = true, append(w.waiting, l)
 	}
 }
 
@@ -222,7 +231,9 @@ func (c *Core) land(b *batch) {
 		b.inFlight = false
 		b.lease.inFlight--
 		c.window.flows[b.sentBy].inFlight -= b.cost()
-		c.window.inFlight -= len(b.item)
+		if c.window.inFlight -= len(b.item); b.slot != 0 {
+			c.freeSlot(b)
+		}
 	}
 }
 
@@ -234,10 +245,10 @@ func (c *Core) rewind(l *Lease) {
 	l.unsent, l.stalled = l.head, false
 }
 
-// rewindAll has every pending batch sent again on the next connection.
-func (c *Core) rewindAll() {
+// rewindConnection has every pending batch sent again, unless it is on the path.
+func (c *Core) rewindConnection() {
 	for at := range c.window.batches {
-		if l := c.window.batches[at].lease; l != nil && l.head == batchID(at) {
+		if l := c.window.batches[at].lease; l != nil && l.head == batchID(at) && (!l.onPath || l.inFlight == 0) {
 			c.rewind(l)
 			c.send(l)
 		}
@@ -251,7 +262,7 @@ func (c *Core) sweepForgotten() {
 		return
 	}
 	for at := range c.window.batches {
-		if b := &c.window.batches[at]; b.inFlight && b.sentAt < c.window.flows[b.sentBy].passedUpTo && c.watch.progressAt.Sub(b.sentAt) > forgottenAfter {
+		if b := &c.window.batches[at]; b.inFlight && b.slot == 0 && b.sentAt < c.window.flows[b.sentBy].passedUpTo && c.watch.progressAt.Sub(b.sentAt) > forgottenAfter {
 			c.refused(b, firstPause)
 			c.send(b.lease)
 		}

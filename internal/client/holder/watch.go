@@ -203,6 +203,9 @@ func (c *Core) checkDoor() {
 	default:
 		w.verdict = DoorWell
 	}
+	if w.verdict != DoorWell {
+		c.reviewPath()
+	}
 	switch {
 	case !w.probing:
 		c.set(&w.timer, w.probedAt.Add(every))

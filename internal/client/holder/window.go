@@ -17,6 +17,9 @@ const none batchID = 0
 // Acks can be late or repeated, so nothing else says which copy one is about.
 const sentAsHead = 1 << 31
 
+// aboutCopy are the bits of a tag that are not its batchID.
+const aboutCopy = sentAsHead | wire.WindowSlotBits
+
 type batch struct {
 	lease  *Lease // nil while the id is free
 	chunk  *chunk
@@ -30,6 +33,7 @@ type batch struct {
 
 	// heldBy is the flow whose memory it takes, and sentBy that of its latest copy. They differ if its slot has moved.
 	heldBy, sentBy     uint8
+	slot               wire.WindowSlot // of its copy in flight
 	everSent, inFlight bool
 	// rejected says that the service will never store this batch, whatever its numbers hold.
 	rejected bool

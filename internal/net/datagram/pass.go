@@ -1,9 +1,10 @@
-// Package datagram carries renewals outside of any connection: one UDP packet to any door, and one
-// back. They thus wait behind no event, read or handshake, and need no room among a door's connections.
+// Package datagram carries renewals and small appends outside of any connection, as encrypted and authenticated
+// UDP packets. Renewals thus wait behind no event, read or handshake, and appends cost a door half as much as over TLS.
 //
 // A door gives a client a pass over its connection. The pass is a ticket, which names the client's API
-// key, and a key of its own, which every door can work out from the ticket and a server's secret. Both
-// directions are encrypted and authenticated with that key, so doors keep nothing for each client.
+// key, and a key of its own, which every door can work out from the ticket and a server's secret. A renewal
+// and its reply are sealed with that key, so a door keeps nothing for them. For appends, the client uses its pass to open a
+// path to one door, which has a key of its own and refuses replays. See journal/append-datagrams.md.
 package datagram
 
 import (
@@ -19,12 +20,21 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// A request is: version u8, ticket, sealed(session's secret u64, renewal's number u64, pb.RenewRequest).
-// A reply is: version u8, sealed(the same secret and number, pb.Response).
+// A datagram's first byte has its kind in the high half, and the version in the low half. A renewal and its reply are of kind 0.
+const (
+	firstOfOpening = (1+iota)<<4 | version
+	firstOfOpened
+	firstOfAppends
+	firstOfAnswers
+)
+
+// A renewal is: version u8, ticket, sealed(session's secret u64, renewal's number u64, pb.RenewRequest).
+// Its reply is: version u8, sealed(the same secret and number, pb.Response).
 // A ticket is: the id of a server's secret u64, the API key's id u64, 16 random bytes.
 // Sealing is AES-GCM with a random nonce. It also covers the version and the direction.
 const (
@@ -34,7 +44,7 @@ const (
 	headSize   = 16
 
 	// MaxSize bounds a datagram, so that no network has to split it.
-	MaxSize = 1200
+	MaxSize = socket.MaxPacket
 	// amplification bounds a reply's size by its request's, since a copy of a request can have a false sender.
 	amplification = 3
 	// KeptByAServer is how many of the servers' secrets each has on its disk. A door has room for those of seven.
@@ -75,6 +85,8 @@ func (t Ticket) KeyID() uint64 { return le.Uint64(t[8:]) }
 type pass struct {
 	ticket Ticket
 	cipher cipher.AEAD
+	key    []byte
+	permit []byte // only at the client, and only if it may append
 }
 
 func newPass(ticket, key []byte) (*pass, error) {
@@ -86,7 +98,7 @@ func newPass(ticket, key []byte) (*pass, error) {
 		return nil, err
 	}
 	aead, err := cipher.NewGCMWithRandomNonce(block)
-	return &pass{Ticket(ticket), aead}, err
+	return &pass{ticket: Ticket(ticket), cipher: aead, key: key}, err
 }
 
 func (p *pass) sealRequest(r *pb.RenewRequest) []byte {
@@ -149,8 +161,8 @@ func (i *Issuer) Learn(bytes []byte, leading bool) {
 }
 
 // Refresh adds a new pass to a coded pb.Response, unless the client has one from the current secret.
-// It takes and returns the id of the secret behind the client's pass, which is 0 for none.
-func (i *Issuer) Refresh(response []byte, keyID, has uint64) ([]byte, uint64) {
+// It takes and returns the id of the secret behind the client's pass, which is 0 for none. The permit may be nil.
+func (i *Issuer) Refresh(response []byte, keyID uint64, permit *Permit, has uint64) ([]byte, uint64) {
 	i.mu.RLock()
 	s := i.current
 	i.mu.RUnlock()
@@ -161,7 +173,11 @@ func (i *Issuer) Refresh(response []byte, keyID, has uint64) ([]byte, uint64) {
 	le.PutUint64(t[:], s.id)
 	le.PutUint64(t[8:], keyID)
 	_, _ = rand.Read(t[16:]) // it never fails
-	return wire.AppendMessage(slices.Clip(response), &pb.Response{Pass: &pb.Pass{Ticket: t[:], Key: s.derive(t[:])}}), s.id
+	given := &pb.Pass{Ticket: t[:], Key: s.derive(t[:])}
+	if permit != nil {
+		given.Permit = s.sealPermit(t, *permit)
+	}
+	return wire.AppendMessage(slices.Clip(response), &pb.Response{Pass: given}), s.id
 }
 
 // Request is a renewal that came from the holder of a pass.
@@ -181,16 +197,21 @@ func (i *Issuer) Open(packet []byte) (*Request, error) {
 	}
 	r := &Request{Ticket: Ticket(packet[1:]), Renew: new(pb.RenewRequest), issuer: i,
 		room: min(amplification*len(packet), MaxSize) - 1 - sealSize - headSize}
-	s, known := i.find(r.Ticket.Secret())
-	if !known {
-		return nil, errNotAuthenticated
-	}
 	var err error
-	if r.pass, err = newPass(r.Ticket[:], s.derive(r.Ticket[:])); err != nil {
+	if _, r.pass, err = i.passOf(r.Ticket); err != nil {
 		return nil, err
 	}
 	_, err = r.pass.open(packet[1+ticketSize:], toDoor, r.Renew)
 	return r, err
+}
+
+func (i *Issuer) passOf(t Ticket) (secret, *pass, error) {
+	s, known := i.find(t.Secret())
+	if !known {
+		return s, nil, errNotAuthenticated
+	}
+	p, err := newPass(t[:], s.derive(t[:]))
+	return s, p, err
 }
 
 func (i *Issuer) find(id uint64) (secret, bool) {
@@ -207,7 +228,7 @@ func (i *Issuer) find(id uint64) (secret, bool) {
 // Reply seals a coded pb.Response, or returns nil if it cannot be made to fit. It leaves out changes that
 // there is no room for. The client sees that from the version, and fetches them over its connection.
 func (r *Request) Reply(response []byte) []byte {
-	response, _ = r.issuer.Refresh(response, r.Ticket.KeyID(), r.Ticket.Secret())
+	response, _ = r.issuer.Refresh(response, r.Ticket.KeyID(), nil, r.Ticket.Secret())
 	if len(response) > r.room {
 		var whole pb.Response
 		if wire.ParseMessage(response, &whole) != nil || whole.GetUpdate() == nil {

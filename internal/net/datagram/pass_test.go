@@ -31,7 +31,7 @@ func newDoor(secrets ...[]byte) *Issuer {
 }
 
 func issue(i *Issuer) *pass {
-	coded, _ := i.Refresh(nil, keyID, 0)
+	coded, _ := i.Refresh(nil, keyID, nil, 0)
 	var r pb.Response
 	given := must(&r, wire.ParseMessage(coded, &r)).GetPass()
 	return must(newPass(given.GetTicket(), given.GetKey()))

@@ -2,11 +2,10 @@ package datagram
 
 import (
 	"context"
-	"errors"
+	"crypto/ecdh"
 	"net"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -32,11 +31,14 @@ type Config struct {
 	Clock    clock.Clock
 }
 
-// Sender is a client's end. It has sockets and goroutines only while renewals are late, and is safe for concurrent use.
+// Sender is a client's end. For renewals it has sockets and goroutines only while they are late. It is safe for concurrent use.
 type Sender struct {
 	config Config
+	key    func() *ecdh.PrivateKey
 
 	mu             sync.Mutex
+	permitted      *pass // the latest that came with a permit
+	openings       uint32
 	pass, previous *pass
 	order          []string // the doors, from the one that answered last; nil while there are no routes
 	routes         map[string]*route
@@ -54,7 +56,7 @@ type route struct {
 }
 
 // NewSender returns a Sender that has no pass yet.
-func NewSender(config Config) *Sender { return &Sender{config: config} }
+func NewSender(config Config) *Sender { return &Sender{config: config, key: sync.OnceValue(NewKey)} }
 
 // SetPass takes a pass from a door, and reports whether it is usable.
 func (s *Sender) SetPass(given *pb.Pass) bool {
@@ -64,6 +66,9 @@ func (s *Sender) SetPass(given *pb.Pass) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if p.permit = given.GetPermit(); len(p.permit) == permitSize {
+		s.permitted = p
+	}
 	// Each reply to an outdated pass brings another. Taking them all would push out the one that further replies need.
 	if s.pass == nil || s.pass.ticket.Secret() != p.ticket.Secret() || s.pass.ticket.KeyID() != p.ticket.KeyID() {
 		s.pass, s.previous = p, s.pass
@@ -158,8 +163,7 @@ func (s *Sender) write(ctx context.Context, r *route) {
 		s.setRefused(r)
 		return
 	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	go s.read(r, conn)
+	receive(ctx, conn, func(packet []byte) { s.receive(r, packet) }, func() { s.setRefused(r) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -183,22 +187,6 @@ func (s *Sender) setRefused(r *route) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r.refused = true
-}
-
-func (s *Sender) read(r *route, conn net.Conn) {
-	for packet := make([]byte, MaxSize); ; {
-		n, err := conn.Read(packet)
-		if err == nil {
-			s.receive(r, packet[:n])
-		} else if s.setRefused(r); !isAboutOneDatagram(err) {
-			return
-		}
-	}
-}
-
-// isAboutOneDatagram reports whether an error is the network's word that a datagram did not arrive. The socket still works.
-func isAboutOneDatagram(err error) bool {
-	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
 }
 
 func (s *Sender) receive(r *route, packet []byte) {

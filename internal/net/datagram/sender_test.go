@@ -14,7 +14,7 @@ func TestRepliesUnderTheOldPassAreAllTakenThoughEachBringsANewOne(t *testing.T) 
 	old, next := NewSecret(), NewSecret()
 	answered := 0
 	s := NewSender(Config{Answered: func(Renewal, *pb.Response) { answered++ }})
-	coded, _ := newDoor(old).Refresh(nil, keyID, 0)
+	coded, _ := newDoor(old).Refresh(nil, keyID, nil, 0)
 	var first pb.Response
 	s.SetPass(must(&first, wire.ParseMessage(coded, &first)).GetPass())
 	door := newDoor(old, next)

@@ -1,5 +1,5 @@
 // Package socket makes small reads and writes of TCP connections cheaper, with or without TLS. Its Poller
-// reads thousands of connections in rounds, and it also has the UDP sockets that carry renewals.
+// reads thousands of connections in rounds, and it also has a door's UDP port.
 //
 // The standard library tells the runtime of every system call, in case it blocks. That wakes the
 // runtime's monitor thread, which then polls every 20 µs, and on a virtual machine those wake-ups

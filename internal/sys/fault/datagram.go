@@ -10,6 +10,15 @@ func (inj *Injector) Leave(far Side, send func()) {
 	inj.carry(send, func(n Network) bool { return n.CutOut.covers(far) })
 }
 
+// Clear reports whether Arrive and Leave would pass a datagram at once.
+func (inj *Injector) Clear(far Side) bool {
+	if inj == nil {
+		return true
+	}
+	n := inj.net()
+	return n.Delay == 0 && !n.CutIn.covers(far) && !n.CutOut.covers(far)
+}
+
 func (inj *Injector) carry(pass func(), cut func(Network) bool) {
 	if inj == nil {
 		pass()

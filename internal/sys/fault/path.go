@@ -86,6 +86,12 @@ func (c *datagrams) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// WriteNow implements socket.NowWriter.
+func (c *datagrams) WriteNow(p []byte) int {
+	n, _ := c.Write(p)
+	return n
+}
+
 // bound returns the socket to send from, which is a new one if the old one's time is up.
 func (c *datagrams) bound() net.Conn {
 	every := c.inj.links.udp().RebindEvery

@@ -58,11 +58,16 @@ func (u *port) send(data []byte, to *port) {
 		return
 	}
 	d := datagram{bytes.Clone(data), u}
+	arrive := func() {
+		to.queue = append(to.queue, d)
+		to.changed.Broadcast()
+	}
+	if ofPath := data[0]>>4 != 0; ofPath && !from.dice.chance(w.setup.PathTrouble) {
+		w.after(w.latency(from, to.process.host), arrive)
+		return
+	}
 	for range pick(from.dice, 0, 1, 1, 1, 1, 2) {
-		w.after(w.latency(from, to.process.host)+from.dice.upTo(time.Microsecond, time.Microsecond, 3*time.Second), func() {
-			to.queue = append(to.queue, d)
-			to.changed.Broadcast()
-		})
+		w.after(w.latency(from, to.process.host)+from.dice.upTo(time.Microsecond, time.Microsecond, 3*time.Second), arrive)
 	}
 }
 

@@ -33,8 +33,10 @@ type setup struct {
 	Latency, Sync time.Duration
 	RoundTrip     time.Duration // between zones; no seed draws it
 	NamedZones    bool          // the nodes are told where they are
-	SocketBytes   int
-	Hiccups       float64
+	// PathTrouble is the chance that a datagram of appends or answers fares as badly as every datagram of a renewal does.
+	PathTrouble float64
+	SocketBytes int
+	Hiccups     float64
 	// Twitchy is the chance that a node has a fault as it logs something.
 	Twitchy float64
 	// WildClocks lets clocks leave the drift bound, where promise 5 does not hold.
@@ -201,6 +203,7 @@ type world struct {
 // It takes over the Go runtime and leaves goroutines behind, so give each seed a process of its own.
 func Run(seed uint64, roundTrip time.Duration, dir string, story io.Writer) error {
 	s := newSetup(newDice(seed, "setup"))
+	s.PathTrouble = []float64{0, 0.02, 0.1, 1}[seed/2%4]
 	s.RoundTrip, s.NamedZones = roundTrip, roundTrip > 0 && seed%2 == 0
 	return simulate(seed, s, dir, story, (*world).play)
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Dial, DialDatagrams func(ctx context.Context, addr string) (net.Conn, error)
 	TLS                 *tls.Config
 	Key                 string
+	// PlainDatagrams says that DialDatagrams injects no faults, so that a machine may send them in its own way.
+	PlainDatagrams bool
 	// ReadsEnv lets the clients take their defaults, such as their zone, from an environment that the lab has set.
 	ReadsEnv bool
 }

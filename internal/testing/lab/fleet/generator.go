@@ -74,7 +74,10 @@ func (g *generator) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		start := record.Now()
 		g.woken = g.overslept(start)
-		now := g.elapsed(start)
+		if g.port != nil {
+			g.port.receive()
+		}
+		now := g.elapsed(record.Now())
 		held := g.held.Load() // read first: each lease that it counts is then in busy, or needs nothing
 
 		g.sampler.sample(start)
@@ -82,6 +85,9 @@ func (g *generator) run(ctx context.Context) {
 		g.wheel.expire(now, func(h *holding) { g.offer(h, now) })
 		g.admit(now)
 		g.catchUp(now)
+		if g.port != nil {
+			g.port.send()
+		}
 		g.passed.Store(int64(start))
 
 		waiting := len(g.fresh) + g.behind.length
@@ -101,7 +107,7 @@ func (g *generator) run(ctx context.Context) {
 			continue
 		case g.behind.length > 0:
 			wait = min(wait, catchUpPace)
-		case waiting > 0:
+		case waiting > 0, g.port != nil:
 		case now < 0:
 			wait = idle
 		default:

@@ -94,6 +94,8 @@ type Fleet struct {
 	ClockDrift      float64  `toml:"clock_drift"`
 	// Partitions, if set, is the number of blocks. The workers then hold those, and not single shards.
 	Partitions int `toml:"partitions,omitempty"`
+	// OwnSockets gives each worker a UDP socket of its own, even where a machine has thousands.
+	OwnSockets bool `toml:"own_sockets,omitempty"`
 	// UDP holds for all machines, from their start.
 	UDP UDP `toml:"udp,inline,omitempty"`
 }

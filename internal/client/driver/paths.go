@@ -1,0 +1,137 @@
+package driver
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// The caller of a lone append writes its packet, which is quicker than waking a thread. Those
+// that follow within pathBurst are left to a goroutine, so that they share a packet.
+const pathBurst = 100 * time.Microsecond
+
+// paths has the sockets for appends that go as datagrams.
+type paths struct {
+	link     *datagram.Link    // of the open path, or nil
+	staged   *datagram.Appends // or nil
+	sentAt   clock.Instant
+	flushing bool // a goroutine will send what is staged
+
+	asked map[string]*datagram.Link // by the address of a door that has not answered yet
+	doors []string                  // to try, other than the connection's
+}
+
+// pathHost implements holder.Paths and datagram.LinkOwner.
+type pathHost struct{ *Driver }
+
+var requests = sync.Pool{New: func() any { return new(datagram.Appends) }}
+
+func (h pathHost) OpenPath(own bool, try int) {
+	p, addr := &h.paths, h.connection.addr
+	if !own {
+		if try == 0 || len(p.doors) == 0 {
+			servers, gateways := h.cfg.Finder.Known()
+			p.doors = slices.DeleteFunc(append(gateways, servers...), func(door string) bool {
+				return door == addr || p.link != nil && door == p.link.Addr
+			})
+		}
+		if len(p.doors) == 0 {
+			return
+		}
+		addr, p.doors = p.doors[0], p.doors[1:]
+	}
+	if link := p.asked[addr]; link != nil && link.AskAgain() {
+		return
+	} else if link != nil {
+		link.Close()
+	}
+	if link := h.connection.datagrams.Open(addr, h); link != nil {
+		if p.asked == nil {
+			p.asked = map[string]*datagram.Link{}
+		}
+		p.asked[addr] = link
+	}
+}
+
+func (h pathHost) ClosePaths() { h.paths.close() }
+
+func (p *paths) close() {
+	for _, link := range p.asked {
+		link.Close()
+	}
+	if p.link != nil {
+		p.link.Close()
+	}
+	p.link, p.staged, p.asked = nil, nil, nil
+}
+
+func (h pathHost) PathOpened(link *datagram.Link) {
+	h.Lock()
+	defer h.Unlock()
+	if p := &h.paths; p.asked[link.Addr] == link {
+		delete(p.asked, link.Addr)
+		p.close()
+		p.link = link
+		h.Core.PathOpened(link.Addr == h.Door())
+	}
+}
+
+func (h pathHost) PathPacket(link *datagram.Link, packet []byte) {
+	h.Lock()
+	if link == h.paths.link {
+		if reply, ok := link.OpenReply(packet); ok {
+			if h.Core.PathReply(reply); link.Worn() {
+				h.Core.PathWorn()
+			}
+		}
+	}
+	h.unlockAndRunHooks()
+}
+
+func (h pathHost) SendOnPath(item []byte, slot wire.WindowSlot) uint32 {
+	p := &h.paths
+	if p.staged == nil || !p.staged.Add(item, slot) {
+		p.flush()
+		p.staged = requests.Get().(*datagram.Appends)
+		p.staged.Add(item, slot)
+	}
+	return p.link.Next()
+}
+
+func (h pathHost) ProbePath() {
+	h.paths.flush()
+	h.paths.staged = requests.Get().(*datagram.Appends)
+	h.paths.flush()
+}
+
+func (p *paths) flush() {
+	if p.staged != nil {
+		p.link.Write(p.link.SealAppends(p.staged))
+		requests.Put(p.staged)
+		p.staged = nil
+	}
+}
+
+// sendStaged is called before the lock is given up.
+func (d *Driver) sendStaged() {
+	switch p, now := &d.paths, d.Core.Now(); {
+	case p.staged == nil || p.flushing:
+	case now.Sub(p.sentAt) >= pathBurst:
+		p.sentAt = now
+		p.flush()
+	default:
+		p.sentAt, p.flushing = now, true
+		go d.flushPath()
+	}
+}
+
+func (d *Driver) flushPath() {
+	d.Mu.Lock()
+	defer d.Mu.Unlock()
+	d.paths.flushing = false
+	d.paths.flush()
+}

@@ -1,0 +1,132 @@
+package holder
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// An append is sent again only on the door's word that it does not hold it, and never for being late. Each reply says
+// which appends the door holds. If none comes, the client asks for one with a probe, which the door answers by itself.
+const (
+	// firstProbeAfter grows with the delay of answers. While the door holds the appends, each probe waits three times as long as the last.
+	firstProbeAfter, longestProbePause = 40 * time.Millisecond, 2 * time.Second
+	// An unanswered probe is repeated after reprobeAfter and two round trips. After silentProbes of them, the path is silent.
+	reprobeAfter, silentProbes = 80 * time.Millisecond, 3
+	// A missing append may only have been overtaken, so it gets this long from when it was sent.
+	overtakenFor = 15 * time.Millisecond
+	// A failure is a loss, or a probe that goes unanswered though the door has been heard on the connection. It takes so many
+	// answers to make up for one, and a path is closed once it owes for more than two. So it bears a few per cent of loss.
+	failureDebt, mostDebt = 8, 5 * failureDebt / 2
+	// A path whose door is not heard at all is closed after so many probes.
+	mostProbes = 25
+)
+
+type loss struct {
+	timer      timer
+	missing    wire.WindowSlots // by the latest reply
+	unanswered uint8            // probes
+	debt       uint8
+	probeAt    clock.Instant
+	pause      time.Duration // before the next probe, while the door answers them
+	// probedAt is the time of the latest probe, and silentSince that of the first unanswered one.
+	probedAt, silentSince clock.Instant
+	roundTrip             time.Duration // to the door alone
+}
+
+func (s *loss) silent() bool { return s.unanswered > silentProbes }
+
+// awaitPath begins the wait for an answer on a path that had nothing in flight.
+func (c *Core) awaitPath() {
+	s := &c.path.loss
+	s.pause = c.stretch(firstProbeAfter)
+	s.probeAt = c.now.Add(s.pause)
+	c.set(&s.timer, s.probeAt)
+}
+
+// PathReply takes a reply that came on the path.
+func (c *Core) PathReply(r datagram.Reply) {
+	p, s := &c.path, &c.path.loss
+	if s.unanswered > 0 {
+		if s.unanswered == 1 {
+			s.roundTrip = c.now.Sub(s.probedAt)
+		}
+		s.unanswered, s.pause = 0, min(3*s.pause, longestProbePause)
+		s.probeAt = c.now.Add(c.jitter(s.pause))
+	}
+	for t, body, ok := r.NextFrame(); ok; t, body, ok = r.NextFrame() {
+		if t == wire.TypeAcks {
+			answers := len(body) / wire.AckSize
+			s.debt, s.pause = uint8(max(int(s.debt)-answers, 0)), c.stretch(firstProbeAfter)
+			s.probeAt = c.now.Add(s.pause)
+			p.limit = min(p.limit+float32(answers)/p.limit, wire.LastWindowSlot)
+		}
+		_ = c.take(t, body) // what it cannot read is as good as lost
+	}
+	if p.crowdedOut {
+		p.crowdedOut = false
+		c.sendWaiting()
+	}
+	s.missing = 0
+	for slots := p.inFlight &^ r.Held; slots != 0; slots &= slots - 1 {
+		if slot := bits.TrailingZeros32(uint32(slots)); p.slots[slot].packet <= r.Highest {
+			s.missing |= 1 << slot
+		}
+	}
+	c.watchPath()
+}
+
+// lostAt returns when the append in the lowest of the slots counts as lost, if it stays missing.
+func (c *Core) lostAt(slots wire.WindowSlots) clock.Instant {
+	return c.batchIn(slots).sentAt.Add(overtakenFor + c.path.loss.roundTrip)
+}
+
+func (c *Core) watchPath() {
+	if s := &c.path.loss; c.path.inFlight != 0 {
+		at := s.probeAt
+		for slots := s.missing; slots != 0; slots &= slots - 1 {
+			at = min(at, c.lostAt(slots))
+		}
+		c.set(&s.timer, max(at, c.now))
+	}
+}
+
+func (c *Core) checkPath() {
+	p, s := &c.path, &c.path.loss
+	var lost wire.WindowSlots
+	for slots := s.missing; slots != 0; slots &= slots - 1 {
+		if c.now >= c.lostAt(slots) {
+			lost |= slots & -slots
+		}
+	}
+	if lost != 0 {
+		s.debt, p.limit = s.debt+failureDebt, max(p.limit/2, 1)
+	} else if c.now >= s.probeAt {
+		c.probePath()
+	}
+	if s.debt > mostDebt || s.unanswered > mostProbes {
+		c.failPath()
+		return
+	}
+	if lost != 0 {
+		c.sendAgain(lost)
+	}
+	c.watchPath()
+}
+
+func (c *Core) probePath() {
+	p, s := &c.path, &c.path.loss
+	if heard := c.watch.heardAt; s.unanswered == 0 {
+		s.silentSince = c.now
+	} else if heard > s.silentSince && (heard < s.probedAt || s.silent()) {
+		s.debt += failureDebt
+	}
+	s.unanswered++
+	s.probedAt, s.probeAt = c.now, c.now.Add(reprobeAfter+2*s.roundTrip)
+	if p.host.ProbePath(); s.silent() {
+		c.reviewPath()
+	}
+}

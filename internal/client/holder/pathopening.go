@@ -1,0 +1,119 @@
+package holder
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// A client asks for a path to its connection's door, and to another while that one is in doubt. Meanwhile its
+// appends go as before, so where UDP is blocked none of them waits for it.
+const (
+	// pathIdle is well short of the time after which a door forgets a path.
+	pathIdle = datagram.PathLifetime / 2
+	// The first tries are firstReopen apart, since each may go to another door. Later ones double that.
+	quickTries                 = 3
+	firstReopen, longestReopen = 100 * time.Millisecond, time.Minute
+	// A path that has failed is not asked for again for this long, which doubles if they keep failing.
+	firstShun = 2 * time.Second
+)
+
+type pathOpening struct {
+	timer timer
+	// proven says that the latest path has not failed, though it may have been closed for want of use.
+	proven  bool
+	tries   int
+	own     bool // the latest try was at the connection's door
+	triedAt clock.Instant
+
+	shun      time.Duration
+	shunUntil clock.Instant
+}
+
+// usePath notes an append that a path could carry, and reports whether one is open.
+func (c *Core) usePath() bool {
+	p := &c.path
+	if c.now.Sub(p.usedAt) > pathIdle && p.inFlight == 0 {
+		c.closePath()
+	}
+	if p.usedAt = c.now; !p.own && !p.opening.timer.isSet() {
+		c.reviewPath()
+	}
+	return p.open
+}
+
+func (c *Core) wantsPath() bool {
+	p := &c.path
+	return p.host != nil && (c.now.Sub(p.usedAt) <= pathIdle || p.inFlight != 0) && c.now >= p.busyUntil
+}
+
+// reviewPath follows whatever may call for another path. It acts through a timer, since a connection that has
+// just ended may be replaced in the same moment.
+func (c *Core) reviewPath() {
+	if c.wantsPath() && c.aborted == nil {
+		c.set(&c.path.opening.timer, c.now)
+	}
+}
+
+func (c *Core) tryOpening() {
+	p, o := &c.path, &c.path.opening
+	own := c.connected && c.Door() == DoorWell && !(p.own && p.loss.silent())
+	works := p.open && !p.loss.silent()
+	if !c.wantsPath() || works && (own && p.own || !own && p.rerouted) {
+		o.tries = 0
+		return
+	}
+	if own != o.own {
+		o.own, o.tries = own, 0
+	}
+	due := o.shunUntil
+	if o.tries > 0 {
+		due = max(due, o.triedAt.Add(min(firstReopen<<min(max(o.tries-quickTries, 0), 16), longestReopen)))
+	}
+	if c.now >= due {
+		p.host.OpenPath(own, o.tries)
+		o.tries, o.triedAt, due = o.tries+1, c.now, c.now.Add(firstReopen)
+	}
+	c.set(&o.timer, due)
+}
+
+// PathOpened says that a new path has replaced the last. Whatever that one left unanswered is sent again.
+func (c *Core) PathOpened(own bool) {
+	p, unanswered := &c.path, c.path.inFlight
+	p.open, p.own, p.limit, p.opening.tries, p.opening.proven = true, own, wire.LastWindowSlot, 0, true
+	p.rerouted, p.loss.unanswered, p.loss.debt, p.loss.roundTrip = !own, 0, 0, c.now.Sub(p.opening.triedAt)
+	if !own && c.Door() != DoorWell && c.window.inFlight <= pathWindow {
+		c.rewindConnection()
+	}
+	c.sendAgain(unanswered)
+	c.reviewPath()
+}
+
+// PathWorn has the path replaced.
+func (c *Core) PathWorn() {
+	if c.path.own {
+		c.path.own = false
+		c.reviewPath()
+	}
+}
+
+func (c *Core) failPath() {
+	o := &c.path.opening
+	if c.now.Sub(o.shunUntil) > longestReopen {
+		o.shun = 0
+	}
+	o.shun = min(max(2*o.shun, firstShun), longestReopen)
+	o.shunUntil, o.proven = c.now.Add(c.jitter(o.shun)), false
+	c.closePath()
+	c.sendAgain(c.path.inFlight)
+}
+
+// closePath leaves it to the caller to send again what the path had.
+func (c *Core) closePath() {
+	if p := &c.path; p.open {
+		p.open, p.own = false, false
+		p.host.ClosePaths()
+	}
+}

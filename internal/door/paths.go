@@ -1,0 +1,164 @@
+package door
+
+import (
+	"crypto/ecdh"
+	"sync"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/door/bundler"
+	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+const (
+	// A door has at most so many paths, of about 1.5 KiB each. Further clients use their connections.
+	maxPaths = 1 << 17
+	// So many openings can wait, which is a quarter of a second's work. Clients repeat those that are dropped.
+	maxOpenings = 4096
+	// A door draws a new key for X25519 this often, so that its memory soon holds nothing that opens old traffic.
+	pathKeyBeats = 600 * beatsPerSecond
+)
+
+// path is the door's end of one client's path for appends.
+type path struct {
+	mu sync.Mutex
+	datagram.Path
+	held    wire.WindowSlots
+	allowed int32 // bytes that the client has sent and the door has not yet matched
+	heardAt clock.Instant
+	usedAt  int64 // a beat
+	keyID   uint64
+	permit  datagram.Permit
+	bundler.Account
+	copies [wire.LastWindowSlot + 1]uint8 // that the door holds in each slot
+	peer   socket.Peer
+
+	// These never change.
+	ticket datagram.Ticket
+	handle uint32
+	number uint32 // of its opening
+	opened []byte // the answer to that
+}
+
+// paths has one path for each ticket at most, so copies of an opening cannot fill it.
+type paths struct {
+	openings chan opening
+	appends  atomic.Uint64 // requests
+
+	mu       sync.RWMutex
+	byHandle []*path
+	free     []uint32
+	byTicket map[datagram.Ticket]*path
+}
+
+type opening struct {
+	*datagram.Opening
+	from socket.Peer
+}
+
+// acceptPaths answers openings until the door closes. They take too long for a round of reading.
+func (d *Door) acceptPaths() {
+	var key *ecdh.PrivateKey
+	for drawnAt := int64(0); ; {
+		select {
+		case <-d.ctx.Done():
+			return
+		case o := <-d.paths.openings:
+			if now := d.beats.Load(); key == nil || now > drawnAt+pathKeyBeats {
+				key, drawnAt = datagram.NewKey(), now
+			}
+			if answer := d.acceptPath(o, key); answer != nil {
+				d.sendDatagrams([]socket.Packet{{Data: answer, Peer: o.from}})
+			}
+		}
+	}
+}
+
+func (d *Door) acceptPath(o opening, key *ecdh.PrivateKey) (answer []byte) {
+	if !d.InTouch() || d.refusesPath(o.Ticket.KeyID(), o.Permit) {
+		return nil
+	}
+	t := &d.paths
+	t.mu.Lock()
+	old := t.byTicket[o.Ticket]
+	if old != nil && o.Number <= old.number {
+		t.mu.Unlock()
+		return old.opened // which the sender of an earlier opening cannot read
+	}
+	handle, ok := t.reserve()
+	t.mu.Unlock()
+	if !ok {
+		return nil
+	}
+
+	p := &path{usedAt: d.beats.Load(), keyID: o.Ticket.KeyID(), permit: o.Permit, peer: o.from, ticket: o.Ticket, handle: handle, number: o.Number}
+	var err error
+	p.Path, p.opened, err = o.Accept(key, handle)
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err != nil {
+		t.free = append(t.free, handle)
+		return nil
+	}
+	if old := t.byTicket[o.Ticket]; old != nil {
+		t.remove(old)
+	}
+	t.byHandle[handle], t.byTicket[o.Ticket] = p, p
+	return p.opened
+}
+
+func (d *Door) refusesPath(keyID uint64, permit datagram.Permit) bool {
+	return d.upstream.Barred(keyID) || d.upstream.Epochs().FoundedAfter(permit.Founding)
+}
+
+func (t *paths) reserve() (handle uint32, ok bool) {
+	if n := len(t.free); n > 0 {
+		handle, t.free = t.free[n-1], t.free[:n-1]
+		return handle, true
+	}
+	if len(t.byHandle) == maxPaths {
+		return 0, false
+	}
+	t.byHandle = append(t.byHandle, nil)
+	return uint32(len(t.byHandle) - 1), true
+}
+
+func (t *paths) remove(p *path) {
+	t.byHandle[p.handle], t.free = nil, append(t.free, p.handle)
+	delete(t.byTicket, p.ticket)
+}
+
+// expirePaths forgets the paths that are unused, or that the door would no longer open.
+func (d *Door) expirePaths(now int64) {
+	t := &d.paths
+	var expired []*path
+	t.mu.RLock()
+	for _, p := range t.byHandle {
+		if p == nil {
+			continue
+		}
+		p.mu.Lock()
+		if now > p.usedAt+int64(datagram.PathLifetime/beat) || p.Spent() || d.refusesPath(p.keyID, p.permit) {
+			expired = append(expired, p)
+		}
+		p.mu.Unlock()
+	}
+	t.mu.RUnlock()
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range expired {
+		if t.byHandle[p.handle] == p {
+			t.remove(p)
+		}
+	}
+}
+
+func (t *paths) count() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return len(t.byTicket)
+}

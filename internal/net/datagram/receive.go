@@ -1,0 +1,40 @@
+package datagram
+
+import (
+	"context"
+	"errors"
+	"net"
+	"syscall"
+)
+
+// A Notifier is a socket that hands over what arrives, and so needs no goroutine to read it.
+type Notifier interface {
+	// Notify has take called with each datagram, one at a time.
+	Notify(take func([]byte))
+}
+
+// receive has take called with what arrives on a client's socket, and closes that when ctx ends.
+func receive(ctx context.Context, conn net.Conn, take func([]byte), failed func()) {
+	if notifier, ok := conn.(Notifier); ok {
+		notifier.Notify(take)
+	} else {
+		go readUntilClosed(conn, take, failed)
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+}
+
+func readUntilClosed(conn net.Conn, take func([]byte), failed func()) {
+	for packet := make([]byte, MaxSize); ; {
+		n, err := conn.Read(packet)
+		if err == nil {
+			take(packet[:n])
+		} else if failed(); !isAboutOneDatagram(err) {
+			return
+		}
+	}
+}
+
+// isAboutOneDatagram reports whether an error is the network's word that a datagram did not arrive. The socket still works.
+func isAboutOneDatagram(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
+}
