@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -13,15 +12,17 @@ import (
 // So a client spaces its packets while its appends queue on the way to a busy door and back, and each packet carries
 // what has gathered. The wait moves from the shared queue into the clients, where it costs nothing, and renewals and
 // hot shards find the way clear. Time that the door spent waiting for the cluster does not count, since fewer packets
-// would not shorten it. See journal/pacing-clients.md.
+// would not shorten it. See journal/pacing-clients.md and journal/draining-a-backlog.md.
 const (
-	// A trip that queued for longer than shortQueue widens the spacing by the excess, up to that of longQueue. It takes two
-	// in a row to begin, so one pause of a process does not. Any other trip narrows it by a share of the time that has passed,
-	// and by one more share for each such trip before it. So the spacing goes within a few trips once the queue has gone.
-	shortQueue, longQueue = 10 * time.Millisecond, 250 * time.Millisecond
-	narrowingShare        = 16
-	longestSpacing        = time.Second
-	// The quickest of so many trips is taken for the distance, so a lasting change of route ends up as no queue.
+	// A queue of over shortQueue that two trips in a row have met widens the spacing by the excess. So jitter, one pause of
+	// a process or one stray loss does not. Beyond longSpacing, the queue grows and holds the client back by itself.
+	shortQueue, longSpacing = 10 * time.Millisecond, 250 * time.Millisecond
+	// A queue that drops packets cannot grow, so after a loss every trip counts, and the spacing may be longer. All that
+	// TCP shows of a loss is a trip that takes its least timeout, between two much shorter ones.
+	leastTimeout, longestSpacing = 200 * time.Millisecond, time.Second
+	// A trip with no queue takes this share of the time since the last one off the spacing, and each further one twice as much.
+	narrowingShare = 8
+	// The quickest of the last 16 to 32 trips is taken for the distance, so a lasting change of route ends up as no queue.
 	keptTrips = 32
 	// A flow with so many bytes pending is not paced, since its packets are large already. Nor is one that has all of
 	// its credit pending, since waiting would add nothing to its next packet, and it would never work off a backlog.
@@ -39,10 +40,13 @@ type pacing struct {
 	toldAt clock.Instant
 
 	// A trip is the time of an append and its ack between the client and the door. One is sampled in each round trip.
-	trips     [keptTrips]time.Duration
-	samples   int
 	sampledAt clock.Instant
-	clear     int // trips in a row that met no queue
+	queued    [2]time.Duration // in the latest, and in the one before
+	quickest  [2]time.Duration // in this half of keptTrips, and in the last
+	samples   uint8            // in this half
+	clear     uint8            // trips in a row that met no queue
+	dropping  bool             // there has been a loss since the spacing began
+	lost      bool             // a datagram, since the latest
 }
 
 // answered takes an ack that has been through the door's queue.
@@ -58,23 +62,40 @@ func (p *pacing) answered(sentAt, now clock.Instant) {
 	}
 	trip := max(now.Sub(sentAt)-p.held, 0)
 	p.noteTrip(trip)
-	queued := trip - slices.Min(p.trips[:min(p.samples, keptTrips)])
-	switch {
-	case queued < shortQueue:
-		p.clear = min(p.clear+1, narrowingShare)
-		p.spacing = max(p.spacing-now.Sub(p.sampledAt)/narrowingShare*time.Duration(p.clear), 0)
-	case p.spacing == 0 && p.clear > 0:
-		p.clear = 0
-	default:
-		p.spacing, p.clear = min(p.spacing+min(queued, longQueue)-shortQueue, longestSpacing), 0
+	queued := trip - min(p.quickest[0], p.quickest[1])
+	if p.lost {
+		queued, p.dropping = max(queued, leastTimeout), true
 	}
-	p.sampledAt = now
+	p.adjust(queued, now.Sub(p.sampledAt))
+	p.sampledAt, p.queued, p.lost = now, [2]time.Duration{queued, p.queued[0]}, false
+	p.nextAt = min(p.nextAt, p.sentAt.Add(p.spacing))
+}
+
+func (p *pacing) adjust(queued, passed time.Duration) {
+	if queued < shortQueue {
+		share := float64(int(1)<<p.clear) / narrowingShare * (1 - float64(queued)/float64(shortQueue))
+		p.spacing = max(p.spacing-time.Duration(share*float64(min(passed, time.Minute))), 0)
+		p.clear, p.dropping = min(p.clear+1, narrowingShare), p.dropping && p.spacing > 0
+		return
+	}
+	p.dropping = p.dropping || p.queued[0] >= leastTimeout && max(queued, p.queued[1]) < leastTimeout/2
+	most := longestSpacing
+	if !p.dropping || p.spacing == 0 {
+		queued, most = max(min(queued, p.queued[0]), shortQueue), longSpacing
+	}
+	p.spacing, p.clear = min(p.spacing+min(queued, longSpacing)-shortQueue, most), 0
 }
 
 // noteTrip takes a trip, or the time of a renewal, which is longer. Without renewals, a fleet whose appends all began
 // at once would take the full queue for its distance.
 func (p *pacing) noteTrip(trip time.Duration) {
-	p.trips[p.samples%keptTrips], p.samples = trip, p.samples+1
+	switch p.samples {
+	case 0:
+		p.quickest = [2]time.Duration{trip, trip}
+	case keptTrips / 2:
+		p.quickest, p.samples = [2]time.Duration{trip, p.quickest[0]}, 0
+	}
+	p.quickest[0], p.samples = min(p.quickest[0], trip), p.samples+1
 }
 
 // paced reports whether the flow's appends must wait for the next packet, and if so sets the timer for that.
@@ -83,7 +104,7 @@ func (c *Core) paced(f *flow) bool {
 	if c.now >= p.nextAt || c.now == p.sentAt || f.pending >= min(largeBacklog, f.credit) {
 		return false
 	}
-	if !w.nextPacket.isSet() {
+	if !w.nextPacket.isSet() || w.nextPacket.at > p.nextAt {
 		c.set(&w.nextPacket, p.nextAt)
 	}
 	return true
