@@ -66,9 +66,10 @@ func (p *pacing) answered(sentAt, now clock.Instant) {
 	if p.lost {
 		queued, p.dropping = max(queued, leastTimeout), true
 	}
+	was := p.spacing
 	p.adjust(queued, now.Sub(p.sampledAt))
 	p.sampledAt, p.queued, p.lost = now, [2]time.Duration{queued, p.queued[0]}, false
-	p.nextAt = min(p.nextAt, p.sentAt.Add(p.spacing))
+	p.nextAt = max(p.nextAt, sentAt).Add(p.spacing - was)
 }
 
 func (p *pacing) adjust(queued, passed time.Duration) {

@@ -114,3 +114,13 @@ func TestPacingEndsWhenTheDoorNoLongerHasACrowd(t *testing.T) {
 		h.ack(wire.Stored, sent...)
 	}
 }
+
+func TestLostDatagramsSpacePacketsThoughNoQueueShows(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	for i, lost := range []bool{false, true, false, true, false, true, true} {
+		h.core.window.pacing.lost = lost
+		h.want("stray losses hold nothing back", h.pacedTrip(l, time.Millisecond, 0) == 0, i)
+	}
+	h.want("two in a row do", h.pacedTrip(l, time.Millisecond, 0) > 0)
+}
