@@ -53,6 +53,7 @@ func TestANodeRefusesADamagedCopyAndTakesASoundOne(t *testing.T) {
 	}
 	good.open()
 	wiped.until("it has sound runs", wiped.sound)
+	wiped.until("it has the bundles of the open window too", func() bool { return wiped.report().GetComplete() >= h.last() })
 	bad.shut()
 	good.shut()
 	wiped.check()

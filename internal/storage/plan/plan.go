@@ -228,20 +228,25 @@ func (p *planner) seal() {
 
 // disputed reports whether the node must not report its run as checked yet. Sorting gives the same bytes on every node.
 // So if a peer has others, each checks its own, and one that has found the peer's wrong waits until that is gone.
+// A run from before a restart is checked too, unless a peer has the same: the node has forgotten who disputed it.
 func (p *planner) disputed(w Window, own catalog.Run) (disputed bool) {
+	doubted := !slices.Contains(p.Checked, run.Info{Extent: w.Extent}) && // as a Sort leaves it
+		!slices.ContainsFunc(p.offersOf[w.Extent], func(o Task) bool { return o.Run.Info == own.Info })
 	for _, o := range p.offersOf[w.Extent] {
 		switch {
 		case own.Extent != w.Extent || o.Run.Info == own.Info:
 		case slices.Contains(p.Wrong, o.Run.Info):
-			disputed = disputed || w.Waited < disputeFor
-		case w.Digest != 0 && !slices.Contains(p.Checked, own.Info):
-			if p.Current { // an older ledger may not know that the run was sealed, and trimmed since
-				p.start(Task{Kind: Recheck, Run: own})
-			}
-			disputed = disputed || w.Waited < disputeFor
+			disputed = true
+		default:
+			doubted = true
 		}
 	}
-	return disputed
+	if doubted && own.Extent == w.Extent && w.Digest != 0 && !slices.Contains(p.Checked, own.Info) {
+		if disputed = true; p.Current { // an older ledger may not know that the run was sealed, and trimmed since
+			p.start(Task{Kind: Recheck, Run: own})
+		}
+	}
+	return disputed && w.Waited < disputeFor
 }
 
 // obtain sorts a window or checks a peer's run of it, if it is this node's turn or the others take too long.

@@ -97,7 +97,9 @@ func (w *world) finish(n *model, fail bool) {
 		return
 	}
 	if at := len(n.Runs) - len(n.Runs.From(t.Run.After)); !fail {
-		n.Runs = slices.Insert(n.Runs, at, t.Run)
+		if n.Runs = slices.Insert(n.Runs, at, t.Run); t.Kind != Copy {
+			n.Checked = append(n.Checked, t.Run.Info)
+		}
 	}
 }
 
@@ -207,5 +209,19 @@ func TestANodeSortsAsManyWindowsAtOnceAsItsCoresAllow(t *testing.T) {
 		if started := w.decide(w.nodes[0]).Start; len(started) != want {
 			t.Errorf("with %d cores it starts %v, want %d", cores, started, want)
 		}
+	}
+}
+
+func TestARunFromBeforeARestartIsCheckedBeforeItCountsTowardASeal(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.cut()
+	n, own := w.nodes[0], catalog.Run{Info: run.Info{Extent: w.windows[0], Sum: 7}}
+	n.Runs = catalog.Runs{own}
+	if p := w.decide(n); p.Sealable.Index != 0 || !slices.Equal(p.Start, []Task{{Kind: Recheck, Run: own}}) {
+		t.Fatalf("with no word from its peers, the plan is %+v", p)
+	}
+	n.Busy, n.Checked = nil, []run.Info{own.Info}
+	if p := w.decide(n); p.Sealable.Index != own.Through {
+		t.Errorf("after the check, the plan is %+v", p)
 	}
 }
