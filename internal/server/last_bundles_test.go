@@ -1,13 +1,19 @@
 package server_test
 
 import (
+	"bytes"
+	"io"
+	"net/http"
 	"os"
 	"path"
+	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -16,6 +22,20 @@ func (c *historyCluster) seal(windows int) {
 	for range windows {
 		c.addBackup(newBucket(c.t, c.t.TempDir()))
 	}
+}
+
+// awaitSeal waits until the log has sealed every bundle of set 1. A backup waits only for the runs of the node that it copies.
+func (c *historyCluster) awaitSeal() {
+	c.until("every bundle is sealed", func() bool {
+		resp, err := http.Post("http://"+c.layout.Servers[0].Door+backup.Path, "", nil)
+		c.check(err)
+		defer resp.Body.Close()
+		data, err := io.ReadAll(resp.Body)
+		c.check(err)
+		b, err := backup.Open(c.ctx, bytes.NewReader(data))
+		c.check(err)
+		return !slices.ContainsFunc(b.State.Verdicts(1, 0), func(v *pb.Verdict) bool { return len(v.GetName()) > 0 })
+	})
 }
 
 // leaveAWindowOnOneNode has a node store 20 events of each stream. It is away while the others take so many more, seal them and go on.
@@ -104,6 +124,7 @@ func TestManyLostRunsAreMadeAgainFromTheBundlesOfANodeThatHadFallenBehind(t *tes
 		c.start(c.holders[1])
 		c.seal(1)
 	}
+	c.awaitSeal()
 	c.stop(behind)
 	c.loseTheOtherDisks()
 	c.wantAllSaved()
