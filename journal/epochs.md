@@ -26,7 +26,7 @@ and the state. Storage and readers have their own.
 | The vouched server draws the epoch, and its log's end is the fork | It needs no change to elections | Two vouches give two epochs, and one must give way. A server with a fresher log that returns before any election is shut out, so its commits are lost for no reason |
 | **A vouch only marks its server. The leader that a marked vote elects begins the epoch** | Raft's own election picks the freshest log of a majority. The operator's steps are as before | The mark must spread to whoever relies on a marked server |
 
-The chosen rules are at the top of `consensus/history.go`, which has about 190 lines. They replace the leap of terms, which
+The chosen rules are at the top of `consensus/history.go`, which has about 260 lines. They replace the leap of terms, which
 depended on the wall clock to order two vouches. No clock orders epochs.
 
 ## Wrong turns
@@ -35,16 +35,11 @@ depended on the wall clock to order two vouches. No clock orders epochs.
 vanish by itself. But the common case defeats it: a snapshot in term 3, a lost history in term 4, and a vouch whose leader is
 also in term 4. A server of the lost history then acknowledges the new leader's entries, because it has others with the same
 index and term. And a server that holds the new epoch's first entry, without knowing that it is committed, would vote for the
-lost history's longer log. So a server enters an epoch as soon as it hears of it, and never goes back. A leader that has
+lost history's longer log. So a server enters an epoch as soon as it hears of it. A leader that has
 entered an epoch and lacks its first entry begins another.
 
-The price is a rare split. If the leader that began an epoch is cut off before anyone hears of it, and a majority then goes on
-without any marked vote, that one server stays out until its folder is emptied.
-
-The simulation reaches that split, and fails on it, in about one of 65 runs of seed 90. All servers are killed just as server 1 begins an epoch, and the others
-then begin a second one from the same vouch and at the same fork. Nothing is lost and appends go on, but the cluster stays degraded. It is not fixed, and the test
-is unchanged. A fix to try, in `epoch.pml` first: a server that does not know its epoch's first entry to be committed may enter a sibling epoch of a later term,
-if its log fits that one by rule 3. Siblings of the same term need a further rule.
+**Never going back.** A leader that began an epoch and was cut off at once then stayed out until its folder was emptied. We took that for a rare price, and
+the simulation paid it in one of 80 runs of seed 90. Such a server [now leaves the epoch](bugs/server-stays-in-an-epoch-that-never-committed.md), marked as by a new vouch.
 
 **Spreading the mark to everyone who hears it.** It is the simplest rule, and any vouch then leads to exactly one epoch. But a
 server that was vouched for while it was cut off could return days later, to a cluster that never needed it, and end every
@@ -70,8 +65,10 @@ has two committed entries.
 
 | Bounds | States | Result |
 | --- | --- | --- |
-| 2 terms, 2 entries, 3 losses | 7.4 million | Safe. Each of the seven rejected rules is unsafe |
-| 3 terms, 3 entries, 2 losses | 30 million | Safe |
+| 2 terms, 2 entries, 3 losses | 8.7 million | Safe. Each of seven rejected rules is unsafe |
+| The same, and a server leaves an epoch once | 63 million | Safe |
+| 2 terms, 2 entries, 2 losses, and servers leave twice | 13 million | Safe. Each of three rejected ways of leaving is unsafe |
+| 3 terms, 3 entries, 2 losses, before the model had leaving or admission by a leader | 30 million | Safe |
 
 With only two losses, counting a server of another epoch as sound looked safe too. It takes three.
 

@@ -46,10 +46,15 @@ for flaw in NO_DISK NO_WAIT SAME_ROUND; do
   expect unsafe incarnation FLAW=$flaw SERIALS=2 REBOOTS=2
 done
 
-three_losses=(TERMS=2 ENTRIES=2 LOSSES=3)
+three_losses=(TERMS=2 ENTRIES=2 LOSSES=3 LEAVES=0)
 expect safe epoch FLAW=NONE "${three_losses[@]}"
 for flaw in NO_EPOCH OWN_MARK NO_INHERIT ANY_TERM ANY_COMMIT KEEPS_TRUST STRANGER_SURE; do
   expect unsafe epoch FLAW=$flaw "${three_losses[@]}"
+done
+leaving=(TERMS=2 ENTRIES=2 LOSSES=2 LEAVES=2)
+expect safe epoch FLAW=NONE "${leaving[@]}"
+for flaw in LEAVES_WHOLE LEAVES_CLEAN OLD_MARK; do
+  expect unsafe epoch FLAW=$flaw "${leaving[@]}"
 done
 
 expect safe retired FLAW=NONE CHANGES=6
@@ -134,7 +139,8 @@ expect unsafe unsure RULE=ONE_ROUND "${five[@]}" FALLIBLE=3
 expect unsafe unsure RULE=FORGETFUL "${five[@]}" FALLIBLE=3
 expect safe unsure RULE=CHOSEN "${five[@]}" FALLIBLE=3
 if [ "${1:-}" = --large ]; then
-  expect safe epoch FLAW=NONE TERMS=3 ENTRIES=3 LOSSES=2
+  expect safe epoch FLAW=NONE TERMS=3 ENTRIES=3 LOSSES=2 LEAVES=0
+  expect safe epoch FLAW=NONE TERMS=2 ENTRIES=2 LOSSES=3 LEAVES=1
   expect safe incarnation FLAW=NONE SERIALS=3 REBOOTS=3
   expect safe storage FLAW=NONE APPENDS=1 CUTS=2 RESTARTS=1 CHANGES=2
   expect safe unsure RULE=CHOSEN "${three[@]}" LATE_SYNC

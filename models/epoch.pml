@@ -3,10 +3,10 @@
  *
  * Three servers run Raft, which compares entries only by index and term. An entry also has the epoch in which it was
  * made, which no server looks at. A disk may go back to any beginning of its log, and its server then knows that it has lost
- * writes. It is sure again by a vouch, or by a recovery in which all answer and no majority has lost writes. How a server
+ * writes. It is sure again by a vouch, by a commit without it, or by a recovery in which all answer and no majority has lost writes. How a server
  * finds out that its disk is old is the subject of unsure.pml.
  *
- * -DTERMS, -DENTRIES, -DLOSSES  bounds. There may be as many vouches as losses
+ * -DTERMS, -DENTRIES, -DLOSSES, -DLEAVES  bounds. There may be as many vouches as losses
  * -DFLAW  NONE, or one of the rejected rules
  */
 #define NONE          0
@@ -17,6 +17,9 @@
 #define ANY_COMMIT    5 /* it does so whatever it has committed */
 #define KEEPS_TRUST   6 /* a marked server that hears a leader drops the mark, and stays sure */
 #define STRANGER_SURE 7 /* a recovery counts a server of another epoch as having lost nothing */
+#define LEAVES_WHOLE  8 /* a server leaves an epoch that it has not seen committed, and keeps that epoch's entries */
+#define LEAVES_CLEAN  9 /* it drops them, and takes no mark */
+#define OLD_MARK     10 /* it takes the marks that the epoch was begun with, which entering it again clears */
 
 #define N 3
 #define EPOCHS 4
@@ -26,6 +29,7 @@
 #define LAST(s) TERM(s, size[s])
 #define FRESH(a, b) (LAST(a) > LAST(b) || LAST(a) == LAST(b) && size[a] >= size[b])
 #define DESCENDS(e, from) (ancestors[e] & BIT(from))
+#define HAS(s, e) (epoch[s] == (e) || DESCENDS(epoch[s], e))
 /* A server stops if it is sent a log that lacks what it has committed. A fork may lie past entries that were never committed. */
 #define AGREES(s, from) (commit[s] <= size[from] && TERM(s, commit[s]) == TERM(from, commit[s]))
 #define BEGUN(s) (epoch[s] == 0 || size[s] > fork[epoch[s]] && TERM(s, fork[epoch[s]] + 1) == firstTerm[epoch[s]])
@@ -35,7 +39,7 @@ byte entry[N * (ENTRIES + 1)]; /* 16 times its epoch, and its term */
 byte size[N], commit[N], term[N], epoch[N], marks[N];
 bool sure[N] = true, leads[N];
 
-byte epochs = 1, losses, vouches;
+byte epochs = 1, losses, vouches, leaves;
 byte ancestors[EPOCHS], fork[EPOCHS], firstTerm[EPOCHS], usedMarks[EPOCHS];
 byte chosen[EPOCHS * (ENTRIES + 1)];
 
@@ -83,7 +87,8 @@ inline elect(s, voter) {
 inline replicate(s, f, learns) {
   term[f] = term[s]; leads[f] = false;
   if
-  :: marks[f] -> marks[f] = 0; sure[f] = (FLAW == KEEPS_TRUST)
+  :: marks[f] && FLAW == KEEPS_TRUST -> marks[f] = 0
+  :: marks[f] && FLAW != KEEPS_TRUST -> sure[f] = false
   :: else
   fi;
   copy(s, f);
@@ -102,7 +107,7 @@ inline enter(s, o) {
   ok = true; m = 0;
   for (e : 1 .. EPOCHS - 1) {
     if
-    :: (e == epoch[o] || DESCENDS(epoch[o], e)) && DESCENDS(e, epoch[s]) ->
+    :: HAS(o, e) && DESCENDS(e, epoch[s]) ->
       ok = ok && (FLAW == ANY_TERM || LAST(s) < firstTerm[e]) && (FLAW == ANY_COMMIT || commit[s] <= fork[e]);
       m = m | usedMarks[e]
     :: else
@@ -117,6 +122,29 @@ inline enter(s, o) {
     :: commit[s] > fork[epoch[s]] -> choose(s) /* it would answer readers */
     :: else
     fi
+  :: else
+  fi
+}
+
+/* The product leaves only for a log as fresh or for a leader. That spares needless recoveries, and safety does not rest on it. */
+inline leave(s, o) {
+  m = 0; best = 0;
+  for (e : 1 .. EPOCHS - 1) {
+    if
+    :: HAS(s, e) && HAS(o, e) -> best = e
+    :: HAS(s, e) && !HAS(o, e) && m == 0 -> m = e
+    :: else
+    fi
+  }
+  if
+  :: commit[s] <= fork[m] ->
+    do
+    :: FLAW != LEAVES_WHOLE && size[s] > commit[s] && LAST(s) >= firstTerm[m] -> entry[AT(s, size[s])] = 0; size[s]--
+    :: else -> break
+    od;
+    epoch[s] = best; leads[s] = false;
+    marks[s] = marks[s] | (FLAW == LEAVES_CLEAN -> 0 : (FLAW == OLD_MARK -> usedMarks[m] : BIT(LOSSES + leaves)));
+    leaves++
   :: else
   fi
 }
@@ -148,15 +176,21 @@ inline recover(s, a, b) {
 
 #define ANSWERS(o, s) (!leads[o] && !DESCENDS(epoch[o], epoch[s]))
 
+#define FOLLOWS(o, s) (leads[s] && epoch[s] == epoch[o] && term[s] >= term[o] && AGREES(o, s))
+#define ADMIT(s, o, other) \
+  :: d_step { FOLLOWS(o, s) && !sure[o] && FOLLOWS(other, s) && sure[other] && !marks[other] -> \
+    replicate(s, o, false); replicate(s, other, false); commit[o] = commit[s]; choose(o); sure[o] = true; marks[o] = 0 }
+
 #define PAIR(s, o) \
   :: d_step { sure[s] && sure[o] && epoch[s] == epoch[o] && FRESH(s, o) && term[s] < TERMS && term[o] < TERMS && size[s] < ENTRIES && \
     epochs < EPOCHS -> elect(s, o) } \
-  :: d_step { leads[s] && epoch[s] == epoch[o] && term[s] >= term[o] && AGREES(o, s) -> replicate(s, o, false) } \
-  :: d_step { leads[s] && epoch[s] == epoch[o] && term[s] >= term[o] && AGREES(o, s) -> replicate(s, o, true) } \
-  :: d_step { DESCENDS(epoch[o], epoch[s]) -> enter(s, o) }
+  :: d_step { FOLLOWS(o, s) -> replicate(s, o, false) } \
+  :: d_step { FOLLOWS(o, s) -> replicate(s, o, true) } \
+  :: d_step { DESCENDS(epoch[o], epoch[s]) -> enter(s, o) } \
+  :: d_step { leaves < LEAVES && !leads[s] && !HAS(o, epoch[s]) -> leave(s, o) }
 
 #define SERVER(s, a, b) \
-  PAIR(s, a) PAIR(s, b) \
+  PAIR(s, a) PAIR(s, b) ADMIT(s, a, b) ADMIT(s, b, a) \
   :: d_step { leads[s] && size[s] < ENTRIES -> size[s]++; entry[AT(s, size[s])] = 16 * epoch[s] + term[s] } \
   :: d_step { leads[s] -> leads[s] = false } \
   :: d_step { losses < LOSSES && size[s] > 0 -> goBack(s, 0) } \

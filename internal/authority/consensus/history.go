@@ -16,8 +16,10 @@ import (
 //
 //  1. A vouch marks its server, and any other that trusts its disk on that one's word.
 //  2. A leader that a marked vote has elected begins an epoch before it sends anything. The fork is the end of its log.
-//  3. A server that hears of a later epoch enters it, unless it has something that the epoch lacks. It never goes back.
-//  4. A marked server that hears a leader who did without its vouch becomes unsure again.
+//  3. A server that hears of a later epoch enters it, unless it has something that the epoch lacks.
+//  4. A marked server that hears a leader who did without its vouch becomes unsure again. The mark goes once it has caught up.
+//  5. A server with no leader leaves an epoch that it does not know to be committed, if one that has gone on without it refuses it.
+//     It drops the epoch's entries, and is marked as by a new vouch.
 
 // history is a server's epochs. It is saved with each write of the log.
 type history struct {
@@ -28,6 +30,9 @@ type history struct {
 	votesIn uint64
 	// due says that this server has just been elected, and has yet to propose the first entries of its epoch.
 	due bool
+	// left is the epoch that this server last left.
+	left   uint64
+	leftAt time.Duration
 	// halt says why the epoch haltedIn cannot go on.
 	halt     string
 	haltedIn uint64
@@ -48,6 +53,13 @@ func (h *history) set(chain epoch.Chain, begunWith, vouched *pb.Recovery) {
 func (h *history) mark(vouched *pb.Recovery) {
 	if vouched != nil {
 		h.set(h.chain(), h.GetBegunWith(), epoch.Merge(h.GetVouched(), vouched))
+	}
+}
+
+// unmark ends rule 4.
+func (h *history) unmark() {
+	if h.GetVouched() != nil {
+		h.set(h.chain(), h.GetBegunWith(), nil)
 	}
 }
 
@@ -100,9 +112,11 @@ func (h *history) begin(c *Core) {
 
 // admits reports whether a message is of this server's epoch, which it may first enter by rule 3.
 func (h *history) admits(c *Core, m *Message) bool {
+	fromLeader := m.Kind == KindAppend || m.Kind == KindHeartbeat
 	if theirs := chainOf(m.History); theirs.ID() != h.chain().ID() {
 		later, descends := theirs.Since(h.chain().ID())
-		if !descends || slices.ContainsFunc(later, func(e *pb.Epoch) bool { return !c.fits(e) }) {
+		shunned := h.left != 0 && later.Has(h.left) && c.time.since(h.leftAt) < shunFor && !fromLeader && m.History.GetBegunWith() != nil
+		if !descends || shunned || slices.ContainsFunc(later, func(e *pb.Epoch) bool { return !c.fits(e) }) {
 			c.strangers.turnAway(c, m, descends)
 			return false
 		}
@@ -111,15 +125,12 @@ func (h *history) admits(c *Core, m *Message) bool {
 	if m.Kind == KindReport && m.Echo == c.nonce { // an answer, and so no late message
 		c.strangers.forget(m.From)
 	}
-	fromLeader := m.Kind == KindAppend || m.Kind == KindHeartbeat
 	if fromLeader && h.halted() != "" { // that leader is about to halt too, or else has the right disk
 		c.strangers = strangers{ahead: m.From}
 		return false
 	}
-	if fromLeader && m.Term >= c.state.Term && h.GetVouched() != nil { // rule 4
+	if fromLeader && m.Term >= c.state.Term && h.GetVouched() != nil && !c.trust.doubting() { // rule 4
 		c.logger.Warn("the others have a leader without this server's vouch, so it catches up instead")
-		h.set(h.chain(), h.GetBegunWith(), nil)
-		c.state.Lost = true // the vouch has wiped out what the witness knew
 		c.distrust("it was vouched for while the others went on")
 	}
 	return true
@@ -149,15 +160,69 @@ func (h *history) enter(c *Core, theirs *pb.History, later epoch.Chain) {
 		return
 	}
 	c.logger.Info("entering a new epoch", "epoch", epoch.Name(later.ID()), "fork", later.Last().Fork)
-	// What this server has heard or promised in the history that it leaves must count for nothing here.
-	c.writer.dropReplies(c.id)
-	c.incarnations.Known = nil
-	c.recovery.restart()
-	c.repair.lacking, c.repair.vouched = map[uint64]bool{}, nil
+	c.forgetPeers()
 	if c.leader != 0 && c.state.Term >= later.Last().Term {
 		c.adoptTerm(c.state.Term + 1)
 	}
 	c.adoptTerm(later.Last().Term)
+}
+
+const (
+	// leaveAfter gives an epoch that has a majority the time to elect a leader.
+	leaveAfter = time.Second
+	// shunFor is how long a server stays out of an epoch that it has left, so that two which must leave do not keep bringing each other back.
+	shunFor = 2 * leaveAfter
+)
+
+// mayLeave returns how many epochs this server shares with its rival, and whether rule 5 lets it leave the others. A leader takes
+// no client's entry before the epoch's are committed, and each entry tells of the commits before it. So those have none.
+func (h *history) mayLeave(c *Core) (shared int, ok bool) {
+	own, rival := h.chain(), c.strangers.rival
+	if rival == nil || h.GetBegunWith() == nil {
+		return 0, false
+	}
+	shared = slices.IndexFunc(own, func(e *pb.Epoch) bool { return !rival.Has(e.Id) })
+	return shared, shared >= 0 && epoch.IsRecovery(own[shared]) && max(c.state.Commit, own.Last().Committed) <= own[shared].Fork
+}
+
+// leave is rule 5.
+func (h *history) leave(c *Core) {
+	shared, ok := h.mayLeave(c)
+	if !ok || c.time.since(c.strangers.rivalSince) < leaveAfter {
+		return
+	}
+	own := h.chain()
+	keep := c.log.last().index
+	for keep > c.state.Commit && c.log.term(keep) >= own[shared].Term {
+		keep--
+	}
+	if c.snapshot.busy || !c.repair.shorten(c, keep) {
+		return
+	}
+	c.logger.Warn("leaving an epoch that another server has gone on without", "epoch", epoch.Name(own.ID()))
+	h.mark(epoch.Merge(h.BegunWith, &pb.Recovery{Vouches: []uint64{c.rand.Uint64()}}))
+	h.set(own[:shared:shared], h.beginningOf(c, own[:shared]), h.Vouched)
+	h.left, h.leftAt = own[shared].Id, c.time.age
+	c.forgetPeers()
+	c.adoptTerm(c.state.Term + 1) // which ends any campaign
+}
+
+// beginningOf returns what the last of some earlier epochs was begun with, unless that is known to be committed. An epoch that
+// follows an uncommitted one has taken over what was asked of that.
+func (h *history) beginningOf(c *Core, earlier epoch.Chain) *pb.Recovery {
+	if c.state.Commit >= earlier.Last().GetIndex() || !epoch.IsRecovery(earlier.Last()) {
+		return nil
+	}
+	return h.GetBegunWith()
+}
+
+// forgetPeers follows a change of epoch. What this server has heard or promised in one history must count for nothing in another.
+func (c *Core) forgetPeers() {
+	c.strangers = strangers{}
+	c.writer.dropReplies(c.id)
+	c.incarnations.Known = nil
+	c.recovery.restart()
+	c.repair.lacking, c.repair.vouched = map[uint64]bool{}, nil
 }
 
 // applied takes the state's epochs. Only in this way does a server learn of a cluster's first.
@@ -169,6 +234,9 @@ func (h *history) applied(c *Core, chain epoch.Chain, halt string) {
 	}
 	if h.halt == "" {
 		h.haltedAt = c.time.age
+	}
+	if halt != "" && chain.ID() == h.chain().ID() && c.leader != 0 {
+		h.unmark() // the operator did not know of this loss
 	}
 	h.halt, h.haltedIn = halt, chain.ID()
 	h.tick(c)
@@ -186,6 +254,7 @@ func (h *history) halted() string {
 const tellHaltFor = 10 * beatEvery
 
 func (h *history) tick(c *Core) {
+	h.leave(c)
 	if h.halted() != "" && !c.trust.doubting() && (!c.leading() || c.time.since(h.haltedAt) >= tellHaltFor) {
 		c.distrust("the cluster has halted")
 		c.writer.next.forgets = true // or the witness would find fault with the right disk

@@ -126,6 +126,26 @@ func TestVouchThatTheOthersDidWithoutBeginsNoEpoch(t *testing.T) {
 	}
 }
 
+// It has one bad disk, and a needless vouch for a sound one.
+func TestClusterRecoversUnaidedWhileAVouchedServerCatchesUp(t *testing.T) {
+	w := newWorld(t, 3, 30)
+	s, other := w.followers()[0], w.followers()[1]
+	s.cut = true
+	each([]*server{s}, (*server).losePower, (*server).start, (*server).vouch)
+	w.until("the vouch takes effect", s.core.sure)
+	s.cut = false
+	w.until("the server doubts its disk again", func() bool { return !s.core.sure() })
+	s.cut = true
+	w.run(10 * ms)
+	w.blackout()
+	other.wipe()
+	s.cut = false
+	each(w.all(), (*server).start)
+	if w.settle(); len(w.epochs()) != 1 {
+		t.Errorf("the epochs are %v", w.epochs())
+	}
+}
+
 func TestLeaderThatLacksItsEpochsFirstEntryBeginsAnother(t *testing.T) {
 	w := newWorld(t, 3, 24)
 	w.blackout()
@@ -144,6 +164,71 @@ func TestLeaderThatLacksItsEpochsFirstEntryBeginsAnother(t *testing.T) {
 	w.route = nil
 	if w.settle(); len(w.epochs()) != 2 || len(w.epochs().Last().Vouches) != 2 {
 		t.Errorf("the epochs are %v", w.epochs())
+	}
+}
+
+func TestServerLeavesAnEpochThatTheOthersNeverHeardOf(t *testing.T) {
+	for name, c := range map[string]struct {
+		vouched, epochs  int
+		forgetful, wiped bool
+	}{
+		"they begin another":          {vouched: 2, epochs: 1},
+		"they begin one in its term":  {vouched: 2, epochs: 1, forgetful: true},
+		"they do without any vouches": {vouched: 1},
+		"one of them is then emptied": {vouched: 1, epochs: 1, wiped: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, 29)
+			w.load = 0
+			w.run(100 * ms)
+			each(w.all(), (*server).kill)
+			each(w.all()[:c.vouched], (*server).losePower)
+			old := w.images()
+			w.route = func(_ *server, m *Message) *server {
+				if len(chainOf(m.History)) > 0 {
+					return nil
+				}
+				return w.servers[m.To]
+			}
+			w.load = 1
+			each(w.all()[:2], (*server).start, (*server).vouch)
+			w.until("an epoch begins", func() bool { return w.leader() != nil })
+			w.run(10 * ms)
+			first, others := w.leader(), w.followers()
+			begun := first.core.history.chain().Last()
+			if last := first.core.log.last().index; last != begun.Index {
+				t.Fatalf("the leader has taken entries up to %d before it has committed %v", last, begun)
+			}
+			each(w.all()[:2], (*server).kill)
+
+			w.route = nil
+			if c.forgetful {
+				each(others, (*server).losePower, old, (*server).start, (*server).vouch)
+				clear(w.leaders)
+			} else {
+				each(others, (*server).start)
+			}
+			if w.settle(); c.forgetful && w.epochs().Last().Term != begun.Term {
+				t.Fatalf("after %v come the epochs %v", begun, w.epochs())
+			}
+			if c.wiped { // it enters the first server's epoch, so that only a minority has the later commits
+				each(others, (*server).losePower)
+				each(others[:1], (*server).wipe, (*server).start)
+			}
+			if first.start(); !first.core.log.holds(position{begun.Index, begun.Term}) {
+				t.Fatal("the server has lost its epoch's entries")
+			}
+			if c.wiped {
+				w.run(time.Second)
+				others[1].start()
+			}
+			w.settle()
+			w.blackout()
+			each(w.all(), (*server).start)
+			if w.settle(); len(w.epochs()) != c.epochs || w.epochs().Has(begun.Id) {
+				t.Errorf("the epochs are %v", w.epochs())
+			}
+		})
 	}
 }
 

@@ -115,7 +115,7 @@ func (c *Core) progressOf(member uint64) (found tracker.Progress) {
 func (c *Core) canPropose() bool { return c.leading() && c.handover.to == 0 }
 
 func (c *Core) propose(now clock.Instant) {
-	if !c.woken || !c.canPropose() || c.log.weightAfter(c.applier.applied) > maxBacklog {
+	if !c.woken || !c.canPropose() || c.state.Commit < c.history.servesFrom() || c.log.weightAfter(c.applier.applied) > maxBacklog {
 		return
 	}
 	c.woken = false

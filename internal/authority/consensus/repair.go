@@ -126,12 +126,18 @@ func (r *repair) orphaned(c *Core) bool {
 	return ok && len(lostWrites) == 0
 }
 
-// dropOrphans ends the log before its first damaged entry. It needs an idle disk.
-func (r *repair) dropOrphans(c *Core) {
-	d, _ := r.next(c)
-	keep := d.First - 1
-	c.logger.Warn("dropping damaged entries that were never committed", "first", keep+1, "last", c.log.last().index)
-	c.history.mark(r.vouched)
+// shorten ends the log after an index that is not below the commit, and reports whether it has. Otherwise it must be called
+// again, since it needs an idle disk and must first read that entry.
+func (r *repair) shorten(c *Core, keep uint64) bool {
+	switch {
+	case !c.writer.idle(c):
+		return false
+	case keep == c.log.last().index:
+		return true
+	case keep != c.log.base.index && (r.kept.GetIndex() != keep || !c.log.holds(position{keep, r.kept.GetTerm()})):
+		c.writer.next.read = c.log.entries(keep, keep+1, 0)
+		return false
+	}
 	c.writer.unsync(keep)
 	c.log.truncate(keep)
 	if keep > c.log.base.index { // an entry that is written again becomes the last
@@ -143,6 +149,7 @@ func (r *repair) dropOrphans(c *Core) {
 	if err := c.startRaft(); err != nil { // Raft has no way to shorten its own log
 		c.fail(err)
 	}
+	return true
 }
 
 func (r *repair) tick(c *Core) {
@@ -155,11 +162,10 @@ func (r *repair) tick(c *Core) {
 	if !ok || c.time.age < r.askAt || c.snapshot.busy {
 		return
 	}
-	if r.orphaned(c) && c.writer.current == nil && c.writer.synced == c.log.last().index {
-		if keep := d.First - 1; keep == c.log.base.index || r.kept.GetIndex() == keep && c.log.holds(position{keep, r.kept.GetTerm()}) {
-			r.dropOrphans(c)
-		} else {
-			c.writer.next.read = c.log.entries(keep, keep+1, 0)
+	if r.orphaned(c) && c.writer.idle(c) {
+		if last := c.log.last().index; r.shorten(c, d.First-1) {
+			c.logger.Warn("dropping damaged entries that were never committed", "first", d.First, "last", last)
+			c.history.mark(r.vouched)
 		}
 		return
 	}

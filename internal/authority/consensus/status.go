@@ -68,7 +68,7 @@ func (c *Core) problem() string {
 	case c.founders.problem(c) != "":
 		return c.founders.problem(c)
 	case c.strangers.ahead != 0:
-		return c.strangers.problem()
+		return c.strangers.problem(c)
 	case c.writer.full != nil:
 		return "its disk is full: it writes again as soon as there is space"
 	case c.writer.stuck(c):

@@ -1,8 +1,13 @@
 package consensus
 
-import "fmt"
+import (
+	"fmt"
+	"time"
 
-// strangers is what a server knows of those whose history is not its own. It never settles that by itself, since only one
+	"github.com/driftproof/driftproof/internal/epoch"
+)
+
+// strangers is what a server knows of those whose history is not its own. It never gives up a commit by itself, since only one
 // side's data can stay: the side with a majority goes on, and an operator empties the other's folders.
 type strangers struct {
 	// ahead is a server that has shown this one's history to have been left: it leads another, or has committed a later
@@ -10,6 +15,9 @@ type strangers struct {
 	ahead uint64
 	// fork is the last entry that the two are known to share, or zero.
 	fork uint64
+	// rival has the epochs of a server that has gone on without this one's, or is nil.
+	rival      *epoch.Chain
+	rivalSince time.Duration
 }
 
 // turnAway answers a message of another epoch. later says that the sender's descends from this server's.
@@ -19,7 +27,8 @@ func (s *strangers) turnAway(c *Core, m *Message, later bool) {
 		c.noteAddresses(m.Members)
 	}
 	if m.Kind != KindRefusal {
-		refusal := Message{Kind: KindRefusal, To: m.From, Beat: theirs.ID(), Commit: c.state.Commit, Reject: c.leading()}
+		last := c.log.last()
+		refusal := Message{Kind: KindRefusal, To: m.From, Beat: theirs.ID(), Index: last.index, LogTerm: last.term, Commit: c.state.Commit, Reject: c.leading()}
 		if m.Kind == KindRecovery {
 			refusal.Echo, refusal.Round = m.Echo, m.Round
 		}
@@ -30,7 +39,14 @@ func (s *strangers) turnAway(c *Core, m *Message, later bool) {
 		return
 	}
 	s.forget(m.From)
-	switch committed := m.Commit >= theirs.Last().GetIndex(); {
+	committed := m.Commit >= theirs.Last().GetIndex()
+	if !later && (committed && m.Reject || !c.log.last().fresherThan(m.position())) {
+		if s.rival == nil {
+			s.rivalSince = c.time.age
+		}
+		s.rival = &theirs
+	}
+	switch {
 	case committed && (later || m.Reject):
 		s.ahead = m.From
 		s.fork, _ = theirs.End(own)
@@ -43,13 +59,15 @@ func (s *strangers) turnAway(c *Core, m *Message, later bool) {
 // forget takes back what a server has shown.
 func (s *strangers) forget(id uint64) {
 	if id == s.ahead {
-		*s = strangers{}
+		s.ahead, s.fork = 0, 0
 	}
 }
 
-func (s *strangers) problem() string {
+func (s *strangers) problem(c *Core) string {
 	if s.ahead == 0 {
 		return ""
+	} else if _, ok := c.history.mayLeave(c); ok {
+		return fmt.Sprintf("it is about to leave an epoch that server %d has gone on without", s.ahead)
 	}
 	parted := ""
 	if s.fork != 0 {

@@ -84,6 +84,7 @@ func (c *Core) discount(m *Message) {
 // checkNonce is the follower's half of rule 2.
 func (t *trust) checkNonce(c *Core, heartbeat *Message) {
 	if t.doubting() && heartbeat.Echo == c.nonce && heartbeat.Index <= c.state.Commit && c.incarnations.entered(c) {
+		c.history.unmark()
 		t.begin(c, "the others committed an entry without this server, and it holds that entry")
 	}
 }

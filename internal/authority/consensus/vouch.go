@@ -51,7 +51,7 @@ func (v *vouch) givesUp(id uint64) bool {
 // The server is sure once no other is known to have a fresher log, and a write has finished.
 func (c *Core) Vouch(asked *pb.Recovery) error {
 	if c.strangers.ahead != 0 {
-		return pb.Errorf(pb.Code_CODE_INVALID, "server %d cannot be vouched for, since %s", c.id, c.strangers.problem())
+		return pb.Errorf(pb.Code_CODE_INVALID, "server %d cannot be vouched for, since %s", c.id, c.strangers.problem(c))
 	}
 	if c.repair.abstains {
 		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is damaged, which no word can mend (%s): start a server that has the data, "+

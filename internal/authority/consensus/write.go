@@ -71,6 +71,8 @@ func (w *writer) stuck(c *Core) bool {
 	return w.current != nil && (w.full != nil || c.time.since(w.startedAt) >= max(stuckAfter, stallMargin*c.churn.writes.longest(c.time.age)))
 }
 
+func (w *writer) idle(c *Core) bool { return w.current == nil && w.synced == c.log.last().index }
+
 func (w *writer) voteUnsynced(c *Core) bool {
 	return c.state.Term != w.saved.Term || c.state.Vote != w.saved.Vote
 }
