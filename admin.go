@@ -38,6 +38,9 @@ type Pool struct {
 	MaxPerWorker int
 	// RebalanceDelay is how long membership must be calm before shards are moved. 0 means the default.
 	RebalanceDelay time.Duration
+	// ByCount gives each worker the same number of shards, so that none ever moves for its load. It is off because a few busy
+	// shards can then swamp one worker. Turn it on if a shard costs its worker the same however busy it is. See journal/dealing-by-load.md.
+	ByCount bool
 	// Partitions, if set, makes a pool for WorkBlocks: it has this many equal blocks, one for each partition
 	// of a source. It must divide Shards. Such a pool grows by whole blocks.
 	Partitions int
@@ -86,7 +89,7 @@ func (a Admin) putPool(ctx context.Context, p Pool, group *pb.GroupSpec) error {
 	return a.do(ctx, &pb.Request{Body: &pb.Request_PutPool{PutPool: &pb.PoolSpec{
 		Name: p.Name, Shards: uint32(p.Shards), Block: uint32(p.Block), MaxPerWorker: uint32(p.MaxPerWorker),
 		RebalanceDelayMs: uint32(ceilMillis(p.RebalanceDelay)), Partitions: uint32(p.Partitions),
-		Adopt: p.Adopt, StartPaused: p.StartPaused, Group: group,
+		ByCount: p.ByCount, Adopt: p.Adopt, StartPaused: p.StartPaused, Group: group,
 	}}})
 }
 
@@ -114,7 +117,7 @@ func (a Admin) pools(ctx context.Context, name string) ([]PoolInfo, error) {
 	for _, p := range reply.GetPools().GetPools() {
 		s := p.GetSpec()
 		pools = append(pools, PoolInfo{
-			Pool: Pool{Name: s.GetName(), Shards: int(s.GetShards()), Block: int(s.GetBlock()),
+			Pool: Pool{Name: s.GetName(), Shards: int(s.GetShards()), Block: int(s.GetBlock()), ByCount: s.GetByCount(),
 				MaxPerWorker: int(s.GetMaxPerWorker()), RebalanceDelay: millis(s.GetRebalanceDelayMs()), Partitions: int(s.GetPartitions())},
 			Workers: int(p.Workers), Held: int(p.Held), Recalling: int(p.Recalling),
 			LeastPerWorker: int(p.LeastPerWorker), MostPerWorker: int(p.MostPerWorker), Grants: p.Grants,
@@ -123,7 +126,7 @@ func (a Admin) pools(ctx context.Context, name string) ([]PoolInfo, error) {
 		})
 		if g, info := s.GetGroup(), &pools[len(pools)-1]; g != nil {
 			info.Group = &Group{Name: info.Name, Prefix: g.Prefix, Shares: info.Shards, FromNow: g.FromNow,
-				MaxPerWorker: info.MaxPerWorker, RebalanceDelay: info.RebalanceDelay}
+				MaxPerWorker: info.MaxPerWorker, RebalanceDelay: info.RebalanceDelay, ByCount: info.ByCount}
 		}
 	}
 	return pools, err

@@ -21,9 +21,10 @@ type Group struct {
 	Shares int
 	// FromNow begins with the events that follow the group's creation, and not with the oldest.
 	FromNow bool
-	// MaxPerWorker and RebalanceDelay are as for a Pool. Only they can change.
+	// These are as for a Pool. PutGroup can change only them.
 	MaxPerWorker   int
 	RebalanceDelay time.Duration
+	ByCount        bool
 }
 
 // PutGroup creates a consumer group. Calling it twice changes nothing. Every key that may write under "<Name>/" can
@@ -32,7 +33,7 @@ func (a Admin) PutGroup(ctx context.Context, g Group) error {
 	if err := checkPrefix(g.Prefix); err != nil {
 		return err
 	}
-	return a.putPool(ctx, Pool{Name: g.Name, Shards: g.Shares, MaxPerWorker: g.MaxPerWorker, RebalanceDelay: g.RebalanceDelay},
+	return a.putPool(ctx, Pool{Name: g.Name, Shards: g.Shares, MaxPerWorker: g.MaxPerWorker, RebalanceDelay: g.RebalanceDelay, ByCount: g.ByCount},
 		&pb.GroupSpec{Prefix: g.Prefix, FromNow: g.FromNow})
 }
 

@@ -53,4 +53,4 @@ causes no grant of another shard in the five minutes after it is marked.
 
 **What is left.** If a worker has only one shard, that is most of its shards, so it goes on probation and the shard's strikes are cleared.
 A bad shard then moves, but is never reported. Keeping the strikes would let a broken worker mark a sound shard in its next trial.
-The status also only counts the shards: their names are in the workers' logs.
+The status only counts the shards. `pool describe` names them, by a walk that it takes in short steps, and only if the count is not 0.

@@ -10,6 +10,7 @@ import (
 
 type groupCmd struct {
 	Create   groupCreateCmd   `cmd:"" help:"Create a consumer group."`
+	Set      poolSetCmd       `cmd:"" help:"Change how a group's shares are dealt."`
 	List     groupListCmd     `cmd:"" help:"List the consumer groups, with their lag."`
 	Describe groupDescribeCmd `cmd:"" help:"Show each share's holder and lag."`
 	Peek     groupPeekCmd     `cmd:"" help:"Show the first event after a share's saved position."`
@@ -33,6 +34,7 @@ type groupCreateCmd struct {
 	Prefix  string `placeholder:"PREFIX" help:"Only the streams under this prefix."`
 	Shares  int    `required:"" placeholder:"N" help:"How many consumers can work at once. It cannot change."`
 	FromNow bool   `help:"Begin with the events that follow, instead of the oldest."`
+	ByCount bool   `help:"Give each consumer the same number of shares, whatever their load."`
 }
 
 func (c groupCreateCmd) Run(a *app) error {
@@ -41,7 +43,7 @@ func (c groupCreateCmd) Run(a *app) error {
 		if err := checkNewPool(c.Name, err); err != nil {
 			return err
 		}
-		err = client.Admin().PutGroup(ctx, driftproof.Group{Name: c.Name, Prefix: c.Prefix, Shares: c.Shares, FromNow: c.FromNow})
+		err = client.Admin().PutGroup(ctx, driftproof.Group{Name: c.Name, Prefix: c.Prefix, Shares: c.Shares, FromNow: c.FromNow, ByCount: c.ByCount})
 		if err == nil {
 			a.out.printf("The group %[1]s has the shares %[1]s/0 to %[1]s/%[2]d.\n", c.Name, c.Shares-1)
 		}

@@ -14,8 +14,9 @@ import (
 type poolCmd struct {
 	Create   poolCreateCmd   `cmd:"" help:"Create a pool."`
 	Grow     poolGrowCmd     `cmd:"" help:"Add shards to a pool."`
+	Set      poolSetCmd      `cmd:"" help:"Change how a pool is dealt."`
 	List     poolListCmd     `cmd:"" help:"List the pools."`
-	Describe poolDescribeCmd `cmd:"" help:"Show how a pool is dealt."`
+	Describe poolDescribeCmd `cmd:"" help:"Show how a pool is dealt, with each worker's shards and load."`
 	Blocks   poolBlocksCmd   `cmd:"" help:"Show each block's holder and cursor, and how long ago that was stored."`
 	Seek     poolSeekCmd     `cmd:"" help:"Set or clear the cursor of a block or a shard."`
 	Shrink   poolShrinkCmd   `cmd:"" help:"Give back a pool's last shards, if they have never stored an event."`
@@ -24,7 +25,7 @@ type poolCmd struct {
 }
 
 func (poolCmd) Help() string {
-	return `A pool's shards are named POOL/0, POOL/1 and so on. The cluster deals them evenly to the workers that join it. A shard that has stored an event stays for good.
+	return `A pool's shards are named POOL/0, POOL/1 and so on. The cluster deals them to the workers that join it, evenly by number and by load. A shard that has stored an event stays for good.
 
 Examples:
 
@@ -41,6 +42,7 @@ type poolCreateCmd struct {
 	Partitions     int           `placeholder:"N" help:"Split the shards into this many equal blocks, one for each partition of a source. Each is dealt as one lease with one cursor."`
 	MaxPerWorker   int           `placeholder:"N" help:"The most shards that one worker gets."`
 	RebalanceDelay time.Duration `placeholder:"DURATION" help:"How long the set of workers must be calm before shards move."`
+	ByCount        bool          `help:"Give each worker the same number of shards, whatever their load."`
 	Adopt          bool          `help:"Take over the streams that already have its shards' names."`
 	Paused         bool          `help:"Deal nothing until it is resumed, so that its shards can be imported by name."`
 }
@@ -56,7 +58,7 @@ func (c poolCreateCmd) Run(a *app) error {
 			return err
 		}
 		return putPool(ctx, a, client, driftproof.Pool{Name: c.Name, Shards: c.Shards, Block: c.Block, Partitions: c.Partitions,
-			MaxPerWorker: c.MaxPerWorker, RebalanceDelay: c.RebalanceDelay, Adopt: c.Adopt, StartPaused: c.Paused})
+			MaxPerWorker: c.MaxPerWorker, RebalanceDelay: c.RebalanceDelay, ByCount: c.ByCount, Adopt: c.Adopt, StartPaused: c.Paused})
 	})
 }
 
@@ -160,11 +162,12 @@ type poolView struct {
 	State            string `json:"state"`
 	OnProbation      int    `json:"on_probation"`
 	Failing          int    `json:"failing"`
+	ByCount          bool   `json:"by_count"`
 }
 
 func viewPool(p driftproof.PoolInfo) poolView {
 	return poolView{p.Name, p.Shards, p.Block, p.MaxPerWorker, p.RebalanceDelay.Milliseconds(), p.Workers, p.Held, p.Recalling, p.LeastPerWorker, p.MostPerWorker, p.Grants,
-		p.Partitions, string(p.State), p.OnProbation, p.Failing}
+		p.Partitions, string(p.State), p.OnProbation, p.Failing, p.ByCount}
 }
 
 func (p poolView) cells() []any { return []any{p.Name, p.Shards, p.Held, p.Workers, p.State} }
@@ -192,16 +195,23 @@ func (c poolDescribeCmd) Run(a *app) error {
 		if err != nil {
 			return err
 		}
-		if c.JSON {
-			return a.out.json(viewPool(p))
+		workers, err := describeWorkers(ctx, client, c.Name)
+		if err != nil {
+			return err
+		} else if c.JSON {
+			return a.out.json(struct {
+				poolView
+				workersView
+			}{viewPool(p), workers})
 		}
 		a.out.table([][]any{
 			{"pool", p.Name}, {"shards", p.Shards}, {"block", p.Block}, {"partitions", orDash(p.Partitions)},
 			{"max per worker", orDash(p.MaxPerWorker)}, {"rebalance delay", p.RebalanceDelay},
 			{"workers", p.Workers}, {"held", p.Held}, {"recalling", p.Recalling},
 			{"per worker", fmt.Sprintf("%d to %d", p.LeastPerWorker, p.MostPerWorker)}, {"grants so far", p.Grants},
-			{"state", p.State}, {"on probation", p.OnProbation}, {"failing everywhere", p.Failing},
+			{"state", p.State}, {"on probation", p.OnProbation}, {"failing everywhere", p.Failing}, {"by count alone", p.ByCount},
 		})
+		workers.print(a)
 		return nil
 	})
 }

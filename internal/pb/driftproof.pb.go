@@ -6262,7 +6262,7 @@ func (x *SkipRequest_Event) GetSeq() uint64 {
 type ActivityResponse_HotShard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Its share of a sample of recent events, from 0 to 1.
+	// Its share of a sample of the recent load, from 0 to 1. PoolWorker says what a load is.
 	Share         float64 `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -6,78 +6,40 @@ import (
 	"math"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/authority/balance"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
 const (
-	sampleEvery = 61 // events; a prime, so as not to fall in step with a worker's pattern
 	shownShards = 10
 	shownClocks = 100
 )
 
-// sample holds the shards of recent events, one in sampleEvery. It is guarded by Replica.mu.
-type sample struct {
-	shards [2048]wire.ShardID
-	taken  int
-	// picks has a place for each entry of a batch. Only applying uses them.
-	picks []picks
-}
-
-type picks struct {
-	shards []wire.ShardID
-	skip   int
-}
-
-func (s *sample) prepare(entries int) {
-	for len(s.picks) < entries {
-		s.picks = append(s.picks, picks{skip: len(s.picks) % sampleEvery})
-	}
-}
-
-// pick may be called for several entries at once.
-func (s *sample) pick(entry int, out *state.Outcome) {
-	p := s.picks[entry]
-	for a := range out.Counted {
-		for p.skip -= int(a.Count); p.skip < 0; p.skip += sampleEvery {
-			p.shards = append(p.shards, a.Shard)
-		}
-	}
-	s.picks[entry] = p
-}
-
-func (s *sample) keep(entry int) {
-	p := &s.picks[entry]
-	for _, id := range p.shards {
-		s.shards[s.taken%len(s.shards)] = id
-		s.taken++
-	}
-	p.shards = p.shards[:0]
-}
-
 func (a asked) activity() (*pb.Response, error) {
-	var recent []wire.ShardID
+	var recent []balance.Pick
 	_, err := a.view(func(m *state.Machine) error {
-		recent = slices.Clone(a.sample.shards[:min(a.sample.taken, len(a.sample.shards))])
+		recent = a.sample.Latest()
 		return m.Authorize(a.key, pb.Role_ROLE_UNSPECIFIED, "")
 	})
 	if err != nil {
 		return nil, err
 	}
-	counts := map[wire.ShardID]int{}
-	for _, id := range recent {
-		counts[id]++
+	loads, total := map[wire.ShardID]float64{}, 0.0
+	for _, pick := range recent {
+		loads[pick.Shard] += float64(pick.Load)
+		total += float64(pick.Load)
 	}
 	resp := &pb.ActivityResponse{Pools: a.poolsInUse(func(m *state.Machine, name string) bool {
 		return m.Authorize(a.key, pb.Role_ROLE_MONITOR, name+"/") == nil
 	})}
-	for _, id := range slices.SortedFunc(maps.Keys(counts), func(x, y wire.ShardID) int { return cmp.Or(counts[y]-counts[x], cmp.Compare(x, y)) }) {
+	for _, id := range slices.SortedFunc(maps.Keys(loads), func(x, y wire.ShardID) int { return cmp.Or(cmp.Compare(loads[y], loads[x]), cmp.Compare(x, y)) }) {
 		if len(resp.GetHotShards()) == shownShards {
 			break
 		}
 		if name := string(a.appendName(nil, id)); a.authorize(pb.Role_ROLE_READ, name) == nil {
-			resp.HotShards = append(resp.HotShards, &pb.ActivityResponse_HotShard{Shard: name, Share: float64(counts[id]) / float64(len(recent))})
+			resp.HotShards = append(resp.HotShards, &pb.ActivityResponse_HotShard{Shard: name, Share: loads[id] / total})
 		} else {
 			resp.HotShardsHidden = true
 		}

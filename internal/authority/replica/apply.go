@@ -48,7 +48,7 @@ func (r *Replica) fillBatch(entries []consensus.Entry) (n int) {
 	for n < len(entries) && r.batch.Add(entries[n].Index, entries[n].Data, !r.proposed(entries[n])) {
 		n++
 	}
-	r.sample.prepare(n)
+	r.sample.Prepare(n)
 	return n
 }
 
@@ -71,7 +71,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		if !out.Quiet {
 			r.leader.appliedTerm.Store(e.Term)
 		}
-		r.sample.keep(i)
+		r.sample.Keep(i)
 		r.readers.Watchers.OnEntry(r.machine, out)
 		if out.Epoch {
 			r.noteEpochs()
@@ -125,7 +125,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 
 // noteStored does all that must look at each append of an entry. It runs on the goroutine of the entry's set.
 func (r *Replica) noteStored(i int, out *state.Outcome) {
-	r.sample.pick(i, out)
+	r.sample.Pick(i, out)
 	r.readers.Tailers.Wake(out)
 }
 

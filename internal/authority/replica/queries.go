@@ -153,6 +153,10 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		return call.Settle(body.Settle)
 	case *pb.Request_Describe:
 		return call.Describe(req)
+	case *pb.Request_ListPools:
+		if body.ListPools.GetWorkers() {
+			return a.describePool(call, req)
+		}
 	}
 	return call.List(req)
 }

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/authority/balance"
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/query"
@@ -80,7 +81,7 @@ type Replica struct {
 	mu      sync.RWMutex
 	machine *state.Machine // nil until a snapshot is loaded, which a wiped server must first fetch
 	index   uint64         // the last entry applied to machine
-	sample  sample
+	sample  balance.Sampler
 	taking  *taking                   // nil unless a backup is under way
 	applied wake.Signal               // index rose
 	layout  atomic.Pointer[pb.Layout] // the machine's
@@ -103,6 +104,7 @@ type Replica struct {
 	snapshots         snapshots
 	space             space
 	leader            leader
+	balancing         balancing
 	doors             doors
 	passes            *passSecrets
 	raft              atomic.Pointer[controller.RaftView]
@@ -175,6 +177,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, clocksEvery, r.clockWarner()) })
 	r.controller.Start()
 	r.tasks.Go(r.eraseLogs)
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, balance.Span, r.endSpan) })
 	r.tasks.Go(r.keepRemembered)
 	r.tasks.Go(func() { r.passes.keepSaving(r.ctx, cfg.Clock) })
 	r.watchSpace()

@@ -121,6 +121,16 @@ func (b *bitmap) lowestMissing() uint32 {
 	return uint32(b.full * 64)
 }
 
+// nextMissing returns the lowest number that the set lacks, from i on.
+func (b *bitmap) nextMissing(i uint32) uint32 {
+	for ; int(i/64) < len(b.words); i = i&^63 + 64 {
+		if missing := ^b.words[i/64] >> (i % 64); missing != 0 {
+			return i + uint32(bits.TrailingZeros64(missing))
+		}
+	}
+	return i
+}
+
 // heap is a priority queue. less must be a total order, so that top does not depend on history.
 type heap[T any] struct {
 	items []T

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -9,7 +10,7 @@ import (
 
 // Dealing keeps no plan. A fair share is the pool's blocks divided by its fit members. Free blocks go
 // to the least loaded member, up to that share, and blocks are recalled from the most loaded while it
-// has more. Both are the top of a heap, so no step walks the workers or the shards.
+// has more. Both are the top of a heap, so no step walks the workers or the shards. A heavy block counts as several: see weights.go.
 //
 // The share counts the blocks of overdue workers as if they were already free. When half a fleet dies,
 // its sessions end over several seconds, and each survivor still gets all its new shards at once.
@@ -27,6 +28,9 @@ const (
 
 	// manyNotices is about as many members as fetch their grants in a tenth of a second.
 	manyNotices = 2048
+
+	// The blocks of one turn lie about this far apart at most. Neighbours are often busy together, but distant records miss the cache.
+	widestStride = 32
 
 	// Rebalancing is never urgent, so it recalls one shard in each recallSpacing at most. It also waits
 	// while maxRecalling shards, or a 32nd of the pool if that is more, are on their way back. So a busy
@@ -53,22 +57,29 @@ func (p *pool) noteChurn(now time.Duration, joins bool) {
 	if p.mustRecall(now) {
 		return // rebalancing has begun, and steady churn must not stop it
 	}
-	if now >= p.settling.ends {
+	if now >= p.settling.ends || joins && p.feedsNewcomers(now) {
 		p.settling.begin(now)
 	}
 	p.settling.extend(now, p.delay, maxDelays*p.delay)
 }
 
-// share returns the blocks that each fit member should have, and how many of them get one more.
+// share returns the load that each fit member should have, and how many of them get one block more.
+// It leaves out the members whose burden alone is more than that.
 func (p *pool) share() (each, extra int) {
-	blocks := p.blocksOf(int(p.size)) - p.departed
-	return blocks / p.mostLoaded.Len(), blocks % p.mostLoaded.Len()
+	load, members := p.blocksOf(int(p.size))-p.heavy-p.departed+p.burdened, p.mostLoaded.Len()
+	for _, b := range slices.Backward(p.burdens) {
+		if b.members == members || b.weight*members <= load {
+			break
+		}
+		load, members = load-b.members*b.weight, members-b.members
+	}
+	return load / members, load % members
 }
 
 func (p *pool) freeBlocks() int { return p.blocksOf(int(p.size)) - p.busy.count }
 
 func (p *pool) canDeal(now time.Duration) bool {
-	return p.active() && now >= p.warmUp.ends && p.freeBlocks() > 0 && p.leastLoaded.Len() > 0
+	return p.active() && now >= max(p.warmUp.ends, p.dealAt) && p.freeBlocks() > 0 && p.leastLoaded.Len() > 0
 }
 
 func (p *pool) mustRecall(now time.Duration) bool {
@@ -86,9 +97,17 @@ func (p *pool) surplus() int {
 	if p.mostLoaded.Len() == 0 {
 		return 0
 	}
+	h := p.mostLoaded.top()
+	overCap := max(h.indexed.blocks-p.maxLoad(), 0)
+	if h.indexed.pressure == 0 || p.underWay > 0 { // the share lacks the weight of what is under way
+		return overCap
+	}
 	each, extra := p.share()
-	load := p.mostLoaded.top().indexed.load
-	if over := load - min(each+one(extra > 0), p.maxLoad()); over > 0 {
+	if p.burdened > 0 && (p.leastLoaded.Len() == 0 || p.leastLoaded.top().indexed.load >= each+one(h.indexed.load > each+1)) {
+		return overCap // under a cap, the blocks could only come back
+	}
+	load := h.indexed.load
+	if over := max(min(load-each-one(extra > 0), h.indexed.ordinary), overCap); over > 0 {
 		return over
 	}
 	return one(load > each && p.atLoad[load] > extra)
@@ -102,8 +121,10 @@ func (m *Machine) balance(p *pool, budget int) int {
 			budget -= recallCost * m.recallNext(p)
 		case p.mustAdmit():
 			m.admit(p)
+		case p.canDeal(m.clock.now) && p.freeMarks.Len() > 0:
+			budget -= grantCost * m.dealMarked(p)
 		case p.canDeal(m.clock.now):
-			budget -= grantCost * m.dealShare(p)
+			budget -= m.dealShare(p)
 		case m.recallsNow(p):
 			budget -= recallCost * m.recallSurplus(p)
 		default:
@@ -131,20 +152,29 @@ func (m *Machine) portion(p *pool, load int) int {
 	return max(each+one(p.atLoad[each+1] < extra)-load, each/4, 1)
 }
 
-// dealShare tops up the least loaded member, and returns the number of shards granted.
-func (m *Machine) dealShare(p *pool) (shards int) {
+// dealShare tops up the least loaded member, and returns the cost of that.
+func (m *Machine) dealShare(p *pool) (cost int) {
 	h := p.leastLoaded.top()
 	room := p.maxLoad() - p.blocksOf(len(h.shards))
 	blocks := min(m.portion(p, h.indexed.load), room, p.freeBlocks(), p.blocksPerTurn())
 	h.reserve(blocks * int(p.block))
-	for range blocks {
-		for index, end := p.span(p.busy.lowestMissing()); index < end; index++ {
-			m.grant(h, p.id(index))
-			shards++
+	stride, all := uint64(min(p.freeBlocks()/max(blocks, 1), widestStride)), uint32(p.blocksOf(int(p.size)))
+	for block := all; blocks > 0; blocks-- {
+		if stride == 1 || !m.has(spreadDeals) {
+			block = all
+		} else if block < all { // the steps vary, since busy shards may also lie at equal steps
+			block = p.busy.nextMissing(block + uint32(stride/2+1+scatter(p.grants)%stride))
+		}
+		if block >= all {
+			block = p.busy.lowestMissing()
+		}
+		taker := m.takerOf(p, block, h)
+		if cost += grantCost * m.grantBlock(taker, block); taker != h {
+			cost += sessionCost
+			m.reindex()
 		}
 	}
-	p.grants += uint64(shards)
-	return shards
+	return cost
 }
 
 // recallSurplus asks the most loaded member for its latest blocks, and returns their size. A pool that puts newcomers
@@ -152,13 +182,17 @@ func (m *Machine) dealShare(p *pool) (shards int) {
 // each time.
 func (m *Machine) recallSurplus(p *pool) (shards int) {
 	h := p.mostLoaded.top()
-	for n := min(p.surplus(), p.blocksPerTurn()); n > 0 && h.kept > 0; n-- {
-		pos := h.kept - 1
-		if p.admitsOnProbation(m.clock.now) {
-			pos = int(scatter(p.grants+uint64(shards)) % uint64(h.kept))
+	for n, passed := min(p.surplus(), p.blocksPerTurn()), 0; n > 0 && h.kept > 0; n-- {
+		block, ok := m.surplusBlock(h, &passed)
+		if !ok {
+			break
+		} else if p.admitsOnProbation(m.clock.now) {
+			id := h.shards[scatter(p.grants+uint64(shards))%uint64(h.kept)]
+			if _, index := m.poolOf(id); !p.isHeavy(index/p.block) && m.moves(p, id) < 2 {
+				block = index / p.block
+			}
 		}
-		_, index := m.poolOf(h.shards[pos])
-		m.recall(p, index/p.block)
+		m.recall(p, block)
 		shards += int(p.block)
 	}
 	if m.has(pacedDeals) {
@@ -240,7 +274,7 @@ func (m *Machine) returnToPool(h *holding, id wire.ShardID) {
 	others := int(p.blocks.peek(block).held) - one(m.shard(id).phase == held)
 	m.keepLastMove(h, id)
 	moves := m.dueToMove(id) && m.mayMoveFrom(h)
-	if others > 0 && h.member && m.fit(h.session) && p.active() && p.byName == 0 && !h.penalized() && !moves {
+	if (others > 0 || m.onTrial(h, id)) && h.member && m.fit(h.session) && p.active() && p.byName == 0 && !h.penalized() && !moves {
 		m.grant(h, id)
 		p.grants++
 		return

@@ -28,7 +28,7 @@ func (h *holding) failing() bool { return h.session.renewed < h.failingUntil }
 func (h *holding) penalized() bool { return h.onProbation && h.penalty > 0 }
 
 func (m *Machine) heldFor(sh *shard) time.Duration {
-	return time.Duration(m.seconds()-sh.granted) * time.Second
+	return time.Duration(m.seconds()-sh.granted&^movedTwice) * time.Second
 }
 
 // storedNothing says whether a shard's latest grant has stored neither an event nor a cursor.

@@ -51,6 +51,12 @@ func (m *Machine) dueToMove(id wire.ShardID) bool {
 	return sh.strikes >= suspectStrikes && sh.strikes < maxStrikes && sh.strikes%2 == 1 && m.failed(id)
 }
 
+// onTrial says whether a shard that has rested is due another try at the member that it was moved to. The least loaded may be the one that it left.
+func (m *Machine) onTrial(h *holding, id wire.ShardID) bool {
+	sh := m.shard(id)
+	return sh.phase == resting && sh.strikes > suspectStrikes && m.mayMoveFrom(h)
+}
+
 // mayMoveFrom leaves a member whose handlers mostly fail to failing.go.
 func (m *Machine) mayMoveFrom(h *holding) bool {
 	p := h.pool
@@ -116,4 +122,19 @@ func (m *Machine) failingShards() (n int) {
 		n += p.failing * one(p.active())
 	}
 	return n
+}
+
+// FailingIn appends the names of those among n of a pool's shards, blocks or shares from an index on, and says whether more follow.
+func (m *Machine) FailingIn(names []string, pool string, from, n uint32) (_ []string, more bool) {
+	p := m.poolsBy[pool]
+	if p == nil {
+		return names, false
+	}
+	p = p.dealt()
+	for index := from; index < min(from+n, p.size); index++ {
+		if m.shard(p.id(index)).strikes == everywhere {
+			names = append(names, p.nameOf(index))
+		}
+	}
+	return names, from+n < p.size
 }

@@ -19,14 +19,19 @@ type holding struct {
 	onProbation bool
 	// penalty lengthens the probation of a member whose handlers fail. See failing.go.
 	penalty, failingUntil time.Duration
+	// elsewhere is the weight of what its worker carries in other pools. See weights.go.
+	elsewhere   int
+	sparedUntil time.Duration // see turnover.go
 
 	// shards are those that name the session as their holder, each at its pos. The first `kept` are
 	// the ones in a kept phase. Load rebuilds both from the shards' records.
 	shards []wire.ShardID
 	kept   int
+	// So many of the kept blocks are heavy, and have this weight together.
+	heavy, weight int
 
-	indexed                                  indexKey // what the pool's indexes last saw
-	leastLoadedAt, mostLoadedAt, probationAt int
+	indexed                                              indexKey // what the pool's indexes last saw
+	leastLoadedAt, mostLoadedAt, probationAt, newcomerAt int
 }
 
 // holdingIn returns nil if the session has never joined the pool.
@@ -88,7 +93,7 @@ func (m *Machine) setPhase(h *holding, id wire.ShardID, to phase) *shard {
 			m.markByName(p, sh, to != vacant)
 		}
 	}
-	m.countPhase(id, from, to)
+	m.countPhase(h, id, from, to)
 	m.out.Moved = append(m.out.Moved, id)
 	m.out.Owners = m.out.Owners || from.writable() != to.writable()
 	return sh
@@ -103,10 +108,11 @@ func (m *Machine) moveTo(h *holding, sh *shard, pos int) {
 	}
 }
 
-func (m *Machine) countPhase(id wire.ShardID, from, to phase) {
+func (m *Machine) countPhase(h *holding, id wire.ShardID, from, to phase) {
 	m.leases += one(to.writable()) - one(from.writable())
 	if p, index := m.poolOf(id); p != nil {
 		p.countPhase(index, from, to)
+		p.followMark(h, index, from, to)
 	}
 }
 

@@ -115,7 +115,7 @@ func (m *Machine) rebuildHoldings(d *decoder) {
 		h := m.holdingOf(id)
 		h.shards = append(h.shards, empty)
 		h.kept += one(sh.phase.kept())
-		m.countPhase(id, vacant, sh.phase)
+		m.countPhase(h, id, vacant, sh.phase)
 		if p, _ := m.poolOf(id); p != nil {
 			p.byName += one(sh.byName())
 		}

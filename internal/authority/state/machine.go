@@ -288,6 +288,9 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 	case *pb.Request_EndGrant:
 		m.endGrant(b.EndGrant)
 		return nil, nil
+	case *pb.Request_Rebalance:
+		m.rebalance(b.Rebalance)
+		return nil, nil
 	case *pb.Request_LabelSurvey:
 		return nil, m.takeSurvey(b.LabelSurvey)
 	case *pb.Request_TrimMany:

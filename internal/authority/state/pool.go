@@ -61,6 +61,9 @@ type pool struct {
 	// Of a pool with partitions, the inner one has the state. The first toRecall blocks have yet to hear of a pause.
 	state    pb.PoolState
 	toRecall uint32
+	turnover debounce // see turnover.go
+	dealAt   time.Duration
+	weighing
 
 	// The rest are indexes.
 	number  int // its place in the list of pools
@@ -73,8 +76,9 @@ type pool struct {
 	busy    bitmap // blocks with a shard that is not vacant
 	// mostLoaded has the members that are fit to work, and leastLoaded those of them that have room under the cap.
 	leastLoaded, mostLoaded heap[*holding]
-	atLoad                  map[int]int // how many fit members have each load
-	departed                int         // the load of live sessions that have left
+	atLoad                  map[int]int    // how many fit members have each load, of those that could give up a block
+	departed                int            // the ordinary blocks of live sessions that have left, and of members that are spared
+	newcomers               heap[*holding] // those of leastLoaded that joined after the latest turnover began
 	// probation has the members that would be fit to work but for that, and established counts the fit ones that are established.
 	probation   heap[*holding]
 	established int
@@ -86,7 +90,12 @@ type blockCount struct{ busy, held int16 }
 
 // indexKey is how a holding stands in its pool's indexes.
 type indexKey struct {
-	load                     int // blocks that it keeps
+	// load is its burden and the ordinary blocks that it keeps. For a member that is spared, those are a part of the burden.
+	load, burden, ordinary int
+	blocks                 int // that it keeps
+	// pressure orders the members for recalls.
+	pressure                 int
+	newcomer                 bool
 	fit, hasRoom, departing  bool
 	established, onProbation bool
 	serving                  bool
@@ -104,10 +113,15 @@ func (ps *poolTable) addPool(name string, block uint32) *pool {
 	lighter := func(a, b *holding) bool {
 		return a.indexed.load < b.indexed.load || (a.indexed.load == b.indexed.load && a.session.id < b.session.id)
 	}
+	pressed := func(a, b *holding) bool {
+		return a.indexed.pressure > b.indexed.pressure || (a.indexed.pressure == b.indexed.pressure && a.session.id > b.session.id)
+	}
 	p := &pool{name: name, number: len(ps.pools), firstSlot: uint32(len(ps.pools)), block: block, state: pb.PoolState_POOL_STATE_ACTIVE, atLoad: map[int]int{},
 		leastLoaded: heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.leastLoadedAt }},
-		mostLoaded:  heap[*holding]{less: func(a, b *holding) bool { return lighter(b, a) }, place: func(h *holding) *int { return &h.mostLoadedAt }},
+		mostLoaded:  heap[*holding]{less: pressed, place: func(h *holding) *int { return &h.mostLoadedAt }},
 		probation:   heap[*holding]{less: probationEndsFirst, place: func(h *holding) *int { return &h.probationAt }},
+		newcomers:   heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.newcomerAt }},
+		weighing:    newWeighing(),
 	}
 	ps.pools, ps.poolsBy[name] = append(ps.pools, p), p
 	return p
@@ -168,8 +182,18 @@ func (p *pool) countPhase(index uint32, from, to phase) {
 func (p *pool) file(h *holding, fit bool) {
 	onProbation := fit && h.member && h.onProbation
 	fit = fit && h.member && !h.onProbation
-	now := indexKey{load: p.blocksOf(h.kept), fit: fit, hasRoom: fit && p.blocksOf(len(h.shards)) < p.maxLoad(),
+	now := indexKey{blocks: p.blocksOf(h.kept), ordinary: max(p.blocksOf(h.kept)-h.heavy, 0), burden: h.weight + h.elsewhere,
+		fit: fit, hasRoom: fit && p.blocksOf(len(h.shards)) < p.maxLoad(),
 		departing: !h.member && !h.session.ended, established: fit && h.established(), onProbation: onProbation}
+	now.load, now.newcomer = now.burden+now.ordinary, now.hasRoom && h.isNewcomer()
+	switch {
+	case p.blocksOf(h.kept) > p.maxLoad():
+		now.pressure = math.MaxInt/2 + now.load
+	case fit && h.spared():
+		now.burden, now.departing = now.load, true
+	case now.ordinary > 0:
+		now.pressure = now.load
+	}
 	now.serving = now.established && now.hasRoom && !h.failing()
 	if onProbation {
 		now.probationLeft = h.probationLeft()
@@ -183,15 +207,19 @@ func (p *pool) file(h *holding, fit bool) {
 	p.mostLoaded.file(h, now.fit)
 	p.leastLoaded.file(h, now.hasRoom)
 	p.probation.file(h, now.onProbation)
+	p.newcomers.file(h, now.newcomer)
 }
 
 func (p *pool) tally(f indexKey, n int) {
 	p.established += n * one(f.established)
 	p.serving += n * one(f.serving)
 	if f.departing {
-		p.departed += n * f.load
+		p.departed += n * f.ordinary
 	}
 	if f.fit {
+		p.countBurden(f.burden, n)
+	}
+	if f.fit && f.pressure > 0 {
 		if p.atLoad[f.load] += n; p.atLoad[f.load] == 0 {
 			delete(p.atLoad, f.load)
 		}
@@ -207,7 +235,7 @@ func (p *pool) info() *pb.PoolInfo {
 	}
 	info := &pb.PoolInfo{
 		Spec: &pb.PoolSpec{Name: p.name, Shards: p.size, Block: p.block, MaxPerWorker: p.maxPerWorker,
-			RebalanceDelayMs: uint32(p.delay.Milliseconds())},
+			RebalanceDelayMs: uint32(p.delay.Milliseconds()), ByCount: p.byCount},
 		Workers: uint32(p.members), Held: uint32(p.inPhase[held] + p.inPhase[recalled]),
 		Recalling: uint32(p.inPhase[recalled]), Grants: p.grants, State: p.state, OnProbation: uint32(p.probation.Len()),
 		Failing: uint32(p.failing),

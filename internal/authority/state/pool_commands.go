@@ -45,6 +45,7 @@ func (m *Machine) putPool(key uint64, spec *pb.PoolSpec) (*pb.Response, error) {
 		p.putInbox(spec)
 	}
 	p.dealt().delay = delayOf(spec)
+	m.setByCount(p.dealt(), spec.GetByCount())
 	m.resize(p, spec.GetShards(), spec.GetMaxPerWorker())
 	if p.inner != nil {
 		m.resize(p.inner, spec.GetPartitions(), spec.GetMaxPerWorker()/p.block)
@@ -66,7 +67,7 @@ func (m *Machine) changesSettings(key uint64, spec *pb.PoolSpec) bool {
 		return false
 	}
 	lent := spec.GetGroup().GetPrefix()
-	return p.dealt().delay != delayOf(spec) || p.maxPerWorker != spec.GetMaxPerWorker() ||
+	return p.dealt().delay != delayOf(spec) || p.dealt().byCount != spec.GetByCount() || p.maxPerWorker != spec.GetMaxPerWorker() ||
 		p.group != nil && m.prefixOf(lent).Stem == "" && p.group.Prefix != lent
 }
 
@@ -212,6 +213,9 @@ func (m *Machine) setMember(h *holding, member bool) {
 		now := m.clock.now
 		if member && m.has(probation) {
 			h.since, h.onProbation, h.penalty = now, h.pool.admitsOnProbation(now) && h.pool.established > 0, 0
+		}
+		if !member && m.has(turnovers) {
+			h.pool.noteDeparture(now, !h.session.overdue)
 		}
 		if !h.onProbation {
 			h.pool.noteChurn(now, member)

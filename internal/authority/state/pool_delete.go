@@ -128,6 +128,7 @@ func (m *Machine) dropShards(p *pool, keep uint32) error {
 			m.dropSpentTimers(s)
 		}
 	}
+	m.dropMarks(p.dealt(), uint32(p.blocksOf(int(keep))))
 	for _, e := range gone {
 		m.giveBack(e)
 	}

@@ -180,6 +180,9 @@ func appendSession(b []byte, s *session, format uint8) []byte {
 	b = varint.Append(appendBytes(b, s.worker), uint64(s.bypassed), uint64(len(s.holdings)-1))
 	for _, h := range s.holdings[1:] {
 		b = varint.Append(b, uint64(h.pool.number), uint64(one(h.member)), uint64(h.since), uint64(one(h.onProbation)), uint64(h.penalty), uint64(h.failingUntil))
+		if format >= 5 {
+			b = varint.Append(b, uint64(h.elsewhere), uint64(h.sparedUntil))
+		}
 	}
 	b = varint.Append(b, uint64(s.places))
 	if len(s.waiting) > 0 {
@@ -232,6 +235,9 @@ func (m *Machine) readSession(d *decoder, at sessionID) *session {
 		h := &holding{session: s, pool: m.pools[pool], member: member}
 		if d.version >= 2 {
 			h.since, h.onProbation, h.penalty, h.failingUntil = time.Duration(d.upTo(now)), d.bool(), d.duration(), d.duration()
+		}
+		if d.version >= 5 {
+			h.elsewhere, h.sparedUntil = int(d.upTo(MaxWeight)), d.duration()
 		}
 		s.holdings = append(s.holdings, h)
 		m.pools[pool].members += one(member)

@@ -92,7 +92,7 @@ func (ap *appender) numberParts(p *pool, s *wire.Save, token wire.Token, place i
 			m.recordToken(ap.step, id, sh)
 			sh.before, sh.earlier = sh.last, 0
 		}
-		ap.out.Parts = append(ap.out.Parts, wire.Append{Shard: id, Token: token, Seq: sh.last + 1, Count: part.Count})
+		ap.out.Parts = append(ap.out.Parts, wire.Append{Shard: id, Token: token, Seq: sh.last + 1, Count: part.Count, Size: part.Size})
 		ap.numbered = varint.Append(ap.numbered, uint64(id), uint64(sh.last+1))
 		sh.token, sh.last, sh.appended = token, sh.last+wire.Seq(part.Count), ap.index
 		ap.totals.Events += uint64(part.Count)

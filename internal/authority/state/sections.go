@@ -14,6 +14,7 @@ var sections = []struct {
 	{version.V5, (*Machine).appendDeletions, (*Machine).readDeletions},
 	{version.V5, (*Machine).appendPlaces, (*Machine).readPlaces},
 	{version.V5, (*Machine).appendInboxes, (*Machine).readInboxes},
+	{version.V5, (*Machine).appendWeights, (*Machine).readWeights},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

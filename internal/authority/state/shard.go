@@ -38,7 +38,7 @@ type shard struct {
 
 	holder  sessionID // 0 exactly if the phase is vacant
 	pos     uint32    // in the holder's holding
-	granted uint32    // when, in seconds of service time
+	granted uint32    // when, in seconds of service time, and perhaps with movedTwice
 
 	cursor    [inlineCursor]byte // the cursor, or the number of its cell if it is longer
 	cursorLen uint8

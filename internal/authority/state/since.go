@@ -20,6 +20,8 @@ const (
 	grantsByName     applyRule = 3 // a grant says that it was asked for by name, even if a pool has adopted the shard since
 
 	movedFailures applyRule = version.V5 // a shard that keeps failing is tried at other members
+	spreadDeals   applyRule = version.V5 // a member is dealt blocks that lie apart
+	turnovers     applyRule = version.V5 // a block that has moved lately goes to a member that has joined lately
 
 	// Of sessions and leases.
 	earlierTokenBits applyRule = 2          // a shard remembers which of its latest tokens stored events

@@ -53,7 +53,6 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.Request.resize_group":       5,
 	"driftproof.internal.Request.split_group":        5,
 	"driftproof.v1.CloseSessionRequest.last_renewal": 5,
-	"driftproof.v1.ListPoolsRequest.workers":         5,
 	"driftproof.v1.PoolSpec.by_count":                5,
 }
 

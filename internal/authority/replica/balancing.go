@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/driftproof/driftproof/internal/authority/balance"
+	"github.com/driftproof/driftproof/internal/authority/query"
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+// balancing is a server's measure of the pools' load. Every server keeps one, so that it can describe a pool, and plan as soon as it leads.
+type balancing struct {
+	meter atomic.Pointer[balance.Meter]
+	// These belong to endSpan.
+	planner balance.Planner
+	picks   []balance.Pick
+}
+
+func (b *balancing) latest() balance.Meter {
+	if meter := b.meter.Load(); meter != nil {
+		return *meter
+	}
+	return balance.Meter{}
+}
+
+// glance is a balance.View.
+func (r *Replica) glance(f func(*state.Machine)) {
+	_, _ = r.view(func(m *state.Machine) error {
+		f(m)
+		return nil
+	})
+}
+
+// endSpan runs once in each balance.Span.
+func (r *Replica) endSpan() {
+	b := &r.balancing
+	r.mu.RLock() // of those that share the lock, no other uses the span
+	b.picks = r.sample.EndSpan(b.picks)
+	r.mu.RUnlock()
+	meter := b.latest().With(r.glance, b.picks)
+	b.meter.Store(&meter)
+
+	s := r.raft.Load()
+	if !s.Leading || r.version.Load() < version.V5 {
+		return
+	}
+	for _, command := range b.planner.Plan(r.glance, meter) {
+		if r.submit(s.Ctx, s, &pb.Request{Body: &pb.Request_Rebalance{Rebalance: command}}) != nil {
+			return // the next leader makes its own plan
+		}
+	}
+}
+
+// describePool answers a request for one pool with its workers.
+func (a asked) describePool(call query.Call, req *pb.Request) (*pb.Response, error) {
+	const shownFailing, shardsAtOnce = 100, 2048
+	resp, err := call.List(req)
+	name := req.GetListPools().GetName()
+	if err != nil || name == "" || resp.GetError() != nil {
+		return resp, err
+	}
+	info := resp.GetPools().GetPools()[0]
+	return resp, call.InTurn(0, func(context.Context) error {
+		info.Busiest = a.balancing.latest().Busiest(a.glance, name)
+		var failing []string
+		for from, more := uint32(0), true; more && len(failing) < min(int(info.GetFailing()), shownFailing); from += shardsAtOnce {
+			more = false
+			a.glance(func(m *state.Machine) { failing, more = m.FailingIn(failing, name, from, shardsAtOnce) })
+		}
+		info.FailingShards = failing[:min(len(failing), shownFailing)]
+		return nil
+	})
+}

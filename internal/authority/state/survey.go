@@ -1,0 +1,146 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
+
+// This file shows the pools to package balance. Each call is short, since appends wait for it.
+
+// PoolSurvey describes a pool or a consumer group. Its blocks are whatever it deals as one.
+type PoolSurvey struct {
+	Name string
+	// BlockShards is the size of a block.
+	Blocks, BlockShards int
+	// Members counts those that are fit to work.
+	Members int
+	// ByLoad says that the pool is dealt, and not by count alone. Calm says that no block is being handed on, or about to be.
+	ByLoad, Calm bool
+	OrdinaryPart uint32
+	// Group is nil unless it is a consumer group. WideFirst and WideCount are then its WidestRange.
+	Group     *Group
+	WideFirst wire.ShardID
+	WideCount uint32
+}
+
+// SurveyPools leaves out the pools that have no members.
+func (m *Machine) SurveyPools() (pools []PoolSurvey) {
+	for _, p := range m.pools {
+		if p.members == 0 {
+			continue
+		}
+		s := PoolSurvey{Name: p.named().name, Blocks: p.blocksOf(int(p.size)), BlockShards: int(p.named().block), Members: p.mostLoaded.Len(),
+			ByLoad: p.active() && !p.byCount, Calm: m.clock.now >= p.settling.ends && p.underWay == 0 && !p.canDeal(large), OrdinaryPart: p.ordinaryPart}
+		if p.group != nil {
+			s.Group = new(*p.group)
+			s.WideFirst, s.WideCount = m.WidestRange(p.name)
+		}
+		pools = append(pools, s)
+	}
+	return pools
+}
+
+// BlockOf returns the pool and the block whose holder appends to a stream. The name is empty if it is in no pool.
+func (ps *poolTable) BlockOf(id wire.ShardID) (pool string, block uint32) {
+	if p, index := ps.poolOf(id); p != nil {
+		return p.name, index / p.block
+	}
+	return "", 0
+}
+
+// BlockSurvey describes a block.
+type BlockSurvey struct {
+	Number, Part, Weight uint32
+	// Holder is the session that keeps it, or 0.
+	Holder uint32
+	// Movable says that nothing speaks against handing it on. If it has Moved in the present turnover, it should go only to a Newcomer.
+	Movable, Moved bool
+}
+
+// troubleLasts is how long a block stays with a holder that it came to after it had failed. It might be sent back otherwise.
+const troubleLasts = 10 * time.Minute
+
+func (m *Machine) surveyBlock(p *pool, block uint32) BlockSurvey {
+	b, id := BlockSurvey{Number: block}, p.id(block*p.block)
+	if k := p.marks[block]; k != nil && k.weight > 0 {
+		b.Part, b.Weight = k.part, k.weight
+	}
+	if sh := m.shard(id); sh.phase.kept() && !sh.byName() {
+		b.Holder, b.Moved = uint32(sh.holder), m.moves(p, id) > 0
+		b.Movable = sh.phase == held && m.moves(p, id) < 2 && (sh.strikes == 0 || m.heldFor(sh) > troubleLasts)
+	}
+	return b
+}
+
+// SurveyBlock gives no holder and no weight if there is no such block.
+func (m *Machine) SurveyBlock(pool string, block uint32) BlockSurvey {
+	if p := m.poolsBy[pool]; p != nil && int(block) < p.blocksOf(int(p.size)) {
+		return m.surveyBlock(p.dealt(), block)
+	}
+	return BlockSurvey{Number: block}
+}
+
+// HeavyBlocks returns a pool's blocks that have a weight, in any order.
+func (ps *poolTable) HeavyBlocks(pool string) (blocks []uint32) {
+	if p := ps.poolsBy[pool]; p != nil {
+		for block, k := range p.dealt().marks {
+			if k.weight > 0 {
+				blocks = append(blocks, block)
+			}
+		}
+	}
+	return blocks
+}
+
+// Worker tells apart the processes behind the sessions, as far as their labels do.
+type Worker struct {
+	Key   uint64
+	Label string
+}
+
+// MemberSurvey describes one session's place in one pool.
+type MemberSurvey struct {
+	Pool    string
+	Session uint32
+	Worker  Worker
+	// Takes says that it is fit, has room for another block, and is not failing.
+	Fit, Takes, Newcomer bool
+	// Load is its ordinary blocks, the weights of its heavy ones, and Elsewhere.
+	Shards, Ordinary, Elsewhere, Load int
+}
+
+// SurveyMembers appends the members among n sessions from an id on, and says whether more follow.
+func (m *Machine) SurveyMembers(members []MemberSurvey, from, n int) (_ []MemberSurvey, more bool) {
+	for _, s := range m.sessions[min(from, len(m.sessions)):min(from+n, len(m.sessions))] {
+		if s == nil {
+			continue
+		}
+		for _, h := range s.holdings[1:] {
+			if p, key := h.pool.named(), &h.indexed; h.member {
+				members = append(members, MemberSurvey{Pool: p.name, Session: uint32(s.id), Worker: Worker{s.key, s.worker}, Fit: key.fit, Takes: key.hasRoom && !h.failing(), Newcomer: key.newcomer,
+					Shards: h.kept * int(p.block/h.pool.block), Ordinary: key.load - h.weight - h.elsewhere, Elsewhere: h.elsewhere, Load: key.load})
+			}
+		}
+	}
+	return members, from+n < len(m.sessions)
+}
+
+// SpareBlock returns one of a member's latest blocks that is ordinary and movable, if it has one.
+func (m *Machine) SpareBlock(pool string, session uint32) (block uint32, ok bool) {
+	p := m.poolsBy[pool]
+	if p == nil {
+		return 0, false
+	}
+	if h := m.holdingAt(p.dealt(), session); h != nil {
+		for _, id := range slices.Backward(h.shards[max(h.kept-maxPassedOver, 0):h.kept]) {
+			if _, index := m.poolOf(id); index%h.pool.block == 0 {
+				if b := m.surveyBlock(h.pool, index/h.pool.block); b.Movable && b.Weight == 0 {
+					return b.Number, true
+				}
+			}
+		}
+	}
+	return 0, false
+}

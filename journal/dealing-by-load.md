@@ -1,0 +1,72 @@
+# Dealing by load
+
+## Problem
+
+Pools counted shards. With Harborline's skew on 200 workers, the busiest had 2.2 to 2.4 times the mean load, leaving out those with a shard that is
+too hot to even out. Three more faults showed in use. Neighbouring hot shards went to one worker. Twelve pools of two shards all went to the two oldest of
+eight workers. And a rolling deploy moved some shards four times.
+
+## Where load is measured
+
+| Option | Why not |
+| --- | --- |
+| A rate in each shard's record | The record is one full cache line, and every append would pay for a second |
+| The leader compares each shard's last number with the one before | It reads 128 MB for 2 million shards each time, and sees no bytes |
+| Workers report their CPU, as in KCL 3 | Three clients and every HTTP user would need it, and it does not say which shard to move |
+| **The sample that the status page already took** | Chosen. Its loop over each append only gains a multiplication |
+
+The sample took one event in 61. It now steps by load, and sets its step for 65,536 picks in each span of 4 s. A quiet cluster is thus counted exactly.
+A block's part is the median of five spans. A change counts only if four of them show it, so a burst of 8 s, which touches three, moves nothing.
+
+## Who decides
+
+| Option | Why not |
+| --- | --- |
+| The leader swaps shards, and counts stay equal | The sixth shard of the skew has 1.47 times the mean. Even the thousand coldest beside it break a bound of 1.5 |
+| The leader plans every grant | A dead worker's shards would wait for a plan, and a million orphans would go through the log |
+| The leader sets each worker's quota | Apply would not know a hot orphan from a cold one, so each failover would need a second round of moves |
+| **The leader commits weights, and apply deals by them** | Chosen |
+
+A *heavy* block has a weight, in ordinary blocks. Apply keeps its two heaps, and fills the members up to one level with ordinary blocks. It leaves out those whose
+weights alone are above that level. It never recalls a heavy block for evenness: the leader names those moves. Parts are relative, so a surge of all shards changes nothing.
+They are in the state too, so a new leader has the same idea of "unchanged".
+
+A pool whose blocks are alike has no heavy one, and is dealt exactly as before. Pools that share workers are weighed together. Each then makes up for a worker's heavy blocks
+in proportion to its own ordinary load. Making up for all of it in each pool would correct the same burden several times.
+
+**Weights must almost never change.** A shard just over the threshold weighs about 50 ordinary ones, and ten minutes allow 200 moves. So nothing is committed until
+one worker is surely off by a quarter of the mean. Then every worker that is off by a tenth is corrected, which leaves none near the threshold.
+
+| When the hot shard moves | Shards that moved, of 200,000 |
+| --- | --- |
+| First version: every weight is corrected, each once four spans agree | 2,100 to 5,600 |
+| Only workers that are off by a tenth, and by the median, so that the old and the new hot shard change together | 950 to 4,000 |
+
+The least possible is two, a swap of the old and the new one. The rest are corrections that had been waiting below the threshold.
+
+## A rolling deploy
+
+The first machine's shards can only go to workers that will stop too, so two moves are the least. These rules were added in turn. The figures are from the state machine and
+the planner with simulated workers (`go test ./internal/authority/balance -full -seeds 10 -v`).
+
+| Rule | Moved over twice, of 200,000 | Moved a minute later |
+| --- | --- | --- |
+| A shard that has moved goes to a worker that has joined since, and one that has moved twice is recalled last | 700 to 1,100 | |
+| The same for the leader's moves, and the first leaver's shards wait 150 ms. They had gone to the other workers of its machine | 0 | 2,200 to 13,900 |
+| The bound of ten rebalance delays starts anew while departures feed the newcomers | 0 | 0 to 3,100 |
+
+The price is evenness: 40 s after the deploy the busiest worker had up to 1.8 times the mean there, and 2.0 in driftlab. A minute after the last departure that is evened out, with the moves
+in the last column. Leaving it uneven for good was the other choice. A deploy with long pauses is rebalanced between its steps, and was not measured.
+
+"Has moved twice" is the top bit of the shard's time of grant, so it takes no memory.
+
+## Neighbours and small pools
+
+Neither needs load. A turn of dealing now takes free blocks at varying steps of about 32. A fixed step would only trade one bad pattern for another, and
+steps over the whole pool would miss the cache at every grant. For small pools, a hash in the tie-break would give a random spread: 24 shards on 8 workers often leave one with 6.
+The leader moves the odd blocks instead, which gives 3 each.
+
+## A fault that this uncovered
+
+With other shards at other workers, a test of failing shards failed. A shard that was on trial at a second worker went back to the least loaded after its next failure, and
+that could be the first. It now stays for its second try.
