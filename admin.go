@@ -222,10 +222,14 @@ type Key struct {
 	// Prefix limits the key to the shards and pools under it. "scans" and "scans/" both reach the pool "scans", and
 	// not "scans-hr/1". "scans*" reaches every name that starts with "scans". Every prefix in this package has this meaning.
 	Prefix string
+	// Only an admin key with no prefix can give limits. Any other passes its own on to the keys that it creates.
+	Limits KeyLimits
+	// Streams counts those that it has created. It is given by the service.
+	Streams uint64
 }
 
 func keyOf(k *pb.Key) Key {
-	key := Key{ID: k.GetId(), Name: k.GetName(), Prefix: k.GetPrefix()}
+	key := Key{ID: k.GetId(), Name: k.GetName(), Prefix: k.GetPrefix(), Limits: keyLimitsOf(k.GetLimits()), Streams: k.GetStreams()}
 	for role, code := range roles {
 		if code == k.GetRole() {
 			key.Role = role
@@ -246,7 +250,7 @@ func (a Admin) CreateKey(ctx context.Context, k Key) (key Key, secret string, er
 	}
 	secret, hash := security.NewKey(a.client.Cluster())
 	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_CreateKey{CreateKey: &pb.Key{
-		Name: k.Name, Role: role, Prefix: k.Prefix, Hash: hash,
+		Name: k.Name, Role: role, Prefix: k.Prefix, Hash: hash, Limits: k.Limits.message(),
 	}}})
 	if errors.Is(err, ErrUnauthenticated) && a.client.config.Key == "" {
 		if first, ok := a.firstKey(ctx, secret); ok {

@@ -40,12 +40,12 @@ func newLoad(ctx context.Context, way string, config driftproof.Config) (*load, 
 		}
 		l.clients, l.senders = append(l.clients, client), append(l.senders, new(sender))
 		switch way {
-		case "append", "subjects":
+		case "append", "subjects", "beside":
 			err = l.setUpWorker(ctx, i, way == "subjects")
 		case "publish":
 			err = l.setUpProducer(ctx, i)
 		default:
-			err = fmt.Errorf("the ways are append, subjects and publish")
+			err = fmt.Errorf("the ways are append, subjects, publish and beside")
 		}
 		if err != nil {
 			return nil, err
@@ -122,9 +122,13 @@ func (l *load) setUpWorker(ctx context.Context, i int, subjects bool) error {
 	return err
 }
 
+func scans() *source.Source {
+	return source.New(&scenario.Scenario{Fleet: scenario.Fleet{Shards: *senders}, Traffic: scenario.Traffic{Payload: scenario.Payload{Median: 200, P99: 600, Max: 4096}}})
+}
+
 func (l *load) run(ctx context.Context) (all record.Histogram, err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	scans := source.New(&scenario.Scenario{Fleet: scenario.Fleet{Shards: *senders}, Traffic: scenario.Traffic{Payload: scenario.Payload{Median: 200, P99: 600, Max: 4096}}})
+	scans := scans()
 	l.began = clk.Now()
 	for i, s := range l.senders {
 		group.Go(func() error { return s.await(ctx) })

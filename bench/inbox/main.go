@@ -25,7 +25,8 @@ var (
 	senders    = flag.Int("senders", 200, "producers or workers, each with a connection")
 	partitions = flag.Int("partitions", 200, "streams, in the inbox or among the workers")
 	duration   = flag.Duration("for", 10*time.Second, "how long to measure each way")
-	ways       = flag.String("ways", "append,subjects,publish", "which to measure")
+	ways       = flag.String("ways", "append,subjects,publish", "which to measure; beside appends beside a tenant that floods")
+	tenant     = flag.Uint64("tenant", 10e6, "that tenant's limit in bytes a second, or 0 for none")
 )
 
 const warmUp = 2 * time.Second
@@ -59,11 +60,19 @@ func measure(ctx context.Context, way string) error {
 	if err := cluster.Start(ctx); err != nil {
 		return err
 	}
-	l, err := newLoad(ctx, way, driftproof.Config{Addrs: cluster.Addrs(), Key: cluster.Key, CAFile: cluster.CAFile, IgnoreEnv: true})
+	config := driftproof.Config{Addrs: cluster.Addrs(), Key: cluster.Key, CAFile: cluster.CAFile, IgnoreEnv: true}
+	l, err := newLoad(ctx, way, config)
 	if err != nil {
 		return err
 	}
 	defer l.close()
+	if way == "beside" {
+		stop, err := flood(ctx, l.clients[0].Admin(), config)
+		if err != nil {
+			return err
+		}
+		defer func() { fmt.Printf("         the tenant stored %.1f MB/s\n", stop()) }()
+	}
 	servers, own, stolen := -cpu(cluster.Servers...), -cpuOf("self"), -stealTime()
 	waits, err := l.run(ctx)
 	if err != nil {

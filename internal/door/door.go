@@ -206,7 +206,7 @@ func (d *Door) onSecond(now int64) {
 	if now%(10*beatsPerSecond) == 0 {
 		d.expirePaths(now)
 	}
-	d.bundler.Trim()
+	d.bundler.Trim(d.upstream.Barred)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for c := range d.conns {

@@ -113,6 +113,7 @@ func (k *keys) ask(ctx context.Context, hash [sha256.Size]byte) (*pb.Key, error)
 	}
 	if key := resp.GetKey(); key.GetId() != 0 {
 		key.Hash = hash[:] // for wire.BindingOf
+		d.bundler.NoteKey(key)
 	} else if hash != sha256.Sum256(nil) { // whoever has a key means a cluster that has keys
 		return nil, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "cluster %s has no keys, so the one given is of another cluster: "+
 			"check the address, or give no key", d.cfg.Cluster)

@@ -130,7 +130,7 @@ func (s *AppendStream) enlist(a *Appends) uint32 {
 
 func (s *AppendStream) add(set wire.SetID, part []bundler.Tagged) {
 	if s.senders[set] == nil {
-		s.senders[set] = &bundler.Caller{OnAcks: s.acknowledge}
+		s.senders[set] = &bundler.Caller{Binding: wire.BindingOf(s.key), OnAcks: s.acknowledge}
 	}
 	if refused := s.door.bundler.Offer(set, s.senders[set], part); refused != 0 {
 		s.answer(len(part), func(i int) (uint32, wire.Status) { return part[i].Tag, refused })

@@ -41,7 +41,7 @@ func (d *Door) Publish(ctx context.Context, key *pb.Key, item []byte) (_ wire.St
 	}
 	t.Secret = t.Secret.Bound(wire.BindingOf(key))
 	answer := make(chan wire.Status, 1)
-	from := &bundler.Caller{OnAcks: func(acks []wire.Ack) { answer <- acks[0].Status }}
+	from := &bundler.Caller{Binding: wire.BindingOf(key), OnAcks: func(acks []wire.Ack) { answer <- acks[0].Status }}
 	if refused := d.bundler.Offer(d.bundler.SetOf(t.Shard), from, []bundler.Tagged{t}); refused != 0 {
 		return refused, nil
 	}

@@ -98,7 +98,7 @@ func (d *Door) Append(ctx context.Context, key *pb.Key, b *Batch) (wire.Status, 
 	coded := make([]bundler.Tagged, 1)
 	b.code(&coded[0], nil, wire.BindingOf(key))
 	answer := make(chan wire.Status, 1)
-	from := &bundler.Caller{OnAcks: func(acks []wire.Ack) { answer <- acks[0].Status }}
+	from := &bundler.Caller{Binding: wire.BindingOf(key), OnAcks: func(acks []wire.Ack) { answer <- acks[0].Status }}
 	for pause := firstRepeatPause; ; pause *= 2 {
 		if refused := d.bundler.Offer(d.bundler.SetOf(b.Shard), from, coded); refused != 0 {
 			return refused, nil

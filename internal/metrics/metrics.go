@@ -13,6 +13,9 @@ func (Collector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (c Collector) Collect(out chan<- prometheus.Metric) { c(out) }
 
+// MaxKeys is how many API keys a node reports on. It takes those that have used most.
+const MaxKeys = 1000
+
 // Sink takes figures. Names get the prefix "driftproof_", and labels are pairs of name and value.
 type Sink chan<- prometheus.Metric
 

@@ -429,7 +429,7 @@ func (x ChangeSetsRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeSetsRequest_Action.Descriptor instead.
 func (ChangeSetsRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67, 0}
 }
 
 type MemberRequest_Action int32
@@ -490,7 +490,7 @@ func (x MemberRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MemberRequest_Action.Descriptor instead.
 func (MemberRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69, 0}
 }
 
 type Error struct {
@@ -4589,7 +4589,10 @@ type Key struct {
 	// start with it, and so does one that is followed by "*". Every prefix in this API has this meaning.
 	Prefix string `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// SHA-256 of the secret. Replies leave it out.
-	Hash          []byte `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	Hash   []byte     `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	Limits *KeyLimits `protobuf:"bytes,6,opt,name=limits,proto3" json:"limits,omitempty"`
+	// Only in a list: the streams that count toward max_streams.
+	Streams       uint64 `protobuf:"varint,7,opt,name=streams,proto3" json:"streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4659,6 +4662,127 @@ func (x *Key) GetHash() []byte {
 	return nil
 }
 
+func (x *Key) GetLimits() *KeyLimits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *Key) GetStreams() uint64 {
+	if x != nil {
+		return x.Streams
+	}
+	return 0
+}
+
+type KeyLimits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How fast the key may append and publish through each door. 0 means no limit.
+	BytesPerSecond *uint64 `protobuf:"varint,1,opt,name=bytes_per_second,json=bytesPerSecond,proto3,oneof" json:"bytes_per_second,omitempty"`
+	// How many streams it may create by acquiring new names. The default is 10 million.
+	MaxStreams    *uint64 `protobuf:"varint,2,opt,name=max_streams,json=maxStreams,proto3,oneof" json:"max_streams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyLimits) Reset() {
+	*x = KeyLimits{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyLimits) ProtoMessage() {}
+
+func (x *KeyLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyLimits.ProtoReflect.Descriptor instead.
+func (*KeyLimits) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *KeyLimits) GetBytesPerSecond() uint64 {
+	if x != nil && x.BytesPerSecond != nil {
+		return *x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *KeyLimits) GetMaxStreams() uint64 {
+	if x != nil && x.MaxStreams != nil {
+		return *x.MaxStreams
+	}
+	return 0
+}
+
+type LimitKeyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A limit that is left out stays as it is.
+	Limits        *KeyLimits `protobuf:"bytes,2,opt,name=limits,proto3" json:"limits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitKeyRequest) Reset() {
+	*x = LimitKeyRequest{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitKeyRequest) ProtoMessage() {}
+
+func (x *LimitKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitKeyRequest.ProtoReflect.Descriptor instead.
+func (*LimitKeyRequest) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *LimitKeyRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LimitKeyRequest) GetLimits() *KeyLimits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 type RevokeKeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4668,7 +4792,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4680,7 +4804,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[57]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4693,7 +4817,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{57}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RevokeKeyRequest) GetId() uint64 {
@@ -4714,7 +4838,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4726,7 +4850,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[58]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4739,7 +4863,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{58}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListKeysRequest) GetAfterId() uint64 {
@@ -4765,7 +4889,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4777,7 +4901,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[59]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4790,7 +4914,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{59}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -4811,7 +4935,7 @@ type StorageNode struct {
 
 func (x *StorageNode) Reset() {
 	*x = StorageNode{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4823,7 +4947,7 @@ func (x *StorageNode) String() string {
 func (*StorageNode) ProtoMessage() {}
 
 func (x *StorageNode) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[60]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4836,7 +4960,7 @@ func (x *StorageNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNode.ProtoReflect.Descriptor instead.
 func (*StorageNode) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{60}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StorageNode) GetId() uint64 {
@@ -4871,7 +4995,7 @@ type StorageNodeStatus struct {
 
 func (x *StorageNodeStatus) Reset() {
 	*x = StorageNodeStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4883,7 +5007,7 @@ func (x *StorageNodeStatus) String() string {
 func (*StorageNodeStatus) ProtoMessage() {}
 
 func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[61]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4896,7 +5020,7 @@ func (x *StorageNodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageNodeStatus.ProtoReflect.Descriptor instead.
 func (*StorageNodeStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{61}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *StorageNodeStatus) GetNode() *StorageNode {
@@ -4978,7 +5102,7 @@ type StorageSet struct {
 
 func (x *StorageSet) Reset() {
 	*x = StorageSet{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4990,7 +5114,7 @@ func (x *StorageSet) String() string {
 func (*StorageSet) ProtoMessage() {}
 
 func (x *StorageSet) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[62]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5003,7 +5127,7 @@ func (x *StorageSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageSet.ProtoReflect.Descriptor instead.
 func (*StorageSet) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{62}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StorageSet) GetId() uint32 {
@@ -5098,7 +5222,7 @@ type ListSetsRequest struct {
 
 func (x *ListSetsRequest) Reset() {
 	*x = ListSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5110,7 +5234,7 @@ func (x *ListSetsRequest) String() string {
 func (*ListSetsRequest) ProtoMessage() {}
 
 func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[63]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5123,7 +5247,7 @@ func (x *ListSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsRequest.ProtoReflect.Descriptor instead.
 func (*ListSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{63}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
 }
 
 type ListSetsResponse struct {
@@ -5135,7 +5259,7 @@ type ListSetsResponse struct {
 
 func (x *ListSetsResponse) Reset() {
 	*x = ListSetsResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5147,7 +5271,7 @@ func (x *ListSetsResponse) String() string {
 func (*ListSetsResponse) ProtoMessage() {}
 
 func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[64]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5160,7 +5284,7 @@ func (x *ListSetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSetsResponse.ProtoReflect.Descriptor instead.
 func (*ListSetsResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{64}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListSetsResponse) GetSets() []*StorageSet {
@@ -5186,7 +5310,7 @@ type ChangeSetsRequest struct {
 
 func (x *ChangeSetsRequest) Reset() {
 	*x = ChangeSetsRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5198,7 +5322,7 @@ func (x *ChangeSetsRequest) String() string {
 func (*ChangeSetsRequest) ProtoMessage() {}
 
 func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[65]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5211,7 +5335,7 @@ func (x *ChangeSetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeSetsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeSetsRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{65}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ChangeSetsRequest) GetAction() ChangeSetsRequest_Action {
@@ -5261,7 +5385,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5273,7 +5397,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[66]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5286,7 +5410,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{66}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Member) GetId() uint64 {
@@ -5328,7 +5452,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5340,7 +5464,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[67]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5353,7 +5477,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{67}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *MemberRequest) GetAction() MemberRequest_Action {
@@ -5395,7 +5519,7 @@ type VouchOptions struct {
 
 func (x *VouchOptions) Reset() {
 	*x = VouchOptions{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5407,7 +5531,7 @@ func (x *VouchOptions) String() string {
 func (*VouchOptions) ProtoMessage() {}
 
 func (x *VouchOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[68]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5420,7 +5544,7 @@ func (x *VouchOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchOptions.ProtoReflect.Descriptor instead.
 func (*VouchOptions) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{68}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *VouchOptions) GetKeepKeys() []uint64 {
@@ -5469,7 +5593,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5481,7 +5605,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[69]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5494,7 +5618,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{69}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *StatusRequest) GetDoorsOnly() bool {
@@ -5512,7 +5636,7 @@ type ActivityRequest struct {
 
 func (x *ActivityRequest) Reset() {
 	*x = ActivityRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5524,7 +5648,7 @@ func (x *ActivityRequest) String() string {
 func (*ActivityRequest) ProtoMessage() {}
 
 func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[70]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5537,7 +5661,7 @@ func (x *ActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityRequest.ProtoReflect.Descriptor instead.
 func (*ActivityRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{70}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{72}
 }
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
@@ -5560,7 +5684,7 @@ type ActivityResponse struct {
 
 func (x *ActivityResponse) Reset() {
 	*x = ActivityResponse{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5572,7 +5696,7 @@ func (x *ActivityResponse) String() string {
 func (*ActivityResponse) ProtoMessage() {}
 
 func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[71]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5585,7 +5709,7 @@ func (x *ActivityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse.ProtoReflect.Descriptor instead.
 func (*ActivityResponse) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
@@ -5661,7 +5785,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5673,7 +5797,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[72]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5686,7 +5810,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{72}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *MemberStatus) GetMember() *Member {
@@ -5808,7 +5932,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5820,7 +5944,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[73]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5833,7 +5957,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{73}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ClusterStatus) GetCluster() string {
@@ -5976,7 +6100,7 @@ type NodeProgram struct {
 
 func (x *NodeProgram) Reset() {
 	*x = NodeProgram{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5988,7 +6112,7 @@ func (x *NodeProgram) String() string {
 func (*NodeProgram) ProtoMessage() {}
 
 func (x *NodeProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[74]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6001,7 +6125,7 @@ func (x *NodeProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgram.ProtoReflect.Descriptor instead.
 func (*NodeProgram) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{74}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *NodeProgram) GetNode() string {
@@ -6035,7 +6159,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6047,7 +6171,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[75]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6060,7 +6184,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{75}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -6079,7 +6203,7 @@ type EraseRequest struct {
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6091,7 +6215,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6104,7 +6228,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{76}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{78}
 }
 
 type GetErasureRequest struct {
@@ -6115,7 +6239,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6127,7 +6251,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6140,7 +6264,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{77}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{79}
 }
 
 // Erasure is the progress of the latest erasure.
@@ -6158,7 +6282,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6170,7 +6294,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6183,7 +6307,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{78}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Erasure) GetIndex() uint64 {
@@ -6217,7 +6341,7 @@ type SkipRequest_Event struct {
 
 func (x *SkipRequest_Event) Reset() {
 	*x = SkipRequest_Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6229,7 +6353,7 @@ func (x *SkipRequest_Event) String() string {
 func (*SkipRequest_Event) ProtoMessage() {}
 
 func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6270,7 +6394,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6282,7 +6406,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6295,7 +6419,7 @@ func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_HotShard.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_HotShard) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71, 0}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{73, 0}
 }
 
 func (x *ActivityResponse_HotShard) GetShard() string {
@@ -6323,7 +6447,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6335,7 +6459,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6348,7 +6472,7 @@ func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityResponse_OddClock.ProtoReflect.Descriptor instead.
 func (*ActivityResponse_OddClock) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{71, 1}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{73, 1}
 }
 
 func (x *ActivityResponse_OddClock) GetWorker() string {
@@ -6697,13 +6821,24 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\tambiguous\x18\x05 \x01(\bR\tambiguous\"\x16\n" +
 	"\x14ListRetentionRequest\"K\n" +
 	"\x15ListRetentionResponse\x122\n" +
-	"\x05rules\x18\x01 \x03(\v2\x1c.driftproof.v1.RetentionRuleR\x05rules\"~\n" +
+	"\x05rules\x18\x01 \x03(\v2\x1c.driftproof.v1.RetentionRuleR\x05rules\"\xca\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x13.driftproof.v1.RoleR\x04role\x12\x16\n" +
 	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12\x12\n" +
-	"\x04hash\x18\x05 \x01(\fR\x04hash\"\"\n" +
+	"\x04hash\x18\x05 \x01(\fR\x04hash\x120\n" +
+	"\x06limits\x18\x06 \x01(\v2\x18.driftproof.v1.KeyLimitsR\x06limits\x12\x18\n" +
+	"\astreams\x18\a \x01(\x04R\astreams\"\x85\x01\n" +
+	"\tKeyLimits\x12-\n" +
+	"\x10bytes_per_second\x18\x01 \x01(\x04H\x00R\x0ebytesPerSecond\x88\x01\x01\x12$\n" +
+	"\vmax_streams\x18\x02 \x01(\x04H\x01R\n" +
+	"maxStreams\x88\x01\x01B\x13\n" +
+	"\x11_bytes_per_secondB\x0e\n" +
+	"\f_max_streams\"S\n" +
+	"\x0fLimitKeyRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
+	"\x06limits\x18\x02 \x01(\v2\x18.driftproof.v1.KeyLimitsR\x06limits\"\"\n" +
 	"\x10RevokeKeyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"B\n" +
 	"\x0fListKeysRequest\x12\x19\n" +
@@ -6945,7 +7080,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(PoolState)(0),                    // 1: driftproof.v1.PoolState
@@ -7011,32 +7146,34 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*ListRetentionRequest)(nil),      // 61: driftproof.v1.ListRetentionRequest
 	(*ListRetentionResponse)(nil),     // 62: driftproof.v1.ListRetentionResponse
 	(*Key)(nil),                       // 63: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),          // 64: driftproof.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),           // 65: driftproof.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),          // 66: driftproof.v1.ListKeysResponse
-	(*StorageNode)(nil),               // 67: driftproof.v1.StorageNode
-	(*StorageNodeStatus)(nil),         // 68: driftproof.v1.StorageNodeStatus
-	(*StorageSet)(nil),                // 69: driftproof.v1.StorageSet
-	(*ListSetsRequest)(nil),           // 70: driftproof.v1.ListSetsRequest
-	(*ListSetsResponse)(nil),          // 71: driftproof.v1.ListSetsResponse
-	(*ChangeSetsRequest)(nil),         // 72: driftproof.v1.ChangeSetsRequest
-	(*Member)(nil),                    // 73: driftproof.v1.Member
-	(*MemberRequest)(nil),             // 74: driftproof.v1.MemberRequest
-	(*VouchOptions)(nil),              // 75: driftproof.v1.VouchOptions
-	(*StatusRequest)(nil),             // 76: driftproof.v1.StatusRequest
-	(*ActivityRequest)(nil),           // 77: driftproof.v1.ActivityRequest
-	(*ActivityResponse)(nil),          // 78: driftproof.v1.ActivityResponse
-	(*MemberStatus)(nil),              // 79: driftproof.v1.MemberStatus
-	(*ClusterStatus)(nil),             // 80: driftproof.v1.ClusterStatus
-	(*NodeProgram)(nil),               // 81: driftproof.v1.NodeProgram
-	(*RaiseVersionRequest)(nil),       // 82: driftproof.v1.RaiseVersionRequest
-	(*EraseRequest)(nil),              // 83: driftproof.v1.EraseRequest
-	(*GetErasureRequest)(nil),         // 84: driftproof.v1.GetErasureRequest
-	(*Erasure)(nil),                   // 85: driftproof.v1.Erasure
-	(*SkipRequest_Event)(nil),         // 86: driftproof.v1.SkipRequest.Event
-	(*ActivityResponse_HotShard)(nil), // 87: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 88: driftproof.v1.ActivityResponse.OddClock
-	nil,                               // 89: driftproof.v1.ClusterStatus.DoorZonesEntry
+	(*KeyLimits)(nil),                 // 64: driftproof.v1.KeyLimits
+	(*LimitKeyRequest)(nil),           // 65: driftproof.v1.LimitKeyRequest
+	(*RevokeKeyRequest)(nil),          // 66: driftproof.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 67: driftproof.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),          // 68: driftproof.v1.ListKeysResponse
+	(*StorageNode)(nil),               // 69: driftproof.v1.StorageNode
+	(*StorageNodeStatus)(nil),         // 70: driftproof.v1.StorageNodeStatus
+	(*StorageSet)(nil),                // 71: driftproof.v1.StorageSet
+	(*ListSetsRequest)(nil),           // 72: driftproof.v1.ListSetsRequest
+	(*ListSetsResponse)(nil),          // 73: driftproof.v1.ListSetsResponse
+	(*ChangeSetsRequest)(nil),         // 74: driftproof.v1.ChangeSetsRequest
+	(*Member)(nil),                    // 75: driftproof.v1.Member
+	(*MemberRequest)(nil),             // 76: driftproof.v1.MemberRequest
+	(*VouchOptions)(nil),              // 77: driftproof.v1.VouchOptions
+	(*StatusRequest)(nil),             // 78: driftproof.v1.StatusRequest
+	(*ActivityRequest)(nil),           // 79: driftproof.v1.ActivityRequest
+	(*ActivityResponse)(nil),          // 80: driftproof.v1.ActivityResponse
+	(*MemberStatus)(nil),              // 81: driftproof.v1.MemberStatus
+	(*ClusterStatus)(nil),             // 82: driftproof.v1.ClusterStatus
+	(*NodeProgram)(nil),               // 83: driftproof.v1.NodeProgram
+	(*RaiseVersionRequest)(nil),       // 84: driftproof.v1.RaiseVersionRequest
+	(*EraseRequest)(nil),              // 85: driftproof.v1.EraseRequest
+	(*GetErasureRequest)(nil),         // 86: driftproof.v1.GetErasureRequest
+	(*Erasure)(nil),                   // 87: driftproof.v1.Erasure
+	(*SkipRequest_Event)(nil),         // 88: driftproof.v1.SkipRequest.Event
+	(*ActivityResponse_HotShard)(nil), // 89: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 90: driftproof.v1.ActivityResponse.OddClock
+	nil,                               // 91: driftproof.v1.ClusterStatus.DoorZonesEntry
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -7066,7 +7203,7 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	1,  // 24: driftproof.v1.SetPoolStateRequest.state:type_name -> driftproof.v1.PoolState
 	8,  // 25: driftproof.v1.SeekRequest.start:type_name -> driftproof.v1.Done
 	8,  // 26: driftproof.v1.SeekRequest.now:type_name -> driftproof.v1.Done
-	86, // 27: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
+	88, // 27: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
 	4,  // 28: driftproof.v1.SkipRequest.trimmed:type_name -> driftproof.v1.SkipRequest.Trimmed
 	39, // 29: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
 	1,  // 30: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
@@ -7079,103 +7216,105 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	58, // 37: driftproof.v1.FeedResponse.skipped:type_name -> driftproof.v1.MissedEvents
 	60, // 38: driftproof.v1.ListRetentionResponse.rules:type_name -> driftproof.v1.RetentionRule
 	2,  // 39: driftproof.v1.Key.role:type_name -> driftproof.v1.Role
-	63, // 40: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
-	67, // 41: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
-	68, // 42: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
-	58, // 43: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
-	69, // 44: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
-	5,  // 45: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
-	67, // 46: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
-	6,  // 47: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
-	73, // 48: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
-	75, // 49: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
-	87, // 50: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	88, // 51: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	50, // 52: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
-	73, // 53: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	79, // 54: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	69, // 55: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	81, // 56: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
-	89, // 57: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
-	10, // 58: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	11, // 59: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	12, // 60: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	13, // 61: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	15, // 62: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	16, // 63: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	17, // 64: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	20, // 65: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	24, // 66: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	24, // 67: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	27, // 68: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	35, // 69: driftproof.v1.Driftproof.Publish:input_type -> driftproof.v1.PublishRequest
-	53, // 70: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	53, // 71: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	55, // 72: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	31, // 73: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	33, // 74: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	48, // 75: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	76, // 76: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	77, // 77: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	37, // 78: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	39, // 79: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	42, // 80: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	43, // 81: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
-	44, // 82: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
-	45, // 83: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
-	46, // 84: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
-	47, // 85: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
-	30, // 86: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	59, // 87: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	60, // 88: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	61, // 89: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	83, // 90: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	84, // 91: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	70, // 92: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	72, // 93: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	82, // 94: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
-	19, // 95: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	19, // 96: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	8,  // 97: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	19, // 98: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	19, // 99: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	19, // 100: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	19, // 101: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	22, // 102: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	25, // 103: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	25, // 104: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	29, // 105: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	36, // 106: driftproof.v1.Driftproof.Publish:output_type -> driftproof.v1.PublishResponse
-	54, // 107: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	54, // 108: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	57, // 109: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	32, // 110: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	34, // 111: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	51, // 112: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	80, // 113: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	78, // 114: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	38, // 115: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	51, // 116: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	51, // 117: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	8,  // 118: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
-	8,  // 119: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
-	8,  // 120: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
-	8,  // 121: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
-	8,  // 122: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
-	8,  // 123: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	32, // 124: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	8,  // 125: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	62, // 126: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	85, // 127: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	85, // 128: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	71, // 129: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	69, // 130: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	8,  // 131: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
-	95, // [95:132] is the sub-list for method output_type
-	58, // [58:95] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	64, // 40: driftproof.v1.Key.limits:type_name -> driftproof.v1.KeyLimits
+	64, // 41: driftproof.v1.LimitKeyRequest.limits:type_name -> driftproof.v1.KeyLimits
+	63, // 42: driftproof.v1.ListKeysResponse.keys:type_name -> driftproof.v1.Key
+	69, // 43: driftproof.v1.StorageNodeStatus.node:type_name -> driftproof.v1.StorageNode
+	70, // 44: driftproof.v1.StorageSet.nodes:type_name -> driftproof.v1.StorageNodeStatus
+	58, // 45: driftproof.v1.StorageSet.lost:type_name -> driftproof.v1.MissedEvents
+	71, // 46: driftproof.v1.ListSetsResponse.sets:type_name -> driftproof.v1.StorageSet
+	5,  // 47: driftproof.v1.ChangeSetsRequest.action:type_name -> driftproof.v1.ChangeSetsRequest.Action
+	69, // 48: driftproof.v1.ChangeSetsRequest.nodes:type_name -> driftproof.v1.StorageNode
+	6,  // 49: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
+	75, // 50: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
+	77, // 51: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
+	89, // 52: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	90, // 53: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	50, // 54: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
+	75, // 55: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	81, // 56: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	71, // 57: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
+	83, // 58: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
+	91, // 59: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
+	10, // 60: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	11, // 61: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	12, // 62: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	13, // 63: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	15, // 64: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	16, // 65: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	17, // 66: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	20, // 67: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	24, // 68: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	24, // 69: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	27, // 70: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	35, // 71: driftproof.v1.Driftproof.Publish:input_type -> driftproof.v1.PublishRequest
+	53, // 72: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	53, // 73: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	55, // 74: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	31, // 75: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	33, // 76: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	48, // 77: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	78, // 78: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	79, // 79: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	37, // 80: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	39, // 81: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	42, // 82: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	43, // 83: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
+	44, // 84: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
+	45, // 85: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
+	46, // 86: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
+	47, // 87: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
+	30, // 88: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	59, // 89: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	60, // 90: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	61, // 91: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	85, // 92: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	86, // 93: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	72, // 94: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	74, // 95: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	84, // 96: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
+	19, // 97: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	19, // 98: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	8,  // 99: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	19, // 100: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	19, // 101: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	19, // 102: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	19, // 103: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	22, // 104: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	25, // 105: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	25, // 106: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	29, // 107: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	36, // 108: driftproof.v1.Driftproof.Publish:output_type -> driftproof.v1.PublishResponse
+	54, // 109: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	54, // 110: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	57, // 111: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	32, // 112: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	34, // 113: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	51, // 114: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	82, // 115: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	80, // 116: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	38, // 117: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	51, // 118: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	51, // 119: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	8,  // 120: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
+	8,  // 121: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
+	8,  // 122: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
+	8,  // 123: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
+	8,  // 124: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
+	8,  // 125: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	32, // 126: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	8,  // 127: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	62, // 128: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	87, // 129: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	87, // 130: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	73, // 131: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	71, // 132: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	8,  // 133: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
+	97, // [97:134] is the sub-list for method output_type
+	60, // [60:97] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -7199,15 +7338,16 @@ func file_driftproof_v1_driftproof_proto_init() {
 		(*SkipRequest_Trimmed_)(nil),
 	}
 	file_driftproof_v1_driftproof_proto_msgTypes[45].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[65].OneofWrappers = []any{}
-	file_driftproof_v1_driftproof_proto_msgTypes[68].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[57].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[67].OneofWrappers = []any{}
+	file_driftproof_v1_driftproof_proto_msgTypes[70].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   83,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -346,6 +346,7 @@ type Request struct {
 	//	*Request_PutRetention
 	//	*Request_CreateKey
 	//	*Request_RevokeKey
+	//	*Request_LimitKey
 	//	*Request_Cut
 	//	*Request_Verify
 	//	*Request_TakeStamp
@@ -683,6 +684,15 @@ func (x *Request) GetRevokeKey() *RevokeKeyRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_RevokeKey); ok {
 			return x.RevokeKey
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetLimitKey() *LimitKeyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_LimitKey); ok {
+			return x.LimitKey
 		}
 	}
 	return nil
@@ -1202,6 +1212,10 @@ type Request_RevokeKey struct {
 	RevokeKey *RevokeKeyRequest `protobuf:"bytes,14,opt,name=revoke_key,json=revokeKey,proto3,oneof"` // no body
 }
 
+type Request_LimitKey struct {
+	LimitKey *LimitKeyRequest `protobuf:"bytes,421,opt,name=limit_key,json=limitKey,proto3,oneof"` // no body
+}
+
 type Request_Cut struct {
 	Cut *CutRequest `protobuf:"bytes,18,opt,name=cut,proto3,oneof"` // no body
 }
@@ -1437,6 +1451,8 @@ func (*Request_PutRetention) isRequest_Body() {}
 func (*Request_CreateKey) isRequest_Body() {}
 
 func (*Request_RevokeKey) isRequest_Body() {}
+
+func (*Request_LimitKey) isRequest_Body() {}
 
 func (*Request_Cut) isRequest_Body() {}
 
@@ -3483,6 +3499,8 @@ type Topology struct {
 	// Only a leader sends these: the version of its state, and the ids of the keys that will never be good again.
 	AppliedVersion uint32   `protobuf:"varint,90,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
 	BarredKeys     []uint64 `protobuf:"varint,91,rep,packed,name=barred_keys,json=barredKeys,proto3" json:"barred_keys,omitempty"`
+	// Likewise the keys that have a limit on their bytes.
+	KeyRates []*KeyRate `protobuf:"bytes,420,rep,name=key_rates,json=keyRates,proto3" json:"key_rates,omitempty"`
 	// Those of the sender's state, oldest first. Terms and indexes can be compared only up to a recovery.
 	Epochs []*Epoch `protobuf:"bytes,100,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// The zone of each gateway and each server's door that has one, by its address for clients.
@@ -3647,6 +3665,13 @@ func (x *Topology) GetBarredKeys() []uint64 {
 	return nil
 }
 
+func (x *Topology) GetKeyRates() []*KeyRate {
+	if x != nil {
+		return x.KeyRates
+	}
+	return nil
+}
+
 func (x *Topology) GetEpochs() []*Epoch {
 	if x != nil {
 		return x.Epochs
@@ -3659,6 +3684,58 @@ func (x *Topology) GetZones() map[string]string {
 		return x.Zones
 	}
 	return nil
+}
+
+type KeyRate struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Binding        uint64                 `protobuf:"fixed64,1,opt,name=binding,proto3" json:"binding,omitempty"`
+	BytesPerSecond uint64                 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *KeyRate) Reset() {
+	*x = KeyRate{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRate) ProtoMessage() {}
+
+func (x *KeyRate) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRate.ProtoReflect.Descriptor instead.
+func (*KeyRate) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *KeyRate) GetBinding() uint64 {
+	if x != nil {
+		return x.Binding
+	}
+	return 0
+}
+
+func (x *KeyRate) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
 }
 
 // Membership is the whole list of members, as one log entry set it.
@@ -3676,7 +3753,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3688,7 +3765,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3701,7 +3778,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{30}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -3737,7 +3814,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3826,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3839,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{31}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -3792,7 +3869,7 @@ type LabelSurvey_Stretch struct {
 
 func (x *LabelSurvey_Stretch) Reset() {
 	*x = LabelSurvey_Stretch{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +3881,7 @@ func (x *LabelSurvey_Stretch) String() string {
 func (*LabelSurvey_Stretch) ProtoMessage() {}
 
 func (x *LabelSurvey_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +3955,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xb6#\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xf6#\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3919,7 +3996,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
 	"create_key\x18\r \x01(\v2\x12.driftproof.v1.KeyH\x00R\tcreateKey\x12@\n" +
 	"\n" +
-	"revoke_key\x18\x0e \x01(\v2\x1f.driftproof.v1.RevokeKeyRequestH\x00R\trevokeKey\x123\n" +
+	"revoke_key\x18\x0e \x01(\v2\x1f.driftproof.v1.RevokeKeyRequestH\x00R\trevokeKey\x12>\n" +
+	"\tlimit_key\x18\xa5\x03 \x01(\v2\x1e.driftproof.v1.LimitKeyRequestH\x00R\blimitKey\x123\n" +
 	"\x03cut\x18\x12 \x01(\v2\x1f.driftproof.internal.CutRequestH\x00R\x03cut\x12<\n" +
 	"\x06verify\x18\x13 \x01(\v2\".driftproof.internal.VerifyRequestH\x00R\x06verify\x12<\n" +
 	"\n" +
@@ -4122,7 +4200,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\x124\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\x120\n" +
 	"\x04seen\x18\x03 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seen\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xc0\x06\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xfc\x06\n" +
 	"\bTopology\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
@@ -4144,13 +4222,17 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\aversion\x18P \x01(\v2#.driftproof.internal.ClusterVersionR\aversion\x12'\n" +
 	"\x0fapplied_version\x18Z \x01(\rR\x0eappliedVersion\x12\x1f\n" +
 	"\vbarred_keys\x18[ \x03(\x04R\n" +
-	"barredKeys\x122\n" +
+	"barredKeys\x12:\n" +
+	"\tkey_rates\x18\xa4\x03 \x03(\v2\x1c.driftproof.internal.KeyRateR\bkeyRates\x122\n" +
 	"\x06epochs\x18d \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\x12>\n" +
 	"\x05zones\x18( \x03(\v2(.driftproof.internal.Topology.ZonesEntryR\x05zones\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x01\x10\x02\"g\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x01\x10\x02\"M\n" +
+	"\aKeyRate\x12\x18\n" +
+	"\abinding\x18\x01 \x01(\x06R\abinding\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"g\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -4172,7 +4254,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                  // 0: driftproof.internal.Hello
 	(*Welcome)(nil),                // 1: driftproof.internal.Welcome
@@ -4204,192 +4286,196 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Genesis)(nil),                // 27: driftproof.internal.Genesis
 	(*LinkHello)(nil),              // 28: driftproof.internal.LinkHello
 	(*Topology)(nil),               // 29: driftproof.internal.Topology
-	(*Membership)(nil),             // 30: driftproof.internal.Membership
-	(*Memberships)(nil),            // 31: driftproof.internal.Memberships
-	nil,                            // 32: driftproof.internal.Welcome.ZonesEntry
-	(*LabelSurvey_Stretch)(nil),    // 33: driftproof.internal.LabelSurvey.Stretch
-	nil,                            // 34: driftproof.internal.Topology.ZonesEntry
-	(*OpenSessionRequest)(nil),     // 35: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),           // 36: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),    // 37: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),         // 38: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),         // 39: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),        // 40: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),          // 41: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),               // 42: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),    // 43: driftproof.v1.SetPoolStateRequest
-	(*DeletePoolRequest)(nil),      // 44: driftproof.v1.DeletePoolRequest
-	(*ShrinkPoolRequest)(nil),      // 45: driftproof.v1.ShrinkPoolRequest
-	(*SeekRequest)(nil),            // 46: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),            // 47: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),            // 48: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),          // 49: driftproof.v1.RetentionRule
-	(*Key)(nil),                    // 50: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),       // 51: driftproof.v1.RevokeKeyRequest
-	(*StampRequest)(nil),           // 52: driftproof.v1.StampRequest
-	(*SetRequest)(nil),             // 53: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),           // 54: driftproof.v1.EraseRequest
-	(*Reopen)(nil),                 // 55: driftproof.internal.Reopen
-	(*ArchivePlaces)(nil),          // 56: driftproof.internal.ArchivePlaces
-	(*SetSteps)(nil),               // 57: driftproof.internal.SetSteps
-	(*Rebalance)(nil),              // 58: driftproof.internal.Rebalance
-	(*SplitGroup)(nil),             // 59: driftproof.internal.SplitGroup
-	(*History)(nil),                // 60: driftproof.internal.History
-	(*Halt)(nil),                   // 61: driftproof.internal.Halt
-	(*LeaseRef)(nil),               // 62: driftproof.v1.LeaseRef
-	(*ChangesRequest)(nil),         // 63: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 64: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 65: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 66: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 67: driftproof.v1.ListPoolsRequest
-	(*ResizeGroupRequest)(nil),     // 68: driftproof.v1.ResizeGroupRequest
-	(*ReadRequest)(nil),            // 69: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 70: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 71: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 72: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 73: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 74: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 75: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 76: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 77: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 78: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 79: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 80: driftproof.v1.ActivityRequest
-	(*Member)(nil),                 // 81: driftproof.v1.Member
-	(*Done)(nil),                   // 82: driftproof.v1.Done
-	(*CompareRequest)(nil),         // 83: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 84: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 85: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 86: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 87: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 88: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 89: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 90: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 91: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 92: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 93: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 94: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 95: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 96: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 97: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 98: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 99: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 100: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 101: driftproof.v1.NodeProgram
-	(*LogMark)(nil),                // 102: driftproof.internal.LogMark
-	(*Layout)(nil),                 // 103: driftproof.internal.Layout
-	(*Epoch)(nil),                  // 104: driftproof.internal.Epoch
+	(*KeyRate)(nil),                // 30: driftproof.internal.KeyRate
+	(*Membership)(nil),             // 31: driftproof.internal.Membership
+	(*Memberships)(nil),            // 32: driftproof.internal.Memberships
+	nil,                            // 33: driftproof.internal.Welcome.ZonesEntry
+	(*LabelSurvey_Stretch)(nil),    // 34: driftproof.internal.LabelSurvey.Stretch
+	nil,                            // 35: driftproof.internal.Topology.ZonesEntry
+	(*OpenSessionRequest)(nil),     // 36: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),           // 37: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),    // 38: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),         // 39: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),         // 40: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),        // 41: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),          // 42: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),               // 43: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),    // 44: driftproof.v1.SetPoolStateRequest
+	(*DeletePoolRequest)(nil),      // 45: driftproof.v1.DeletePoolRequest
+	(*ShrinkPoolRequest)(nil),      // 46: driftproof.v1.ShrinkPoolRequest
+	(*SeekRequest)(nil),            // 47: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),            // 48: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),            // 49: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),          // 50: driftproof.v1.RetentionRule
+	(*Key)(nil),                    // 51: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),       // 52: driftproof.v1.RevokeKeyRequest
+	(*LimitKeyRequest)(nil),        // 53: driftproof.v1.LimitKeyRequest
+	(*StampRequest)(nil),           // 54: driftproof.v1.StampRequest
+	(*SetRequest)(nil),             // 55: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),           // 56: driftproof.v1.EraseRequest
+	(*Reopen)(nil),                 // 57: driftproof.internal.Reopen
+	(*ArchivePlaces)(nil),          // 58: driftproof.internal.ArchivePlaces
+	(*SetSteps)(nil),               // 59: driftproof.internal.SetSteps
+	(*Rebalance)(nil),              // 60: driftproof.internal.Rebalance
+	(*SplitGroup)(nil),             // 61: driftproof.internal.SplitGroup
+	(*History)(nil),                // 62: driftproof.internal.History
+	(*Halt)(nil),                   // 63: driftproof.internal.Halt
+	(*LeaseRef)(nil),               // 64: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 65: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 66: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 67: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 68: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 69: driftproof.v1.ListPoolsRequest
+	(*ResizeGroupRequest)(nil),     // 70: driftproof.v1.ResizeGroupRequest
+	(*ReadRequest)(nil),            // 71: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 72: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 73: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 74: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 75: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 76: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 77: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 78: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 79: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 80: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 81: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 82: driftproof.v1.ActivityRequest
+	(*Member)(nil),                 // 83: driftproof.v1.Member
+	(*Done)(nil),                   // 84: driftproof.v1.Done
+	(*CompareRequest)(nil),         // 85: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 86: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 87: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 88: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 89: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 90: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 91: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 92: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 93: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 94: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 95: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 96: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 97: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 98: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 99: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 100: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 101: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 102: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 103: driftproof.v1.NodeProgram
+	(*LogMark)(nil),                // 104: driftproof.internal.LogMark
+	(*Layout)(nil),                 // 105: driftproof.internal.Layout
+	(*Epoch)(nil),                  // 106: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	32,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
-	35,  // 1: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	36,  // 2: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	37,  // 3: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	38,  // 4: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	39,  // 5: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	40,  // 6: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	41,  // 7: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	42,  // 8: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	43,  // 9: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	44,  // 10: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
-	45,  // 11: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
-	46,  // 12: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	47,  // 13: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	48,  // 14: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	49,  // 15: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	50,  // 16: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	51,  // 17: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	22,  // 18: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	23,  // 19: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	52,  // 20: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	53,  // 21: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	54,  // 22: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	55,  // 23: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
-	14,  // 24: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	21,  // 25: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	56,  // 26: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
-	16,  // 27: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	57,  // 28: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	17,  // 29: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	15,  // 30: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	58,  // 31: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
-	59,  // 32: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
-	60,  // 33: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	61,  // 34: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	62,  // 35: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
-	5,   // 36: driftproof.internal.Request.find_inbox:type_name -> driftproof.internal.FindInboxRequest
-	63,  // 37: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	64,  // 38: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	65,  // 39: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	66,  // 40: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	67,  // 41: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	68,  // 42: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
-	69,  // 43: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	70,  // 44: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	71,  // 45: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	72,  // 46: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	73,  // 47: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	74,  // 48: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	75,  // 49: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	76,  // 50: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	77,  // 51: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	78,  // 52: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	79,  // 53: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
-	24,  // 54: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	80,  // 55: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	18,  // 56: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	8,   // 57: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	12,  // 58: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	73,  // 59: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	81,  // 60: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
-	82,  // 61: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
-	83,  // 62: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	84,  // 63: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	85,  // 64: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	86,  // 65: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	87,  // 66: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	88,  // 67: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	89,  // 68: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	90,  // 69: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	91,  // 70: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	92,  // 71: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	50,  // 72: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	93,  // 73: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	94,  // 74: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	25,  // 75: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	95,  // 76: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	96,  // 77: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	13,  // 78: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	97,  // 79: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	98,  // 80: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	99,  // 81: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
-	6,   // 82: driftproof.internal.Response.inbox:type_name -> driftproof.internal.Inbox
-	9,   // 83: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	7,   // 84: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	8,   // 85: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,   // 86: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,   // 87: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	84,  // 88: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	100, // 89: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	33,  // 90: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	20,  // 91: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	26,  // 92: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	25,  // 93: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	50,  // 94: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	101, // 95: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	102, // 96: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	81,  // 97: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	103, // 98: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	17,  // 99: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	104, // 100: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	34,  // 101: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
-	81,  // 102: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	30,  // 103: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	33,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
+	36,  // 1: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	37,  // 2: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	38,  // 3: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	39,  // 4: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	40,  // 5: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	41,  // 6: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	42,  // 7: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	43,  // 8: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	44,  // 9: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	45,  // 10: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
+	46,  // 11: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
+	47,  // 12: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	48,  // 13: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	49,  // 14: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	50,  // 15: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	51,  // 16: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	52,  // 17: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	53,  // 18: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
+	22,  // 19: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	23,  // 20: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	54,  // 21: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	55,  // 22: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	56,  // 23: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	57,  // 24: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
+	14,  // 25: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	21,  // 26: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	58,  // 27: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	16,  // 28: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	59,  // 29: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	17,  // 30: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	15,  // 31: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	60,  // 32: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
+	61,  // 33: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
+	62,  // 34: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	63,  // 35: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	64,  // 36: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	5,   // 37: driftproof.internal.Request.find_inbox:type_name -> driftproof.internal.FindInboxRequest
+	65,  // 38: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	66,  // 39: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	67,  // 40: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	68,  // 41: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	69,  // 42: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	70,  // 43: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
+	71,  // 44: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	72,  // 45: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	73,  // 46: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	74,  // 47: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	75,  // 48: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	76,  // 49: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	77,  // 50: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	78,  // 51: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	79,  // 52: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	80,  // 53: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	81,  // 54: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	24,  // 55: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	82,  // 56: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	18,  // 57: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	8,   // 58: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	12,  // 59: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	75,  // 60: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	83,  // 61: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	84,  // 62: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	85,  // 63: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	86,  // 64: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	87,  // 65: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	88,  // 66: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	89,  // 67: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	90,  // 68: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	91,  // 69: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	92,  // 70: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	93,  // 71: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	94,  // 72: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	51,  // 73: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	95,  // 74: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	96,  // 75: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	25,  // 76: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	97,  // 77: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	98,  // 78: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	13,  // 79: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	99,  // 80: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	100, // 81: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	101, // 82: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	6,   // 83: driftproof.internal.Response.inbox:type_name -> driftproof.internal.Inbox
+	9,   // 84: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	7,   // 85: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	8,   // 86: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,   // 87: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,   // 88: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	86,  // 89: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	102, // 90: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	34,  // 91: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	20,  // 92: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	26,  // 93: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	25,  // 94: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	51,  // 95: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	103, // 96: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	104, // 97: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	83,  // 98: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	105, // 99: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	17,  // 100: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	30,  // 101: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
+	106, // 102: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	35,  // 103: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
+	83,  // 104: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	31,  // 105: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -4420,6 +4506,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_PutRetention)(nil),
 		(*Request_CreateKey)(nil),
 		(*Request_RevokeKey)(nil),
+		(*Request_LimitKey)(nil),
 		(*Request_Cut)(nil),
 		(*Request_Verify)(nil),
 		(*Request_TakeStamp)(nil),
@@ -4502,7 +4589,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

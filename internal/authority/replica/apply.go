@@ -96,12 +96,15 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		erasureCut = r.layout.Swap(layout).GetErasureCut() < layout.GetErasureCut()
 		r.logNeededAfter.Store(r.machine.LogNeededAfter())
 	}
-	clusterVersion, raised, barred := r.machine.Version(), outcomes[0].Raised, outcomes[0].Barred // a command is a batch by itself
+	clusterVersion, raised, barred := r.machine.Version(), outcomes[0].Raised, outcomes[0].Barred || outcomes[0].Limited // a command is a batch by itself
 	if barred {
-		r.barredKeys.Store(&barredKeys{r.machine.BarredKeys(), r.index})
+		r.barredKeys.Store(&barredKeys{r.machine.BarredKeys(), r.machine.KeyRates(), r.index})
 	}
 	r.mu.Unlock()
 
+	for _, c := range outcomes[0].Administered {
+		r.logCommand(c, last.Index)
+	}
 	if erasureCut {
 		r.turnBackWaiting()
 	}
@@ -141,7 +144,7 @@ func (a app) Restore(index uint64, snapshot io.Reader) error {
 	a.mu.Lock()
 	a.machine, a.index = machine, index
 	a.noteEpochs()
-	a.barredKeys.Store(&barredKeys{ids: machine.BarredKeys()})
+	a.barredKeys.Store(&barredKeys{ids: machine.BarredKeys(), rates: machine.KeyRates()})
 	a.lastTrim.Store(machine.LastTrim())
 	a.layout.Store(machine.Layout())
 	a.logNeededAfter.Store(machine.LogNeededAfter())

@@ -151,7 +151,7 @@ func (r *Replica) announce() {
 		if !slices.ContainsFunc(t.Gateways, func(addr string) bool { return !slices.Contains(t.SlowDoors, addr) }) {
 			t.Gateways = nil // clients leave a slow gateway only for another, and go to the servers if none is listed
 		}
-		t.AppliedVersion, t.BarredKeys = r.version.Load(), r.barredKeys.Load().list()
+		t.AppliedVersion, t.BarredKeys, t.KeyRates = r.version.Load(), r.barredKeys.Load().list(), r.barredKeys.Load().limits()
 	}
 	if health := r.controller.LatestHealth(); health != nil {
 		t.FullSets, t.StoppedSets, t.MergeBacklogs = health.Full, health.Stopped, health.MergeBacklogs

@@ -16,11 +16,19 @@ import (
 // savedEvery is how often a server looks whether its disk has a revoke as committed.
 const savedEvery = 10 * time.Millisecond
 
-// barredKeys are the keys that the machine refuses for good.
+// barredKeys are the keys that the machine refuses for good, and the rates of those that it limits.
 type barredKeys struct {
-	ids []uint64
+	ids   []uint64
+	rates []*pb.KeyRate
 	// index is an entry by which all of them were barred, or 0 if a snapshot on the disk has that.
 	index uint64
+}
+
+func (b *barredKeys) limits() []*pb.KeyRate {
+	if b == nil {
+		return nil
+	}
+	return b.rates
 }
 
 func (b *barredKeys) list() []uint64 {

@@ -96,6 +96,7 @@ func (r *Replica) Metrics() metrics.Collector {
 		m.Gauge("odd_clocks", "Sessions whose clock runs near or past the drift bound.", float64(t.OddClocks))
 		reportClocks(m, r.clockRates())
 		r.reportPools(m)
+		r.reportKeys(m)
 	}
 }
 

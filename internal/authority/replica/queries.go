@@ -81,6 +81,7 @@ func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 		err = call.Feed(id, req.GetFeed())
 	default:
 		resp, err = a.respond(call, req)
+		a.logIfCommand(req, err)
 	}
 	if a.ctx.Err() != nil {
 		return // nobody wants this answer, and a refusal could be taken for that of a later copy

@@ -6,7 +6,7 @@ import "github.com/cespare/xxhash/v2"
 func (m *Machine) DriftPPM() uint64 { return uint64(m.drift) } //nolint:gosec // it is at most maxDriftPPM
 
 // KeyCount returns how many keys were ever created.
-func (kr *keyring) KeyCount() int { return len(kr.keys) }
+func (kr *keyring) KeyCount() int { return int(kr.lastKey()) }
 
 // KeysDigest sums up the keys that were ever created, and so changes only with KeyCount.
 func (kr *keyring) KeysDigest() uint64 {

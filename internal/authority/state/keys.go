@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"strings"
@@ -11,15 +12,46 @@ import (
 	"github.com/driftproof/driftproof/internal/prefix"
 )
 
-// maxKeys counts revoked keys too.
+// maxKeys may be valid at once, and as many revoked ones are remembered.
 const maxKeys = 1 << 16
 
-// keyring holds every key that was ever created. A revoked key keeps its place with no role, so that a
-// late copy of the request that created it revives nothing.
+// keyring holds the keys. A revoked key keeps its place with no role, so that doors turn it away, and its secret cannot
+// be given to a new key. Once it is forgotten it is refused as unknown. No id is used again.
 type keyring struct {
-	keys   []*pb.Key         // by id, from 1; the messages are immutable
+	keys   []*pb.Key         // in the order of their ids; the messages are immutable
 	keyIDs map[string]uint64 // by hash
+	living int
+	// streamsOf counts the streams that valid keys have created, by their ids.
+	streamsOf map[uint64]uint64
 }
+
+// lastKey returns the highest id that a key has had.
+func (kr *keyring) lastKey() uint64 {
+	if len(kr.keys) == 0 {
+		return 0
+	}
+	return kr.keys[len(kr.keys)-1].GetId()
+}
+
+func (kr *keyring) placeOf(id uint64) (place int, known bool) {
+	if id-1 < uint64(len(kr.keys)) && kr.keys[id-1].GetId() == id {
+		return int(id - 1), true
+	}
+	return slices.BinarySearchFunc(kr.keys, id, func(k *pb.Key, id uint64) int { return cmp.Compare(k.GetId(), id) })
+}
+
+// remembered returns a key even if it is revoked, or else nil.
+func (kr *keyring) remembered(id uint64) *pb.Key {
+	if place, known := kr.placeOf(id); known {
+		return kr.keys[place]
+	}
+	return nil
+}
+
+// KeyName returns the name of a key, even if it is revoked, or else "".
+func (kr *keyring) KeyName(id uint64) string { return kr.remembered(id).GetName() }
+
+func isRevoked(k *pb.Key) bool { return k.GetRole() == pb.Role_ROLE_UNSPECIFIED }
 
 // anyone is the key of every caller in a cluster that has none.
 var anyone = &pb.Key{Role: pb.Role_ROLE_ADMIN}
@@ -31,10 +63,10 @@ func (kr *keyring) key(id uint64) *pb.Key {
 	if !kr.needsKeys() {
 		return anyone
 	}
-	if id == 0 || id > uint64(len(kr.keys)) || kr.keys[id-1].GetRole() == pb.Role_ROLE_UNSPECIFIED {
-		return nil
+	if k := kr.remembered(id); !isRevoked(k) {
+		return k
 	}
-	return kr.keys[id-1]
+	return nil
 }
 
 func (kr *keyring) keyIsValid(id uint64) bool { return kr.key(id) != nil }
@@ -52,13 +84,25 @@ func (kr *keyring) useKey(id uint64, role pb.Role) (*pb.Key, error) {
 }
 
 func (kr *keyring) addKey(k *pb.Key) *pb.Key {
-	k = &pb.Key{Id: uint64(len(kr.keys) + 1), Name: k.GetName(), Role: k.GetRole(), Prefix: k.GetPrefix(), Hash: bytes.Clone(k.GetHash())}
-	kr.keys, kr.keyIDs[string(k.Hash)] = append(kr.keys, k), k.Id
+	k = &pb.Key{Id: kr.lastKey() + 1, Name: k.GetName(), Role: k.GetRole(), Prefix: k.GetPrefix(), Hash: bytes.Clone(k.GetHash()), Limits: k.GetLimits()}
+	kr.insertKey(k)
 	return k
 }
 
+func (kr *keyring) insertKey(k *pb.Key) {
+	if len(kr.keys) >= 2*maxKeys && kr.living < len(kr.keys) {
+		oldest := slices.IndexFunc(kr.keys, isRevoked)
+		delete(kr.keyIDs, string(kr.keys[oldest].GetHash()))
+		kr.keys = slices.Delete(kr.keys, oldest, oldest+1)
+	}
+	kr.keys, kr.keyIDs[string(k.Hash)], kr.living = append(kr.keys, k), k.Id, kr.living+one(!isRevoked(k))
+}
+
 func (kr *keyring) markRevoked(k *pb.Key) {
-	kr.keys[k.GetId()-1] = &pb.Key{Id: k.GetId(), Name: k.GetName(), Prefix: k.GetPrefix(), Hash: k.GetHash()}
+	place, _ := kr.placeOf(k.GetId())
+	kr.keys[place] = &pb.Key{Id: k.GetId(), Name: k.GetName(), Prefix: k.GetPrefix(), Hash: k.GetHash()}
+	kr.living -= one(!isRevoked(k))
+	delete(kr.streamsOf, k.GetId())
 }
 
 func roleName(r pb.Role) string { return strings.ToLower(strings.TrimPrefix(r.String(), "ROLE_")) }
@@ -72,7 +116,7 @@ func (kr *keyring) OldestAdmin() (id uint64, needsKeys bool) {
 }
 
 func withoutHash(k *pb.Key) *pb.Key {
-	return &pb.Key{Id: k.GetId(), Name: k.GetName(), Role: k.GetRole(), Prefix: k.GetPrefix()}
+	return &pb.Key{Id: k.GetId(), Name: k.GetName(), Role: k.GetRole(), Prefix: k.GetPrefix(), Limits: k.GetLimits()}
 }
 
 func keyResponse(k *pb.Key) *pb.Response {
@@ -101,17 +145,20 @@ func (kr *keyring) AuthorizePrefix(keyID uint64, role pb.Role, names prefix.Pref
 // Barred says why a key will never be good again. Unlike Authorize, it is right even if the state is
 // behind the cluster's, since it does not judge a key that it has yet to hear of.
 func (kr *keyring) Barred(keyID uint64) error {
-	if keyID > uint64(len(kr.keys)) {
+	if keyID > kr.lastKey() {
 		return nil
 	}
 	return kr.Authorize(keyID, pb.Role_ROLE_UNSPECIFIED, "")
 }
 
-// BarredKeys returns the ids that Barred refuses. Among them is 0, which callers with no key have, once there are keys.
+// BarredKeys returns the ids that Barred refuses, but for those of forgotten keys. Among them is 0, which callers with no key have, once there are keys.
 func (kr *keyring) BarredKeys() (ids []uint64) {
-	for id := range uint64(len(kr.keys) + 1) {
-		if !kr.keyIsValid(id) {
-			ids = append(ids, id)
+	if kr.needsKeys() {
+		ids = append(ids, 0)
+	}
+	for _, k := range kr.keys {
+		if isRevoked(k) {
+			ids = append(ids, k.GetId())
 		}
 	}
 	return ids
@@ -129,7 +176,7 @@ func (kr *keyring) BarredSecret(hash []byte) error {
 // next one that is created. A door may still hold the lost key, whose requests count as having none.
 func (kr *keyring) KeyOf(r *pb.Request) uint64 {
 	id, binding := r.GetKeyId(), wire.Binding(r.GetKeyBinding())
-	if binding != 0 && id != 0 && id <= uint64(len(kr.keys)) && wire.BindingOf(kr.keys[id-1]) != binding {
+	if k := kr.remembered(id); binding != 0 && k != nil && wire.BindingOf(k) != binding {
 		return 0
 	}
 	return id
@@ -148,11 +195,11 @@ func (m *Machine) createKey(by uint64, k *pb.Key) (*pb.Response, error) {
 	// one who has the key's secret can know its hash.
 	id, known := m.keyIDs[string(k.GetHash())]
 	reach := m.prefixOf(k.GetPrefix())
-	k = &pb.Key{Name: k.GetName(), Role: k.GetRole(), Prefix: reach.String(), Hash: k.GetHash()}
+	k = &pb.Key{Name: k.GetName(), Role: k.GetRole(), Prefix: reach.String(), Hash: k.GetHash(), Limits: k.GetLimits()}
 	if old := m.key(id); known && old != nil && old.GetName() == k.GetName() && old.GetRole() == k.GetRole() && reachOf(old).Stem == reach.Stem {
 		return keyResponse(old), nil
 	}
-	for _, err := range []error{m.AuthorizePrefix(by, pb.Role_ROLE_ADMIN, reach), checkName(k.GetName()), checkPrefix(reach)} {
+	for _, err := range []error{m.AuthorizePrefix(by, pb.Role_ROLE_ADMIN, reach), checkName(k.GetName()), checkPrefix(reach), m.checkLimits(by, k.GetLimits())} {
 		if err != nil {
 			return nil, err
 		}
@@ -168,10 +215,15 @@ func (m *Machine) createKey(by uint64, k *pb.Key) (*pb.Response, error) {
 		return nil, invalid("a key's hash is the %d bytes of a SHA-256, and this one has %d", sha256.Size, len(k.GetHash()))
 	case first && !isRoot(k):
 		return nil, invalid("the first key locks the cluster, so it must be an admin key with no prefix")
-	case len(m.keys) >= maxKeys:
+	case !m.has(keyLimits) && len(m.keys) >= maxKeys:
 		return nil, invalid("the cluster has created its limit of %d keys", maxKeys)
+	case m.living >= maxKeys:
+		return nil, invalid("the cluster has its limit of %d keys: revoke one first", maxKeys)
 	}
-	k = m.addKey(k)
+	if creator := m.key(by); !isRoot(creator) {
+		k.Limits = creator.GetLimits()
+	}
+	k, m.out.Limited = m.addKey(k), m.out.Limited || k.GetLimits() != nil
 	if first {
 		m.barSessions(0)
 	}
@@ -185,10 +237,13 @@ func (m *Machine) revokeKey(by, id uint64) error {
 	if _, err := m.useKey(by, pb.Role_ROLE_ADMIN); err != nil {
 		return err
 	}
-	if id == 0 || id > uint64(len(m.keys)) {
+	if id == 0 || id > m.lastKey() {
 		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no key with the id %d", id)
 	}
-	k := m.keys[id-1]
+	k := m.remembered(id)
+	if k == nil {
+		return nil // it was revoked long ago
+	}
 	if err := m.AuthorizePrefix(by, pb.Role_ROLE_ADMIN, reachOf(k)); err != nil {
 		return err
 	}
@@ -227,12 +282,13 @@ func (kr *keyring) listKeys(by uint64, r *pb.ListKeysRequest) (*pb.Response, err
 		return nil, err
 	}
 	list := &pb.ListKeysResponse{}
-	for _, k := range kr.keys[min(r.GetAfterId(), uint64(len(kr.keys))):] {
+	first, _ := kr.placeOf(min(r.GetAfterId(), kr.lastKey()) + 1)
+	for _, k := range kr.keys[first:] {
 		if r.GetLimit() > 0 && len(list.Keys) == int(r.GetLimit()) {
 			break
 		}
 		if kr.keyIsValid(k.GetId()) && reachOf(caller).Includes(reachOf(k)) {
-			list.Keys = append(list.Keys, withoutHash(k))
+			list.Keys = append(list.Keys, kr.withStreams(k))
 		}
 	}
 	return &pb.Response{Body: &pb.Response_Keys{Keys: list}}, nil

@@ -46,7 +46,8 @@ func Load(r io.Reader) (*Machine, error) {
 func (m *Machine) loadMessages(d *decoder, n counts) {
 	for _, k := range readMessages[pb.Key](d, n.keys) {
 		k.Prefix = d.prefix(k.GetPrefix())
-		m.addKey(k)
+		d.require(k.GetId() > m.lastKey(), "the keys are out of order")
+		m.insertKey(k)
 	}
 	m.rules = readMessages[pb.RetentionRule](d, n.rules)
 	for _, r := range m.rules {

@@ -99,6 +99,10 @@ type Outcome struct {
 	Closed []wire.Secret
 	// Barred says that a key became invalid, and with it the leases of its sessions.
 	Barred bool
+	// Limited says that the result of KeyRates may have changed.
+	Limited bool
+	// Administered are the administrative commands among the requests.
+	Administered []Administered
 	// Raised is the cluster's new version, or nil.
 	Raised *pb.ClusterVersion
 	// Epoch says that the result of Epochs or Halted changed.
@@ -113,6 +117,13 @@ type Outcome struct {
 	Cuts []uint64
 	// Verdicts says that some ledger grew, and Sets that the result of Layout, SetState or Archived changed.
 	Verdicts, Sets bool
+}
+
+// Administered is an administrative command, with its refusal if it had one.
+type Administered struct {
+	Request *pb.Request
+	KeyName string
+	Err     error
 }
 
 // Counted yields the appends and the parts whose events the entry stored.
@@ -150,7 +161,7 @@ func New(g *pb.Genesis) *Machine {
 		sessionTable: newSessionTable(),
 		poolTable:    poolTable{poolsBy: map[string]*pool{}},
 		waitLists:    waitLists{queues: map[wire.ShardID][]waiter{}},
-		keyring:      keyring{keyIDs: map[string]uint64{}},
+		keyring:      keyring{keyIDs: map[string]uint64{}, streamsOf: map[uint64]uint64{}},
 		setTable:     setTable{ledgers: []*ledger{newLedger(Origin, nil)}, windowWeight: defaultWindowWeight},
 	}
 	m.ledgers[0].OnServers, m.appender = true, appender{m: m, step: &m.step}
@@ -216,6 +227,9 @@ func (m *Machine) applyCommands(commands []*pb.Request) {
 	for _, r := range commands {
 		r.KeyId = m.KeyOf(r)
 		response, err := m.command(r)
+		if wire.IsStamped(r) || r.GetErase() != nil {
+			m.out.Administered = append(m.out.Administered, Administered{r, m.KeyName(r.GetKeyId()), err})
+		}
 		m.reindex()
 		if !m.out.Quiet {
 			m.out.Responses = append(m.out.Responses, respond(response, err))
@@ -254,7 +268,7 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		return m.counted(key, b.JoinPool, func(s *session) error { return m.joinPool(s, b.JoinPool) })
 	case *pb.Request_TakeStamp:
 		return m.takeStamp(key)
-	case *pb.Request_Revoke, *pb.Request_PutPool, *pb.Request_SetPoolState, *pb.Request_Trim, *pb.Request_Reopen, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey,
+	case *pb.Request_Revoke, *pb.Request_PutPool, *pb.Request_SetPoolState, *pb.Request_Trim, *pb.Request_Reopen, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey, *pb.Request_LimitKey,
 		*pb.Request_DeletePool, *pb.Request_ShrinkPool, *pb.Request_Seek, *pb.Request_Skip, *pb.Request_ChangeSet:
 		return m.administer(r)
 	case *pb.Request_Cut:

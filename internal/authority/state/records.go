@@ -216,7 +216,7 @@ func (m *Machine) readSession(d *decoder, at sessionID) *session {
 		return nil
 	}
 	s, now := newSession(at), uint64(m.clock.now)
-	s.secret, s.opened, s.key = secret, d.any(), d.upTo(uint64(len(m.keys)))
+	s.secret, s.opened, s.key = secret, d.any(), d.upTo(m.lastKey())
 	s.lease, s.renewed, s.number = time.Duration(d.uint32())*time.Millisecond, time.Duration(d.upTo(now)), d.any()
 	s.heard, s.unacknowledgedFor, s.rate = d.any(), d.duration(), rateMeter{d.any(), time.Duration(d.upTo(now)), d.count()}
 	overdue, flags := d.bool(), d.below(2+2*one(d.version >= 4))

@@ -131,17 +131,13 @@ func (kr *keyring) RevokeKeysExcept(kept []uint64) {
 	}
 }
 
-// RestoreKey adds a key, unless the state has it. At the limit of keys, the last one must be revoked, and gives way.
+// RestoreKey adds a key, unless the state has it.
 func (kr *keyring) RestoreKey(k *pb.Key) error {
 	if _, known := kr.keyIDs[string(k.GetHash())]; known {
 		return nil
 	}
-	if n := len(kr.keys); n >= maxKeys {
-		if kr.keyIsValid(uint64(n)) {
-			return fmt.Errorf("the backup has the limit of %d keys, so a new admin key needs the place of key %d: do not keep that one", maxKeys, n)
-		}
-		delete(kr.keyIDs, string(kr.keys[n-1].GetHash()))
-		kr.keys = kr.keys[:n-1]
+	if kr.living >= maxKeys {
+		return fmt.Errorf("the backup has the limit of %d keys, so a new admin key needs the place of one: do not keep them all", maxKeys)
 	}
 	kr.addKey(k)
 	return nil

@@ -20,7 +20,7 @@ func TestARestoreFindsRoomForAnAdminKeyAtTheLimit(t *testing.T) {
 	if err := m.RestoreKey(fresh); err != nil {
 		t.Fatal(err)
 	}
-	if keys := m.ValidKeys(); len(keys) != 1 || keys[0].GetName() != "new" || keys[0].GetId() != maxKeys {
+	if keys := m.ValidKeys(); len(keys) != 1 || keys[0].GetName() != "new" || keys[0].GetId() != maxKeys+1 {
 		t.Errorf("the valid keys are %v", keys)
 	}
 	if _, err := m.authenticate(fmt.Append(nil, maxKeys-1)); err == nil {

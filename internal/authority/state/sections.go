@@ -15,6 +15,7 @@ var sections = []struct {
 	{version.V5, (*Machine).appendPlaces, (*Machine).readPlaces},
 	{version.V5, (*Machine).appendInboxes, (*Machine).readInboxes},
 	{version.V5, (*Machine).appendWeights, (*Machine).readWeights},
+	{version.V5, (*Machine).appendStreamCounts, (*Machine).readStreamCounts},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

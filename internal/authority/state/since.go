@@ -38,6 +38,7 @@ const (
 	seekReach      applyRule = version.V4 // to seek, a key needs that reach too
 	strictStamps   applyRule = version.V4 // a command that may be a late copy overrides nothing
 	distinctGroups applyRule = version.V4 // a new group's "scans" and "scans*" differ
+	keyLimits      applyRule = version.V5 // a key may create only so many streams, and a revoked one leaves room for another
 
 	// Of storage.
 	eventsInLog    applyRule = 3          // set 0's events stay in the log, where a verdict held them

@@ -215,6 +215,8 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 		c = adminCommand{kind: "sets", name: "",
 			run:       func() (*pb.Response, error) { return nil, m.changeSet(key, b.ChangeSet) },
 			overrides: func() bool { return m.Authorize(key, pb.Role_ROLE_ADMIN, "") == nil && m.mayUndo(b.ChangeSet) }}
+	case *pb.Request_LimitKey:
+		c = m.limitCommand(key, b.LimitKey)
 	case *pb.Request_RevokeKey:
 		c = adminCommand{kind: "revoke-key", name: b.RevokeKey.GetId(), repeatable: true, content: &subject{"revoke-key", b.RevokeKey.GetId()},
 			run: func() (*pb.Response, error) { return nil, m.revokeKey(key, b.RevokeKey.GetId()) }}

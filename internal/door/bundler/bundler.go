@@ -41,6 +41,7 @@ type Bundler struct {
 	// id is random. A set's bundles are named with it plus the set's number.
 	id     uint64
 	layout atomic.Pointer[layout]
+	meters meters
 
 	// waits gives every append of a bundle the wait of the first, which costs one clock reading for them all.
 	waits      metrics.Durations
@@ -84,6 +85,7 @@ func (s *Bundler) OnTopology(t *pb.Topology) {
 	if t.GetLayout() == nil || s.ctx.Err() != nil {
 		return
 	}
+	s.meters.setRates(t.GetKeyRates(), s.cfg.Clock.Now())
 	old := s.layout.Load()
 	next := &layout{Placement: sets.PlacementOf(t.GetLayout()), queues: slices.Clone(old.queues), nodes: map[uint64]*nodeLink{},
 		stopped: t.GetStoppedSets(), erasure: erasureOf(t), marks: t.GetVersion().GetVersion() >= marksFrom}
@@ -170,8 +172,9 @@ func (s *Bundler) Close() {
 	}
 }
 
-// Trim frees memory that only a backlog needed. It should be called every second.
-func (s *Bundler) Trim() {
+// Trim frees memory that only a backlog or a revoked key needed. It should be called every second.
+func (s *Bundler) Trim(barred func(key uint64) bool) {
+	s.meters.trim(barred)
 	for _, q := range s.queues() {
 		q.trim()
 	}

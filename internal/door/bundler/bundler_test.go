@@ -42,7 +42,7 @@ func TestABacklogLeavesNothingBehind(t *testing.T) {
 		<-answered
 	}
 	for range 8 {
-		s.Trim()
+		s.Trim(nil)
 	}
 	q := s.queues()[0]
 	q.mu.Lock()

@@ -44,12 +44,13 @@ func (c *core) take(offers []offer, appends []Tagged, now clock.Instant) {
 	start := 0
 	for i := range offers {
 		o := &offers[i]
-		if !c.admits(o.share) {
+		if !c.admits(o.share, o.meter.isAhead(now)) {
 			o.refused, start = wire.Busy, o.end
 		}
 		for overhead := o.overhead; start < o.end; start, overhead = start+1, 0 {
 			t := &appends[start]
 			cost := t.cost() + overhead
+			o.meter.charge(cost, now)
 			if c.charge(o.share, cost); o.share.screening != 0 || c.erasure.doubts(t) {
 				c.holdForScreening(o.origin, t, cost, now)
 			} else {

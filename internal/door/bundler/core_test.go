@@ -58,7 +58,7 @@ func (w *world) offer(shard, size int, marked bool) {
 	if marked {
 		t.Mark, w.clear[keyOf(&t.Append)] = w.erasure.mark, w.erasure.index
 	}
-	offers := []offer{{origin: origin{p, w, p.shareIn(0)}, end: 1}}
+	offers := []offer{{origin: origin{p, w, p.shareIn(0), nil}, end: 1}}
 	if w.take(offers, []Tagged{t}, w.now); offers[0].refused == 0 {
 		p.unanswered[p.sent] = true
 	}

@@ -27,13 +27,13 @@ type share struct {
 // credit is what is free, as in the dynamic thresholds of a switch's shared buffer, and at least an even share.
 func (b *budget) credit() int { return max(Budget-b.cost, Budget/max(b.senders, 1)) }
 
-// admits refuses a sender that has twice its credit, so that a flood is turned back and its neighbours are not. The door
+// admits refuses a sender whose key is past its limit, or that has twice its credit, so that a flood is turned back and its neighbours are not. The door
 // refuses rather than stop reading, because renewals come in the same way.
 //
 // A sender that was turned back stays so until all that the door took from it is answered. What it sent behind the
 // refused append would otherwise be written to the log, only to be found out of order.
-func (b *budget) admits(s *share) bool {
-	s.turnedBack = s.turnedBack && s.cost > 0 || b.cost >= 4*Budget || b.cost >= Budget && int(s.cost) > 2*b.credit()
+func (b *budget) admits(s *share, pastLimit bool) bool {
+	s.turnedBack = pastLimit || s.turnedBack && s.cost > 0 || b.cost >= 4*Budget || b.cost >= Budget && int(s.cost) > 2*b.credit()
 	return !s.turnedBack
 }
 

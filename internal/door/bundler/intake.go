@@ -14,6 +14,9 @@ type Intake struct {
 	parsed  []Tagged
 	bySet   []gathered
 	refused replies
+	// The meter of the last binding since Submit.
+	binding wire.Binding
+	meter   *meter
 }
 
 type gathered struct {
@@ -35,6 +38,9 @@ func (s *Bundler) NewIntake(outlet Outlet) *Intake { return &Intake{bundler: s, 
 // Add reads the body of an Appends frame, which must stay as it is until Submit. After an error, none of it is taken.
 func (in *Intake) Add(from Sender, body []byte, binding wire.Binding) error {
 	err := in.parse(body, binding)
+	if binding != in.binding {
+		in.binding, in.meter = binding, in.bundler.meters.of(binding)
+	}
 	if err == nil {
 		in.sort(from)
 	}
@@ -70,7 +76,7 @@ func (in *Intake) sort(from Sender) {
 		set := l.SetOf(in.parsed[i].Shard)
 		g, share := &in.bySet[set], from.shareIn(set)
 		if n := len(g.offers); n == 0 || g.offers[n-1].share != share {
-			g.offers = append(g.offers, offer{origin: origin{from, in.outlet, share}})
+			g.offers = append(g.offers, offer{origin: origin{from, in.outlet, share, in.meter}})
 		}
 		g.appends = append(g.appends, in.parsed[i])
 		g.offers[len(g.offers)-1].end = len(g.appends)
@@ -84,6 +90,7 @@ func (in *Intake) Submit() { in.submit(false) }
 func (in *Intake) SubmitAndSend() { in.submit(true) }
 
 func (in *Intake) submit(send bool) {
+	in.binding, in.meter = 0, nil
 	queues := in.bundler.queues()
 	for set := range in.bySet {
 		g := &in.bySet[set]

@@ -22,4 +22,5 @@ func (s *Bundler) Collect(m metrics.Sink) {
 	m.Counter("door_pushed_back_total", pushed, s.busy.Load(), "reason", "busy")
 	m.Counter("door_pushed_back_total", pushed, s.full.Load(), "reason", "disk_full")
 	m.Durations("door_append_wait_seconds", "From an append's arrival at the door to its answer.", &s.waits)
+	s.meters.collect(m)
 }

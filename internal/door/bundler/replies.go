@@ -13,6 +13,7 @@ type origin struct {
 	sender Sender
 	outlet Outlet
 	share  *share
+	meter  *meter
 }
 
 // replies are the answers that some appends are owed.
@@ -29,6 +30,7 @@ type owed struct {
 
 // span is a stretch of acks for one sender.
 type span struct {
+	meter      *meter
 	sender     Sender
 	share      *share
 	since      clock.Instant
@@ -44,7 +46,7 @@ func (r *replies) add(from origin, t *Tagged, status wire.Status, cost int, sinc
 	}
 	o, at := &r.byOutlet[i], int32(len(r.acks))
 	if n := len(o.spans); n == 0 || o.spans[n-1].share != from.share || o.spans[n-1].end != at {
-		o.spans = append(o.spans, span{sender: from.sender, share: from.share, since: since, start: at})
+		o.spans = append(o.spans, span{sender: from.sender, share: from.share, meter: from.meter, since: since, start: at})
 	}
 	last := &o.spans[len(o.spans)-1]
 	last.end, last.cost = at+1, last.cost+cost
@@ -59,7 +61,7 @@ func (r *replies) deliver(credit wire.Credit, now clock.Instant, tellHeld bool) 
 			continue
 		}
 		for _, s := range o.spans {
-			a := Answer{To: s.sender, Acks: r.acks[s.start:s.end], Credit: credit}
+			a := Answer{To: s.sender, Acks: r.acks[s.start:s.end], Credit: s.meter.lower(credit)}
 			if tellHeld {
 				a.Held = max(now.Sub(s.since), time.Microsecond)
 			}

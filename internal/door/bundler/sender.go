@@ -72,6 +72,8 @@ func (a *Answer) AppendAcks(b []byte) []byte {
 // Caller is a sender within the door's process, such as a call over HTTP.
 type Caller struct {
 	Account
+	// Binding is that of its key.
+	Binding wire.Binding
 	// OnAcks must not block.
 	OnAcks func([]wire.Ack)
 }
@@ -92,7 +94,7 @@ func (s *Bundler) Offer(set wire.SetID, from *Caller, appends []Tagged) wire.Sta
 	if len(appends) == 0 {
 		return 0
 	}
-	offers := []offer{{origin: origin{from, callers{}, from.shareIn(set)}, end: len(appends), overhead: callCost}}
+	offers := []offer{{origin: origin{from, callers{}, from.shareIn(set), s.meters.of(from.Binding)}, end: len(appends), overhead: callCost}}
 	s.queues()[set].take(offers, appends, true)
 	return offers[0].refused
 }

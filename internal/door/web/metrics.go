@@ -58,16 +58,18 @@ func serveMetrics(all prometheus.Gatherer) http.Handler {
 	})
 }
 
-// within leaves out the series that name a worker, or a pool that the prefix does not cover. It adds one that says
-// whether it did, so that an alert can tell when the alerts on pools are blind.
+// within leaves out the series that name a worker or a key, or a pool or an inbox that the prefix does not cover. It adds one that says
+// whether it hid pools or workers, so that an alert can tell when the alerts on pools are blind.
 func within(reach prefix.Prefix, all prometheus.Gatherer) prometheus.GathererFunc {
 	beyond := func(l *dto.LabelPair) bool {
-		return l.GetName() == "worker" && reach.Stem != "" || l.GetName() == "pool" && !prefix.Covers(reach, l.GetValue()+"/")
+		return l.GetName() == "worker" && reach.Stem != "" || (l.GetName() == "pool" || l.GetName() == "inbox") && !prefix.Covers(reach, l.GetValue()+"/")
 	}
+	namesKey := func(l *dto.LabelPair) bool { return l.GetName() == "key" && reach.Stem != "" }
 	return func() ([]*dto.MetricFamily, error) {
 		families, err := all.Gather()
 		var hidden float64
 		for _, f := range families {
+			f.Metric = slices.DeleteFunc(f.Metric, func(m *dto.Metric) bool { return slices.ContainsFunc(m.GetLabel(), namesKey) })
 			before := len(f.Metric)
 			f.Metric = slices.DeleteFunc(f.Metric, func(m *dto.Metric) bool { return slices.ContainsFunc(m.GetLabel(), beyond) })
 			if len(f.Metric) < before {
