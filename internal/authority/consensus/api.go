@@ -73,8 +73,8 @@ type Status struct {
 // Proposer is the half of the application that runs inside the consensus loop.
 type Proposer interface {
 	// Propose is called inside the consensus loop, only while leading and able to take proposals:
-	// after Wake, after apply progress and on each tick. What it returns enters the log at once,
-	// in order, in this term. It must not block or call the Node. No entry may be empty.
+	// after Wake, after apply progress and on each tick, but under a steady load only once in a round.
+	// What it returns enters the log at once, in order, in this term. It must not block or call the Node. No entry may be empty.
 	Propose(term uint64, now clock.Instant) [][]byte
 	// Changed is called inside the loop whenever the View changes. It must not block or call the Node.
 	Changed(View)
@@ -138,6 +138,8 @@ type Limits struct {
 	SegmentBytes int64
 	// ApplyBytes is how much log is applied in one step (default 4 MiB).
 	ApplyBytes uint64
+	// RoundGap is the least time between the leader's rounds under a steady load (default 850 µs).
+	RoundGap time.Duration
 	// LoneFounderWait is how long a cluster's only founder listens for others before it first leads (default none).
 	LoneFounderWait time.Duration
 }

@@ -48,6 +48,7 @@ type Core struct {
 	peers   map[uint64]*peer
 
 	time      timekeeper
+	rounds    rounds
 	writer    writer
 	applier   applier
 	lag       lag
@@ -86,6 +87,8 @@ type Output struct {
 	Apply *Apply
 	Fetch *Fetch
 	Reads []ReadResult
+	// AdvanceIn, unless it is zero, asks for a call of Advance after so long. It replaces the last such request.
+	AdvanceIn time.Duration
 	// Err says that the server must stop. The Core does nothing more.
 	Err error
 }
@@ -166,8 +169,8 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	}
 }
 
-// Wake makes the next Advance ask the Proposer, if this server can propose.
-func (c *Core) Wake() { c.woken = true }
+// Wake says that the Proposer has a new entry. It is asked as soon as this server can begin a round.
+func (c *Core) Wake() { c.woken, c.rounds.arrived = true, true }
 
 // Advance returns what the inputs so far call for.
 func (c *Core) Advance(now clock.Instant) Output {
@@ -276,9 +279,7 @@ func (c *Core) drain() {
 		if commit := (position{c.state.Commit, ledIn}); commit.index > committed && c.log.holds(commit) {
 			c.noteLead(commit)
 		}
-		// While later entries are under way, a commit is not worth a message to each follower and a reply
-		// from each. The next append carries it, or the commit of those entries, or else a heartbeat.
-		quiet := c.state.Commit > committed && c.state.Commit < c.log.last().index
+		quiet := c.state.Commit > committed && c.rounds.defersCommit(c)
 		for _, m := range rd.Messages {
 			if !quiet || m.GetType() != raftpb.MsgApp || len(m.Entries) > 0 {
 				c.route(m)

@@ -115,14 +115,18 @@ func (c *Core) progressOf(member uint64) (found tracker.Progress) {
 func (c *Core) canPropose() bool { return c.leading() && c.handover.to == 0 }
 
 func (c *Core) propose(now clock.Instant) {
-	if !c.woken || !c.canPropose() || c.state.Commit < c.history.servesFrom() || c.log.weightAfter(c.applier.applied) > maxBacklog {
+	if c.rounds.holds(c, now) || !c.woken || !c.canPropose() || c.state.Commit < c.history.servesFrom() || c.log.weightAfter(c.applier.applied) > maxBacklog {
 		return
 	}
 	c.woken = false
+	proposed := c.proposer.Propose(c.state.Term, now)
+	if len(proposed) > 0 {
+		c.rounds.begin(c, now)
+	}
 	// Raft sends one append for each proposal, so a proposal holds no more than fits in one.
 	var batch []*raftpb.Entry
 	var bytes int
-	for _, data := range c.proposer.Propose(c.state.Term, now) {
+	for _, data := range proposed {
 		if bytes += len(data) + entryOverhead; bytes > appendBytes && len(batch) > 0 {
 			c.proposeEntries(batch...)
 			batch, bytes = nil, len(data)+entryOverhead

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +22,7 @@ import (
 // Node runs a Core. It is safe for concurrent use.
 //
 // There is no loop goroutine to pass inputs to: whichever goroutine has an input runs the Core under
-// the mutex, and only jobs and outgoing messages change hands.
+// the mutex, and then sends the messages that its connections take without waiting. Only jobs change hands.
 type Node struct {
 	// Writes has the time that each write to the log took, with its sync.
 	Writes metrics.Durations
@@ -44,9 +45,11 @@ type Node struct {
 	core     *Core
 	err      error
 	ticker   clock.Timer
+	alarm    clock.Alarm // for Output.AdvanceIn
 	armedAt  clock.Instant
 	sleep    sleep
 	remotes  map[uint64]*remote
+	unsent   []*sender          // have been given messages since the mutex was taken
 	reads    []*readRound       // by round
 	advanced wake.GuardedSignal // fires the next time that the Core has run
 }
@@ -78,6 +81,7 @@ func Start(cfg Config) (*Node, error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.stop = sync.OnceValue(n.shutDown)
 	n.ticker = cfg.Clock.AfterFunc(TickEvery, n.ticks.Ring)
+	n.alarm = clock.NewQuietAlarm(cfg.Clock, func() { n.run(func(clock.Instant) {}) })
 
 	n.run(func(clock.Instant) {})
 	select {
@@ -111,9 +115,20 @@ func consume[T any](ctx context.Context, c <-chan T, f func(T)) {
 // run gives the Core inputs and sets its output going. It reports false if the node has stopped.
 func (n *Node) run(input func(now clock.Instant)) bool {
 	n.mu.Lock()
-	defer n.mu.Unlock()
+	defer n.unlockAndSend()
 	n.advanced.Fire()
 	return n.runLocked(input)
+}
+
+// unlockAndSend follows runLocked.
+func (n *Node) unlockAndSend() {
+	var room [8]*sender
+	senders := append(room[:0], n.unsent...)
+	n.unsent = n.unsent[:0]
+	n.mu.Unlock()
+	for _, s := range senders {
+		s.flush()
+	}
 }
 
 func (n *Node) runLocked(input func(now clock.Instant)) bool {
@@ -131,9 +146,14 @@ func (n *Node) runLocked(input func(now clock.Instant)) bool {
 	}
 	n.shortenSleep(now)
 	for i := range out.Messages {
-		n.remote(out.Messages[i].To).send(&out.Messages[i])
+		if s := n.remote(out.Messages[i].To).queue(&out.Messages[i]); !slices.Contains(n.unsent, s) {
+			n.unsent = append(n.unsent, s)
+		}
 	}
 	clear(out.Messages) // the array is reused, and its end would keep a burst's entries for good
+	if out.AdvanceIn > 0 {
+		n.alarm.Set(out.AdvanceIn)
+	}
 	if out.Write != nil {
 		n.writes <- out.Write
 	}
@@ -203,7 +223,7 @@ func (n *Node) await(ctx context.Context, try func() (done bool, err error)) err
 		n.mu.Lock()
 		running := n.runLocked(func(clock.Instant) { done, err = try() })
 		advanced := n.advanced.Wait()
-		n.mu.Unlock()
+		n.unlockAndSend()
 		if !running {
 			return errStopped
 		}
@@ -360,6 +380,7 @@ func (n *Node) shutDown() error {
 	n.mu.Lock()
 	n.cancel()
 	n.ticker.Stop()
+	n.alarm.Close()
 	n.mu.Unlock()
 	n.group.Wait()
 	n.offers.close()

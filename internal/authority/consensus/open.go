@@ -116,6 +116,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 func newCore(cfg CoreConfig) *Core {
 	cfg.Limits.TailBytes = cmp.Or(cfg.Limits.TailBytes, 128<<20)
 	cfg.Limits.ApplyBytes = cmp.Or(cfg.Limits.ApplyBytes, 4<<20)
+	cfg.Limits.RoundGap = cmp.Or(cfg.Limits.RoundGap, defaultRoundGap)
 	cfg.Limits.KeepBytes = cmp.Or(cfg.Limits.KeepBytes, 1<<30)
 	return &Core{
 		id: cfg.ID, nonce: cfg.Nonce, seeds: union(cfg.Seeds, nil), limits: cfg.Limits, proposer: cfg.Proposer,

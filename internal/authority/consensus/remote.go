@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,18 +13,13 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 const (
-	redialPause = 100 * time.Millisecond
 	// Connections to a server that has answered nothing for this many ticks are dialled afresh.
 	// After a long partition, TCP would take up to minutes to try again.
 	silentTicks = int(3 * time.Second / TickEvery)
-	// A sender drops what it cannot queue, and Raft sends that again.
-	maxQueued      = 4 * maxInflight
-	maxQueuedBytes = 2 * maxInflightBytes
-	maxBatch       = 64
+	maxBatch    = 64
 )
 
 // remote holds the connections to and from another server. Each carries messages one way. All but
@@ -61,13 +55,15 @@ func (n *Node) remote(id uint64) *remote {
 	return r
 }
 
-func (r *remote) send(m *Message) {
+// queue returns the sender that has the message, and is yet to be flushed.
+func (r *remote) queue(m *Message) *sender {
 	r.unanswered = max(r.unanswered, 1)
+	s := r.control
 	if r.watch.sent(m); m.Bulk() {
-		r.bulk.send(m)
-	} else {
-		r.control.send(m)
+		s = r.bulk
 	}
+	s.add(m)
+	return s
 }
 
 // updateRemotes keeps connections open to all members, so that an election need not wait for a dial,
@@ -186,147 +182,5 @@ func (n *Node) receive(d decoder, from uint64, r *remote) error {
 		}
 		clear(batch)
 		batch = batch[:0]
-	}
-}
-
-// sender sends messages over one connection, which it keeps dialling.
-type sender struct {
-	node    *Node
-	to      uint64
-	service transport.Service
-	bell    wake.Bell
-	lost    func() // follows the end of each connection
-
-	mu    sync.Mutex
-	queue []Message
-	bytes int
-	down  bool               // between two dials; messages are dropped
-	end   context.CancelFunc // ends the present dial or connection
-}
-
-func (n *Node) startSender(ctx context.Context, to uint64, service transport.Service, lost func()) *sender {
-	s := &sender{node: n, to: to, service: service, bell: wake.NewBell(), lost: lost, end: func() {}}
-	n.group.Go(func() { s.run(ctx) })
-	return s
-}
-
-func (s *sender) send(m *Message) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.down || len(s.queue) >= maxQueued || s.bytes >= maxQueuedBytes {
-		return
-	}
-	s.queue = append(s.queue, *m)
-	for _, e := range m.Entries {
-		s.bytes += len(e.Data)
-	}
-	s.bell.Ring()
-}
-
-// redialNow cuts a pause between dials short. The other server is evidently up, and this one's clock
-// may never end the pause.
-func (s *sender) redialNow() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.down {
-		s.down = false
-		s.bell.Ring()
-	}
-}
-
-func (s *sender) hangUp() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.end()
-}
-
-func (s *sender) run(ctx context.Context) {
-	var refused string
-	for ctx.Err() == nil {
-		attempt, end := context.WithCancel(ctx)
-		s.mu.Lock()
-		s.down, s.end = false, end
-		s.mu.Unlock()
-		err := s.connect(attempt, end)
-		end()
-		if refusal, ok := errors.AsType[*pb.Error](err); ok && refusal.Code != pb.Code_CODE_UNAVAILABLE && refusal.Message != refused {
-			refused = refusal.Message
-			s.node.config.Logger.Warn("cannot connect to a server", "server", s.to, "err", err)
-		}
-
-		s.mu.Lock()
-		s.down, s.queue, s.bytes = true, nil, 0
-		select {
-		case <-s.bell:
-		default:
-		}
-		s.mu.Unlock()
-		pause := s.node.config.Clock.AfterFunc(redialPause, s.redialNow)
-		select {
-		case <-s.bell:
-		case <-ctx.Done():
-		}
-		pause.Stop()
-	}
-}
-
-// connect dials, and sends until the connection or the context ends.
-func (s *sender) connect(ctx context.Context, end context.CancelFunc) error {
-	n := s.node
-	n.mu.Lock()
-	self, to, hello := n.core.Member(n.config.ID), n.core.Member(s.to), n.core.charter().hello(s.to)
-	hello.History = n.core.history.History
-	n.mu.Unlock()
-	dial := n.config.Net.Dial
-	if s.service == transport.RaftBulk { // to catch up, a follower needs much more than the rate of appends
-		dial = n.config.Net.DialStriped
-	}
-	conn, err := dial(ctx, to, s.service)
-	if err != nil {
-		return err
-	}
-	defer s.lost()
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	n.group.Go(func() { // nothing comes back, so this only notices the end
-		_, _ = conn.Read(make([]byte, 1))
-		end()
-	})
-
-	e := newEncoder(conn)
-	hello.Members = []*pb.Member{self}
-	e.encode(&hello)
-	var batch []Message
-	var told Roster
-	toldHistory := hello.History
-	for {
-		if err := e.Flush(); err != nil {
-			return err
-		}
-		select {
-		case <-s.bell:
-		case <-ctx.Done():
-			return nil
-		}
-		s.mu.Lock()
-		batch, s.queue, s.bytes = s.queue, batch[:0], 0
-		s.mu.Unlock()
-		for i := range batch {
-			if err := n.disk.Load(&batch[i]); err == nil {
-				if roster := &batch[i].Roster; roster.equal(told) {
-					*roster = Roster{}
-				} else {
-					told = *roster
-				}
-				if m := &batch[i]; m.History == toldHistory {
-					m.History = nil
-				} else {
-					toldHistory, m.History = m.History, cmp.Or(m.History, new(pb.History))
-				}
-				e.encode(&batch[i])
-			} else if !errors.Is(err, errReplaced) {
-				n.reportDamage()
-			}
-			batch[i] = Message{}
-		}
 	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
@@ -245,5 +246,26 @@ func TestAStripedConnectionEndsWithAnyStripe(t *testing.T) {
 	defer conn.Close()
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("the read ended with %v", err)
+	}
+}
+
+func TestAStripedWriteGoesOnWhereAHurriedOneStopped(t *testing.T) {
+	from, to := new(stripedWriter), new(stripedReader)
+	for i := range stripes {
+		from.all[i], to.all[i] = newPipe()
+		to.buffers[i] = bufio.NewReader(to.all[i])
+	}
+	want := make([]byte, stripes*pipeBuffer)
+	must(rand.Read(want))
+	taken := from.WriteNow(want)
+	if again := from.WriteNow(want[taken:]); taken == 0 || taken == len(want) || again != 0 {
+		t.Fatalf("connections that nobody reads took %d bytes, and then %d", taken, again)
+	}
+	go func() {
+		must(from.Write(want[taken:]))
+		from.Close()
+	}()
+	if !bytes.Equal(must(io.ReadAll(to)), want) {
+		t.Error("other bytes arrived")
 	}
 }

@@ -28,6 +28,7 @@ import (
 const (
 	stripes     = 8
 	stripeChunk = 64 << 10
+	chunkHeader = 5
 )
 
 type striped struct {
@@ -47,22 +48,36 @@ func (s *striped) Close() error {
 
 type stripedWriter struct {
 	striped
+	// chunk goes to one stripe, which has taken so many of its bytes.
 	chunk []byte
+	to    net.Conn
+	taken int
 }
 
-func (s *stripedWriter) Write(p []byte) (n int, err error) {
-	for part := range slices.Chunk(p, stripeChunk) {
-		c := s.all[s.turn]
-		if len(part) == stripeChunk {
-			s.turn = s.emptiest()
+func (s *stripedWriter) Write(p []byte) (int, error) { return s.write(p, net.Conn.Write) }
+
+// WriteNow implements socket.NowWriter. It reports only whole chunks as taken, and the next write finishes one that it began.
+func (s *stripedWriter) WriteNow(p []byte) int {
+	n, _ := s.write(p, func(c net.Conn, b []byte) (int, error) { return socket.WriteNow(c, b), nil })
+	return n
+}
+
+func (s *stripedWriter) write(p []byte, put func(net.Conn, []byte) (int, error)) (written int, _ error) {
+	for written < len(p) {
+		if s.taken == len(s.chunk) {
+			part := p[written:min(len(p), written+stripeChunk)]
+			if s.to, s.taken = s.all[s.turn], 0; len(part) == stripeChunk {
+				s.turn = s.emptiest()
+			}
+			s.chunk = append(append(binary.LittleEndian.AppendUint32(s.chunk[:0], uint32(len(part))), s.turn), part...)
 		}
-		s.chunk = append(append(binary.LittleEndian.AppendUint32(s.chunk[:0], uint32(len(part))), s.turn), part...)
-		if _, err := c.Write(s.chunk); err != nil {
-			return n, err
+		n, err := put(s.to, s.chunk[s.taken:])
+		if s.taken += n; err != nil || s.taken < len(s.chunk) {
+			return written, err
 		}
-		n += len(part)
+		written += len(s.chunk) - chunkHeader
 	}
-	return n, nil
+	return written, nil
 }
 
 // emptiest returns the other stripe that has least on its way. Among equals it takes them in turn.
@@ -85,7 +100,7 @@ type stripedReader struct {
 
 func (s *stripedReader) Read(p []byte) (int, error) {
 	for s.left == 0 {
-		var head [5]byte
+		var head [chunkHeader]byte
 		if _, err := io.ReadFull(s.buffers[s.next], head[:]); err != nil {
 			return 0, err
 		}
