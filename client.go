@@ -212,7 +212,12 @@ func (c *Client) refusal() error {
 }
 
 // call sends a request, which the server may hold for waitMs, until it has a reply or ctx ends.
-func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply *pb.Response, err error) {
+func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (*pb.Response, error) {
+	return c.callFor(ctx, r, waitMs, nil)
+}
+
+// callFor is call for a request that may begin a push, which takes the replies after the first.
+func (c *Client) callFor(ctx context.Context, r *pb.Request, waitMs uint32, p *push) (*pb.Response, error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -227,12 +232,21 @@ func (c *Client) call(ctx context.Context, r *pb.Request, waitMs uint32) (reply 
 		return nil, context.Cause(ctx)
 	}
 	r.Local = c.config.LocalReads && (r.GetRead() != nil || r.GetFeed() != nil || r.GetConfirmPage() != 0 || r.GetDescribe() != nil || r.GetListShards() != nil)
+	var reply *pb.Response
+	var err error
 	done := make(chan struct{})
 	c.lock()
 	call := c.core.Call(r, millis(waitMs), func(r *pb.Response, e error) {
+		if reply.GetPushed() > 0 {
+			p.add(r, c.clock.Now())
+			return
+		}
 		reply, err = r, e
 		close(done)
 	})
+	if p != nil {
+		p.call = call
+	}
 	c.unlock()
 	if await(ctx, done) == nil {
 		return reply, public(err)

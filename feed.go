@@ -80,9 +80,10 @@ const (
 	// The service sizes a share's page by how soon it was asked for, and lets it grow fourfold. So for a page to take no more than
 	// a third of the lease, the one before must also have taken at most a lease divided by quickPagesPerLease.
 	quickPage, quickPagesPerLease = 200 * time.Millisecond, 12
-	// A feed that is behind has up to pagesAhead pages on their way, and all of a client's feeds together up to maxEarlyPages.
+	// A feed that is behind unpacks up to pagesAhead pages ahead, and one more for each tripPerPage that a request takes, since
+	// it confirms and saves them together. All of a client's feeds together have up to maxEarlyPages.
 	pagesAhead, maxEarlyPages = 4, 16
-	maxJoinedPages            = 3
+	tripPerPage               = 20 * time.Millisecond
 	// After a claim has failed, a feed gets its payloads through a server for avoidFor. After an early page was out of date, it asks for none that long.
 	avoidFor = 2 * time.Second
 )
@@ -109,9 +110,9 @@ var (
 )
 
 // askPage returns once it has the page's position. The events are fetched and unpacked in the background.
-func (c *Client) askPage(ctx context.Context, r *pb.FeedRequest, server uint64, refs, early bool) *askedPage {
+func (c *Client) askPage(ctx context.Context, from *pager, r *pb.FeedRequest, server uint64, refs, early, ahead bool) *askedPage {
 	p := &askedPage{began: c.clock.Now(), early: early, ready: make(chan struct{})}
-	reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true, PayloadRefs: refs, Early: early, PreferServer: server}, r.WaitMs)
+	reply, err := from.next(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true, PayloadRefs: refs, Early: early, PreferServer: server}, r.WaitMs, ahead)
 	p.reply, p.events, p.earlyID = reply.GetFeed(), int(reply.GetPacked().GetCount()), reply.GetPacked().GetEarlyId()
 	for _, s := range p.reply.GetStreams() {
 		p.events += len(s.GetEvents())
@@ -169,18 +170,19 @@ type pageRun struct {
 
 // askPages asks for a page, and if ahead is set for those that follow, until the feed has caught up.
 // If the request waits for events, it follows the one for the last page by at least pollGap. If not, it goes to the same server.
-func (c *Client) askPages(ctx context.Context, r *pb.FeedRequest, last *askedPage, ahead, refs bool) pageRun {
+func (c *Client) askPages(ctx context.Context, from *pager, r *pb.FeedRequest, last *askedPage, ahead, refs bool) pageRun {
 	ctx, cancel := context.WithCancel(ctx)
-	pages := make(chan *askedPage, pagesAhead-1)
+	pages := make(chan *askedPage, min(pagesAhead+int(from.trip/tripPerPage), maxEarlyPages)-1)
 	go func() {
 		defer close(pages)
+		defer from.stop()
 		server := last.server
 		if r.WaitMs > 0 {
 			server = 0
 			c.pace(ctx, last.began)
 		}
 		for early := false; ; early = true {
-			p := c.askPage(ctx, r, server, refs, early)
+			p := c.askPage(ctx, from, r, server, refs, early, ahead)
 			confirmable := len(p.reply.GetStreams()) == 0 // a server that packs no pages confirms none
 			p.followed = ahead && confirmable && p.reply != nil && !p.reply.GetCaughtUp() && ctx.Err() == nil && c.takeEarlyPage()
 			if pages <- p; !p.followed {
@@ -215,7 +217,7 @@ func (c *Client) nextPage(run pageRun, events int) <-chan *askedPage {
 					return err
 				})
 			}
-			if !p.early || !p.isPlain() || p.events > events || len(run.pages) == 0 || len(pages) == maxJoinedPages {
+			if !p.early || !p.isPlain() || p.events > events || len(run.pages) == 0 || len(pages) == cap(run.pages) {
 				break
 			}
 		}
@@ -278,12 +280,13 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 	return iterate(func(yield func(FeedPage) bool) error {
 		r := proto.CloneOf(first) // asks for the next page to yield
 		last, refsFrom, aheadFrom, quick := new(askedPage), c.clock.Now(), c.clock.Now(), false
-		run := c.askPages(ctx, r, last, false, true)
+		from := &pager{client: c}
+		run := c.askPages(ctx, from, r, last, false, true)
 		defer func() { run.stop() }()
 		askAgain := func() {
 			run.stop()
 			now := c.clock.Now()
-			run = c.askPages(ctx, r, last, quick && now >= aheadFrom, now >= refsFrom)
+			run = c.askPages(ctx, from, r, last, quick && now >= aheadFrom, now >= refsFrom)
 		}
 		for next := c.nextPage(run, 0); ; {
 			asked := <-next
@@ -319,7 +322,7 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 			}
 			room := 0 // for so many events, the body would still be quick by far
 			if first.GetLimit() == 0 {
-				room = len(asked.page.Events) * int(min(quickBody/2/max(took, 1), 2*maxJoinedPages))
+				room = len(asked.page.Events) * int(min(quickBody/2/max(took, 1), time.Duration(2*cap(run.pages))))
 			}
 			if next = c.nextPage(run, room); save != nil {
 				if err := save(r.Position); err != nil {

@@ -78,10 +78,12 @@ func (b *Block) readInbox(inbox string, handle func(Event) ([]Item, error)) erro
 		return err
 	}
 	partition := fmt.Sprintf("%s/%d", inbox, b.Index())
-	for e, err := range c.read(ctx, partition, ReadOptions{From: batch.last + 1, Follow: true}, func(r *pb.ReadRequest) (*pb.ReadResponse, error) {
-		reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_Read{Read: r}}, r.WaitMs)
-		batch.pageEnd = Seq(reply.GetRead().GetNext())
-		return reply.GetRead(), err
+	pages := streamPager{pager: pager{client: c}, ctx: ctx}
+	defer pages.stop()
+	for e, err := range readPages(partition, ReadOptions{From: batch.last + 1, Follow: true}, func(r *pb.ReadRequest) (*pb.ReadResponse, error) {
+		page, err := pages.ask(r)
+		batch.pageEnd = Seq(page.GetNext())
+		return page, err
 	}) {
 		var items []Item
 		if err == nil {

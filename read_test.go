@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 func TestAStaleReadWaitsForAServerThatIsBehind(t *testing.T) {
@@ -17,9 +16,8 @@ func TestAStaleReadWaitsForAServerThatIsBehind(t *testing.T) {
 		{Next: 4, End: 1},
 		{Events: []*pb.Event{{Seq: 4}, {Seq: 5}, {Seq: 6}}, Next: 7, End: 14},
 	}
-	c := &Client{clock: clock.System{}}
 	var got []Seq
-	for e, err := range c.read(t.Context(), "s", ReadOptions{Stale: true}, func(*pb.ReadRequest) (page *pb.ReadResponse, _ error) {
+	for e, err := range readPages("s", ReadOptions{Stale: true}, func(*pb.ReadRequest) (page *pb.ReadResponse, _ error) {
 		page, pages = pages[0], pages[1:]
 		return page, nil
 	}) {
@@ -40,9 +38,8 @@ func TestAFollowFromATimeToComeStartsThere(t *testing.T) {
 		{Events: []*pb.Event{{Seq: 1, TimeUnixMs: 10}}, Next: 2, End: 2},
 		{Events: []*pb.Event{{Seq: 2, TimeUnixMs: 99}, {Seq: 3, TimeUnixMs: 100}, {Seq: 4, TimeUnixMs: 50}}, Next: 5, End: 5},
 	}
-	c := &Client{clock: clock.System{}}
 	var got []Seq
-	for e, err := range c.read(t.Context(), "s", ReadOptions{Since: time.UnixMilli(100), Follow: true}, func(*pb.ReadRequest) (page *pb.ReadResponse, _ error) {
+	for e, err := range readPages("s", ReadOptions{Since: time.UnixMilli(100), Follow: true}, func(*pb.ReadRequest) (page *pb.ReadResponse, _ error) {
 		if len(pages) == 0 {
 			return nil, io.EOF
 		}

@@ -226,6 +226,10 @@ func (c *conn) onRequest(body []byte) error {
 	if err := wire.ParseMessage(body, req); err != nil {
 		return err
 	}
+	if wire.AllowsMore(req) {
+		c.door.upstream.Queries.Allow(from.conn, from.call, req.GetPushBytes())
+		return nil
+	}
 	paged := req.GetRead() != nil || req.GetFeed() != nil || req.GetClaim() != nil
 	unread := &c.door.unread
 	counted := !isReading(req) // reads have their own limit, so that they cannot crowd out sessions
@@ -233,10 +237,11 @@ func (c *conn) onRequest(body []byte) error {
 		if counted {
 			c.unanswered.Add(-1)
 		}
-		if paged && len(response) > smallPage {
-			unread.send(c.out, id, response)
-		} else {
+		pushed := wire.PushedOf(response) > 0
+		if !pushed && (!paged || len(response) <= smallPage) {
 			c.out.SendBytes(wire.TypeReply, id, response)
+		} else if !unread.send(c.out, id, response) && pushed {
+			c.door.upstream.Queries.EndPush(from.conn, from.call)
 		}
 	}
 	if paged && unread.isShort() {

@@ -31,11 +31,11 @@ func (u *unreadPages) isBehind(out *wire.Outbox) bool {
 	return out.Queued() >= pageBacklog || u.isShort() && out.Unwritten() >= smallPageBytes
 }
 
-// send sends a page, or else a refusal.
-func (u *unreadPages) send(out *wire.Outbox, id uint64, page []byte) {
+// send sends a page, or else a refusal, and reports which.
+func (u *unreadPages) send(out *wire.Outbox, id uint64, page []byte) (sent bool) {
 	if u.isBehind(out) || len(page) > 2*smallPageBytes && u.bytes.Load() >= maxAllUnread {
 		out.SendBytes(wire.TypeReply, id, behind)
-		return
+		return false
 	}
 	u.bytes.Add(int64(len(page)))
 	out.SendBytes(wire.TypeReply, id, page)
@@ -45,6 +45,7 @@ func (u *unreadPages) send(out *wire.Outbox, id uint64, page []byte) {
 		u.outboxes = map[*wire.Outbox]struct{}{}
 	}
 	u.outboxes[out] = struct{}{}
+	return true
 }
 
 func (u *unreadPages) recount() {

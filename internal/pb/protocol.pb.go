@@ -327,6 +327,9 @@ type Request struct {
 	PreferServer uint64 `protobuf:"varint,97,opt,name=prefer_server,json=preferServer,proto3" json:"prefer_server,omitempty"`
 	// With screen, from version 5: the erasure that the door knows of. A server that has applied it can clear appends without a barrier.
 	ScreenFor uint64 `protobuf:"varint,133,opt,name=screen_for,json=screenFor,proto3" json:"screen_for,omitempty"`
+	// From version 5, lets the server follow a page of a read or the feed with the next ones, unasked, until it has sent so many
+	// bytes. With no body, it adds to what the call with this id may send, and has no reply. See wire/push.go.
+	PushBytes uint32 `protobuf:"varint,98,opt,name=push_bytes,json=pushBytes,proto3" json:"push_bytes,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_OpenSession
@@ -525,6 +528,13 @@ func (x *Request) GetPreferServer() uint64 {
 func (x *Request) GetScreenFor() uint64 {
 	if x != nil {
 		return x.ScreenFor
+	}
+	return 0
+}
+
+func (x *Request) GetPushBytes() uint32 {
+	if x != nil {
+		return x.PushBytes
 	}
 	return 0
 }
@@ -1583,8 +1593,12 @@ type Response struct {
 	// A door adds this to its answer to an open or a renewal, if the client lacks the latest.
 	Pass *Pass `protobuf:"bytes,70,opt,name=pass,proto3" json:"pass,omitempty"`
 	// With published: the body of a Credit frame.
-	Credit        []byte        `protobuf:"bytes,14,opt,name=credit,proto3" json:"credit,omitempty"`
-	Packed        *PackedEvents `protobuf:"bytes,92,opt,name=packed,proto3" json:"packed,omitempty"`
+	Credit []byte        `protobuf:"bytes,14,opt,name=credit,proto3" json:"credit,omitempty"`
+	Packed *PackedEvents `protobuf:"bytes,92,opt,name=packed,proto3" json:"packed,omitempty"`
+	// Numbers the pages of a push from 1. The call goes on until a reply without it, which then only means "ask again".
+	Pushed uint64 `protobuf:"varint,98,opt,name=pushed,proto3" json:"pushed,omitempty"`
+	// What such a page counts for against Request.push_bytes.
+	PushedBytes   uint32 `protobuf:"varint,99,opt,name=pushed_bytes,json=pushedBytes,proto3" json:"pushed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1852,6 +1866,20 @@ func (x *Response) GetPacked() *PackedEvents {
 		return x.Packed
 	}
 	return nil
+}
+
+func (x *Response) GetPushed() uint64 {
+	if x != nil {
+		return x.Pushed
+	}
+	return 0
+}
+
+func (x *Response) GetPushedBytes() uint32 {
+	if x != nil {
+		return x.PushedBytes
+	}
+	return 0
 }
 
 type isResponse_Body interface {
@@ -3955,7 +3983,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xf6#\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x95$\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -3974,7 +4002,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05early\x18_ \x01(\bR\x05early\x12#\n" +
 	"\rprefer_server\x18a \x01(\x04R\fpreferServer\x12\x1e\n" +
 	"\n" +
-	"screen_for\x18\x85\x01 \x01(\x04R\tscreenFor\x12F\n" +
+	"screen_for\x18\x85\x01 \x01(\x04R\tscreenFor\x12\x1d\n" +
+	"\n" +
+	"push_bytes\x18b \x01(\rR\tpushBytes\x12F\n" +
 	"\fopen_session\x18\x03 \x01(\v2!.driftproof.v1.OpenSessionRequestH\x00R\vopenSession\x123\n" +
 	"\x05renew\x18\x04 \x01(\v2\x1b.driftproof.v1.RenewRequestH\x00R\x05renew\x12I\n" +
 	"\rclose_session\x18\x05 \x01(\v2\".driftproof.v1.CloseSessionRequestH\x00R\fcloseSession\x129\n" +
@@ -4059,7 +4089,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompare\x12\x19\n" +
 	"\x06screen\x18\x84\x01 \x01(\fH\x00R\x06screen\x12&\n" +
 	"\rconfirm_epoch\x18\xfa\x01 \x01(\x06H\x00R\fconfirmEpochB\x06\n" +
-	"\x04body\"\xbf\n" +
+	"\x04body\"\xfa\n" +
 	"\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
@@ -4088,7 +4118,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\bscreened\x18\x83\x01 \x01(\fH\x00R\bscreened\x12-\n" +
 	"\x04pass\x18F \x01(\v2\x19.driftproof.internal.PassR\x04pass\x12\x16\n" +
 	"\x06credit\x18\x0e \x01(\fR\x06credit\x129\n" +
-	"\x06packed\x18\\ \x01(\v2!.driftproof.internal.PackedEventsR\x06packedB\x06\n" +
+	"\x06packed\x18\\ \x01(\v2!.driftproof.internal.PackedEventsR\x06packed\x12\x16\n" +
+	"\x06pushed\x18b \x01(\x04R\x06pushed\x12!\n" +
+	"\fpushed_bytes\x18c \x01(\rR\vpushedBytesB\x06\n" +
 	"\x04body\"D\n" +
 	"\x10FindInboxRequest\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x1a\n" +

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -22,23 +24,33 @@ const (
 	pausePerShare, longestSharePause = 3 * time.Millisecond, 250 * time.Millisecond
 )
 
-// Feed sends a page of the feed.
+// Feed sends a page of the feed. A push goes on with early pages until the feed has caught up.
 func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
+	for {
+		last, err := a.sendFeedPage(id, proto.CloneOf(req))
+		if a.isEarly, a.continues = true, true; err != nil || last.GetCaughtUp() || !a.awaitRoom() {
+			return err
+		}
+		req.Position, req.FromNow, req.WaitMs = last.GetPosition(), false, 0
+	}
+}
+
+func (a Call) sendFeedPage(id uint64, req *pb.FeedRequest) (*pb.FeedResponse, error) {
 	if err := checkFeedSubject(req); err != nil {
-		return err
+		return nil, err
 	}
 	// An early page gets its barrier when it is confirmed, and never counts as caught up. This server has seen the feed's last page.
 	stale := a.isEarly && a.continues && a.server.KeepingUp()
 	if err := a.freshen(stale); err != nil {
-		return err
+		return nil, err
 	}
 	given := req.GetPrefix()
 	group, authorize, err := a.joinGroup(req)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if req.GetPart() >= max(req.GetParts(), 1) {
-		return pb.Errorf(pb.Code_CODE_INVALID, "the feed has no part %d of %d: parts count from 0", req.GetPart(), req.GetParts())
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "the feed has no part %d of %d: parts count from 0", req.GetPart(), req.GetParts())
 	}
 	pollContext, cancel := a.pollContext(req.GetWaitMs())
 	defer cancel()
@@ -56,7 +68,7 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 		if err := f.begin(req); errors.Is(err, errOvertaken) {
 			continue
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		admitted := a.admittedTo(f.sources)
 		f.pageBytes = admitted.feedPageBytes()
@@ -75,11 +87,11 @@ func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 					p.setEarlyID(a.rememberEarly(&earlyPage{mark: f.log.MarkAt(f.index), streams: f.firsts, authorize: unchanged(group, authorize)}))
 				}
 			}
-			p.body = wire.AppendMessage(p.body, rest)
+			p.body, p.more = wire.AppendMessage(p.body, rest), a.packed && !rest.GetCaughtUp()
 			return true, authorize() // the key may have been revoked during the wait
 		})
 		if sent || err != nil {
-			return err
+			return rest, err
 		}
 		if req.Position, pin = rest.GetPosition(), f.pin; !rest.GetCaughtUp() {
 			behind++

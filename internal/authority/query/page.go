@@ -90,6 +90,7 @@ var (
 // page is a ReadResponse or FeedResponse being coded, with room to build its parts.
 type page struct {
 	body, stream, name, block []byte
+	more                      bool // a push would go on after it
 
 	// While a packed page is filled, body has its heads. The payloads that are not yet compressed are in payloads, and
 	// the others are fields in packed. All of them together have payloadBytes.
@@ -185,7 +186,8 @@ func (a Call) sendPage(id uint64, n protowire.Number, fill func(context.Context,
 			if sent = ready && err == nil; sent {
 				a.reading.Charge(time.Duration((len(p.body)+len(p.packed))>>10) * sendingKiB)
 				a.door.Send(wire.TypeReply, func(b []byte) []byte {
-					if b = appendBytes(wire.AppendID(b, id), n, p.body); len(p.packed) > 0 {
+					b = a.push.stamp(wire.AppendID(b, id), max(p.size(), len(p.packed)), p.more)
+					if b = appendBytes(b, n, p.body); len(p.packed) > 0 {
 						b = appendBytes(b, responsePacked, p.packed)
 					}
 					return b

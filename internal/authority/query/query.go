@@ -64,15 +64,18 @@ type Readers struct {
 	// queues has one for each set that the server asks others for, so that a set which is down holds up only its own readers.
 	queues [severalSets + 1]atomic.Pointer[turns.Scheduler[flow]]
 
-	feeds  atomic.Int64 // being answered
+	doubts atomic.Uint64 // see confirm
+	feeds  atomic.Int64  // being answered
 	memory atomic.Pointer[memory]
 	ahead  pagesAhead
 	early  earlyPages
 }
 
-// New returns the readers of a server.
+// New returns the readers of a server. Run ServeFollowers too.
 func New(cfg Config, server Server, nodes Nodes) *Readers {
-	return &Readers{cfg: cfg, server: server, nodes: nodes, reading: turns.New[flow](cfg.Clock, TurnsAtOnce(cfg.Cores))}
+	r := &Readers{cfg: cfg, server: server, nodes: nodes, reading: turns.New[flow](cfg.Clock, TurnsAtOnce(cfg.Cores))}
+	r.Tailers.followed, r.Tailers.queued = map[wire.ShardID]*followed{}, wake.NewBell()
+	return r
 }
 
 // Grew tells the feeds that a set has new verdicts.
@@ -94,6 +97,7 @@ type Call struct {
 	ctx         context.Context // ends when the door withdraws the query, or its connection ends
 	key, caller uint64
 	door        *wire.Outbox
+	push        *Push
 	pageBytes   int
 	packed      bool // a page of the feed is to be compressed
 	refs        bool // and may leave its payloads on the storage nodes
@@ -105,8 +109,8 @@ type Call struct {
 }
 
 // Call sets up a door's query.
-func (r *Readers) Call(ctx context.Context, door *wire.Outbox, req *pb.Request) Call {
-	return Call{Readers: r, ctx: ctx, key: req.GetKeyId(), caller: req.GetCaller(), door: door, local: req.GetLocal(), packed: req.GetPacked(), refs: req.GetPayloadRefs(),
+func (r *Readers) Call(ctx context.Context, door *wire.Outbox, req *pb.Request, push *Push) Call {
+	return Call{Readers: r, ctx: ctx, key: req.GetKeyId(), caller: req.GetCaller(), door: door, push: push, local: req.GetLocal(), packed: req.GetPacked(), refs: req.GetPayloadRefs(),
 		isEarly: req.GetEarly(), continues: req.GetPreferServer() == r.cfg.ID,
 		pageBytes: int(min(cmp.Or(req.GetPageBytes(), PageBytes), PageBytes))}
 }

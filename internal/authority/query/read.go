@@ -59,7 +59,11 @@ func (a Call) Read(id uint64, req *pb.ReadRequest) error {
 			return err
 		}
 	}
-	if err = a.sendEvents(id, s, from, req); err == nil {
+	next, err := a.sendEvents(id, s, from, req)
+	if err == nil {
+		if a.push.Began() {
+			a.pushStream(id, req, s, next)
+		}
 		return nil
 	}
 	// A trim may also have overtaken the read.
@@ -123,9 +127,10 @@ func (a Call) waitForEvent(req *pb.ReadRequest, s stream, seq wire.Seq) bool {
 	return s.exists && a.AwaitEvent(ctx, s.id, seq)
 }
 
-func (a Call) sendEvents(id uint64, s stream, from wire.Seq, req *pb.ReadRequest) error {
+// sendEvents returns where the next page begins.
+func (a Call) sendEvents(id uint64, s stream, from wire.Seq, req *pb.ReadRequest) (next wire.Seq, _ error) {
 	if from < s.first {
-		return pb.Errorf(pb.Code_CODE_TRIMMED, "event %d was trimmed", from)
+		return 0, pb.Errorf(pb.Code_CODE_TRIMMED, "event %d was trimmed", from)
 	}
 	end := s.end
 	if from >= end {
@@ -134,22 +139,34 @@ func (a Call) sendEvents(id uint64, s stream, from wire.Seq, req *pb.ReadRequest
 			page.Mark = cmp.Or(req.GetMark(), page.Mark)
 		}
 		a.door.SendCall(wire.TypeReply, id, &pb.Response{Body: &pb.Response_Read{Read: page}})
-		return nil
+		return from, nil
 	}
 	if limit := req.GetLimit(); limit > 0 {
 		end = min(end, from+wire.Seq(limit))
 	}
 	a.nodes.AwaitOwn(a.ctx, s.eventSources[0])
 	_, err := a.admittedTo(s.eventSources).sendPage(id, responseRead, func(ctx context.Context, p *page) (bool, error) {
-		next, index, err := a.readAbout(ctx, s, req.GetSubject(), from, end, func(e storage.Event) bool {
+		var index uint64
+		var err error
+		next, index, err = a.readAbout(ctx, s, req.GetSubject(), from, end, func(e storage.Event) bool {
 			p.body = appendEvent(p.body, readEvents, e)
 			return len(p.body) < a.pageBytes
 		})
 		if code := pb.CodeOf(err); next > from && (code == pb.Code_CODE_TRIMMED || code == pb.Code_CODE_UNAVAILABLE) {
 			err = nil // the page ends at a gap, or at events that no node can give, and the next read meets that again
 		}
-		p.body = wire.AppendMessage(p.body, &pb.ReadResponse{Next: uint64(next), End: uint64(s.end), Mark: s.markAt(index)})
+		p.body, p.more = s.endPage(p.body, next, index), isPushed(req) && (next < s.end || req.GetWaitMs() > 0)
 		return true, err
 	})
-	return err
+	return next, err
+}
+
+// isPushed reports whether a read's later pages can be sent unasked.
+func isPushed(req *pb.ReadRequest) bool {
+	return !req.GetStale() && req.GetLimit() == 0 && req.GetSubject() == ""
+}
+
+// endPage follows a page's events, of which the last is of a log index.
+func (s stream) endPage(b []byte, next wire.Seq, index uint64) []byte {
+	return wire.AppendMessage(b, &pb.ReadResponse{Next: uint64(next), End: uint64(s.end), Mark: s.markAt(index)})
 }

@@ -2,17 +2,23 @@ package query
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 // Tailers are the readers who wait for a stream's next event.
 type Tailers struct {
 	mu      sync.Mutex
 	streams map[wire.ShardID]*Tail
+	// followed are the streams that pushes wait on. Those in grown are due in the next pass, for which queued rings.
+	followed map[wire.ShardID]*followed
+	grown    []*followed
+	queued   wake.Bell
 	// tailed counts those streams by a hash of their ids, so that an append to any other seldom needs the lock.
 	tailed [1 << filterBits]atomic.Int32
 	total  atomic.Int32
@@ -26,8 +32,12 @@ func (ts *Tailers) countOf(id wire.ShardID) *atomic.Int32 {
 
 func (ts *Tailers) remove(id wire.ShardID) {
 	delete(ts.streams, id)
-	ts.countOf(id).Add(-1)
-	ts.total.Add(-1)
+	ts.count(id, -1)
+}
+
+func (ts *Tailers) count(id wire.ShardID, more int32) {
+	ts.countOf(id).Add(more)
+	ts.total.Add(more)
 }
 
 // Tail is shared by all who wait on one stream, until its next append.
@@ -74,8 +84,7 @@ func (ts *Tailers) Join(id wire.ShardID) *Tail {
 		}
 		f = &Tail{grew: make(chan struct{})}
 		ts.streams[id] = f
-		ts.countOf(id).Add(1)
-		ts.total.Add(1)
+		ts.count(id, 1)
 	}
 	f.waiters++
 	return f
@@ -109,6 +118,55 @@ func (ts *Tailers) wakeStream(id wire.ShardID, next wire.Seq) {
 		close(f.grew)
 		ts.remove(id)
 	}
+	if s := ts.followed[id]; s != nil {
+		ts.queueLocked(s)
+	}
+}
+
+func (ts *Tailers) follow(id wire.ShardID, name string) *followed {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	s := ts.followed[id]
+	if s == nil {
+		s = &followed{id: id, name: name, followers: map[*follower]struct{}{}, keys: map[uint64]*rights{}}
+		ts.followed[id] = s
+		ts.count(id, 1)
+	}
+	s.users++
+	return s
+}
+
+func (ts *Tailers) unfollow(s *followed) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if s.users--; s.users == 0 {
+		delete(ts.followed, s.id)
+		ts.count(s.id, -1)
+	}
+}
+
+func (ts *Tailers) queue(s *followed) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.queueLocked(s)
+}
+
+func (ts *Tailers) queueLocked(s *followed) {
+	if !s.queued {
+		s.queued, ts.grown = true, append(ts.grown, s)
+		ts.queued.Ring()
+	}
+}
+
+// takeGrown is given what it returned last, to use again.
+func (ts *Tailers) takeGrown(spare []*followed) (grown []*followed) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	grown, ts.grown = ts.grown, slices.Delete(spare, 0, len(spare))
+	for _, s := range grown {
+		s.queued = false
+	}
+	return grown
 }
 
 // wakeAll makes every tailing reader look again.
@@ -118,6 +176,9 @@ func (ts *Tailers) wakeAll() {
 	for id, f := range ts.streams {
 		close(f.grew)
 		ts.remove(id)
+	}
+	for _, s := range ts.followed {
+		ts.queueLocked(s)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -26,7 +27,9 @@ type asked struct {
 	ctx context.Context // ends when the door withdraws the query, or its connection ends
 	key uint64
 	// binding is the request's, for another server that judges the key.
-	binding uint64
+	binding  uint64
+	push     *query.Push
+	withdraw context.CancelFunc
 }
 
 // serveQueries answers a door's queries, each in its own goroutine. The door bounds their number.
@@ -35,7 +38,7 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	frames, out := wire.NewReader(conn), wire.NewOutbox(conn, maxDoorSend)
-	var running sync.Map // of *context.CancelFunc, by the query's id
+	var running sync.Map // of *asked, by the query's id
 	for {
 		t, body, err := frames.Next()
 		if err != nil || t != wire.TypeRequest {
@@ -46,18 +49,28 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 		if err != nil || wire.ParseMessage(body, req) != nil {
 			return
 		}
+		if wire.AllowsMore(req) {
+			if a, ok := running.Load(id); ok {
+				a.(*asked).push.Allow(req.GetPushBytes())
+			}
+			continue
+		}
 		if earlier, ok := running.LoadAndDelete(id); ok {
-			(*earlier.(*context.CancelFunc))()
+			earlier.(*asked).withdraw()
 		}
 		if wire.IsWithdrawal(body) {
 			continue
 		}
-		wanted, withdraw := context.WithCancel(ctx)
-		running.Store(id, &withdraw)
+		a := &asked{Replica: r, key: req.GetKeyId(), binding: req.GetKeyBinding()}
+		if r.version.Load() >= version.V5 { // an older door passes the field on, and takes only one reply
+			a.push = query.NewPush(req.GetPushBytes())
+		}
+		a.ctx, a.withdraw = context.WithCancel(ctx)
+		running.Store(id, a)
 		go func() {
-			defer withdraw()
-			defer running.CompareAndDelete(id, &withdraw)
-			asked{Replica: r, ctx: wanted, key: req.GetKeyId(), binding: req.GetKeyBinding()}.reply(out, id, req)
+			defer a.withdraw()
+			defer running.CompareAndDelete(id, a)
+			a.reply(out, id, req)
 		}()
 	}
 }
@@ -72,7 +85,7 @@ func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 	if err == nil && req.GetRead().GetStale() {
 		err = a.confirmKey(pb.Code_CODE_UNAVAILABLE)
 	}
-	call := a.readers.Call(a.ctx, door, req)
+	call := a.readers.Call(a.ctx, door, req, a.push)
 	switch {
 	case err != nil:
 	case req.GetRead() != nil:
@@ -88,6 +101,9 @@ func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 	}
 	if errors.Is(err, context.Canceled) {
 		err = a.unavailable("stopped waiting, because it is shutting down or its leader changed")
+	}
+	if a.push.Began() {
+		err = wire.ErrPushEnded
 	}
 	if err != nil {
 		resp = pb.Failure(err)

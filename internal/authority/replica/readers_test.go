@@ -86,7 +86,7 @@ func TestFeedsWorkOnlyInTurnsAndNeverHoldUpAppends(t *testing.T) {
 	l := r.acquire("a")
 	taken, release := make(chan struct{}), make(chan struct{})
 	for range query.TurnsAtOnce(r.cfg.Limits.Cores) {
-		go r.readers.Call(r.ctx, nil, nil).InTurn(0, func(context.Context) error { //nolint:errcheck // it only holds the turn
+		go r.readers.Call(r.ctx, nil, nil, nil).InTurn(0, func(context.Context) error { //nolint:errcheck // it only holds the turn
 			taken <- struct{}{}
 			<-release
 			return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -45,7 +46,8 @@ type Call struct {
 	timer       timer
 	resendUp    bool // the timer is set for the next copy, not for becoming overdue
 	overdue     bool
-	atDoor      bool // its latest copy is unanswered
+	atDoor      bool   // its latest copy is unanswered
+	pushed      uint64 // the pages of a push so far; after the first, the request is out of date
 	pause       time.Duration
 	lastRefusal *pb.Error
 }
@@ -68,6 +70,7 @@ func (t *callTable) inOrder() []*Call {
 
 // Call sends a request that is not about a session, and that the server may hold for wait. Unless
 // it is cancelled, done is called once, under the same rules as a Host's methods.
+// Before that, it is called with each page of a push.
 func (c *Core) Call(r *pb.Request, wait time.Duration, done func(*pb.Response, error)) *Call {
 	call := &Call{id: plainCall, request: r, wait: wait, resendAfter: resendQueryAfter, reply: func(r *pb.Response, err error) bool {
 		done(r, err)
@@ -82,10 +85,21 @@ func (c *Core) Call(r *pb.Request, wait time.Duration, done func(*pb.Response, e
 
 // Withdraw is Cancel for a call that Call returned. It also has the service stop working on it, if it is a read.
 func (c *Core) Withdraw(call *Call) {
-	if c.connected && call.atDoor && c.calls.byID[call.id] == call {
+	if c.isAtDoor(call) {
 		c.host.SendRequest(call.id, &pb.Request{})
 	}
 	c.Cancel(call)
+}
+
+// Allow lets a push send so many more bytes, unless it has ended.
+func (c *Core) Allow(call *Call, bytes uint32) {
+	if c.isAtDoor(call) {
+		c.host.SendRequest(call.id, &pb.Request{PushBytes: bytes})
+	}
+}
+
+func (c *Core) isAtDoor(call *Call) bool {
+	return c.connected && call.atDoor && c.calls.byID[call.id] == call
 }
 
 // Cancel forgets a call, if it is not nil. The request may still take effect.
@@ -108,7 +122,20 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 	if call == nil {
 		return
 	}
-	call.atDoor = false
+	if r.GetPushed() > 0 && !call.atDoor { // the end of its push has overtaken it
+		return
+	}
+	if r.GetPushed() == call.pushed+1 {
+		c.watch.progressAt, call.pushed, call.resendUp = c.now, r.GetPushed(), false
+		c.markOverdue(call, false)
+		c.set(&call.timer, c.now.Add(max(call.wait, wire.PushPatience)+c.overdueAfter()))
+		call.reply(r, nil)
+		return
+	}
+	if call.atDoor = false; call.pushed > 0 {
+		c.endPush(call)
+		return
+	}
 	var err error
 	if e := r.GetError(); e.GetRetryAfterMs() > 0 {
 		c.postpone(call, e)
@@ -130,6 +157,12 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 		c.calls.byID[id] = call
 		c.retry(call)
 	}
+}
+
+// endPush gives the caller neither a reply nor an error.
+func (c *Core) endPush(call *Call) {
+	c.Withdraw(call)
+	call.reply(nil, nil)
 }
 
 // postpone follows a refusal by a service that is well. It is no reason to doubt the door, and a whole fleet may get it.
@@ -154,6 +187,10 @@ func (c *Core) start(call *Call) *Call {
 
 func (c *Core) sendCall(call *Call) {
 	if !c.connected {
+		return
+	}
+	if call.pushed > 0 {
+		c.endPush(call)
 		return
 	}
 	if call.atDoor = true; call.id&plainCall == 0 {

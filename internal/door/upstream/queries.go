@@ -45,6 +45,7 @@ type query struct {
 	sentAt  int64      // the beat in which it went there
 	tried   []*link    // the servers that failed it since the last beat
 	failing int64      // beats in which it had no server
+	pushed  uint64     // pages so far
 	failure []byte     // the last server's refusal
 }
 
@@ -90,8 +91,12 @@ func (qs *Queries) start(q *query) {
 	qs.send(q)
 }
 
-// send asks a server. One that has a copy already drops that for the new one.
+// send asks a server. One that has a copy already drops that for the new one. A push cannot move, and ends instead.
 func (qs *Queries) send(q *query) {
+	if q.pushed > 0 {
+		qs.endPush(q)
+		return
+	}
 	var out *wire.Outbox
 	if q.at, out = qs.upstream.pick(q.route, q.tried); q.at != nil {
 		q.sentAt = qs.upstream.beats.Load()
@@ -111,8 +116,12 @@ func (qs *Queries) finish(q *query, answered *link) {
 	if q.reader != nil {
 		qs.forgetReader(q)
 	}
+	q.withdrawCopies(answered)
+}
+
+func (q *query) withdrawCopies(except *link) {
 	for _, c := range q.copies {
-		if c.to != answered {
+		if c.to != except {
 			c.out.SendBytes(wire.TypeRequest, q.id, nil)
 		}
 	}
@@ -132,6 +141,13 @@ func (qs *Queries) onReply(from *link, body []byte) error {
 	}
 	qs.mu.Lock()
 	q := qs.pending[id]
+	if number := wire.PushedOf(response); q != nil && (number > 0 || q.pushed > 0) {
+		isNext := qs.takePushed(q, from, number)
+		if qs.mu.Unlock(); isNext {
+			q.reply(response)
+		}
+		return nil
+	}
 	if q == nil || wire.CodeOf(response) == pb.Code_CODE_UNAVAILABLE {
 		if q != nil && q.at == from {
 			q.tried, q.failure = append(q.tried, from), bytes.Clone(response)
