@@ -8,7 +8,10 @@ import (
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/priority"
 )
 
 // A snapshot is due once the log has grown by this much, and by snapshotRatio times the last
@@ -24,6 +27,9 @@ const (
 	// far apart in service time, for up to snapshotStretch times the bytes.
 	snapshotGap     = 6 * time.Second
 	snapshotStretch = 3
+
+	// Servers begin their snapshots in turns of this much service time, so that a majority is always free of them.
+	snapshotTurn = 2 * wire.TickCap
 
 	// A leader waits this long for a follower to have a newer snapshot that it can copy.
 	copyTimeout = 5 * time.Second
@@ -44,9 +50,14 @@ type snapshots struct {
 	writing atomic.Bool
 }
 
-func (s *snapshots) due(now time.Duration) bool {
+func (s *snapshots) due(now time.Duration, inTurn bool) bool {
 	enough := max(cmp.Or(s.every, snapshotEvery), snapshotRatio*s.size.Load())
-	return s.logged >= enough && now-s.began >= snapshotGap || s.logged >= snapshotStretch*enough
+	return s.logged >= enough && now-s.began >= snapshotGap && inTurn || s.logged >= snapshotStretch*enough
+}
+
+// hasTurn reports whether a time lies in the first half of one of a server's turns.
+func hasTurn(id uint64, members []*pb.Member, now time.Duration) bool {
+	return len(members) > 0 && members[int(now/snapshotTurn)%len(members)].GetId() == id && now%snapshotTurn < snapshotTurn/2
 }
 
 // countLogged counts an applied entry toward the next snapshot.
@@ -60,7 +71,7 @@ func (r *Replica) countLogged(e consensus.Entry, out *state.Outcome) {
 // maybeSnapshot starts a snapshot at e, the last entry applied, if one is due.
 func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration) {
 	s := &r.snapshots
-	if !s.due(now) && !r.space.freeLog.Load() || !s.writing.CompareAndSwap(false, true) {
+	if !s.due(now, hasTurn(r.cfg.ID, r.raft.Load().Members, now)) && !r.space.freeLog.Load() || !s.writing.CompareAndSwap(false, true) {
 		return
 	}
 	s.logged, s.began = 0, now
@@ -104,6 +115,7 @@ func (r *Replica) copySnapshot() {
 func (r *Replica) stream(snapshot *state.Snapshot, w io.Writer) (size int64, err error) {
 	var chunk []byte
 	var pieces []byte
+	pacer := priority.NewPacer(nil)
 	for done := false; !done && err == nil; {
 		n := r.giveWay()
 		r.mu.Lock()
@@ -113,6 +125,7 @@ func (r *Replica) stream(snapshot *state.Snapshot, w io.Writer) (size int64, err
 		}
 		r.mu.Unlock()
 		size += int64(len(pieces))
+		pacer.Worked(len(pieces))
 		if _, err = w.Write(pieces); err == nil {
 			err = r.ctx.Err()
 		}

@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/sys/priority"
 )
 
 const (
@@ -139,20 +140,28 @@ func (c *byteCount) Write(b []byte) (int, error) {
 
 // SaveSnapshot writes and installs a snapshot. It does not compact the log.
 func (l *Log) SaveSnapshot(s Snapshot, state func(io.Writer) error) error {
-	r, err := l.stage(func(w io.Writer) (Snapshot, error) { return s, writeSnapshot(w, s, state) })
+	r, err := l.stage(nil, func(w io.Writer) (Snapshot, error) { return s, writeSnapshot(w, s, state) })
 	if err != nil {
 		return err
 	}
 	return r.Install()
 }
 
-// ReceiveSnapshot verifies and stores what OpenSnapshotFile gave, and reads no further.
+// ReceiveSnapshot verifies and stores what OpenSnapshotFile gave, and reads no further. It hurries only if the log cannot do without it.
 func (l *Log) ReceiveSnapshot(from io.Reader) (*Received, error) {
-	return l.stage(func(w io.Writer) (Snapshot, error) {
+	needed := true
+	return l.stage(func() bool { return needed }, func(w io.Writer) (Snapshot, error) {
 		r := &chunkReader{from: from, copyTo: w, bad: func(offset int64) error {
 			return fmt.Errorf("wal: receiving a snapshot, at offset %d: %w", offset, errChunk)
 		}}
-		return r.all()
+		s, err := r.head()
+		if err != nil {
+			return s, err
+		}
+		l.mu.RLock()
+		needed = l.snapshotDamage != nil || !l.terms.holds(s.Index, s.Term)
+		l.mu.RUnlock()
+		return s, r.rest()
 	})
 }
 
@@ -164,13 +173,14 @@ type Received struct {
 	temporary string
 }
 
-func (l *Log) stage(write func(io.Writer) (Snapshot, error)) (*Received, error) {
+// stage leaves most of the disk's time to the log, unless it is urgent.
+func (l *Log) stage(urgent func() bool, write func(io.Writer) (Snapshot, error)) (*Received, error) {
 	name, file, err := l.drafts.Create()
 	if err != nil {
 		return nil, err
 	}
 	r := &Received{log: l, temporary: name}
-	if r.Snapshot, err = write(&disk.Writer{File: file}); err == nil {
+	if r.Snapshot, err = write(priority.NewPacer(urgent).Writer(&disk.Writer{File: file})); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

@@ -143,10 +143,18 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 // all verifies the whole snapshot. It returns the head, if that is good, even with an error.
 func (r *chunkReader) all() (Snapshot, error) {
 	s, err := r.head()
-	for err == nil {
-		if err = r.next(); err == io.EOF { //nolint:errorlint // next's own EOF; a wrapped one is copyTo's failure
-			return s, nil
-		}
+	if err == nil {
+		err = r.rest()
 	}
 	return s, err
+}
+
+// rest reads all that follows the head.
+func (r *chunkReader) rest() (err error) {
+	for err == nil {
+		if err = r.next(); err == io.EOF { //nolint:errorlint // next's own EOF; a wrapped one is copyTo's failure
+			return nil
+		}
+	}
+	return err
 }
