@@ -314,6 +314,9 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 			}
 			took := c.clock.Now().Sub(began)
 			quick, last, r = took <= quickBody, &askedPage{began: asked.began, server: asked.server}, requestAfter(r, asked.reply)
+			if events := len(asked.page.Events); events > 0 && r.Group != "" && took >= 0 {
+				r.NsPerEvent = uint64(took)/uint64(events) + 1
+			}
 			if caughtUp { // no wait may delay the news that the feed has caught up
 				r.WaitMs = uint32(pollWait.Milliseconds())
 			}

@@ -4056,6 +4056,9 @@ type FeedRequest struct {
 	// Split the streams as positions of format version 1 do. Those are refused without it, and all others with it,
 	// since shares that are split in different ways skip streams. Give all parts of a feed the same value.
 	BlockSplit bool `protobuf:"varint,10,opt,name=block_split,json=blockSplit,proto3" json:"block_split,omitempty"`
+	// With group: how long the holder took for each event of the last page that it handled. Without it, the service also counts
+	// the round trips as the holder's time, which shrinks the pages of one that is far away.
+	NsPerEvent uint64 `protobuf:"varint,60,opt,name=ns_per_event,json=nsPerEvent,proto3" json:"ns_per_event,omitempty"`
 	// Return only the events with this subject. The position is then good only with it. It does not go with `group`.
 	Subject       string `protobuf:"bytes,11,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4160,6 +4163,13 @@ func (x *FeedRequest) GetBlockSplit() bool {
 		return x.BlockSplit
 	}
 	return false
+}
+
+func (x *FeedRequest) GetNsPerEvent() uint64 {
+	if x != nil {
+		return x.NsPerEvent
+	}
+	return 0
 }
 
 func (x *FeedRequest) GetSubject() string {
@@ -6781,7 +6791,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x14.driftproof.v1.EventR\x06events\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x12\n" +
-	"\x04mark\x18\x04 \x01(\tR\x04mark\"\xa9\x02\n" +
+	"\x04mark\x18\x04 \x01(\tR\x04mark\"\xcb\x02\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x19\n" +
@@ -6794,7 +6804,9 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05limit\x18\t \x01(\rR\x05limit\x12\x1f\n" +
 	"\vblock_split\x18\n" +
 	" \x01(\bR\n" +
-	"blockSplit\x12\x18\n" +
+	"blockSplit\x12 \n" +
+	"\fns_per_event\x18< \x01(\x04R\n" +
+	"nsPerEvent\x12\x18\n" +
 	"\asubject\x18\v \x01(\tR\asubject\"R\n" +
 	"\fStreamEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12,\n" +

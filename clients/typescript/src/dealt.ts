@@ -150,7 +150,8 @@ export class Share extends Dealt {
     const position = "position" in options ? (options.position ?? undefined) : this.#saved;
     const limit = checkInteger("maxEvents", options.maxEvents ?? 0, 0, 2 ** 32 - 1);
     const feedOptions = { position, skipTrimmed: options.skipTrimmed, follow: true, signal: this.signal };
-    const pages = feed(this.#doors, feedOptions, { group: this.#group, part: this.index, limit });
+    const ofGroup = { group: this.#group, part: this.index, limit, nsPerEvent: 0n };
+    const pages = feed(this.#doors, feedOptions, ofGroup);
     let caughtUp = false; // as the caller was last told
     while (!this.draining) {
       const next = await pages.next().catch((error: unknown) => {
@@ -162,7 +163,9 @@ export class Share extends Dealt {
       const page: FeedPage = next.value;
       if (page.events.length + page.missed.length > 0 || (page.caughtUp && !caughtUp)) {
         caughtUp = page.caughtUp;
+        const [events, began] = [page.events.length, process.hrtime.bigint()];
         yield page;
+        if (events > 0) ofGroup.nsPerEvent = (process.hrtime.bigint() - began) / BigInt(events) + 1n;
       }
       await this.#grant.append([], { cursor });
       this.#saved = cursor;

@@ -144,7 +144,7 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
 export async function* feed(
   doors: Doors,
   options: FeedOptions,
-  ofGroup?: { group: string; part: number; limit: number },
+  ofGroup?: { group: string; part: number; limit: number; nsPerEvent: bigint },
 ): AsyncGenerator<FeedPage, void> {
   const { signal, prefix = "", share = { index: 0, of: 1 }, follow } = options;
   const skipTrimmed = Boolean(options.skipTrimmed);

@@ -9,7 +9,7 @@ import (
 )
 
 // A node that is asked for a page with a limit sends this many bytes for each event, or at least minBytes. It cannot
-// count the events, since it does not know which streams have the prefix.
+// count the events, since it does not know which streams have the prefix. If they turn out larger, it is asked once more.
 const bytesPerEvent, minBytes = 1 << 10, 8 << 10
 
 // take adds one set's next events to the page, or none if it fails.
@@ -70,7 +70,7 @@ func (f *feedPage) room(size, events int) int {
 	if f.limit == 0 {
 		return f.pageBytes - size
 	}
-	return min(f.pageBytes-size, max((f.limit-events)*bytesPerEvent, minBytes))
+	return min(f.pageBytes-size, max((f.limit-events)*max(size/max(events, 1), bytesPerEvent), minBytes))
 }
 
 // hasRoomFor reports whether the page's limit lets it take so many more events. If not, the next page is likely to begin at a cut.

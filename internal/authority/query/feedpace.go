@@ -50,6 +50,14 @@ func (p pace) next(share state.Share, nowMilli int64) int {
 	return max(min(fit, max(int(p.Limit), pageGrowth*events), math.MaxUint16), 1)
 }
 
+// believe takes the holder's word for how long it needs, in place of the time since the page was sent.
+func (p *pace) believe(nsPerEvent uint64, nowMilli int64) {
+	if nsPerEvent > 0 {
+		each := time.Duration(min(nsPerEvent, uint64(time.Hour)))
+		p.Milli = uint32(nowMilli - min(time.Duration(p.Events)*each, 24*time.Hour).Milliseconds())
+	}
+}
+
 // suspect reports whether a new holder follows one that failed, or that saved nothing, as when an event kills its process.
 func (p pace) suspect(share state.Share) bool {
 	return p.Token != uint16(share.Token) && (share.Failed || p.Token != uint16(share.Token-1))

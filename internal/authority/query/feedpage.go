@@ -151,6 +151,7 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 	if err := f.locate(req); err != nil {
 		return err
 	}
+	f.at.Pace.believe(req.GetNsPerEvent(), f.nowMs)
 	f.setLimit(share, int(req.GetLimit()))
 	for _, src := range f.sources {
 		f.nodes.AwaitOwn(f.ctx, src)
@@ -258,7 +259,7 @@ func (f *feedPage) full() bool {
 // advance goes on until the page is full or has caught up.
 func (f *feedPage) advance(ctx context.Context, query storage.PageQuery) error {
 	at, noStreams := &f.at, query.Ranges != nil && len(query.Ranges) == 0
-	for !f.caughtUp() {
+	for resized := false; !f.caughtUp(); {
 		if at.To.Index == 0 {
 			if f.beginRound(); !noStreams {
 				f.askLaterSets(query)
@@ -274,6 +275,8 @@ func (f *feedPage) advance(ctx context.Context, query storage.PageQuery) error {
 		switch {
 		case f.cut != nil && f.events == 0 && f.cut.Seq == 0: // see cutBefore
 			f.cut = nil
+		case at.At.After < at.To.Index && !resized && 0 < f.events && f.events < f.limit && !f.full() && f.page.size() > f.events*bytesPerEvent:
+			resized = true
 		case at.At.After < at.To.Index:
 			if len(f.sources) == 1 { // no other set waits its turn, so the next page may aim further
 				at.From, at.To = mark{}, mark{}

@@ -45,6 +45,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.v1.Key.limits":                     5,
 	"driftproof.v1.Key.streams":                    5,
 	"driftproof.internal.Request.limit_key":        5,
+	"driftproof.v1.FeedRequest.ns_per_event":       5,
 	"driftproof.v1.ReadRequest.mark":               5,
 	"driftproof.v1.MemberRequest.vouch":            5,
 	"driftproof.v1.ReleaseRequest.places_behind":   4,

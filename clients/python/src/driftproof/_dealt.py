@@ -1,6 +1,7 @@
 """What a pool with partitions and a consumer group deal: blocks and shares. Each has one lease under it."""
 
 import inspect
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from contextlib import AbstractAsyncContextManager
 from types import EllipsisType
@@ -147,7 +148,9 @@ class Share(_Dealt):
             if self._lease.draining:
                 return
             if page.events or page.missed or (page.caught_up and not caught_up):
-                caught_up = page.caught_up
+                caught_up, events, began = page.caught_up, len(page.events), time.monotonic_ns()
                 yield page
+                if events:
+                    request.ns_per_event = (time.monotonic_ns() - began) // events + 1
             await self._lease.append(cursor=page.position)
             self._saved = page.position
