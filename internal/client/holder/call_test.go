@@ -92,3 +92,25 @@ func TestSessionsThatHaveEndedAreNeitherListedNorKept(t *testing.T) {
 		h.want("the rest, oldest first", slices.Equal(live[1:], opened[i+1:]) && len(h.core.sessions) < 2*len(live), i)
 	}
 }
+
+func TestAPushEndsWhereACallWouldBeSentAgain(t *testing.T) {
+	for name, cause := range map[string]func(h *harness, id uint64){
+		"its end":             func(h *harness, id uint64) { h.core.Reply(id, pb.Failure(wire.ErrPushEnded)) },
+		"a page out of order": func(h *harness, id uint64) { h.core.Reply(id, &pb.Response{Pushed: 1}) },
+		"a new connection":    func(h *harness, _ uint64) { h.core.resendCalls() },
+	} {
+		h := newHarness(t)
+		var pages []uint64
+		h.core.Call(&pb.Request{Body: &pb.Request_Read{Read: &pb.ReadRequest{}}}, 0, func(r *pb.Response, err error) {
+			h.want("no error", err == nil, err)
+			pages = append(pages, r.GetPushed())
+		})
+		id := take(h, (*pb.Request).GetRead).id
+		h.core.Reply(id, &pb.Response{Pushed: 1})
+		h.core.Reply(id, &pb.Response{Pushed: 2})
+		cause(h, id)
+		h.core.Reply(id, &pb.Response{Pushed: 3})
+		h.pass(longestRetry)
+		h.want("after "+name, slices.Equal(pages, []uint64{1, 2, 0}) && len(takeAll(h, (*pb.Request).GetRead)) == 0, pages)
+	}
+}

@@ -1,0 +1,48 @@
+package nodesim
+
+import (
+	"context"
+	"time"
+	"testing"
+
+	"github.com/driftproof/driftproof"
+)
+
+// The ledger does not know these events, since it would keep them all.
+func TestReadersAtADistanceGetManyPagesInARoundTrip(t *testing.T) {
+	const roundTrip, events, eventBytes = 80 * time.Millisecond, 3000, 10 << 10
+	tellWith(t, func(s *setup) { s.WindowBytes, s.SnapshotBytes = 1<<30, 1<<30 }, func(w *world, _ dice) {
+		ctx, stop := context.WithCancel(context.Background())
+		defer stop()
+		leader := w.leader()
+		writer := w.cluster.connectTo(leader)
+		w.must(writer.Admin().PutGroup(ctx, driftproof.Group{Name: groupName, Prefix: probeShard, Shares: 1}), "making a group")
+		l := w.acquire(writer, probeShard, time.Minute)
+		for range events {
+			w.must(l.Send(ctx, nil, make([]byte, eventBytes)), "sending")
+		}
+		_, err := l.Flush(ctx)
+		w.must(err, "flushing")
+		w.locked(func() { w.setup.RoundTrip = roundTrip })
+
+		follower := w.cluster.serversNow()[int(leader.id)%w.setup.Servers]
+		reader := w.cluster.connect(ctx, w.observer, driftproof.Config{Addrs: []string{follower.addr(doorPort)}, NoDiscovery: true, Lease: time.Second})
+		began, got := w.now(), 0
+		for e, err := range reader.Read(ctx, probeShard, driftproof.ReadOptions{}) {
+			got++
+			w.assert(err == nil && int(e.Seq) == got, "event %d came as %d: %v", got, e.Seq, err)
+		}
+		println("READ", (w.now()-began).String()); w.assert(got == events && w.now()-began < 1001*roundTrip, "reading %d events took %v", got, w.now()-began)
+
+		began, got = w.now(), 0
+		_ = reader.Consume(ctx, groupName, func(s *driftproof.Share) error {
+			for page, err := range s.Pages(driftproof.PageOptions{}) {
+				println("PAGE", len(page.Events), (w.now()-began).String()); w.assert(err == nil && got+len(page.Events) != events && w.now()-began < 1002*roundTrip, "the group got %d events in %v: %v", got, w.now()-began, err)
+				if got += len(page.Events); got == events {
+					stop()
+				}
+			}
+			return nil
+		})
+	})
+}
