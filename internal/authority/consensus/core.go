@@ -313,6 +313,10 @@ func (c *Core) route(m *raftpb.Message) {
 		c.offerSnapshot(m.GetTo())
 	case raftpb.MsgApp:
 		c.sendAppend(fromRaft(m))
+	case raftpb.MsgReadIndex:
+		read := fromRaft(m)
+		read.LogTerm = c.state.Term
+		c.send(read)
 	case raftpb.MsgHeartbeat:
 		c.sendHeartbeat(fromRaft(m))
 	default:

@@ -29,7 +29,7 @@ const (
 	KindVote
 	KindVoteReply
 	KindTimeoutNow
-	// KindRead and its reply name the request by Echo and Round.
+	// KindRead and its reply name the request by Echo and Round. LogTerm, unless it is zero, is the asker's term.
 	KindRead
 	KindReadReply
 )

@@ -18,7 +18,8 @@ type ReadResult struct {
 	Err   error
 }
 
-// reads keeps one round of ReadIndex under way, while the next collects those who come meanwhile.
+// reads keeps one round of ReadIndex under way, while the next collects those who come meanwhile. If the leader is far
+// away, a round begins at each tick.
 type reads struct {
 	done, asked, wanted uint64 // rounds; done <= asked <= wanted
 	askedAt             time.Duration
@@ -37,7 +38,8 @@ func (r *reads) start(c *Core) {
 		r.asked = r.wanted
 		r.end(c, ReadResult{Round: r.wanted, Err: c.unreadable()})
 	case c.leading() && !c.committedInTerm():
-	case r.asked == r.done || c.time.since(r.askedAt) >= rereadAfter: // Raft drops requests without a word
+	case r.asked == r.done, r.wanted > r.asked && c.time.since(r.askedAt) >= TickEvery,
+		c.time.since(r.askedAt) >= rereadAfter: // Raft drops requests without a word
 		r.asked, r.askedAt = r.wanted, c.time.age
 		c.raft.ReadIndex(readContext(c.nonce, r.asked))
 		c.drain()
@@ -48,8 +50,14 @@ func (r *reads) start(c *Core) {
 // itself only if there are other voters.
 func (c *Core) committedInTerm() bool { return c.log.term(c.state.Commit) == c.state.Term }
 
+// serveRead needs no heartbeats if the leader and the asker are a majority. Both have been in this term since the read
+// began, so no later leader had been elected by then.
 func (c *Core) serveRead(m *Message) {
-	if c.leading() && (c.committedInTerm() || len(c.conf.Voters) > 1) {
+	switch pair := func(id uint64) bool { return id == c.id || id == m.From }; {
+	case !c.leading():
+	case c.committedInTerm() && m.LogTerm == c.state.Term && m.Nonce == 0 && majority(c.members.GetMembers(), pair):
+		c.send(Message{Kind: KindReadReply, To: m.From, Term: c.state.Term, Index: c.state.Commit, Echo: m.Echo, Round: m.Round})
+	case c.committedInTerm() || len(c.conf.Voters) > 1:
 		c.step(m.toRaft())
 	}
 }
