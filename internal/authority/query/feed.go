@@ -28,7 +28,7 @@ const (
 func (a Call) Feed(id uint64, req *pb.FeedRequest) error {
 	for {
 		last, err := a.sendFeedPage(id, proto.CloneOf(req))
-		if a.isEarly, a.continues = true, true; err != nil || last.GetCaughtUp() || !a.awaitRoom() {
+		if a.isEarly = true; err != nil || last.GetCaughtUp() || !a.awaitRoom() {
 			return err
 		}
 		req.Position, req.FromNow, req.WaitMs = last.GetPosition(), false, 0
@@ -40,7 +40,7 @@ func (a Call) sendFeedPage(id uint64, req *pb.FeedRequest) (*pb.FeedResponse, er
 		return nil, err
 	}
 	// An early page gets its barrier when it is confirmed, and never counts as caught up. This server has seen the feed's last page.
-	stale := a.isEarly && a.continues && a.server.KeepingUp()
+	stale := a.push.Began() || a.isEarly && a.continues && a.server.KeepingUp()
 	if err := a.freshen(stale); err != nil {
 		return nil, err
 	}

@@ -2,13 +2,13 @@ package nodesim
 
 import (
 	"context"
-	"time"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof"
 )
 
-// The ledger does not know these events, since it would keep them all.
+// Asked for one by one, the 30 pages would take 60 to 90 round trips. The lease is only a few of them long.
 func TestReadersAtADistanceGetManyPagesInARoundTrip(t *testing.T) {
 	const roundTrip, events, eventBytes = 80 * time.Millisecond, 3000, 10 << 10
 	tellWith(t, func(s *setup) { s.WindowBytes, s.SnapshotBytes = 1<<30, 1<<30 }, func(w *world, _ dice) {
@@ -32,12 +32,12 @@ func TestReadersAtADistanceGetManyPagesInARoundTrip(t *testing.T) {
 			got++
 			w.assert(err == nil && int(e.Seq) == got, "event %d came as %d: %v", got, e.Seq, err)
 		}
-		println("READ", (w.now()-began).String()); w.assert(got == events && w.now()-began < 1001*roundTrip, "reading %d events took %v", got, w.now()-began)
+		w.assert(got == events && w.now()-began < 25*roundTrip, "reading %d events took %v", got, w.now()-began)
 
-		began, got = w.now(), 0
 		_ = reader.Consume(ctx, groupName, func(s *driftproof.Share) error {
+			began, got := w.now(), 0
 			for page, err := range s.Pages(driftproof.PageOptions{}) {
-				println("PAGE", len(page.Events), (w.now()-began).String()); w.assert(err == nil && got+len(page.Events) != events && w.now()-began < 1002*roundTrip, "the group got %d events in %v: %v", got, w.now()-began, err)
+				w.assert(err == nil && w.now()-began < 25*roundTrip, "the group got %d events in %v: %v", got, w.now()-began, err)
 				if got += len(page.Events); got == events {
 					stop()
 				}
