@@ -45,6 +45,7 @@ The last column marks each entry whose design has been replaced since.
 | [state-layout](state-layout.md) | Millions of shards in memory, and their snapshots | |
 | **Replication** | | |
 | [consensus-core](consensus-core.md) | A Raft core that never touches the disk | |
+| [spacing-rounds](spacing-rounds.md) | One round of Raft a millisecond, and the servers' CPU and tail | |
 | [consensus-parts](consensus-parts.md) | Splitting that core by job | |
 | [elections](elections.md) | Elections, handover and timers | |
 | [unsure-servers](unsure-servers.md) | Keeping a server with an old disk from voting | What follows a vouch, by [epochs](epochs.md) |
@@ -94,6 +95,7 @@ The last column marks each entry whose design has been replaced since.
 | [reading-roofline](reading-roofline.md) | What reading can cost, and compressed pages that are fetched ahead | In part, by [readers-between-machines](readers-between-machines.md) |
 | [readers-between-machines](readers-between-machines.md) | Payloads that pass no voter, several pages in flight, and 1,024 shares that keep up | |
 | [steady-state-between-machines](steady-state-between-machines.md) | Thirty minutes of the ordinary day, 5 million events/s and 1,000 nodes, on separate machines | |
+| [pushing-pages](pushing-pages.md) | Pushing pages to readers, and readers at a distance | |
 | [page-sizes](page-sizes.md) | Pages that a recalled consumer can finish, and three silent skips | |
 | [moving-positions](moving-positions.md) | Seeing and freeing a stuck share or block, and saves that need no storage set | |
 | [abusive-readers](abusive-readers.md) | Readers that hurt writers | |
