@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/zone"
 )
 
 // The defaults of Config.
@@ -66,6 +67,9 @@ type Config struct {
 	Lease time.Duration
 	// Worker labels this worker for people. The default is the host name and process id.
 	Worker string
+	// Zone is where this client is. It uses the doors of that zone while any of them is well. The default
+	// is $DRIFTPROOF_ZONE. With none, it uses the nearest doors.
+	Zone string
 
 	// NoDiscovery keeps the client on Addrs, as it must behind a load balancer or a tunnel.
 	NoDiscovery bool
@@ -89,6 +93,7 @@ func (c *Config) readEnv() (err error) {
 		c.Addrs = strings.Split(addrs, ",")
 	}
 	c.Cluster = cmp.Or(c.Cluster, os.Getenv("DRIFTPROOF_EXPECT_CLUSTER"))
+	c.Zone = cmp.Or(c.Zone, os.Getenv(zone.Env))
 	if file := os.Getenv("DRIFTPROOF_KEY_FILE"); c.Key == "" && file != "" {
 		if c.Key, err = dial.ReadKey(file); err != nil {
 			return fmt.Errorf("DRIFTPROOF_KEY_FILE: %w", err)
@@ -161,6 +166,10 @@ func (c Config) withDefaults() (Config, error) {
 	}
 	if !utf8.ValidString(c.Key) || !utf8.ValidString(c.Cluster) {
 		return c, invalid(fmt.Errorf("the key or the cluster id is not valid UTF-8"))
+	}
+	var err error
+	if c.Zone, err = zone.Parse(c.Zone); err != nil {
+		return c, invalid(err)
 	}
 	c.Cluster = cmp.Or(c.Cluster, security.ClusterOfKey(c.Key))
 	c.Lease = cmp.Or(c.Lease, DefaultLease)

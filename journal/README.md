@@ -104,8 +104,9 @@ The last column marks each entry whose design has been replaced since.
 | [client-api](client-api.md) | The Go client's API and core | |
 | [client-trust](client-trust.md) | Which cluster a client talks to, and where it sends its key | |
 | [keys-in-an-outage](keys-in-an-outage.md) | What a server with no majority gives to a key, keys of another cluster, and keys for groups | |
-| [choosing-a-door](choosing-a-door.md) | When a client leaves its door | In part, by [reconnecting-alone](reconnecting-alone.md): the pace of reconnecting |
+| [choosing-a-door](choosing-a-door.md) | When a client leaves its door | By [standby-connections](standby-connections.md) |
 | [reconnecting-alone](reconnecting-alone.md) | Reconnecting with one client in each process | In part, by [delay-creates-no-work](delay-creates-no-work.md): the gaps between handshakes |
+| [standby-connections](standby-connections.md) | Failing over to a second connection, and ranking doors by zone, distance and hash | |
 | [other-languages](other-languages.md) | HTTP/JSON and gRPC | In part, by [python-client](python-client.md): Python as an example to copy |
 | [many-appends](many-appends.md) | Many appends in one HTTP or gRPC call | |
 | [python-client](python-client.md) | The Python client, and one conformance suite for all clients | |

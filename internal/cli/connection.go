@@ -41,7 +41,7 @@ func (c connection) config() (config driftproof.Config, err error) {
 	config = driftproof.Config{
 		Addrs: strings.Split(cmp.Or(c.Addr, driftproof.DefaultAddr), ","), Cluster: c.ExpectCluster, NoDiscovery: c.NoDiscovery,
 		Key: os.Getenv("DRIFTPROOF_KEY"), CAFile: c.CA, AllowCleartextKey: c.AllowCleartextKey, IgnoreEnv: true,
-		Logger: slog.New(noteHandler{}),
+		Zone: string(c.Zone), Logger: slog.New(noteHandler{}),
 	}
 	if c.Timeout <= 0 {
 		return config, misuse(fmt.Errorf("--timeout must be positive, not %v", c.Timeout))

@@ -55,7 +55,8 @@ type conn struct {
 
 	welcomed    bool                     // guarded by Door.mu
 	keyless     *list.Element            // its place in Door.keyless; likewise
-	givesWayAt  int64                    // the beat from which it may lose that place; likewise
+	standby     *list.Element            // its place in Door.standbys; likewise
+	givesWayAt  int64                    // the beat from which it may lose its place among the keyless; likewise
 	askedToMove bool                     // likewise
 	writes      uint64                   // the outbox's count; guarded by Door.mu
 	wroteAt     int64                    // the last beat in which it had risen or nothing was to write; likewise
@@ -69,6 +70,7 @@ type conn struct {
 	next      *frame // one that was too slow to handle in a round
 	inRound   bool
 	polled    bool // the poller reads it, and then has the bundles sent
+	isStandby bool
 	// releaseRoom is set while a large frame, of at most roomSize, has room.
 	releaseRoom func()
 	roomSize    int
@@ -165,6 +167,9 @@ func (c *conn) handshake() error {
 		return err
 	}
 	c.frames.Limit, c.frames.Admit, c.frames.Unasked = maxClientFrame, c.awaitRoom, sampleBytes
+	if c.isStandby = hello.GetStandby(); c.isStandby && !d.admitStandby(c) {
+		return pb.DoorFull(d.cfg.Addr, d.maxConns)
+	}
 	d.greet(c)
 	return nil
 }
@@ -179,7 +184,9 @@ func (c *conn) handleFrame(t wire.Type, body []byte) error {
 		if c.door.upstream.Carrying() && wire.AsksAboutAppends(body) {
 			c.sayReceiving() // or else the client would take the door for stuck, and send its appends again through another
 		}
-		answer := wire.Probed{HasLeader: c.door.InTouch(), HoldsAppends: wire.AsksAboutAppends(body) && c.door.bundler.Holds(c)}
+		hasLeader, late := c.door.upstream.Touch()
+		answer := wire.Probed{HasLeader: hasLeader, HoldsAppends: wire.AsksAboutAppends(body) && c.door.bundler.Holds(c)}
+		answer.LeaderIsLate = late && wire.AsksAboutAppends(body)
 		c.out.Send(wire.TypeProbed, answer.AppendTo)
 		return nil
 	}
@@ -208,6 +215,9 @@ func (c *conn) onRequest(body []byte) error {
 	id, body, err := wire.SplitID(body)
 	if err != nil {
 		return err
+	}
+	if c.isStandby {
+		c.activate()
 	}
 	from := caller{conn: c.raw, call: id}
 	if wire.IsWithdrawal(body) {

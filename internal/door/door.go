@@ -101,6 +101,7 @@ type Door struct {
 	conns     map[*conn]struct{}
 	overflow  []*conn   // those of conns that came while the door was full, oldest first
 	keyless   list.List // those of the others that have shown no key, oldest first
+	standbys  list.List // those that their clients have yet to use, likewise
 	welcome   *pb.Welcome
 	slowDoors []string
 	slowFor   time.Duration // how long this door has been among them

@@ -222,7 +222,7 @@ func TestTheFirstClientLearnsThatItIsInACrowd(t *testing.T) {
 	for range 2 * wire.MinSpread / leaveEvery / toldInABeat {
 		r.door.tellMore()
 	}
-	for welcome := new(pb.Welcome); wire.FlightSpread(welcome) == 0; {
+	for welcome := new(pb.Welcome); int64(welcome.GetSpreadMs()) <= wire.MinSpread.Milliseconds(); {
 		must(t, wire.ParseMessage(first.expect(wire.TypeWelcome), welcome))
 	}
 }

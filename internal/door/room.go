@@ -23,13 +23,13 @@ func connectionLimit() int {
 }
 
 // admit counts a new connection, with d.mu held. Past the door's limit it takes the place of the oldest that has
-// shown no key, since anyone can keep such connections open, or keep opening them. If there is none it joins the overflow, where it
+// shown no key, since anyone can keep such connections open, or keep opening them, or else of a standby. If there is none it joins the overflow, where it
 // is told that the door is full, or has a health probe answered. Either is quick, so when the overflow
 // is full too the oldest there gives way, and idle connections cannot keep a probe out.
 func (d *Door) admit(c *conn) {
 	d.conns[c] = struct{}{}
-	d.bundler.SetConnections(len(d.conns))
-	if len(d.conns)-len(d.overflow) <= d.maxConns || d.evictKeyless() {
+	d.bundler.SetConnections(d.inUse())
+	if len(d.conns)-len(d.overflow) <= d.maxConns || d.evictKeyless() || d.evictStandby() {
 		c.keyless, c.givesWayAt = d.keyless.PushBack(c), d.beats.Load()+newBeats
 		return
 	}
@@ -61,8 +61,9 @@ func (d *Door) evict(c *conn) {
 // forget undoes admit, with d.mu held.
 func (d *Door) forget(c *conn) {
 	delete(d.conns, c)
+	d.unlistStandby(c)
 	d.unlistKeyless(c)
-	d.bundler.SetConnections(len(d.conns))
+	d.bundler.SetConnections(d.inUse())
 	if c.full != nil {
 		d.overflow = slices.DeleteFunc(d.overflow, func(other *conn) bool { return other == c })
 	}

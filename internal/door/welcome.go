@@ -64,7 +64,7 @@ func (d *Door) followSlowness(passed time.Duration) (changed bool) {
 }
 
 func (d *Door) spread() time.Duration {
-	return max(time.Duration(len(d.conns))*leaveEvery, wire.MinSpread)
+	return max(time.Duration(d.inUse())*leaveEvery, wire.MinSpread)
 }
 
 // tellAll has every client sent the latest Welcome, beginning at once. d.mu is held.

@@ -38,11 +38,6 @@ type Access struct {
 var ErrCleartextKey = errors.New("the key was not sent, since it would leave this machine without TLS: " +
 	"set DRIFTPROOF_CA to the cluster's ca.pem, or for a cluster that runs with --insecure set DRIFTPROOF_ALLOW_CLEARTEXT_KEY=true")
 
-// dialError is a failure to reach a door at all, which has cost that door nothing.
-type dialError struct{ error }
-
-func (e dialError) Unwrap() error { return e.error }
-
 func (a Access) usesTLS() bool { return a.TLS != nil || a.CA != nil }
 
 // Connect returns a connection on which the key may be sent. Any TLS handshake happens at its first use.
@@ -55,7 +50,7 @@ func (a Access) Connect(ctx context.Context, addr string) (net.Conn, error) {
 func (a Access) connect(ctx context.Context, addr string) (raw, stream net.Conn, err error) {
 	loopbackOnly := a.Key != "" && !a.usesTLS() && !a.AllowCleartextKey
 	if loopbackOnly && !a.mayBeLoopback(addr) {
-		return nil, nil, dialError{ErrCleartextKey}
+		return nil, nil, ErrCleartextKey
 	}
 	if a.Dialer != nil {
 		raw, err = a.Dialer(ctx, addr)
@@ -63,11 +58,11 @@ func (a Access) connect(ctx context.Context, addr string) (raw, stream net.Conn,
 		raw, err = socket.TCP{}.DialContext(ctx, "tcp", addr)
 	}
 	if err != nil {
-		return nil, nil, dialError{err}
+		return nil, nil, err
 	}
 	if peer, ok := raw.RemoteAddr().(*net.TCPAddr); ok && loopbackOnly && !peer.IP.IsLoopback() {
 		_ = raw.Close()
-		return nil, nil, dialError{ErrCleartextKey}
+		return nil, nil, ErrCleartextKey
 	}
 	raw = socket.Wrap(raw)
 	if !a.usesTLS() {

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // outboxLimit is above what a client keeps in flight to the most sets that a cluster can have. Only copies for a door that has stopped
@@ -21,11 +21,12 @@ const outboxLimit = 64 * wire.MaxCredit
 type Conn struct {
 	Addr string
 	Out  *wire.Outbox
+	// Handshake is how long it took to make.
+	Handshake time.Duration
 
 	raw     net.Conn // beneath TLS, so that closing never blocks
 	in      *wire.Reader
 	welcome *pb.Welcome
-	dialled clock.Instant
 }
 
 // Next returns the door's next frame. The door's parting error comes as a *pb.Error.
@@ -46,7 +47,7 @@ func (c *Conn) OnPartial(f func()) { c.in.Partial = f }
 // Close closes the connection at once.
 func (c *Conn) Close() { _ = c.raw.Close() }
 
-// Welcome returns the latest that the handshake saw.
+// Welcome returns the latest that the Finder has been given.
 func (c *Conn) Welcome() *pb.Welcome { return c.welcome }
 
 // Unreachable reports whether the door's machine is known not to acknowledge what is sent to it.
@@ -55,29 +56,20 @@ func (c *Conn) Unreachable() bool { return socket.Unreachable(c.raw) }
 // Backlogged reports whether bytes are known to be still on their way to the door's machine.
 func (c *Conn) Backlogged() bool { return c.Out.Unwritten() > 0 || socket.Unacknowledged(c.raw) > 0 }
 
-var errNoLeader = errors.New("the door has no leader")
+// widePadding fills at least one packet, even where frames are jumbo.
+const widePadding = 9 << 10
 
-// open connects to one door and greets it. With needLeader, the door must be in touch with one.
-func (f *Finder) open(ctx context.Context, addr string, needLeader, gated bool) (*Conn, error) {
-	dialled := f.config.Clock.Now()
-	raw, stream, err := f.config.connect(ctx, addr)
-	if err != nil {
-		return nil, err
-	}
-	if now := f.config.Clock.Now(); gated && !f.gate.pass(now, now.Sub(dialled)) {
-		_ = raw.Close()
-		return nil, errNoTurn
-	}
-	return f.shakeHands(ctx, addr, raw, stream, dialled, needLeader)
-}
+var errNarrow = errors.New("it answers a small message but not a large one: check the network's MTU")
 
 // shakeHands greets a door on a new connection, which it closes if that fails.
-func (f *Finder) shakeHands(ctx context.Context, addr string, raw, stream net.Conn, dialled clock.Instant, needLeader bool) (*Conn, error) {
-	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), dialled: dialled}
+func (f *Finder) shakeHands(ctx context.Context, addr string, raw, stream net.Conn, standby bool) (*Conn, error) {
+	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream)}
+	f.mu.Lock()
+	wide := f.doubtsMTU
+	f.mu.Unlock()
 
 	stop := context.AfterFunc(ctx, c.Close)
-	wide := f.inDoubt()
-	err := c.greet(f.hello(), needLeader, wide)
+	err := c.greet(f.hello(standby), wide)
 	if !stop() {
 		if err = context.Cause(ctx); wide && c.welcome != nil {
 			err = errNarrow
@@ -93,7 +85,7 @@ func (f *Finder) shakeHands(ctx context.Context, addr string, raw, stream net.Co
 	return nil, err
 }
 
-func (c *Conn) greet(hello *pb.Hello, needLeader, wide bool) error {
+func (c *Conn) greet(hello *pb.Hello, wide bool) error {
 	c.Out.SendMessage(wire.TypeHello, hello)
 	for {
 		t, body, err := c.Next()
@@ -103,20 +95,16 @@ func (c *Conn) greet(hello *pb.Hello, needLeader, wide bool) error {
 		case t == wire.TypeWelcome:
 			first := c.welcome == nil
 			c.welcome = &pb.Welcome{}
-			if err := wire.ParseMessage(body, c.welcome); err != nil || !needLeader && !wide {
+			if err := wire.ParseMessage(body, c.welcome); err != nil || !wide {
 				return err
 			}
-			if first && wide {
-				c.Out.Send(wire.TypeProbe, appendWideProbe)
-			} else if first {
-				c.Probe()
+			if first {
+				c.Out.Send(wire.TypeProbe, func(b []byte) []byte { return append(b, make([]byte, widePadding)...) })
 			}
 		case t != wire.TypeProbed || c.welcome == nil:
 			return fmt.Errorf("%w: the greeting was answered by a frame of type %d", wire.ErrGarbled, t)
-		case wire.ParseProbed(body).HasLeader || !needLeader:
-			return nil
 		default:
-			return errNoLeader
+			return nil
 		}
 	}
 }

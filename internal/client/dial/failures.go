@@ -160,16 +160,22 @@ func (f *Finder) Obstacles() string {
 	return f.obstacles.String()
 }
 
-// serverAddrs returns the addresses at which the cluster's servers were last known to be.
-func (f *Finder) serverAddrs() []string {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.serverAddrsLocked()
-}
-
-func (f *Finder) serverAddrsLocked() []string {
-	if len(f.servers) > 0 {
-		return f.servers
+// judge takes the end of a running client's dial, and returns the cluster's refusal if no other can succeed. The lock is held.
+func (f *Finder) judge(a attempt, now clock.Instant) error {
+	if a.err == nil {
+		clear(f.failed)
+		clear(f.foreign)
+		return nil
 	}
-	return f.config.Addrs
+	maps.DeleteFunc(f.failed, func(addr string, _ error) bool { return now.Sub(f.plan.history[addr].ejectedTo) > longestEjection })
+	f.failed[a.addr] = a.err
+	f.foreign.note(a, now)
+	servers := f.plan.serversOrGiven()
+	if slices.ContainsFunc(servers, func(addr string) bool { return f.failed[addr] == nil }) {
+		return nil
+	}
+	if badKey := f.failed.refusal(refusesKey); badKey != nil || !f.foreign.haveTaken(servers) {
+		return badKey
+	}
+	return f.failed.refusal(isForeign)
 }

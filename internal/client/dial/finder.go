@@ -1,12 +1,18 @@
-// Package dial finds a door for a client: the first, and another when that one fails.
+// Package dial chooses a client's doors and connects to them.
+//
+// A client has an active connection, and may keep a standby to another door, so that it can fail over with no handshake. rank.go
+// orders the doors, and plan.go says which to dial and when. Package holder judges whether a door has failed.
+// See journal/standby-connections.md.
 package dial
 
 import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
+	"hash/maphash"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,10 +25,15 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
+// dialTimeout bounds connecting and the handshake together.
+const dialTimeout = 10 * time.Second
+
 // Config says where to look.
 type Config struct {
 	Addrs   []string
 	Cluster string
+	// Zone is as zone.Parse returns it.
+	Zone string
 	Access
 	// NoDiscovery keeps to Addrs, and ServersOnly keeps away from gateways.
 	NoDiscovery, ServersOnly bool
@@ -31,62 +42,45 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Reason says why a client wants another door.
-type Reason string
-
-// The reasons. For all but Dead, the client keeps its door until it has a better one.
-const (
-	Dead     Reason = "the connection has ended"
-	Silent   Reason = "the door is silent"
-	CutOff   Reason = "the door is cut off from the leader"
-	Unlisted Reason = "the door is not one that clients should use"
-	Slow     Reason = "the door is much slower than the others"
-	Late     Reason = "the door answers this client much later than another"
-	Uneven   Reason = "another door needs its share of the clients"
-)
-
-// leavesSlowDoor reports whether the client leaves a door that it is connected to for being too slow.
-func (r Reason) leavesSlowDoor() bool { return r == Silent || r == CutOff }
-
-const (
-	// A door that was listed this recently still has its clients, so it is not new.
-	stillKnown = 2 * time.Second
-	// Clients that move by choice do so over this much time, unless their door names another.
-	evenOutOver = 3 * time.Second
-	// grace is what the old door is given once a search that was slow to succeed has another.
-	grace = 200 * time.Millisecond
-	// outageGap is the longest that a client at a door with no leader waits between other doors.
-	outageGap = 2 * time.Second
-)
-
 // Finder remembers a cluster's doors. It is safe for concurrent use.
 type Finder struct {
-	config Config
-	gate   gate
-
+	config  Config
 	version atomic.Uint32 // the highest that a door has told
 
-	mu             sync.Mutex
-	cluster        string
-	founding       uint64                   // of the cluster, once a door has told it
-	doors, servers []string                 // from the latest Welcome that had any
-	spared         string                   // the leader's door, as of the latest connection
-	listedAt       map[string]clock.Instant // when each recent door was last among them
-	drawn          string                   // the new or idle door that this client is to move to, or ""
-	slow           []string                 // as of the latest Welcome
-	spread         time.Duration            // likewise
-	flightSpread   time.Duration            // likewise
-	losses         losses
-	doubt          doubt
-	obstacles      failures
-	warnedAt       map[string]clock.Instant // when each address's obstacle was logged
+	mu       sync.Mutex
+	cluster  string
+	founding uint64 // of the cluster, once a door has told it
+	plan     planner
+
+	// A network that drops only full packets passes a greeting and a renewal, so a client that stores nothing could keep its leases
+	// by going from door to door. If a door falls silent soon after the last, greetings include a large probe until one passes.
+	silenceAt clock.Instant // when the client last left a silent door, or 0
+	doubtsMTU bool
+
+	// These cover the dials since the last that succeeded.
+	failed  failures
+	foreign strangers
+
+	obstacles failures
+	warnedAt  map[string]clock.Instant // when each address's obstacle was logged
 }
 
 // NewFinder returns a Finder that knows only the configured addresses.
 func NewFinder(config Config) *Finder {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.sessions = tls.NewLRUClientSessionCache(keptSessions)
-	return &Finder{config: config, cluster: config.Cluster, spread: evenOutOver, listedAt: map[string]clock.Instant{}, obstacles: failures{}, warnedAt: map[string]clock.Instant{}}
+	f := &Finder{config: config, cluster: config.Cluster, failed: failures{}, foreign: strangers{}, obstacles: failures{}, warnedAt: map[string]clock.Instant{}}
+	f.plan = planner{rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), dialing: map[string]int{}, greeting: map[string]int{}, nextDial: config.Clock.Now()}
+	f.plan.directory = directory{given: config.Addrs, zone: config.Zone, discover: !config.NoDiscovery, serversOnly: config.ServersOnly,
+		seed: maphash.MakeSeed(), history: map[string]history{}}
+	return f
+}
+
+// locked runs work under the lock, and gives it the time.
+func (f *Finder) locked(work func(now clock.Instant)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	work(f.config.Clock.Now())
 }
 
 // Cluster returns the cluster's id, once it is known.
@@ -99,227 +93,175 @@ func (f *Finder) Cluster() string {
 // Version returns the cluster's version, as far as it is known.
 func (f *Finder) Version() uint8 { return wire.ClusterVersion(f.version.Load()) }
 
-func (f *Finder) hello() *pb.Hello {
+func (f *Finder) hello(standby bool) *pb.Hello {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return &pb.Hello{Cluster: f.cluster, Founding: f.founding, Key: f.config.Key}
+	return &pb.Hello{Cluster: f.cluster, Founding: f.founding, Key: f.config.Key, Standby: standby}
 }
 
-// Learn takes a Welcome, and returns the reason to leave its sender, or "" if there is none.
-func (f *Finder) Learn(w *pb.Welcome) Reason {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.cluster == "" {
-		f.cluster = w.Cluster
-	}
-	f.founding = cmp.Or(w.Founding, f.founding)
+// Learn takes a later Welcome of a connection. Only the active door is believed about the others.
+func (f *Finder) Learn(c *Conn, w *pb.Welcome, active bool) {
+	f.locked(func(now clock.Instant) {
+		if c.welcome = w; active {
+			f.learn(w, now)
+		} else {
+			f.plan.ejectIfSlow(c, now)
+		}
+	})
+}
+
+func (f *Finder) learn(w *pb.Welcome, now clock.Instant) {
+	f.cluster, f.founding = cmp.Or(f.cluster, w.Cluster), cmp.Or(w.Founding, f.founding)
 	f.version.Store(max(f.version.Load(), w.Version))
-	if doors := f.preferred(w); len(doors) > 0 && !f.config.NoDiscovery {
-		f.drawLots(doors)
-		f.losses.note(len(f.doors), len(doors), f.config.Clock.Now())
-		f.doors, f.servers = doors, w.Servers
-	}
-	if f.config.Dialer == nil { // a search that loses its time to a slow name server may cost a lease
-		for _, addr := range f.serverAddrsLocked() {
+	f.plan.learn(w, now)
+	f.plan.spread = max(time.Duration(w.SpreadMs)*time.Millisecond, wire.MinSpread)
+	if f.config.Dialer == nil { // a dial that loses its time to a slow name server may cost a lease
+		for _, addr := range f.plan.serversOrGiven() {
 			socket.Prepare(addr)
 		}
 	}
-	f.slow, f.spread = w.Slow, cmp.Or(time.Duration(w.SpreadMs)*time.Millisecond, evenOutOver)
-	f.flightSpread = wire.FlightSpread(w)
-	if w.MoveTo != "" {
-		f.drawn, f.spread = w.MoveTo, firstGap // it is the only one to go
-	}
-	why := f.faultWith(w)
-	if why == "" && f.drawn != w.Self && slices.Contains(f.doors, f.drawn) {
-		return Uneven
-	}
-	return why
 }
 
-// drawLots picks one of the doors, and keeps the pick only if it is new. A new door thus gets an
-// even share, and no other client moves.
-func (f *Finder) drawLots(doors []string) {
-	now := f.config.Clock.Now()
-	maps.DeleteFunc(f.listedAt, func(_ string, at clock.Instant) bool { return now.Sub(at) > stillKnown })
-	for _, door := range f.doors {
-		f.listedAt[door] = now
-	}
-	pick := doors[rand.N(len(doors))]
-	if _, known := f.listedAt[pick]; !known && len(f.doors) > 0 {
-		f.drawn = pick
-	}
+// Adopt says that a connection has become the active one.
+func (f *Finder) Adopt(c *Conn) {
+	f.locked(func(now clock.Instant) {
+		f.learn(c.welcome, now)
+		f.plan.moved(c, now)
+	})
 }
 
-// Adopt is Learn for a new connection.
-func (f *Finder) Adopt(c *Conn) Reason {
-	why := f.Learn(c.welcome)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.doubt.moved(f.config.Clock.Now())
-	if f.drawn, f.spared = "", c.welcome.Spared; why == Uneven {
-		return ""
-	}
-	return why
-}
+// Failure is a way in which a door fails.
+type Failure uint8
 
-func (f *Finder) preferred(w *pb.Welcome) []string {
-	if f.config.ServersOnly {
-		return w.Servers
-	}
-	return w.Doors
-}
+// The failures.
+const (
+	Ended Failure = iota // or beaten by the standby before it was judged
+	Silent
+	// Stuck is a failure that no probe may show, so that only time can excuse it.
+	Stuck
+)
 
-// faultWith returns what a Welcome says against its own sender, or "".
-func (f *Finder) faultWith(w *pb.Welcome) Reason {
-	doors := f.preferred(w)
-	listed := len(doors) == 0 || slices.Contains(doors, w.Self) || f.config.NoDiscovery && slices.Contains(w.Servers, w.Self)
-	switch {
-	case f.config.NoDiscovery && len(f.config.Addrs) == 1:
-		return ""
-	case !listed:
-		return Unlisted
-	case slices.Contains(w.Slow, w.Self):
-		return Slow
-	}
-	return ""
-}
-
-// First connects to a door picked at random from all that the cluster has, but for the leader's. It tries
-// each address once, and its error says what went wrong with each.
-func (f *Finder) First(ctx context.Context) (*Conn, error) {
-	once := search{finder: f, once: true, timeout: 10 * time.Second, gap: firstGap, longestGap: firstGap}
-	among := func(addrs []string) (*Conn, error) {
-		defer func() { f.gate.reset(f.config.Clock.Now()) }()
-		once.addrs = func() []string { return addrs }
-		return once.run(ctx)
-	}
-	c, err := among(shuffled(f.config.Addrs))
-	if err == nil && f.config.Cluster == "" {
-		c, err = f.identify(ctx, c)
-	}
-	if err != nil {
-		return nil, err
-	}
-	suits := f.Adopt(c) == "" && (c.welcome.Spared == "" || c.welcome.Spared != c.welcome.Self)
-	addrs, doors := f.candidates(), f.preferred(c.welcome)
-	given := !slices.ContainsFunc(doors, func(door string) bool { return !slices.Contains(f.config.Addrs, door) })
-	if f.config.NoDiscovery || suits && (given || addrs[0] == c.welcome.Self) {
-		return c, nil
-	}
-	// Closing first keeps a fleet that starts together from piling up at the one address it knows.
-	c.Close()
-	return among(addrs)
-}
-
-// Another looks for a door that is better than the one at from, until it has one or ctx ends.
-// Only for Dead can it fail otherwise, when the cluster refuses the key or has been replaced.
-func (f *Finder) Another(ctx context.Context, from string, why Reason) (*Conn, error) {
-	s := search{finder: f, from: from, timeout: 10 * time.Second, gap: firstGap, longestGap: 800 * time.Millisecond}
-	clk, jitter := f.config.Clock, 25*time.Millisecond
-	switch why {
-	case Dead:
-		s.refusable = true
-		f.gate.lost(clk.Now())
-	case Silent:
-		f.noteSilence()
-	case CutOff:
-		// Most often the whole service is down. A fleet must not then keep it busy with handshakes.
-		s.needLeader, s.slow, s.longestGap, jitter = true, true, outageGap, 100*time.Millisecond
-	case Unlisted, Slow, Late, Uneven:
-		// The client's door works, so each other gets time to answer, and the gate stays open in case the client has to
-		// leave in a hurry.
-		s.needLeader, s.needListed, s.slow, s.gap, s.longestGap = true, true, true, 2*outageGap, time.Minute
-	}
-	s.addrs = func() []string { return f.alternatives(from, why) }
-	for why == Unlisted && f.staysAtServer(from) {
-		if err := clock.Sleep(ctx, clk, time.Second); err != nil {
-			return nil, err
+// Eject says that a connection's door has failed.
+func (f *Finder) Eject(c *Conn, how Failure) {
+	f.locked(func(now clock.Instant) {
+		addr := f.plan.addrOf(c)
+		switch f.plan.eject(addr, now); how {
+		case Ended:
+		case Silent:
+			f.silenceAt = now
+		case Stuck:
+			f.plan.update(addr, func(h *history) { h.ejection, h.ejectedTo = longestEjection, now.Add(longestEjection) })
 		}
+	})
+}
+
+// Plan says what a client should do about its connections. A step that names an address must be given to Dial.
+func (f *Finder) Plan(s State) (step Step) {
+	f.locked(func(now clock.Instant) {
+		step = f.plan.next(s, now)
+		f.doubtsMTU = f.doubtsMTU || step.Urgent && s.ActiveSilent && f.silenceAt != 0 && now.Sub(f.silenceAt) < longestEjection
+	})
+	return step
+}
+
+// Dial returns a connection, or nil if this try has failed. An error means that no try can succeed, since the cluster refuses the
+// key or has been replaced.
+func (f *Finder) Dial(ctx context.Context, step Step) (conn *Conn, refusal error) {
+	began, how := f.config.Clock.Now(), unreached
+	conn, err := f.open(ctx, step.Dial, step.standby, func(trip time.Duration) bool {
+		f.locked(func(now clock.Instant) {
+			if how = abandoned; ctx.Err() == nil && f.plan.connected(step, trip, now) {
+				how = rejected
+			}
+		})
+		return how == rejected
+	})
+	if err == nil {
+		how = welcomed
 	}
-	f.mu.Lock()
-	if s.needListed {
-		jitter = f.spread
-	} else if why == Dead { // a client of a silent door has waited for its turn already
-		jitter += f.flightSpread
+	tells := ctx.Err() == nil && how != abandoned
+	f.locked(func(now clock.Instant) {
+		if f.plan.ended(step, how, now.Sub(began), now); tells {
+			refusal = f.judge(attempt{step.Dial, conn, err, began}, now)
+		}
+	})
+	if tells {
+		f.noteAttempt(step.Dial, err)
 	}
-	f.mu.Unlock()
-	if err := clock.Sleep(ctx, clk, rand.N(jitter)); err != nil {
-		return nil, err
-	}
+	return conn, refusal
+}
+
+var errNoAnswer, errAbandoned = fmt.Errorf("no answer within %v", dialTimeout), errors.New("the connection is not needed")
+
+// open connects to one door and greets it, unless proceed says otherwise when it is told the round trip.
+func (f *Finder) open(ctx context.Context, addr string, standby bool, proceed func(trip time.Duration) bool) (c *Conn, err error) {
+	clk := f.config.Clock
+	patient, cancel := clock.WithTimeout(ctx, clk, dialTimeout)
+	defer cancel()
 	began := clk.Now()
-	c, err := s.run(ctx)
-	if err != nil {
-		return nil, err
-	}
-	// If other doors were no better at first, an outage may just have ended, and the old door be
-	// about to recover too. Without a pause, a whole fleet would move to whichever was quickest.
-	if why == Silent {
-		began = c.dialled // a door that answered at once was never silent
-	}
-	if why.leavesSlowDoor() && clk.Now().Sub(began) > firstGap/2 {
-		if err := clock.Sleep(ctx, clk, grace); err != nil {
-			c.Close()
-			return nil, err
+	raw, stream, err := f.config.connect(patient, addr)
+	if err == nil {
+		// The kernel's measure leaves out a name's lookup, and any wait for this process to run.
+		if !proceed(cmp.Or(socket.RoundTrip(raw), max(clk.Now().Sub(began), 1))) {
+			_ = raw.Close()
+			return nil, errAbandoned
 		}
+		c, err = f.shakeHands(patient, addr, raw, stream, standby)
 	}
-	return c, nil
-}
-
-// staysAtServer reports whether the client is at a server while most gateways are missing. The rest could not carry the whole
-// fleet, and a client that fled from one to a server would only be sent back.
-func (f *Finder) staysAtServer(at string) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return slices.Contains(f.servers, at) && f.losses.most(f.config.Clock.Now())
-}
-
-func (f *Finder) alternatives(from string, why Reason) []string {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	addrs := f.candidatesLocked()
 	switch {
-	case why == Uneven:
-		return []string{f.drawn}
-	case why == Late:
-		return slices.DeleteFunc(addrs, func(addr string) bool { return addr == from || len(f.doors) > 0 && !slices.Contains(f.doors, addr) })
-	case (why == Unlisted || why == Slow) && len(f.doors) > 0:
-		return slices.DeleteFunc(addrs, func(addr string) bool { return !slices.Contains(f.doors, addr) })
+	case err == nil:
+		f.locked(func(now clock.Instant) {
+			c.Handshake, f.doubtsMTU, f.plan.spared = now.Sub(began), false, c.welcome.Spared
+			f.plan.update(addr, func(h *history) { h.name = c.welcome.Self })
+			f.plan.ejectIfSlow(c, now)
+		})
+	case errors.Is(err, errNarrow):
+		err = fmt.Errorf("%w: %w", errNoAnswer, err)
+	case patient.Err() != nil && ctx.Err() == nil:
+		err = errNoAnswer
 	}
-	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == from })
-	if len(f.servers) > 0 {
-		addrs = shortRound(addrs, f.servers, f.losses.most(f.config.Clock.Now()))
-	}
-	// A fresh connection to the same door is the last resort: only the old one may be broken.
-	return append(addrs, from)
+	return c, err
 }
 
-// candidates returns every known address: the preferred doors, the servers, and then the rest.
-// The leader's door and slow doors are the last of their group.
-func (f *Finder) candidates() []string {
+// openNow is open for a connection that is needed whatever its round trip.
+func (f *Finder) openNow(ctx context.Context, addr string) (*Conn, error) {
+	return f.open(ctx, addr, false, func(trip time.Duration) bool {
+		f.noteTrip(addr, trip)
+		return true
+	})
+}
+
+func (f *Finder) noteTrip(addr string, trip time.Duration) {
+	f.locked(func(clock.Instant) { f.plan.timed(addr, trip) })
+}
+
+// ranked returns every address that the client may use, best first.
+func (f *Finder) ranked() (addrs []string) {
+	f.locked(func(now clock.Instant) { addrs = f.plan.inOrder(f.plan.rank(nil, nil, now)) })
+	return addrs
+}
+
+// Known returns every address that the client may use, with the best first in each group.
+func (f *Finder) Known() (servers, others []string) {
+	addrs := f.ranked()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.candidatesLocked()
-}
-
-func (f *Finder) candidatesLocked() (addrs []string) {
-	for _, group := range [][]string{f.doors, f.servers, f.config.Addrs} {
-		group = shuffled(group)
-		for _, last := range append([]string{f.spared}, f.slow...) {
-			if i := slices.Index(group, last); i >= 0 {
-				group = append(slices.Delete(group, i, i+1), last)
-			}
-		}
-		for _, addr := range group {
-			if !slices.Contains(addrs, addr) {
-				addrs = append(addrs, addr)
-			}
+	for _, addr := range addrs {
+		if f.plan.discover && slices.Contains(f.plan.servers, addr) {
+			servers = append(servers, addr)
+		} else {
+			others = append(others, addr)
 		}
 	}
-	return addrs
+	return servers, others
 }
 
-func shuffled(addrs []string) []string {
-	addrs = slices.Clone(addrs)
-	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return addrs
+// Next returns the best door apart from the one at this address, or that one if there is no other.
+func (f *Finder) Next(addr string) string {
+	for _, other := range f.ranked() {
+		if other != addr {
+			return other
+		}
+	}
+	return addr
 }

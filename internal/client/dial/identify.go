@@ -44,7 +44,7 @@ func (f *Finder) identify(ctx context.Context, first *Conn) (chosen *Conn, err e
 	results := make(chan attempt)
 	for _, addr := range others {
 		go func() {
-			conn, err := f.open(asking, addr, false, false)
+			conn, err := f.openNow(asking, addr)
 			deliver(asking, results, attempt{addr: addr, conn: conn, err: err})
 		}()
 	}

@@ -30,7 +30,7 @@ func TestATLSSessionIsResumedAfterARestartButNotPastItsCertificate(t *testing.T)
 	ca, err := LoadCA(security.FilesIn(dirs["host:1"]).CA)
 	check(err)
 	// Each connection meets a door that has just started.
-	f := NewFinder(Config{Access: Access{CA: ca, Dialer: func(_ context.Context, addr string) (net.Conn, error) {
+	f := NewFinder(Config{Clock: clock.System{}, Access: Access{CA: ca, Dialer: func(_ context.Context, addr string) (net.Conn, error) {
 		node, err := security.Load(security.FilesIn(dirs[addr]), id, clock.System{})
 		check(err)
 		near, far := net.Pipe()

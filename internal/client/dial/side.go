@@ -91,7 +91,7 @@ func (s *Side) take(ctx context.Context, addr string) (*Conn, error) {
 		last.Close()
 	}
 	s.mu.Unlock()
-	return s.finder.open(ctx, addr, false, false)
+	return s.finder.openNow(ctx, addr)
 }
 
 func (s *Side) keep(conn *Conn) {

@@ -84,6 +84,18 @@ func (o *owners) first(t *testing.T, config Config) (*Finder, error) {
 	return f, err
 }
 
+// reconnect follows the plan for a client whose connection has ended.
+func reconnect(ctx context.Context, f *Finder) (conn *Conn, err error) {
+	for conn == nil && err == nil {
+		if step := f.Plan(State{Need: NeedDoor}); step.Dial != "" {
+			conn, err = f.Dial(ctx, step)
+		} else {
+			err = clock.Sleep(ctx, f.config.Clock, step.Wait)
+		}
+	}
+	return conn, err
+}
+
 func TestANewClientNeverSettlesOnAStranger(t *testing.T) {
 	locked := &owner{cluster: "ours", servers: abc, refusal: pb.Code_CODE_UNAUTHENTICATED}
 	for name, c := range map[string]struct {
@@ -157,7 +169,7 @@ func TestARunningClientGivesUpOnlyOnAClusterThatIsGone(t *testing.T) {
 				}
 				o.set(c.a, c.b, c.c)
 				defer time.AfterFunc(c.lasts, func() { o.set(ours, ours, ours) }).Stop()
-				conn, err := f.Another(t.Context(), "c:1", Dead)
+				conn, err := reconnect(t.Context(), f)
 				if err == nil {
 					conn.Close()
 				}
@@ -213,7 +225,7 @@ func TestADiscoveredDoorGetsNoCleartextKey(t *testing.T) {
 		o.set(door, door, door)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute/2)
 		defer cancel()
-		if conn, err := f.Another(ctx, "localhost:1", Dead); err == nil || !strings.Contains(f.Obstacles(), "a:1: the key was not sent") {
+		if conn, err := reconnect(ctx, f); err == nil || !strings.Contains(f.Obstacles(), "a:1: the key was not sent") {
 			t.Fatalf("got %v, %v, and the obstacles %q", conn, err, f.Obstacles())
 		}
 	})

@@ -1,11 +1,10 @@
 // Package driver joins the Go client's pure core, package holder, to the clock and the network.
 //
 // Whoever has an input for the core takes the lock, which reads the clock. Unlocking starts whatever the core
-// now needs: a timer, a search for another door, or hooks. So an idle client has one goroutine, which reads.
+// now needs: a timer, a change of door, or hooks. So an idle client has one goroutine for each connection, which reads.
 package driver
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -62,6 +61,7 @@ type Driver struct {
 	Core       *holder.Core
 	paths      paths
 	connection connection
+	doors      doors
 	// These call Advance: see holder.Core.Wakes.
 	watchAlarm, alarm alarm
 	// burstAt is the monotonic time at which an append last read the boot clock.
@@ -82,7 +82,7 @@ func New(cfg Config, owner Owner) *Driver {
 func (d *Driver) Start(conn *dial.Conn) {
 	d.Lock()
 	defer d.Unlock()
-	d.adopt(conn)
+	d.takeStandby(conn)
 }
 
 // Door returns the address of the present connection, or "" if there is none. The lock is held.
@@ -93,28 +93,19 @@ func (d *Driver) Door() string {
 	return d.connection.conn.Addr
 }
 
-// Searching says why the driver is looking for another door, or returns "". The lock is held.
-func (d *Driver) Searching() dial.Reason { return d.connection.search }
-
 // MayWrite says that the holder of the lock can spare the time to write to the socket when it unlocks.
 func (d *Driver) MayWrite() { d.connection.mayWrite = true }
 
-// connection is the client's way to the cluster: the present door, or the search for another.
+// connection is the client's way to the cluster: its active door.
 type connection struct {
-	conn  *dial.Conn  // nil while there is none
-	addr  string      // of the latest connection
-	leave dial.Reason // what the door's latest Welcome amounts to
+	conn *dial.Conn // nil while there is none
+	addr string     // of the latest connection
 	// datagrams is nil until a door gives a pass, and if the client cannot send any.
 	datagrams *datagram.Sender
 
 	// These last until the lock is given up.
 	mayWrite bool         // the caller can spare the time for a write
 	staged   *wire.Outbox // to be flushed then, or nil
-
-	search     dial.Reason // of the search that is under way, or ""
-	stopSearch context.CancelFunc
-	vigil      time.Duration // the lease time of the vigil beside it, or 0
-	stopVigil  context.CancelFunc
 }
 
 // Lock takes the lock, and tells the core the time.
@@ -150,14 +141,11 @@ func (d *Driver) unlockAndRunHooks() {
 
 // release gives up the lock, and says whether the caller must have the hooks run.
 func (d *Driver) release() bool {
+	d.mindDoors()
 	d.sendStaged()
 	watch, rest := d.Core.Wakes()
 	d.watchAlarm.follow(d.Core, watch)
 	d.alarm.follow(d.Core, rest)
-	if why := d.reasonToMove(); why != d.connection.search {
-		d.search(why)
-	}
-	d.keepVigil()
 	run, staged := d.owner.ClaimHooks(), d.connection.staged
 	d.connection.mayWrite, d.connection.staged = false, nil
 	d.Mu.Unlock()
@@ -197,106 +185,6 @@ func (d *Driver) wake(by *alarm) {
 	d.unlockAndRunHooks()
 }
 
-func (d *Driver) reasonToMove() dial.Reason {
-	switch {
-	case d.Core.Err() != nil:
-		return ""
-	case d.connection.conn == nil:
-		return dial.Dead
-	case d.Core.Overloaded():
-	case d.Core.Door() == holder.DoorSilent:
-		return dial.Silent
-	case d.Core.Door() == holder.DoorCutOff:
-		return dial.CutOff
-	case d.Core.DoorIsLate():
-		return cmp.Or(d.connection.leave, dial.Late)
-	}
-	return d.connection.leave
-}
-
-// search replaces the search that is under way with one for this reason, or with none.
-func (d *Driver) search(why dial.Reason) {
-	if d.connection.search != "" {
-		d.connection.stopSearch()
-	}
-	d.endVigil()
-	if d.connection.search = why; why == "" {
-		return
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	d.connection.stopSearch = cancel
-	d.move(ctx, why, func(from string) (*dial.Conn, error) { return d.cfg.Finder.Another(ctx, from, why) })
-}
-
-// keepVigil has a vigil run beside the search for as long as a session is short of time.
-func (d *Driver) keepVigil() {
-	why, lease := d.connection.search, d.Core.Haste()
-	if !why.IsFailure() {
-		lease = 0
-	}
-	if lease == d.connection.vigil {
-		return
-	}
-	if d.endVigil(); lease == 0 {
-		return
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	d.connection.vigil, d.connection.stopVigil = lease, cancel
-	d.move(ctx, why, func(from string) (*dial.Conn, error) { return d.cfg.Finder.Vigil(ctx, from, why, lease), nil })
-}
-
-func (d *Driver) endVigil() {
-	if d.connection.vigil != 0 {
-		d.connection.stopVigil()
-		d.connection.vigil = 0
-	}
-}
-
-// move takes the door that find returns, unless ctx has ended or the reason has passed by then.
-func (d *Driver) move(ctx context.Context, why dial.Reason, find func(from string) (*dial.Conn, error)) {
-	from := d.connection.addr
-	go func() {
-		conn, err := find(from)
-		d.Lock()
-		stillWanted := ctx.Err() == nil && d.reasonToMove() == why
-		switch {
-		case stillWanted && err != nil:
-			d.Abort(err)
-		case stillWanted:
-			d.search("")
-			d.adopt(conn)
-		case conn != nil:
-			conn.Close()
-		}
-		d.unlockAndRunHooks()
-		if stillWanted && err == nil {
-			d.cfg.Logger.Debug("driftproof: moved to another door", "from", from, "to", conn.Addr, "why", why)
-		}
-	}()
-}
-
-func (d *Driver) adopt(conn *dial.Conn) {
-	d.disconnect()
-	d.connection.conn, d.connection.addr, d.connection.leave = conn, conn.Addr, d.cfg.Finder.Adopt(conn)
-	d.heed(conn.Welcome())
-	d.Core.Connected()
-	go d.receive(conn)
-}
-
-// heed gives the core what it needs of a Welcome.
-func (d *Driver) heed(w *pb.Welcome) {
-	d.Core.Place(w.GetSlotSets())
-	d.Core.Crowd(wire.FlightSpread(w))
-}
-
-func (d *Driver) disconnect() {
-	if d.connection.conn != nil {
-		d.connection.conn.Close()
-		d.connection.conn = nil
-		d.Core.Disconnected()
-	}
-}
-
 // Abort stops the client for good. The lock is held.
 func (d *Driver) Abort(cause error) {
 	d.owner.Stopping()
@@ -306,6 +194,7 @@ func (d *Driver) Abort(cause error) {
 	}
 	d.paths.close()
 	d.detours.Close()
+	d.closeDoors()
 	d.watchAlarm.close()
 	d.alarm.close()
 	if conn := d.connection.conn; conn != nil {
@@ -332,7 +221,7 @@ func (d *Driver) noteCarrying(conn *dial.Conn) {
 
 func (d *Driver) receive(conn *dial.Conn) {
 	d.noteCarrying(conn)
-	for current := true; current; {
+	for kept := true; kept; {
 		t, body, err := conn.Next()
 		var id uint64
 		var reply *pb.Response
@@ -341,23 +230,24 @@ func (d *Driver) receive(conn *dial.Conn) {
 		}
 
 		d.Lock()
-		switch current = d.connection.conn == conn; {
-		case !current || err != nil:
+		active := d.connection.conn == conn
+		switch kept = active || d.doors.standby == conn; {
+		case !kept || err != nil:
+		case t == wire.TypeWelcome:
+			err = d.welcomed(conn, body)
+		case !active: // anything else answers what has since been sent again
+			if t == wire.TypeProbed {
+				d.Core.StandbyProbed(wire.ParseProbed(body))
+			}
 		case reply != nil:
 			d.takePass(reply.GetPass())
 			d.Core.Reply(id, reply)
-		case t == wire.TypeWelcome:
-			welcome := &pb.Welcome{}
-			if err = wire.ParseMessage(body, welcome); err == nil {
-				d.connection.leave = d.cfg.Finder.Learn(welcome)
-				d.heed(welcome)
-			}
 		default:
 			err = d.Core.Frame(t, body)
 		}
-		if current && err != nil {
-			current = false
-			d.disconnect()
+		if kept && err != nil {
+			kept = false
+			d.lose(conn)
 		}
 		d.unlockAndRunHooks()
 	}

@@ -52,7 +52,7 @@ func (c *Core) UseDatagrams(send func(r *pb.RenewRequest, try int)) { c.calls.se
 // Datagram takes an authenticated answer to a datagram.
 func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response) {
 	s := c.bySecret[secret]
-	if c.delay.late.datagramsPass = true; s == nil {
+	if s == nil {
 		return
 	}
 	copied := s.validity.bypass.copied
@@ -65,12 +65,7 @@ func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response
 		}
 		b := &s.validity.bypass
 		b.connectedAt, b.answeredAt = c.now.Add(-s.bypassedFor()), c.now
-		if s.noteAnswerTo(b.copiedAt); b.tries == 1 && c.now.Sub(b.copiedAt) < quickWithin {
-			c.delay.late.quickAt = c.now
-		}
-		if c.now.Sub(copied[i].sentAt) < quickWithin {
-			c.scout.quickFor = copied[i].sentAt
-		}
+		s.noteAnswerTo(b.copiedAt)
 		s.confirm(copied[i], response.GetUpdate())
 	case err.GetCode() != pb.Code_CODE_UNAVAILABLE && isFinal(err):
 		s.end(err)
@@ -145,7 +140,7 @@ func (s *Session) doorStillAnswers() bool {
 	c := s.core
 	heard := c.now.Sub(c.watch.heardAt) < s.duration/3
 	well := c.Door() == DoorWell && (s.hasTime() || heard && !c.watch.leaderless)
-	return c.connected && !s.isBehindOwnAppends() && (well || c.Overloaded() && heard)
+	return c.connected && !s.isBehindOwnAppends() && well
 }
 
 // noteAnswerTo takes the time at which a renewal or a copy was sent that has just been confirmed.

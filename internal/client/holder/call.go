@@ -198,7 +198,7 @@ func (c *Core) sendCall(call *Call) {
 	}
 	c.host.SendRequest(call.id, call.request)
 	call.resendUp = false
-	c.set(&call.timer, c.now.Add(call.wait+c.overdueAfter()))
+	c.set(&call.timer, c.now.Add(c.callOverdueAfter(call)))
 }
 
 func (c *Core) callDue(call *Call) {

@@ -100,8 +100,7 @@ type Core struct {
 	settling settling
 	watch    watch
 	delay    delay
-	haste    haste
-	scout    scout
+	failover failover
 	// sendDetour is nil until the host gives one.
 	sendDetour func(*pb.RenewRequest)
 }
@@ -179,9 +178,9 @@ func (c *Core) Connected() {
 	if c.aborted != nil {
 		return
 	}
-	c.connected, c.haste.moved = true, c.haste.sessions > 0
+	c.connected = true
 	c.watch.progressAt = c.now
-	c.window.pacing, c.scout = pacing{}, scout{dueAt: c.scout.dueAt}
+	c.window.pacing = pacing{}
 	c.stop(&c.window.nextPacket)
 	for _, f := range c.window.flows {
 		f.newDoor()

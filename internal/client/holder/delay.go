@@ -20,7 +20,6 @@ type delay struct {
 	at clock.Instant
 	// outageAt is when the door last said that it had no leader. A wait through an election says nothing of load.
 	outageAt clock.Instant
-	late     lateness
 }
 
 // answered takes an answer to what was sent at sentAt.
@@ -37,13 +36,12 @@ func (d *delay) lateTimer(by time.Duration, now clock.Instant) {
 
 // atLeast takes the time of only a part of an answer's way, which cannot show that the rest is quick.
 func (d *delay) atLeast(took time.Duration, now clock.Instant) {
-	if d.late.note(took, now); took > d.is {
+	if took > d.is {
 		d.sample(took, now)
 	}
 }
 
 func (d *delay) sample(took time.Duration, now clock.Instant) {
-	d.late.note(took, now)
 	passed := min(now.Sub(d.at), delayFades*3/4)
 	faded := d.is - d.is*passed/delayFades
 	d.is, d.at = min(max(took, faded), longestDelay), now

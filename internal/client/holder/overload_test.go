@@ -30,39 +30,10 @@ func (h *bypassHarness) serveLate(d, onConnection, byDatagram time.Duration) (co
 	return copies
 }
 
-func TestOnlyLatenessThatLastsThroughEveryDoorIsAnOverload(t *testing.T) {
-	const late = 5 * time.Second
-	h := newBypassHarness(t)
-	h.serveLate(3*testLease, late, late)
-	h.want("it is overloaded", h.core.Overloaded())
-	h.pass(lateFor)
-	h.want("but not once its door has said nothing for long", !h.core.Overloaded())
-
-	h = newBypassHarness(t)
-	h.answerFor(testLease / 2)
-	h.stalled()
-	h.want("one stall is no overload", !h.core.Overloaded())
-
-	h = newBypassHarness(t)
-	h.serveLate(3*testLease, late, time.Hour)
-	h.want("nor is any without datagrams to keep the session", !h.core.Overloaded())
-
-	h = newBypassHarness(t)
-	h.serveLate(3*testLease, late, late)
-	h.answerFor(testLease / 2)
-	h.want("a quick answer through another door ends it", !h.core.Overloaded())
-}
-
 func TestARenewalThatIsAsLateAsUsualIsNotCopied(t *testing.T) {
 	const late = 2200 * time.Millisecond
 	h := newBypassHarness(t)
 	h.serveLate(testLease, late, late/4)
 	copies := h.serveLate(6*testLease, late, late/4)
-	h.want("only the scouts are sent, and there is no suspension", copies <= 3 && h.count(Suspended) == 0, copies)
-
-	h = newBypassHarness(t)
-	h.core.scout.dueAt = h.core.now.Add(time.Hour)
-	h.serveLate(testLease, late, late/4)
-	copies = h.serveLate(6*testLease, late, late/4)
-	h.want("without scouts there is hardly a copy, and no suspension", copies <= 2 && h.count(Suspended) == 0, copies)
+	h.want("there is hardly a copy, and no suspension", copies <= 2 && h.count(Suspended) == 0, copies)
 }

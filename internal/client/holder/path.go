@@ -64,6 +64,9 @@ func (c *Core) UsePaths(host Paths) {
 // UsesDatagrams reports whether the client's appends go on a path, so that it can change doors without a connection.
 func (c *Core) UsesDatagrams() bool { return c.path.opening.proven && c.now >= c.path.busyUntil }
 
+// TooBusyForDatagrams reports whether they pass, but the client has outgrown them. It is then one of a few in any crowd.
+func (c *Core) TooBusyForDatagrams() bool { return c.path.opening.proven && c.now < c.path.busyUntil }
+
 // Rerouted reports whether the path leads to another door than the connection's.
 func (c *Core) Rerouted() bool { return c.path.open && c.path.rerouted }
 

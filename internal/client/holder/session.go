@@ -68,8 +68,7 @@ func (c *Core) Open(secret wire.Secret, duration time.Duration, worker string, o
 		return s
 	}
 	s.validity.renewal.fire, s.validity.expiry.fire, s.commandTimer.fire = s.renew, s.suspend, s.sendCommand
-	s.validity.bypass.timer.fire, s.validity.shortage.timer.fire = s.sendCopy, s.beginShortage
-	s.validity.detour.timer.fire = s.sendDetour
+	s.validity.bypass.timer.fire, s.validity.detour.timer.fire = s.sendCopy, s.sendDetour
 	c.sessions, c.bySecret[secret] = append(c.sessions, s), s
 
 	sent := s.stamp(0)
@@ -173,7 +172,6 @@ func (s *Session) stopCalls() {
 	s.stopCopies(s.validity.number)
 	s.core.stop(&s.validity.renewal)
 	s.core.stop(&s.validity.expiry)
-	s.endShortage()
 }
 
 func (s *Session) end(cause error) {

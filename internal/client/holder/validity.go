@@ -39,7 +39,6 @@ type validity struct {
 	renewal, expiry timer
 	bypass          bypass
 	detour          detour
-	shortage        shortage
 }
 
 type renewal struct {
@@ -72,7 +71,10 @@ func (s *Session) stamp(number uint64) renewal {
 // renew sends a renewal. Each try has a new number, so that its confirmation counts from this try.
 func (s *Session) renew() {
 	c, v := s.core, &s.validity
-	if s.phase != open && s.phase != flushing || !c.connected && !s.mayBypass() {
+	if s.phase != open && s.phase != flushing {
+		return
+	}
+	if s.awaitConfirmation(); !c.connected && !s.mayBypass() {
 		return // Connected renews
 	}
 	retry := min(s.duration/6, longestRenewalRetry)
@@ -91,7 +93,6 @@ func (s *Session) renew() {
 		ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
 	if s.mayBypass() {
 		s.copyIfLate(r, request, late)
-		s.scoutWith(request)
 	}
 	if blocked {
 		return
@@ -121,7 +122,6 @@ func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
 	v.bypass.connectedAt, c.watch.leaderless = c.now, false
 	c.delay.answered(r.sentAt, c.now)
 	s.noteAnswerTo(r.sentAt)
-	s.endRace(r)
 	c.window.pacing.noteTrip(c.now.Sub(r.sentAt))
 	for len(v.unanswered) > 0 && v.unanswered[0].number <= r.number {
 		c.Cancel(v.unanswered[0].call)
@@ -133,7 +133,7 @@ func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
 // confirm takes a confirmation, whichever way it came.
 func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
 	c, v := s.core, &s.validity
-	v.heard = max(v.heard, r.number)
+	v.heard, c.watch.lease, c.watch.hurried = max(v.heard, r.number), 0, false
 	s.stopCopies(r.number)
 	if r.number == v.number {
 		c.stop(&v.detour.timer)
@@ -166,7 +166,6 @@ func (s *Session) extend() {
 		}
 		return conf.version <= s.have
 	})
-	s.expectShortage()
 	if v.deadline <= c.now {
 		s.suspend()
 		return

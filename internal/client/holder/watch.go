@@ -7,62 +7,91 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// A door is probed only while a request is overdue, and answers by itself. That tells a door that
-// is paused or unreachable from one that waits for an election, which a client should sit out.
-// These times are for a calm service. All but unreachableAfter grow with the delay, as far as haste.go lets them.
+// A door is probed only while a request is overdue, and answers by itself. That tells a door that is paused or unreachable from
+// one that waits for an election, which a client should sit out. This file judges the active door alone, which can cost a
+// handshake, so its times grow with the delay of answers. failover.go compares it with the standby, which costs none.
 const (
 	overdueAfter = 150 * time.Millisecond
-	probeEvery   = 200 * time.Millisecond
-	// A door is silent if a probe goes unanswered for this long.
-	silentAfter = 200 * time.Millisecond
-	// The kernel of an overloaded door still acknowledges packets. One that does not is unreachable, and the client
-	// leaves it sooner.
-	unreachableAfter = 450 * time.Millisecond
-	// A door is cut off if it still has no leader this long after a request became overdue.
-	cutOffAfter = 450 * time.Millisecond
-	// It is also if it claims a leader and yet answers nothing for this long.
-	stuckAfter = 4 * time.Second
-	// Probes slow down to this once a wait is no ordinary election.
+	// A probe should be answered within this time. The next goes as long after it.
+	probeTimeout = 200 * time.Millisecond
+	// An election takes no longer than this. Nor does a machine that can be reached leave a packet unacknowledged for so long.
+	outageAfter = 450 * time.Millisecond
+	// Probes slow down to this in an outage.
 	probeEveryInOutage = 800 * time.Millisecond
+	// A door is stuck if it claims a leader and yet answers nothing else for this long.
+	stuckAfter = 4 * time.Second
 )
 
-// Door is what a Core makes of its door.
+// Door is what a Core makes of a door.
 type Door uint8
 
-// The host should look for another door while this one is not DoorWell.
+// The host should look for another door while neither of its own is DoorWell.
 const (
 	DoorWell Door = iota
 	DoorSilent
-	DoorCutOff
+	DoorCutOff // or stuck
 )
+
+// probes is the state of one connection's health checks.
+type probes struct {
+	probing    bool // a probe is unanswered
+	probedAt   clock.Instant
+	trip       time.Duration // of the latest that was answered
+	leaderless bool          // a probe was told so, and no leader has answered since
+}
+
+func (p *probes) answered(answer wire.Probed, now clock.Instant) {
+	if p.probing {
+		p.trip = now.Sub(p.probedAt)
+	}
+	p.probing, p.leaderless = false, !answer.HasLeader
+}
 
 type watch struct {
 	timer   timer
 	verdict Door
-	turn    time.Duration // how much longer than the first of its door's clients this one bears with silence
 
-	heardAt    clock.Instant // of anything from the door
+	heardAt    clock.Instant // of anything on the connection
 	progressAt clock.Instant // of any answer from the service behind it
 	sweptAt    clock.Instant
 	leftAt     clock.Instant // when the client last left a silent door
 
+	probes
 	overdue      bool
 	overdueSince clock.Instant
-	probing      bool // a probe is unanswered
-	behindFrame  bool // and part of a frame has come since it was sent
-	probedAt     clock.Instant
+	behindFrame  bool          // part of a frame has come since the unanswered probe was sent
 	arrivedUpTo  clock.Instant // when the last probe that was answered was sent
-	leaderless   bool          // a probe was told so, and no leader has answered since
 	ledAt        clock.Instant // when the door last went from leaderless to having a leader
+
+	// The service does not wait for a patient client. From expiresAt on, an unconfirmed session with this lease time is down to the
+	// last third of its hold. The lease is 0 if there is none.
+	expiresAt clock.Instant
+	lease     time.Duration
+	// hurried says that the client has changed doors since then, or has left one that was stuck. If the next is no quicker the cause is load.
+	hurried bool
 }
 
-// Door says how the door is doing.
+// Door says how the active door is doing.
 func (c *Core) Door() Door { return c.watch.verdict }
 
-// Crowd takes the time over which the door's clients are to leave it if it falls silent, and draws this one's turn.
-func (c *Core) Crowd(spread time.Duration) {
-	if c.watch.turn = 0; spread > 0 {
-		c.watch.turn = time.Duration(c.rand.Int64N(int64(spread)))
+// Expiring returns the lease time of a session that is about to run out or is suspended, or 0 if there is none. The host
+// should then reach a door well within that time of its coming back.
+func (c *Core) Expiring() time.Duration {
+	if c.now < c.watch.expiresAt || len(c.bySecret) == 0 {
+		return 0
+	}
+	return c.watch.lease
+}
+
+// awaitConfirmation follows each try to renew the session.
+func (s *Session) awaitConfirmation() {
+	w, v := &s.core.watch, &s.validity
+	at := v.deadline.Add(-v.hold / 3)
+	if s.mayBypass() {
+		at = max(at, v.bypass.answeredAt.Add(s.duration))
+	}
+	if w.lease == 0 || at < w.expiresAt {
+		w.expiresAt, w.lease = at, s.duration
 	}
 }
 
@@ -78,7 +107,7 @@ func (c *Core) probed(answer wire.Probed) {
 		return
 	}
 	c.heard()
-	w, hasLeader := &c.watch, answer.HasLeader
+	w := &c.watch
 	if !answer.HoldsAppends {
 		for _, f := range c.window.flows {
 			f.passedUpTo = max(f.passedUpTo, w.probedAt)
@@ -88,13 +117,14 @@ func (c *Core) probed(answer wire.Probed) {
 		w.arrivedUpTo = w.probedAt
 		c.delay.atLeast(c.now.Sub(w.probedAt), c.now)
 	}
-	if !hasLeader {
-		c.delay.outageAt, c.haste.moved = c.now, false
-	}
-	if w.leaderless && hasLeader {
+	if !answer.HasLeader {
+		c.delay.outageAt, w.hurried = c.now, false
+	} else if w.leaderless {
 		w.ledAt = c.now
 	}
-	w.probing, w.behindFrame, w.leaderless = false, false, !hasLeader
+	w.answered(answer, c.now)
+	w.behindFrame = false
+	c.compareAnswer(answer)
 	if w.overdue {
 		c.checkDoor()
 	}
@@ -113,7 +143,7 @@ func (c *Core) Carrying() {
 // carrying takes a sign that part of a frame has crossed the connection, either way. On a slow link the delay of
 // what waits behind it says nothing against the door.
 func (c *Core) carrying() {
-	c.watch.progressAt = c.now
+	c.watch.progressAt, c.failover.carryingAt = c.now, c.now
 	c.heard()
 }
 
@@ -135,27 +165,33 @@ func (c *Core) watchBy(at clock.Instant) {
 // leaveDoor makes the client more patient with the next door, if this one had a leader and yet answered nothing, or
 // fell silent right after the last. The leader or the client's own link may be what is slow, and then it would go from door to door.
 func (c *Core) leaveDoor() {
-	switch w := &c.watch; {
+	w := &c.watch
+	switch w.hurried = c.Expiring() > 0; {
 	case w.verdict == DoorCutOff && !w.leaderless:
+		w.hurried = true
 		c.delay.atLeast(max(2*c.delay.is, stuckAfter/4), c.now)
-	case w.verdict == DoorSilent:
+	case w.verdict == DoorSilent || w.probing && c.ShouldFailOver():
 		if w.leftAt != 0 && c.now.Sub(w.leftAt) < c.stretch(stuckAfter) {
-			c.delay.atLeast(max(2*c.delay.is, silentAfter/2), c.now)
+			c.delay.atLeast(max(2*c.delay.is, probeTimeout/2), c.now)
 		}
 		w.leftAt = c.now
 	}
+	w.probes = probes{}
 	c.resetWatch()
 }
 
 func (c *Core) resetWatch() {
 	w := &c.watch
-	w.verdict, w.overdue, w.probing, w.behindFrame, w.leaderless = DoorWell, false, false, false, false
+	if w.overdue {
+		c.failover.wins, c.failover.leaderless = 0, false
+	}
+	w.verdict, w.overdue, w.behindFrame, w.leaderless = DoorWell, false, false, false
 	c.stop(&w.timer)
 }
 
 // unwatchIfIdle spares a client whose appends are answered in time from any wake-up.
 func (c *Core) unwatchIfIdle() {
-	if c.window.inFlight == 0 && c.calls.overdue == 0 && !c.haste.hurries() {
+	if c.window.inFlight == 0 && c.calls.overdue == 0 && !c.watch.probing {
 		c.resetWatch()
 	}
 }
@@ -167,7 +203,7 @@ func (c *Core) checkDoor() {
 		c.sweepForgotten()
 	}
 	appendsDue := c.window.movedAt.Add(c.overdueAfter())
-	if c.calls.overdue == 0 && !c.haste.hurries() && (c.window.inFlight == 0 || c.now < appendsDue) {
+	if c.calls.overdue == 0 && !w.probing && (c.window.inFlight == 0 || c.now < appendsDue) {
 		c.resetWatch()
 		if c.window.inFlight > 0 {
 			c.set(&w.timer, appendsDue)
@@ -178,26 +214,29 @@ func (c *Core) checkDoor() {
 		w.overdue, w.overdueSince = true, c.now
 		c.probe()
 	}
-	slack, turn := c.patience()
-	every, stuck := probeEvery, stuckAfter+slack
-	if c.haste.hurries() {
-		stuck = stuckAfter
-	}
-	if c.now.Sub(w.overdueSince) > 2*cutOffAfter {
-		every = probeEveryInOutage
-	}
-	// Probes are packets too, and a door that is slow for want of CPU must not get more of them than appends.
-	every = min(every+slack, longestDelay)
-	if !w.probing && c.now.Sub(w.probedAt) >= every {
-		c.probe()
+	next := c.now.Add(sweepEvery)
+	reached := func(at clock.Instant) bool {
+		if at > c.now {
+			next = min(next, at)
+		}
+		return at <= c.now
 	}
 
-	silentAt := max(w.probedAt, w.heardAt).Add(silentAfter + slack + turn)
-	unreachableAt := max(w.overdueSince.Add(-c.overdueAfter()), w.heardAt).Add(unreachableAfter)
+	slack := 3 * c.delay.is
+	stuck := stuckAfter + slack
+	if w.lease > 0 && !w.hurried && reached(w.expiresAt) {
+		slack, stuck = min(slack, max(w.lease/8-probeTimeout, 0)), stuckAfter
+	}
+	// Probes are packets too, and a door that is slow for want of CPU must not get more of them than appends.
+	if !w.probing && reached(w.probedAt.Add(c.probeEvery(slack))) {
+		c.probe()
+	}
+	silentAt := max(w.probedAt, w.heardAt).Add(probeTimeout + slack)
+	unreachableAt := max(w.overdueSince.Add(-c.overdueAfter()), w.heardAt).Add(outageAfter)
 	switch {
-	case w.probing && (c.now >= silentAt || c.now >= unreachableAt && c.host.Unreachable()):
+	case w.probing && (reached(silentAt) || reached(unreachableAt) && c.host.Unreachable()):
 		w.verdict = DoorSilent
-	case w.leaderless && w.probedAt.Sub(w.overdueSince) >= cutOffAfter-probeEvery/2+slack,
+	case w.leaderless && w.probedAt.Sub(w.overdueSince) >= outageAfter-probeTimeout/2+slack,
 		c.now.Sub(max(w.overdueSince, w.progressAt, w.ledAt)) >= stuck:
 		w.verdict = DoorCutOff
 	default:
@@ -206,21 +245,33 @@ func (c *Core) checkDoor() {
 	if w.verdict != DoorWell {
 		c.reviewPath()
 	}
+	c.compareSilence(reached, slack)
+	c.set(&w.timer, next)
+}
+
+func (c *Core) probeEvery(slack time.Duration) time.Duration {
 	switch {
-	case !w.probing:
-		c.set(&w.timer, w.probedAt.Add(every))
-	case c.now < min(silentAt, unreachableAt):
-		c.set(&w.timer, min(silentAt, unreachableAt))
-	case c.now < silentAt:
-		c.set(&w.timer, min(silentAt, c.now.Add(unreachableAfter)))
-	default:
-		c.set(&w.timer, c.now.Add(sweepEvery))
+	case c.failover.wins > 0:
+		return recheckAfter
+	case c.now.Sub(c.watch.overdueSince) > 2*outageAfter:
+		return min(probeEveryInOutage+slack, longestDelay)
 	}
+	return min(probeTimeout+slack, longestDelay)
 }
 
 func (c *Core) overdueAfter() time.Duration { return overdueAfter + c.delay.is }
 
+// callOverdueAfter does not let a client get used to late renewals, or it would never probe a door that has slowed little by little.
+func (c *Core) callOverdueAfter(call *Call) time.Duration {
+	if call.request.GetRenew() != nil {
+		return min(c.overdueAfter(), overdueAfter+probeTimeout)
+	}
+	return call.wait + c.overdueAfter()
+}
+
 func (c *Core) probe() {
-	c.watch.probing, c.watch.probedAt = true, c.now
-	c.host.SendProbe()
+	if w := &c.watch; !w.probing {
+		w.probing, w.probedAt = true, c.now
+		c.host.SendProbe()
+	}
 }

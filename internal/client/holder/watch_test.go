@@ -47,31 +47,11 @@ func TestADoorThatIsStillReceivingIsNeitherSilentNorStuck(t *testing.T) {
 func TestASilentDoorIsNoticed(t *testing.T) {
 	h := newHarness(t)
 	copies := h.send(h.acquire("a"), 1)
-	h.pass(overdueAfter + silentAfter)
+	h.pass(overdueAfter + probeTimeout)
 	h.want("silent", h.core.Door() == DoorSilent && h.probes == 1)
 	h.ack(wire.Stored, copies...)
+	h.core.Probed(true)
 	h.want("well again", h.core.Door() == DoorWell)
-}
-
-func TestACrowdFindsItsDoorSilentInTurns(t *testing.T) {
-	const clients, spread = 40, 2 * time.Second
-	h, early := newHarness(t), 0
-	l := h.acquire("a")
-	for range clients {
-		h.core.Crowd(spread)
-		h.core.delay = delay{}
-		copies := h.send(l, 1)
-		if h.pass(overdueAfter + silentAfter + spread/2); h.core.Door() == DoorSilent {
-			early++
-		}
-		h.pass(spread / 2)
-		h.want("silent in the end", h.core.Door() == DoorSilent)
-		h.ack(wire.Stored, copies...)
-		for _, renewal := range takeAll(h, (*pb.Request).GetRenew) {
-			h.reply(renewal, testHold)
-		}
-	}
-	h.want("about half are early", early > clients/5 && early < clients*4/5, early)
 }
 
 func TestASlowDoorIsGivenLonger(t *testing.T) {
@@ -128,7 +108,7 @@ func TestSlowAnswersAndLateTimersAreNotTakenForSilence(t *testing.T) {
 			strain(h, l)
 			h.passCalmly(l, later)
 			h.send(l, 1)
-			h.pass(2 * (overdueAfter + silentAfter))
+			h.pass(2 * (overdueAfter + probeTimeout))
 			h.want(name+": patient only while it is recent", (h.core.Door() == DoorWell) == (later == 0), later)
 			h.pass(time.Second)
 			h.want(name+": silent in the end", h.core.Door() == DoorSilent)
@@ -153,7 +133,7 @@ func TestAWaitThroughAnElectionDoesNotDelayTheNextFailover(t *testing.T) {
 	h.passAnswering(2*time.Second, false)
 	h.ack(wire.Stored, copies...)
 	h.send(l, 1)
-	h.pass(overdueAfter + silentAfter)
+	h.pass(overdueAfter + probeTimeout)
 	h.want("silent", h.core.Door() == DoorSilent)
 }
 

@@ -61,8 +61,15 @@ func (u *Upstream) DiskFull() bool { return u.diskFull.Load() }
 
 // InTouch reports whether the door has lately heard from a leader.
 func (u *Upstream) InTouch() bool {
+	inTouch, _ := u.Touch()
+	return inTouch
+}
+
+// Touch is InTouch, and also reports whether that leader has left two probes in a row unanswered.
+func (u *Upstream) Touch() (inTouch, late bool) {
 	defer u.mu.UnlockLow(u.mu.LockLow())
-	return u.leader != nil && u.leader.alive()
+	inTouch = u.leader != nil && u.leader.alive()
+	return inTouch, inTouch && u.leader.silent.Load() > 2
 }
 
 // Carrying reports whether the leader's answers wait for a large entry that is still on its way to its followers.

@@ -15,6 +15,9 @@ func Wrap(conn net.Conn) net.Conn { return conn }
 // Unacknowledged returns 0, which means that it cannot tell.
 func Unacknowledged(net.Conn) int { return 0 }
 
+// RoundTrip returns 0, which means that it cannot tell.
+func RoundTrip(net.Conn) time.Duration { return 0 }
+
 // LimitRetransmission does nothing.
 func LimitRetransmission(net.Conn, time.Duration) {}
 

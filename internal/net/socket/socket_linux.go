@@ -168,3 +168,13 @@ func peerUnreachable(fd uintptr) bool {
 	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
 	return err == nil && info.Retransmits > 0 && info.Last_ack_recv >= unacknowledgedMs
 }
+
+// RoundTrip returns the least round trip that TCP has measured, or 0 if it cannot tell.
+func RoundTrip(conn net.Conn) (trip time.Duration) {
+	_ = control(innermost(conn), func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			trip = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+		}
+	})
+	return trip
+}

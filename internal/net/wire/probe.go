@@ -10,12 +10,15 @@ type Probed struct {
 	// Receiving answers no probe. It says that a frame of the client's is still arriving, and any probe is behind it.
 	// It also comes before the answer to a probe while the leader's answers wait behind a large entry that is on its way.
 	Receiving bool
+	// LeaderIsLate says that the door has missed a few beats of its leader, though it has yet to give that one up.
+	LeaderIsLate bool
 }
 
 const (
 	probedHasLeader = 1 << iota
 	probedHoldsAppends
 	probedReceiving
+	probedLeaderIsLate
 )
 
 // AppendProbe appends the body of a probe that asks for all of Probed.
@@ -37,6 +40,9 @@ func (p Probed) AppendTo(b []byte) []byte {
 	if p.Receiving {
 		flags |= probedReceiving
 	}
+	if p.LeaderIsLate {
+		flags |= probedLeaderIsLate
+	}
 	return append(b, flags)
 }
 
@@ -45,7 +51,8 @@ func ParseProbed(body []byte) Probed {
 	if len(body) == 0 {
 		return Probed{}
 	}
-	return Probed{HasLeader: body[0]&probedHasLeader != 0, HoldsAppends: body[0]&probedHoldsAppends != 0, Receiving: body[0]&probedReceiving != 0}
+	return Probed{HasLeader: body[0]&probedHasLeader != 0, HoldsAppends: body[0]&probedHoldsAppends != 0, Receiving: body[0]&probedReceiving != 0,
+		LeaderIsLate: body[0]&probedLeaderIsLate != 0}
 }
 
 // LinkProbe is a door's probe of a server, which sends it back unchanged. It is coded as three u64s.

@@ -15,22 +15,22 @@ func (h *harness) stalled() {
 			h.reply(r, testHold)
 		}
 	}
+	h.core.Probed(true)
 	h.want("the client is patient, and holds", h.core.delay.is == longestDelay && h.session.Remaining() > testLease/2, h.core.delay.is)
 }
 
 func TestAPatientClientLeavesAHungDoorBeforeItsLeaseEnds(t *testing.T) {
 	h := newHarness(t)
 	h.stalled()
-	h.core.Crowd(time.Minute)
-	h.want("no haste yet", h.core.Haste() == 0)
+	h.want("not expiring yet", h.core.Expiring() == 0)
 	h.pass(h.session.Remaining())
-	h.want("silent, and in haste", h.core.Door() == DoorSilent && h.core.Haste() == testLease, h.core.Door(), h.core.Haste())
+	h.want("silent, and expiring", h.core.Door() == DoorSilent && h.core.Expiring() == testLease, h.core.Door(), h.core.Expiring())
 
 	h.core.Connected()
 	h.pass(testLease / 2)
 	h.want("the next door gets its time", h.core.Door() == DoorWell)
 	h.reply(take(h, (*pb.Request).GetRenew), testHold)
-	h.want("the haste is over", h.core.Haste() == 0)
+	h.want("it is confirmed", h.core.Expiring() == 0)
 }
 
 func TestAPatientClientLeavesALeaderlessDoorBeforeItsLeaseEnds(t *testing.T) {
@@ -40,19 +40,19 @@ func TestAPatientClientLeavesALeaderlessDoorBeforeItsLeaseEnds(t *testing.T) {
 	h.want("cut off", h.core.Door() == DoorCutOff, h.core.Door())
 }
 
-func TestASessionThatDatagramsKeepOrThatHasEndedCausesNoHaste(t *testing.T) {
+func TestASessionThatDatagramsKeepOrThatHasEndedIsNotExpiring(t *testing.T) {
 	h := newBypassHarness(t)
 	h.answerFor(testLease)
 	for range 10 {
 		h.answerFor(time.Second)
 		h.pass(testLease * 6 / 10)
-		h.want("no haste", h.core.Haste() == 0)
+		h.want("not expiring", h.core.Expiring() == 0)
 	}
 	h.datagrams = nil
 	h.pass(testLease)
-	h.want("haste once they go unanswered", h.core.Haste() == testLease)
+	h.want("expiring once they go unanswered", h.core.Expiring() == testLease)
 	h.session.Abort(ErrClosed)
-	h.want("and none at the end", h.core.Haste() == 0)
+	h.want("and not after its end", h.core.Expiring() == 0)
 }
 
 func TestAnOutageDoesNotUseUpTheTimeForDatagrams(t *testing.T) {

@@ -1,0 +1,146 @@
+package holder
+
+import (
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+// Whenever the active door fails a probe, the standby is probed. The client fails over once the standby has won two such checks in
+// a row. When the leader, the network or the client's own process is slow, the standby is no quicker, and so nobody moves.
+const (
+	// The standby wins if it has a leader, and answers so many times sooner than the active door.
+	quicker = 4
+	// Doors hear from the leader once in a beat, so for that long one may know what another does not.
+	recheckAfter = wire.Beat
+)
+
+type failover struct {
+	probe func() // nil while there is no standby
+	probes
+	verdict Door
+	// restUntil is when the standby may be probed again. After a slow answer an outage may just have ended, for both doors.
+	restUntil     clock.Instant
+	wins          int
+	activeUnsound bool          // the active door's latest answer was bad
+	carryingAt    clock.Instant // when a large frame was last crossing the active connection
+	// trying says that the host would rather use the standby, and passed that the standby has since passed a probe.
+	trying, passed bool
+}
+
+// StandbyConnected says that a connection to another door is ready, and how long its handshake took. probe has the rules of a Host's methods.
+func (c *Core) StandbyConnected(probe func(), took time.Duration) {
+	c.failover = failover{probe: probe, restUntil: c.now.Add(min(took, probeTimeout)), carryingAt: c.failover.carryingAt}
+	if c.watch.verdict == DoorCutOff {
+		c.probeStandby()
+	}
+	if c.watch.overdue {
+		c.watchBy(c.now)
+	}
+}
+
+// StandbyDisconnected says that there is no standby any more.
+func (c *Core) StandbyDisconnected() { c.failover = failover{carryingAt: c.failover.carryingAt} }
+
+// Swapped is Connected for a client that has moved to its standby. If it keeps the old connection as the standby, probe is for that one.
+func (c *Core) Swapped(probe func()) {
+	old, next := c.watch.probes, c.failover.probes
+	c.Connected()
+	c.watch.probing, c.watch.probedAt = next.probing, next.probedAt
+	if c.failover = (failover{probe: probe}); probe != nil {
+		c.failover.probing, c.failover.probedAt = old.probing, old.probedAt
+	}
+}
+
+// Standby says how the standby is doing, while the active door is not DoorWell.
+func (c *Core) Standby() Door { return c.failover.verdict }
+
+// StandbyIsSilent reports whether the standby has left its latest probe unanswered for too long.
+func (c *Core) StandbyIsSilent() bool {
+	return c.failover.probing && (c.failover.verdict == DoorSilent || c.now.Sub(c.failover.probedAt) > c.stretch(stuckAfter/2))
+}
+
+// DoorIsSlow reports whether the active door has been slow to answer by itself. Only a standby can show whether another is quicker.
+func (c *Core) DoorIsSlow() bool { return min(c.watch.trip, c.delay.is) > probeTimeout+recheckAfter }
+
+// ShouldFailOver reports whether the standby has shown itself better than the active door.
+func (c *Core) ShouldFailOver() bool { return c.failover.wins >= 2 }
+
+// TryStandby probes the standby for a move by choice, which StandbyPassed then allows.
+func (c *Core) TryStandby() {
+	c.failover.trying = true
+	c.probeStandby()
+}
+
+// StandbyPassed is for TryStandby.
+func (c *Core) StandbyPassed() bool { return c.failover.passed }
+
+// StandbyProbed takes the standby's answer to a probe.
+func (c *Core) StandbyProbed(answer wire.Probed) {
+	f, w := &c.failover, &c.watch
+	if answer.Receiving || !f.probing {
+		return
+	}
+	f.answered(answer, c.now)
+	f.verdict = DoorWell // until the next check, if the active door needs one
+	f.passed = f.trying && isSound(answer) && f.trip < c.stretch(probeTimeout)
+	since, timeout := c.awaitedSince()
+	waited := c.now.Sub(since)
+	if isSound(answer) && w.overdue && (f.activeUnsound || w.probing && waited >= max(timeout, quicker*f.trip)) {
+		f.wins++
+	} else {
+		f.wins = 0
+	}
+	f.restUntil = c.now.Add(min(c.probeEvery(f.trip), probeEveryInOutage))
+	if w.overdue {
+		c.checkDoor()
+	}
+}
+
+func isSound(answer wire.Probed) bool { return answer.HasLeader && !answer.LeaderIsLate }
+
+// compareAnswer takes the active door's answer to a probe.
+func (c *Core) compareAnswer(answer wire.Probed) {
+	f, w := &c.failover, &c.watch
+	stuck := w.verdict == DoorCutOff && w.ledAt != c.now
+	if f.activeUnsound = !isSound(answer) || stuck; f.activeUnsound {
+		c.probeStandby()
+	} else {
+		f.wins = 0
+	}
+}
+
+// compareSilence is part of checkDoor, whose next run is no later than any time that it has yet to reach.
+func (c *Core) compareSilence(reached func(clock.Instant) bool, slack time.Duration) {
+	f := &c.failover
+	if since, timeout := c.awaitedSince(); f.probe != nil && !f.probing && c.watch.probing && reached(max(since.Add(timeout), f.restUntil)) {
+		c.probeStandby()
+	}
+	switch {
+	case f.probing && reached(f.probedAt.Add(probeTimeout+slack)):
+		f.verdict = DoorSilent
+	case f.leaderless:
+		f.verdict = DoorCutOff
+	default:
+		f.verdict = DoorWell
+	}
+}
+
+// awaitedSince returns from when the wait for the active door's probe counts, and how long it may take. One that is behind the client's
+// own traffic cannot be compared with the idle standby's. Then only silence counts, beside the time that such traffic takes.
+func (c *Core) awaitedSince() (since clock.Instant, timeout time.Duration) {
+	w := &c.watch
+	if c.window.inFlight < largeFlight && c.failover.carryingAt < w.probedAt.Add(-c.overdueAfter()) {
+		return w.probedAt, probeTimeout
+	}
+	since = max(w.probedAt, w.heardAt)
+	return since, probeTimeout + 3*min(max(since.Sub(w.probedAt), w.trip), c.delay.is)
+}
+
+func (c *Core) probeStandby() {
+	if f := &c.failover; f.probe != nil && !f.probing {
+		f.probing, f.probedAt = true, c.now
+		f.probe()
+	}
+}

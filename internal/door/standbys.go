@@ -1,0 +1,44 @@
+package door
+
+// A client's standby connection is idle until its own door fails. Standbys count toward no share of the door, and never
+// keep out a client that has no other connection.
+
+// inUse returns the number of all other connections. d.mu is held.
+func (d *Door) inUse() int { return len(d.conns) - d.standbys.Len() }
+
+// admitStandby leaves the last quarter of the door's places alone, so that standbys do not push each other out.
+func (d *Door) admitStandby(c *conn) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, admitted := d.conns[c]; !admitted || len(d.conns) > d.maxConns*3/4 {
+		return false
+	}
+	c.standby = d.standbys.PushBack(c)
+	d.bundler.SetConnections(d.inUse())
+	return true
+}
+
+// activate follows a standby's first request.
+func (c *conn) activate() {
+	d := c.door
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	c.isStandby = false
+	d.unlistStandby(c)
+	d.bundler.SetConnections(d.inUse())
+}
+
+func (d *Door) evictStandby() bool {
+	oldest := d.standbys.Front()
+	if oldest != nil {
+		d.evict(oldest.Value.(*conn))
+	}
+	return oldest != nil
+}
+
+func (d *Door) unlistStandby(c *conn) {
+	if c.standby != nil {
+		d.standbys.Remove(c.standby)
+		c.standby = nil
+	}
+}

@@ -1,0 +1,50 @@
+# Changing doors with no handshake
+
+## Problem
+
+In `doors-fail`, one gateway of four fails at a time, and its 10,000 workers each made a handshake just then. The other doors admit about 5,000 a second, so clients
+took turns, and the longest wait was 4.5 to 10 s.
+
+Since every move cost a handshake, and a wrong one could [start an overload](delay-creates-no-work.md), a client had to judge its door alone and be very sure. That had grown to seven
+reasons to move, a search with its own settings for each, a gate, a second search beside the first for sessions that were running out, turns, races of datagrams, and a detector of overload.
+A door that was slow only towards one client was [still not left](bugs/client-stays-at-a-door-that-is-slow-only-towards-it.md), and no client knew which door was near.
+
+## Options
+
+| Option | |
+| --- | --- |
+| Cheaper handshakes | A resumed one still costs a door 366 to 504 µs, and 10,000 take 1.4 to 1.9 s on four idle cores |
+| Datagrams, with a ticket that every door accepts | [Built too](append-datagrams.md). They serve only Go, only small appends, and only where UDP passes |
+| Sending everything through two doors | It doubles the cost of every event |
+| **An idle second connection** | Built. It also gives a client something to compare its door with |
+
+## The rules
+
+**Failover** (`holder/failover.go`). A door is probed while an answer is overdue. Whenever it fails a probe, the standby is probed. The standby wins if it has a leader and answers four
+times sooner, and two wins, 100 ms apart, move the client. The old connection becomes the standby. When the leader, the network or the client's own process is slow, both doors are, so the rule needs no detector of overload.
+A probe that waits behind the client's own traffic proves nothing, so then only silence counts.
+
+A door gives up its leader only after 400 to 500 ms. It now also says when the leader is two beats late, so that a door that is cut off is left as soon as a silent one.
+
+**Ranking** (`dial/rank.go`). Listed doors come before servers, quick ones before slow, the own zone before others, and near before far. Equals are ordered by rendezvous hashing. A door that fails is ejected for 4 s,
+which doubles up to a minute. A client moves to the first door at leisure, and keeps the second as its standby. That one rule replaces three reasons to move and the drawing of lots for a new door, and it brings clients back.
+
+With no zone, a client asks the kernel for its connection's round trip. Only if that is over 1 ms does it time a bare TCP connection to the other doors, so a cluster in one place pays nothing.
+
+**Dialling** (`dial/plan.go`). Every new connection begins as the standby, and only the first rule makes it active. So no handshake is thrown away when the old door recovers, and no search needs a grace period or a
+door with a leader. A client with no door that works dials in rounds. Each handshake triples the pause before the next, which is cut short while a lease is running out.
+
+A client whose appends go as datagrams keeps no standby, unless its door is slow to answer probes.
+
+## What failed
+
+- **Counting a prompt handshake as the first win** saved 100 ms. But when all doors woke from a pause within 80 ms, clients whose dial fell in that gap moved.
+- **Two slow doors made a client dial for ever.** Each said that it was slow, so the other, whose word had gone with its connection, ranked higher. A door that says so is now ejected.
+- **Two stuck doors kept a client for 54 s.** A stuck door passes probes, and its ejection ended before the other was found stuck. It is now ejected for a minute at once.
+- **A client never came back to its site** if the doors there had been unlisted. Their round trips were forgotten, and the far doors were the nearest known. A door that has not been timed now counts as near, and
+  a dial is given up before its handshake if the door turns out to be far.
+- **A connection that had waited out a partition** made its door count as far for good. The least round trip is kept.
+
+## What stays
+
+A renewal that waits behind the client's own appends still goes on a second connection to the same door, since a client with one door has no standby. A crowd that has no standbys yet still spreads its dials.
