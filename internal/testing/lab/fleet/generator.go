@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 	"github.com/driftproof/driftproof/internal/testing/lab/record"
 	"github.com/driftproof/driftproof/internal/testing/lab/source"
 )
@@ -39,6 +40,7 @@ type generator struct {
 	pace    time.Duration
 	wheel   *wheel
 	fresh   []*holding // just granted
+	due     []*holding // during offerDue
 	behind  queue
 	gates   []*gate
 	sampler sampler
@@ -82,7 +84,7 @@ func (g *generator) run(ctx context.Context) {
 
 		g.sampler.sample(start)
 		g.reopen(now)
-		g.wheel.expire(now, func(h *holding) { g.offer(h, now) })
+		g.offerDue(now)
 		g.admit(now)
 		g.catchUp(now)
 		if g.port != nil {
@@ -122,6 +124,24 @@ func (g *generator) flush() {
 	if d := g.lag.Drain(record.GeneratorLag); d != nil {
 		g.record.Note(g.flushed, record.Note{Durations: d})
 	}
+}
+
+// offerDue first asks for the memory of all the shards that are due. A real worker has only its own in its cache.
+func (g *generator) offerDue(now time.Duration) {
+	g.wheel.expire(now, func(h *holding) {
+		g.due = append(g.due, h)
+		prefetch.Of(h.lease).Fetch()
+		prefetch.Of(h.worker).Fetch()
+	})
+	for _, h := range g.due {
+		prefetch.Of(h.worker.conn).Fetch()
+		prefetch.Of(h.worker.client).Fetch()
+		prefetch.Of(h.lease.Session()).Fetch()
+	}
+	for _, h := range g.due {
+		g.offer(h, now)
+	}
+	g.due = g.due[:0]
 }
 
 // admit starts on new leases.

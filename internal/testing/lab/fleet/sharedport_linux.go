@@ -42,7 +42,7 @@ func openSharedPort(machine int) *sharedPort {
 	}
 	const room = 4 << 20
 	err = errors.Join(unix.BindToDevice(fd, "lo"), unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, room))
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, room), unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE))
 	if granted, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF); err != nil || granted < room || unix.Bind(fd, &unix.SockaddrInet4{}) != nil {
 		_ = unix.Close(fd) // a small buffer would lose answers that separate sockets keep
 		return nil
