@@ -10,6 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/fault"
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
 // ServeDatagrams takes renewals and appends from a port, in the background, until the door closes. What is not
@@ -63,6 +64,9 @@ func (r *datagramReader) read(packets []socket.Packet) {
 	r.findPaths(packets)
 	now, beat, taken, wereQuiet := d.cfg.Clock.Now(), d.beats.Load(), 0, 0
 	for i, p := range r.paths {
+		if next := r.paths[min(i+1, len(r.paths)-1)]; next != nil {
+			next.Prefetch()
+		}
 		if p == nil {
 			d.readOther(packets[i])
 		} else if valid, quiet := r.take(p, &packets[i], now, beat); !valid {
@@ -92,6 +96,7 @@ func (r *datagramReader) findPaths(packets []socket.Packet) {
 		var p *path
 		if handle, ok := datagram.HandleOf(packets[i].Data); ok && uint64(handle) < uint64(len(t.byHandle)) {
 			p = t.byHandle[handle]
+			prefetch.Of(p).Fetch()
 		}
 		r.paths = append(r.paths, p)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
 const (
@@ -57,7 +58,11 @@ type pathOutlet struct{ door *Door }
 // Deliver implements bundler.Outlet.
 func (o pathOutlet) Deliver(answers []bundler.Answer) {
 	var r replies
-	for _, a := range answers {
+	for i := range answers {
+		prefetch.Of(answers[i].To.(*path)).Fetch()
+	}
+	for i, a := range answers {
+		answers[min(i+1, len(answers)-1)].To.(*path).Prefetch()
 		p := a.To.(*path)
 		p.mu.Lock()
 		for acks := a.Acks; len(acks) > 0; acks = acks[len(a.Acks):] {

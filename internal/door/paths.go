@@ -34,8 +34,11 @@ type path struct {
 	bundler.Account
 	copies [wire.LastWindowSlot + 1]uint8 // that the door holds in each slot
 	peer   socket.Peer
+	*pathOrigin
+}
 
-	// These never change.
+// pathOrigin never changes, and no append needs it.
+type pathOrigin struct {
 	ticket datagram.Ticket
 	handle uint32
 	number uint32 // of its opening
@@ -93,7 +96,8 @@ func (d *Door) acceptPath(o opening, key *ecdh.PrivateKey) (answer []byte) {
 		return nil
 	}
 
-	p := &path{usedAt: d.beats.Load(), keyID: o.Ticket.KeyID(), permit: o.Permit, peer: o.from, ticket: o.Ticket, handle: handle, number: o.Number}
+	p := &path{usedAt: d.beats.Load(), keyID: o.Ticket.KeyID(), permit: o.Permit, peer: o.from,
+		pathOrigin: &pathOrigin{ticket: o.Ticket, handle: handle, number: o.Number}}
 	var err error
 	p.Path, p.opened, err = o.Accept(key, handle)
 

@@ -30,7 +30,6 @@ type Paths interface {
 	ProbePath()
 }
 
-// path has what each append touches first, since a process may have thousands of clients.
 type path struct {
 	host Paths // nil until there is one
 	open bool

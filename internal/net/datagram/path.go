@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
 // A request on a path is: first byte, the door's handle u32, number u32, sealed(slots u32, size u16, appends, padding).
@@ -36,6 +37,7 @@ const (
 // Path is one end of the way between a client and a door, with a key of its own. It is not safe for concurrent use.
 type Path struct {
 	cipher cipher.AEAD
+	keys   prefetch.Span // the cipher's memory
 	handle uint32
 	// sent is the number of the last packet that was sealed, and highest that of the highest that was opened.
 	sent, highest uint32
@@ -49,8 +51,11 @@ func newPath(key []byte, handle uint32) (Path, error) {
 		return Path{}, err
 	}
 	aead, err := cipher.NewGCM(block)
-	return Path{cipher: aead, handle: handle, seen: 1}, err
+	return Path{cipher: aead, keys: prefetch.Behind(aead), handle: handle, seen: 1}, err
 }
+
+// Prefetch asks for the memory that sealing and opening need. It may overlap any other call.
+func (p *Path) Prefetch() { p.keys.Fetch() }
 
 // seal takes a packet whose head ends with the room for its number.
 func (p *Path) seal(packet []byte, head int) []byte {

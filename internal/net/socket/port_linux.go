@@ -42,6 +42,8 @@ func ListenDatagrams(beside *net.TCPAddr) (Port, error) {
 		_ = control(conn, func(fd uintptr) {
 			granted, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF)
 			room += granted
+			// No reply is large enough to be split, and one that may not be needs no number from a counter that all cores share.
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 		})
 		p.sockets, addr.Port = append(p.sockets, Wrap(conn).(*socket)), conn.LocalAddr().(*net.UDPAddr).Port
 	}
