@@ -39,6 +39,9 @@ type Poller struct {
 
 	mu   sync.Mutex
 	byFD []*polled
+	// ports are the UDP sockets. While there is a crowd they are read in every round, and are out of the epoll
+	// set, which would otherwise be told of each datagram that comes or goes.
+	ports []*polled
 }
 
 // NewPoller returns a Poller, which uses nothing until it takes a connection.
@@ -105,7 +108,7 @@ func (p *Poller) Close() {
 func (p *Poller) add(s *polled) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	err := unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, s.fd, &unix.EpollEvent{Fd: int32(s.fd), Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET})
+	err := p.watch(s, unix.EPOLL_CTL_ADD)
 	if err == nil {
 		p.byFD = append(p.byFD, make([]*polled, max(s.fd+1-len(p.byFD), 0))...)
 		p.byFD[s.fd] = s
@@ -113,21 +116,56 @@ func (p *Poller) add(s *polled) error {
 	return err
 }
 
+func (p *Poller) watch(s *polled, change int) error {
+	return unix.EpollCtl(p.sockets, change, s.fd, &unix.EpollEvent{Fd: int32(s.fd), Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET})
+}
+
+// markPort says that a socket which the Poller has taken is for datagrams.
+func (p *Poller) markPort(s *polled) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.byFD[s.fd] == s {
+		p.ports = append(p.ports, s)
+	}
+}
+
+// watchPorts reports whether the epoll set is now as it should be.
+func (p *Poller) watchPorts(change int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !slices.ContainsFunc(p.ports, func(s *polled) bool {
+		err := p.watch(s, change)
+		return err != nil && !errors.Is(err, unix.EEXIST) && !errors.Is(err, unix.ENOENT)
+	})
+}
+
+func (p *Poller) claimPorts(ready []*polled) []*polled {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.ports {
+		if s.notify(unix.EPOLLIN) {
+			ready = append(ready, s)
+		}
+	}
+	return ready
+}
+
 func (p *Poller) remove(s *polled) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.byFD[s.fd] = nil
+	p.byFD[s.fd], p.ports = nil, slices.DeleteFunc(p.ports, func(port *polled) bool { return port == s })
 	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, s.fd, nil) // closing it does the same, unless a child has a copy
 }
 
 func (p *Poller) loop() {
 	defer close(p.stopped)
 	var (
-		events  = make([]unix.EpollEvent, roundSockets)
-		ready   []*polled
-		crowd   crowd
-		rest    time.Duration
-		waiting = p.newWait()
+		events    = make([]unix.EpollEvent, roundSockets)
+		ready     []*polled
+		crowd     crowd
+		rest      time.Duration
+		unwatched bool // the ports are
+		waiting   = p.newWait()
 	)
 	// Either wait goes through the runtime's poller, so a busy loop cannot starve the process's other connections.
 	for rest > 0 && p.timer.Wait() || rest <= 0 && waiting() {
@@ -137,6 +175,9 @@ func (p *Poller) loop() {
 			n = epollNow(uintptr(p.sockets), events)
 			ready = p.claim(ready, events[:n])
 		}
+		if unwatched {
+			ready = p.claimPorts(ready)
+		}
 		for _, s := range ready {
 			crowd.note(&s.heardAt, now)
 		}
@@ -145,6 +186,16 @@ func (p *Poller) loop() {
 		crowd.add(int(p.quiet.Swap(0)), now)
 		if rest = 0; crowd.present(now) {
 			rest = p.config.Period - clock.System{}.Now().Sub(now)
+		}
+		switch {
+		case crowd.present(now) && !unwatched:
+			unwatched = true
+			p.watchPorts(unix.EPOLL_CTL_DEL)
+		case !crowd.present(now) && unwatched:
+			unwatched = !p.watchPorts(unix.EPOLL_CTL_ADD)
+		}
+		if unwatched {
+			rest = max(rest, 1)
 		}
 		if rest > 0 {
 			p.timer.Set(rest)

@@ -60,7 +60,9 @@ func (p *port) Serve(poller *Poller, newReader func(inRounds bool) PacketReader)
 	var readers sync.WaitGroup
 	for _, s := range p.sockets {
 		readers.Add(1)
-		if done := sync.OnceFunc(readers.Done); !poller.Take(s, s.readBatches(newReader(true), done)) {
+		if done := sync.OnceFunc(readers.Done); poller.Take(s, s.readBatches(newReader(true), done)) {
+			poller.markPort(s.polled.Load())
+		} else {
 			go func() {
 				defer done()
 				readEach(s.Conn.(*net.UDPConn), newReader(false))
