@@ -61,7 +61,7 @@ func (f *feedPage) takeFrom(yield func() (*pb.FeedPlace, error)) error {
 	default:
 		f.at.At = placeOf(next)
 	}
-	f.page.packPayloads()
+	f.page.packPayloads(f.reading)
 	return nil
 }
 

@@ -63,6 +63,7 @@ type feedPage struct {
 	added   []uint64 // by set: it has nothing up to this index
 	moves   []uint64
 	ranges  []wire.ShardID
+	whole   []wire.ShardID // see state.Machine.PoolsUnder
 	memory  *memory
 	log     state.LogView
 	// For a share that was moved to a time: where events that are late enough may lie, and how far those stretches cover the freed ones.
@@ -83,7 +84,7 @@ type feedPage struct {
 
 // fill codes the page's events, and returns its other fields.
 func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) {
-	query := storage.PageQuery{Match: f.hasPrefix(&f.memory.names, f.prefix), Subject: f.subject}
+	query := storage.PageQuery{Match: f.hasPrefix(&f.memory.names, f.prefix, f.whole), Subject: f.subject}
 	f.page, f.kept, f.lookUpStream, query.Ranges = p, 0, f.nameStream, f.ranges
 	if told := f.tellDoubts(); !told || f.start.FromNow {
 		return &pb.FeedResponse{Position: f.start.Encode(), CaughtUp: told, Missed: f.named(f.missed), Skipped: f.named(f.skipped)}, nil
@@ -125,7 +126,7 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 	f.at, f.prefix, f.subject = newPosition(f.cfg.Cluster, req), prefix.Parse(req.GetPrefix()), req.GetSubject()
 	var share state.Share
 	f.index, err = f.server.View(func(m *state.Machine) (err error) {
-		f.memory, f.log = f.memoryOf(m), m.Log()
+		f.memory, f.log, f.whole = f.memoryOf(m), m.Log(), m.PoolsUnder(f.prefix)
 		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), AllSources(m), m.Moves(), m.Ranges(req.GetPrefix())
 		if f.group != nil {
 			if *f.group, err = m.Group(f.key, req.GetGroup()); err != nil { // it may skip more than it did before a wait

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
@@ -19,13 +20,17 @@ type shardName struct {
 // replaceOneIn keeps a feed over more streams than the cache holds from allocating at every miss.
 const replaceOneIn = 16
 
-func (r *Readers) hasPrefix(names *nameCache, want prefix.Prefix) func(wire.ShardID) bool {
+// hasPrefix needs no name for the shards in whole, which comes from PoolsUnder.
+func (r *Readers) hasPrefix(names *nameCache, want prefix.Prefix, whole []wire.ShardID) func(wire.ShardID) bool {
 	if want.Stem == "" {
 		return nil
 	}
 	var name []byte
 	var misses int
 	return func(id wire.ShardID) bool {
+		if i, _ := slices.BinarySearch(whole, id+1); i%2 == 1 {
+			return true
+		}
 		slot := &names[int(id)%len(names)]
 		known := slot.Load()
 		if known != nil && known.id == id {

@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
+	"github.com/driftproof/driftproof/internal/sys/turns"
 )
 
 const (
@@ -96,8 +97,9 @@ type page struct {
 	// the others are fields in packed. All of them together have payloadBytes.
 	payloads, packed []byte
 	payloadBytes     int
-	headsOnly        bool // the payloads of the events that are being added will come as a block
-	named            bool // the last head is of the stream in name
+	parts            [][]byte // room for packPayloads
+	headsOnly        bool     // the payloads of the events that are being added will come as a block
+	named            bool     // the last head is of the stream in name
 }
 
 var pages = sync.Pool{New: func() any { return new(page) }}
@@ -129,10 +131,16 @@ func (p *page) addPayloads(block []byte, ref *pb.PayloadRef) {
 	}
 }
 
-func (p *page) packPayloads() {
-	if len(p.payloads) > 0 {
-		p.block = wire.Pack(p.block[:0], p.payloads)
-		p.addPayloads(p.block, nil)
+// packPayloads compresses them in parts, side by side. That is over a third of a page's work, and a feed's pages come one after another.
+func (p *page) packPayloads(reading *turns.Scheduler[flow]) {
+	const partBytes = 384 << 10
+	payloads, parts := p.payloads, (len(p.payloads)+partBytes-1)/partBytes
+	p.parts = append(p.parts, make([][]byte, max(parts-len(p.parts), 0))...)
+	reading.Spread(parts, func(i int) {
+		p.parts[i] = wire.Pack(p.parts[i][:0], payloads[i*partBytes:min((i+1)*partBytes, len(payloads))])
+	})
+	for _, block := range p.parts[:parts] {
+		p.addPayloads(block, nil)
 	}
 }
 

@@ -155,6 +155,16 @@ func poolsResponse(infos []*pb.PoolInfo) *pb.Response {
 	return &pb.Response{Body: &pb.Response_Pools{Pools: &pb.ListPoolsResponse{Pools: infos}}}
 }
 
+// PoolsUnder returns ascending pairs of a first and an end id, for the pools whose shards are all under a prefix.
+func (m *Machine) PoolsUnder(want prefix.Prefix) (ranges []wire.ShardID) {
+	for _, e := range m.extents {
+		if want.Includes(e.pool.shardPrefix()) {
+			ranges = append(ranges, e.id, e.id+wire.ShardID(e.count))
+		}
+	}
+	return ranges
+}
+
 // Ranges returns ascending pairs of a first and an end id, which hold every shard under a prefix, or nil for no prefix.
 func (m *Machine) Ranges(text string) []wire.ShardID {
 	want := prefix.Parse(text)

@@ -87,6 +87,32 @@ func (s *Scheduler[K]) Charge(d time.Duration) {
 	s.owed = min(s.owed+max(d, 0), longestRest)
 }
 
+// Spread does n pieces of a turn's work, side by side as far as slots are free. It takes none that anybody waits for.
+func (s *Scheduler[K]) Spread(n int, piece func(i int)) {
+	s.mu.Lock()
+	helpers := max(min(s.free, n-1), 0)
+	s.free -= helpers
+	s.mu.Unlock()
+	var taken atomic.Int32
+	work := func() {
+		for i := int(taken.Add(1)); i <= n; i = int(taken.Add(1)) {
+			piece(i - 1)
+		}
+	}
+	var helping sync.WaitGroup
+	for range helpers {
+		helping.Go(func() {
+			work()
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.free++
+			s.grant()
+		})
+	}
+	work()
+	helping.Wait()
+}
+
 type turnInContext struct{}
 
 // Aside runs wait without holding a turn, if ctx has one. Only the turn's own goroutine may call it.

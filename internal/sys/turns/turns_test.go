@@ -109,3 +109,25 @@ func TestASlotRestsForWhatWasChargedUnlessTheClockStops(t *testing.T) {
 		ask(0, 4) // with no time gone by
 	})
 }
+
+func TestWorkIsSpreadOverFreeSlotsOnly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slots, pieces = 3, 10
+		s, finish := New[string](new(clock.Manual), slots), make(chan struct{})
+		var begun atomic.Int32
+		go s.Do(t.Context(), "a", func(context.Context) error { //nolint:errcheck // the work returns no error
+			s.Spread(pieces, func(int) {
+				begun.Add(1)
+				<-finish
+			})
+			return nil
+		})
+		if synctest.Wait(); begun.Load() != slots {
+			t.Errorf("%d pieces run at once", begun.Load())
+		}
+		close(finish)
+		if synctest.Wait(); begun.Load() != pieces || s.free != slots {
+			t.Errorf("%d pieces ran, and left %d slots free", begun.Load(), s.free)
+		}
+	})
+}
