@@ -97,6 +97,7 @@ func (r *streamRead) fromWindows(l *layout) error {
 		if first > r.from {
 			return nil
 		}
+		r.node.cache.MakeRoomBehind(len(verdicts))
 		for _, v := range verdicts {
 			before := r.from
 			if err := r.fromBundle(v); err != nil || r.from == before || r.from >= r.end {

@@ -85,10 +85,20 @@ func (c *Cache) MakeRoom(shares uint32) {
 	c.room = max(c.room, min(cacheBytes+(int(shares)-1)*shareBytes, c.maxRoom))
 }
 
+// MakeRoomBehind prepares for a reader of one stream that has so many bundles to go. Followers that a stall has left behind
+// need the same bundles, as shares do. If each unpacked them for itself, none would catch up.
+func (c *Cache) MakeRoomBehind(bundles int) {
+	const bundlesPerShare, mostShares = 128, 8
+	if bundles >= bundlesPerShare {
+		c.MakeRoom(uint32(min(1+bundles/bundlesPerShare, mostShares)))
+	}
+}
+
 // Age gives up the bundles that every share has passed. Call it about twice a second.
 func (c *Cache) Age() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.room = max(c.room-shareBytes, cacheBytes) // each page asks for its room anew
 	for c.age++; c.bytes > cacheBytes; c.lru.RemoveOldest() {
 		if _, oldest, _ := c.lru.GetOldest(); c.age-oldest.usedAt < idleAges {
 			return

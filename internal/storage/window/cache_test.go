@@ -78,3 +78,29 @@ func TestASizeClassHoldsEverySizeInIt(t *testing.T) {
 		sizes[class] = rounded
 	}
 }
+
+func TestFollowersThatAreBehindUnpackTheirBundlesOnce(t *testing.T) {
+	var builder wire.BundleBuilder
+	builder.Add(&wire.Append{Token: 1, Seq: 1, Count: 1}, wire.AppendEvent(nil, make([]byte, 60<<10)))
+	body, cache, verdicts, loads := builder.AppendStored(nil), NewCache(8), make([]pb.Verdict, 1000), 0
+	load := func(*pb.Verdict, *[]byte) ([]byte, error) {
+		loads++
+		return body, nil
+	}
+	for range 3 {
+		cache.MakeRoomBehind(len(verdicts))
+		for i := range verdicts {
+			b, err := cache.Hold(&verdicts[i], load, load)
+			if err != nil {
+				t.Fatal(err)
+			}
+			b.Release()
+		}
+	}
+	for range 10 {
+		cache.Age()
+	}
+	if loads != len(verdicts) || cache.room != cacheBytes {
+		t.Errorf("%d bundles were unpacked %d times, and the cache keeps room for %d bytes", len(verdicts), loads, cache.room)
+	}
+}

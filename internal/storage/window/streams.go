@@ -13,6 +13,7 @@ const (
 	tableParts = 1 << 6
 	// Records lie in chunks, which are never copied.
 	chunkRecords = 1 << 10
+	pageBuckets  = 512
 )
 
 // streamIndex finds the bundles that hold a stream's events. One goroutine adds to it.
@@ -73,6 +74,10 @@ func (t *table) find(shard wire.ShardID) *bucket {
 func (t *table) grow(least int) {
 	old := t.buckets
 	t.buckets = make([]bucket, max(4*len(old), least))
+	// A fresh page that is read first is mapped twice, and the second time interrupts every thread.
+	for i := 0; i < len(t.buckets); i += pageBuckets {
+		t.buckets[i].record = 0
+	}
 	for _, s := range old {
 		if s.record != 0 {
 			*t.find(s.shard) = s
