@@ -80,10 +80,10 @@ const (
 	// The service sizes a share's page by how soon it was asked for, and lets it grow fourfold. So for a page to take no more than
 	// a third of the lease, the one before must also have taken at most a lease divided by quickPagesPerLease.
 	quickPage, quickPagesPerLease = 200 * time.Millisecond, 12
-	// A feed that is behind unpacks up to pagesAhead pages ahead, and one more for each tripPerPage that a request takes, since
+	// A feed that is behind unpacks up to pagesAhead pages ahead, or one for each tripPerPage that a request takes, since
 	// it confirms and saves them together. All of a client's feeds together have up to maxEarlyPages.
 	pagesAhead, maxEarlyPages = 4, 16
-	tripPerPage               = 20 * time.Millisecond
+	tripPerPage               = 5 * time.Millisecond
 	// After a claim has failed, a feed gets its payloads through a server for avoidFor. After an early page was out of date, it asks for none that long.
 	avoidFor = 2 * time.Second
 )
@@ -172,7 +172,7 @@ type pageRun struct {
 // If the request waits for events, it follows the one for the last page by at least pollGap. If not, it goes to the same server.
 func (c *Client) askPages(ctx context.Context, from *pager, r *pb.FeedRequest, last *askedPage, ahead, refs bool) pageRun {
 	ctx, cancel := context.WithCancel(ctx)
-	pages := make(chan *askedPage, min(pagesAhead+int(from.trip/tripPerPage), maxEarlyPages)-1)
+	pages := make(chan *askedPage, min(max(int(from.trip/tripPerPage), pagesAhead), maxEarlyPages)-1)
 	go func() {
 		defer close(pages)
 		defer from.stop()

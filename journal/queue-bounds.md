@@ -92,7 +92,7 @@ connections that are within the share B, so that one client's flood does not shu
 | Pages that a server has fetched ahead for feeds that are behind | 2 for each feed and 96 in all, each for 1 s | a page is fetched when it is asked for |
 | Payloads that a node holds until a door claims them | 256 MiB, each for 3 s | they go through the server |
 | Claims under way | 128 at a door, and 8 in a client, each on a connection of its own | the door refuses, and the feed's payloads go through a server for 2 s; in the client they wait |
-| Pages that a client has asked for early | 4 for each feed and one more for each 20 ms of a round trip, and 16 in all | a page is asked for when it is wanted |
+| Pages that a client has asked for early | 4 for each feed or one for each 5 ms of a round trip, and 16 in all | a page is asked for when it is wanted |
 | Pages that a server pushes ahead of a reader | 256 KiB and what the reader has used in three round trips, up to 32 MiB, and one page more | the server waits 1 s for room, and then ends the push |
 | What one connection's followers get in a pass | 4 MiB | the rest take turns like other reads |
 | Early pages that a server remembers, to confirm them | 64 MiB, each for 3 s | the client asks for the page again |

@@ -318,6 +318,7 @@ type Request struct {
 	// Asks for a smaller page of a read or the feed than the usual one.
 	PageBytes uint32 `protobuf:"varint,91,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	// Asks for the events of a page of the feed in Response.packed, and not in its streams.
+	// A large page of a read may then come as the payloads there, which hold its coded ReadResponse.
 	Packed bool `protobuf:"varint,92,opt,name=packed,proto3" json:"packed,omitempty"`
 	// Lets such a page leave large blocks of payloads on their storage nodes, for the caller to claim.
 	PayloadRefs bool `protobuf:"varint,93,opt,name=payload_refs,json=payloadRefs,proto3" json:"payload_refs,omitempty"`

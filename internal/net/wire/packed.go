@@ -3,6 +3,8 @@ package wire
 import (
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
@@ -66,16 +68,36 @@ func (h PageHead) Append(b []byte) []byte {
 
 var unpacked = sync.Pool{New: func() any { return new([]byte) }}
 
+func unpackAll(dst []byte, blocks [][]byte) (_ []byte, err error) {
+	for _, block := range blocks {
+		if len(dst) > MaxFrame {
+			return dst, garbled("a page is too large")
+		}
+		if dst, err = Unpack(dst, block); err != nil {
+			break
+		}
+	}
+	return dst, err
+}
+
+// UnpackMessage parses a message that was packed in blocks.
+func UnpackMessage(blocks [][]byte, m proto.Message) (err error) {
+	buf := unpacked.Get().(*[]byte)
+	defer unpacked.Put(buf)
+	if *buf, err = unpackAll((*buf)[:0], blocks); err != nil {
+		return err
+	}
+	return ParseMessage(*buf, m)
+}
+
 // UnpackPage yields a packed page's events. The name and the payload are valid only during the call.
 func UnpackPage(heads []byte, payloads [][]byte, yield func(PageHead, []byte)) (err error) {
 	buf := unpacked.Get().(*[]byte)
 	defer unpacked.Put(buf)
 	*buf, err = Unpack((*buf)[:0], heads)
 	split := len(*buf)
-	for _, block := range payloads {
-		if err == nil && len(*buf) <= MaxFrame {
-			*buf, err = Unpack(*buf, block)
-		}
+	if err == nil {
+		*buf, err = unpackAll(*buf, payloads)
 	}
 	r, data := varint.Reader{Rest: (*buf)[:split]}, varint.Reader{Rest: (*buf)[split:]}
 	for named := false; err == nil && len(r.Rest) > 0; {
