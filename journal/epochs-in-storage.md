@@ -94,10 +94,8 @@ receipts before entering. It does not have windows or sibling epochs.
 - An operator who goes back in order to undo a trim keeps nothing of a stream below the highest event that any node has freed. Only a backup has those.
 - If the log has gone on with a stream since the fork and every node has freed it across the fork, the run's earlier events are only in `abandoned`. The status
   names the missing run. That takes logs that went back with no vouch, and an append before the halt.
-- A node is told every sum of the lineage that the state remembers, which covers about 4,000 leaders. If the servers went back unnoticed and have had more
-  since, the halt's guess is the fork. If that is too late, a trim of the other history deletes confirmed events. At first a node was told only the last 256
-  sums, and one of four runs with 150 changes of leader lost events in that way. The node itself still keeps only 256 sums of the history that it followed, so
-  the same guess remains if the lost history had over 128 leaders. That was found by reading. A node that added each update's sums to its own would close it.
+- A node is told every sum of the lineage that the state remembers, which covers about 4,000 leaders, and itself keeps those of 128. If the two have none in
+  common, [it goes by its runs' digests](bugs/guessed-fork-deletes-confirmed-events.md), and may set more aside than it had to.
 - `followed` is written once a second, and on a server only at a cut. If every node loses power and the disks then go back by less than that, nothing
   notices. Nor does anything stop an append that is confirmed before the new leader has read its first report.
 - After a vouch under an earlier release the digests still set a lost run aside, and the marks that it wrote are still read. Nothing rolls its trims forward

@@ -123,3 +123,27 @@ func TestAnErasureWaitsForAbandonedBundles(t *testing.T) {
 	must(t, n.fs.Remove(file))
 	n.eraseDisk()
 }
+
+func TestANewNodeSharesItsRunsThoughItRestartsBeforeItsFirstRoundAndIsCut(t *testing.T) {
+	t.Parallel()
+	h := newHistory(2, 100)
+	h.grow(200)
+	v := newVoter(t, h)
+	v.id = 1
+	old := v.add(newMem(1), small)
+	old.settle()
+	erased := v.sealed
+	v.erasure = &pb.ErasureState{Index: erased, Cut: erased, Sealed: erased, Disks: erased, Done: erased}
+	old.set.erasure.ended.Store(erased)
+	fresh := v.add(newMem(2), small)
+	v.until("the new node has the runs", fresh.sound)
+	fresh.shut()
+	v.goBack(h, v.sealed)
+	fresh.open()
+	v.seal()
+	for _, r := range fresh.runs() {
+		if !fresh.set.erasure.mayShare(erased, r) {
+			t.Errorf("it keeps %s to itself", r.Name())
+		}
+	}
+}

@@ -25,6 +25,9 @@ const erasedFile = "erased"
 // floorFile has the floor of that erasure, which holds from the start of a process until its ledger is current.
 const floorFile = "erased-below"
 
+// beganFile has erasure.before, from the folder's first run on.
+const beganFile = "began-after-erasure"
+
 const sparePause = 20 * time.Millisecond
 
 // erasure is a node's part in a set's erasures.
@@ -37,6 +40,8 @@ type erasure struct {
 	// ledger. All that it has taken since is clean for that, though ended says so only after the first round.
 	wasEmpty bool
 	before   atomic.Uint64
+	saving   sync.Mutex
+	saved    bool
 	// floor is the lowest window whose bundles are still stored. The log refuses older ones, which a paused door
 	// or a slow fetch from a peer may bring at any time.
 	floor atomic.Uint64
@@ -90,6 +95,19 @@ func (e *erasure) passOnClean(state *pb.ErasureState, parts catalog.Runs, made r
 // mayShare reports whether one of the node's runs may go to a disk or an archive where an erasure has ended.
 func (e *erasure) mayShare(index uint64, r catalog.Run) bool {
 	return r.Archived || e.endedInLog() >= index || e.isClean(index, r.Info)
+}
+
+// saveBegan comes before any run, so that a restart does not make the node keep its runs from others.
+func (s *set) saveBegan() error {
+	e := &s.erasure
+	e.saving.Lock()
+	defer e.saving.Unlock()
+	if !e.wasEmpty || e.saved || e.before.Load() <= e.ended.Load() {
+		return nil
+	}
+	err := disk.WriteNumber(s.fs, beganFile, e.before.Load())
+	e.saved = err == nil
+	return err
 }
 
 // demand returns the erasure for which a peer's run must be clean.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -41,7 +42,7 @@ func (s *set) settled() (runs catalog.Runs) {
 // The catalog deletes a run that they replace only if their digests show that it is a part of them.
 func (s *set) install(drafts ...*catalog.Draft) error {
 	defer s.runsChanged()
-	if err := s.allowIndexes(drafts); err != nil {
+	if err := cmp.Or(s.allowIndexes(drafts), s.saveBegan()); err != nil {
 		discard(drafts)
 		return err
 	}

@@ -342,8 +342,9 @@ func TestAFeedThatChangesNodesBetweenThePartsOfALostRunIsToldOfALostTrim(t *test
 // The servers and two nodes went back unnoticed, and confirmed new events under the numbers that the third node had trimmed.
 func TestALostTrimDeletesNothingThatWasAppendedSinceTheFork(t *testing.T) {
 	t.Parallel()
-	for name, byLineage := range map[string]bool{"the epoch names the fork": false, "only the lineage shows it": true} {
+	for name, lineage := range map[string]uint32{"the epoch names the fork": 0, "only the lineage shows it": 1, "the lineages share no sum": 9} {
 		t.Run(name, func(t *testing.T) {
+			byLineage := lineage != 0
 			lost, kept := forked(100)
 			fork := lost.last()
 			away := newNode(t, lost, newMem(1), small)
@@ -351,7 +352,7 @@ func TestALostTrimDeletesNothingThatWasAppendedSinceTheFork(t *testing.T) {
 			lost.trimAll()
 			away.settle()
 			away.reclaim(false)
-			away.follower.seen.Store(&pb.LedgerLoan{Index: lost.last(), Lineage: 1})
+			away.follower.seen.Store(&pb.LedgerLoan{Index: lost.last(), Lineage: max(lineage, 1)})
 			away.shut()
 			away.history, away.sealed = kept, catalog.Origin
 			away.applied.Store(catalog.Origin)

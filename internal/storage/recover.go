@@ -77,6 +77,8 @@ func (s *set) enter(ctx context.Context, order recovery.Order) error {
 	}
 	if err := disk.WriteNumber(s.fs, erasedFile, erased); err != nil {
 		return err
+	} else if err := s.fs.Remove(beganFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return replaceChecked(s.fs, epochsFile, wire.AppendMessage(nil, &pb.History{Epochs: state.GetEpochs()}))
 }

@@ -108,6 +108,9 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 		abandoned, err := s.catalog.CountAbandoned()
 		s.erasure.wasEmpty = err == nil && abandoned == 0
 	}
+	if !s.erasure.wasEmpty {
+		s.erasure.before.Store(disk.ReadNumber(s.fs, beganFile))
+	}
 	s.salvager = newSalvager(s)
 	s.setFloor(disk.ReadNumber(s.fs, floorFile))
 	s.ctx, s.stop = context.WithCancel(n.ctx)

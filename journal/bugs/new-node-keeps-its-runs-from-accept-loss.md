@@ -17,8 +17,9 @@ has copied them. The log went back before that, and a node that no set lists has
 ## Fix
 
 A folder that began empty has taken only runs that were clean for the erasure in its first ledger. The cut now counts that erasure as ended.
-This is kept in memory, so a node that also restarts before its first round still refuses.
+At first that was kept only in memory, so a node that also restarted before its first round still refused. It is now written before the first run.
 
 ## Test
 
 `TestTheNodesOfALostReplacementGiveTheirEventsBack` in `internal/server`. It hung in 8 of 12 runs without the fix, and in none of 16 with it.
+The restart is in `TestANewNodeSharesItsRunsThoughItRestartsBeforeItsFirstRoundAndIsCut` in `internal/storage`.

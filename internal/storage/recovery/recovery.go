@@ -54,18 +54,24 @@ type Order struct {
 // new leader after the last that both had. The recovery's own fork may be later, if the servers had gone back before and nobody
 // noticed. After a halt it is only a guess. So it counts only if the lineages say nothing.
 func (o Order) Fork(seen *pb.LedgerLoan) uint64 {
-	fork := Parting(o.GetFrom(), o.GetState().GetEpochs())
+	fork, _ := o.forkOf(seen)
+	return fork
+}
+
+// forkOf also reports whether the fork may be too late, since both logs have a lineage and one has forgotten all that they share.
+func (o Order) forkOf(seen *pb.LedgerLoan) (fork uint64, guessed bool) {
+	fork = Parting(o.GetFrom(), o.GetState().GetEpochs())
 	for _, theirs := range slices.Backward(o.GetEarlier()) {
 		isTheirs := func(e *pb.EarlierLineage) bool { return e.GetLineage() == theirs.GetLineage() }
 		if last := theirs.GetLineage() == seen.GetLineage(); last && seen.GetIndex() < theirs.GetBefore() {
-			return max(fork, theirs.GetBefore()-1) // the node has seen nothing that the log lacks
+			return max(fork, theirs.GetBefore()-1), false // the node has seen nothing that the log lacks
 		} else if last {
-			return theirs.GetBefore() - 1
+			return theirs.GetBefore() - 1, false
 		} else if i := slices.IndexFunc(seen.GetEarlier(), isTheirs); i >= 0 {
-			return min(theirs.GetBefore(), seen.GetEarlier()[i].GetBefore()) - 1
+			return min(theirs.GetBefore(), seen.GetEarlier()[i].GetBefore()) - 1, false
 		}
 	}
-	return fork
+	return fork, seen != nil && len(o.GetEarlier()) > 0
 }
 
 // Stream is what the leader's state has of one stream.
@@ -116,7 +122,7 @@ type entry struct {
 
 // Enter has what the folder cannot undo committed, and then cuts it. The caller records the folder's new epoch afterward.
 func Enter(ctx context.Context, folder Folder, order Order) error {
-	e := &entry{Folder: folder, Order: order, ctx: ctx, fork: order.Fork(folder.Seen), chain: chainOf(order)}
+	e := &entry{Folder: folder, Order: order, ctx: ctx, chain: chainOf(order)}
 	for id := range wire.ShardID(order.GetStreams()) {
 		e.streams = append(e.streams, order.Stream(id))
 	}
@@ -125,6 +131,7 @@ func Enter(ctx context.Context, folder Folder, order Order) error {
 	}
 	e.anchor()
 	e.trusted, e.refuted = e.chain.Judge(e.Catalog.Runs())
+	e.fork = e.provenFork()
 	objects, err := e.findObjects()
 	if err != nil {
 		return err
@@ -133,6 +140,18 @@ func Enter(ctx context.Context, folder Folder, order Order) error {
 		return err
 	}
 	return e.cut(objects)
+}
+
+// provenFork goes by the digests in place of a guess. A fork that is too early only sets files aside, but one that is too late
+// would commit a lost trim over events that this history has confirmed.
+func (e *entry) provenFork() uint64 {
+	fork, guessed := e.forkOf(e.Seen)
+	if !guessed {
+		return fork
+	} else if len(e.trusted) == 0 {
+		return catalog.Origin
+	}
+	return min(fork, e.trusted[len(e.trusted)-1].Through)
 }
 
 func chainOf(o Order) plan.Chain {
