@@ -167,4 +167,5 @@ right. So the upgrade steps say to empty such a folder. This program cannot make
 
 A second reader found that this argument holds only while the others are still at version 3. Once they have run this program, they have committed
 version 4, and a snapshot of an earlier version cannot be the continuation of their log. A server now refuses such a snapshot, and its status says which
-folder to empty. What remains is a server that returns at the very first start on this release.
+folder to empty. The argument also showed only that no server can choose rightly, and not that one must choose. So the very first start
+[now waits for the operator](bugs/history-that-version-3-gave-up-returns.md) too.

@@ -83,7 +83,7 @@ func (s *recovery) noteRemovals(c *Core) {
 	if begins {
 		c.retireID(noServer)
 	}
-	if c.membersSettled() && !c.upgrading && !c.isRetired(earlierLeaders) {
+	if c.membersSettled() && !c.upgrading && !c.earlier.isUntried(c) && !c.isRetired(earlierLeaders) {
 		c.retireID(earlierLeaders)
 	}
 	if !c.membersSettled() && !c.leftForGood(noServer, position{index: c.members.GetIndex()}) {

@@ -62,6 +62,7 @@ type Core struct {
 	recovery  recovery
 	history   history
 	strangers strangers
+	earlier   earlierLog
 	repair    repair
 	founders  founders
 	record    record
@@ -102,7 +103,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= dummyID || m.To != c.id {
 		return
 	}
-	if c.founders.ignores(c, &m) || !c.history.admits(c, &m) || !c.incarnations.recognize(c, &m) {
+	if c.founders.ignores(c, &m) || c.earlier.ignores(c, &m) || !c.history.admits(c, &m) || !c.incarnations.recognize(c, &m) {
 		return
 	}
 	c.speed.read(now)
@@ -366,7 +367,9 @@ func (c *Core) fromLeader(m *Message) {
 			"keep a copy of this server's data folder, then empty it and start the server again", m.From))
 		return
 	case m.Reject && m.Index > c.state.Commit && !c.log.holds(m.position()):
-		c.snapshot.startFetch(c, m.From, m.Index)
+		if c.earlier.givesWay(c, m.From, m.position()) {
+			c.snapshot.startFetch(c, m.From, m.Index)
+		}
 	default:
 		c.step(m.toRaft())
 	}

@@ -21,6 +21,7 @@ import (
 // earlier releases let run, and a server that has copied the snapshot of an odd founder.
 
 const (
+	foundingTerm = 1
 	charterEvery = time.Second
 	// A server that differs is reported for this long after it last said so.
 	reportOddFor = 3 * charterEvery
@@ -185,7 +186,6 @@ func (o *founder) isNews(c *Core) bool {
 
 // remedy never gives up the only side that has had a leader, as a server that was founded with only itself has.
 func (o *founder) remedy(c *Core, id uint64) string {
-	const foundingTerm = 1
 	switch ran, theyRan := c.log.last().term > foundingTerm, o.applied.term > foundingTerm; {
 	case ran == theyRan:
 		return "stop the servers that were founded wrongly, move their data folders aside, and start them on empty ones, without `driftproof found`"

@@ -99,6 +99,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	if c.trust.trusted = c.trust.doubt == ""; !c.trust.trusted {
 		c.logger.Info("starting unsure of the disk", "because", c.trust.doubt)
 	}
+	c.earlier.open(c, d)
 	c.Damaged(l.Damage())
 	c.repair.abstains = c.repair.blocksApply(c)
 	if len(c.conf.Voters) > 1 {

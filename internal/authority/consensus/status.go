@@ -67,6 +67,8 @@ func (c *Core) problem() string {
 		return "it has stopped: " + c.out.Err.Error()
 	case c.founders.problem(c) != "":
 		return c.founders.problem(c)
+	case c.earlier.problem(c) != "":
+		return c.earlier.problem(c)
 	case c.strangers.ahead != 0:
 		return c.strangers.problem(c)
 	case c.writer.full != nil:

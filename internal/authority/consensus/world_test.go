@@ -43,6 +43,7 @@ type world struct {
 	loadEvery     time.Duration // if set, the other steps have no load
 	entryBytes    int
 	snapshotEvery uint64
+	upgrading     bool   // servers start as at version 3
 	haltAt        uint64 // the entry that halts the cluster, or 0
 
 	history   map[uint64]uint32 // the digest of the log through each index
@@ -399,6 +400,7 @@ func (s *server) start() {
 		return
 	}
 	w.must(err)
+	s.core.upgrading = w.upgrading
 }
 
 // vanish ends the process without closing its connections.
