@@ -31,6 +31,9 @@ A node that returned after more than 128 changes of leader was told too little o
 lost trim over confirmed events. It is now told all that the state remembers, which is about 4,000 leaders. That was checked on real processes, and has no test of its own.
 
 A second reading found two faults in the halt at version 4. A storage node that had missed a vouch under the earlier release could halt a healthy cluster in the
-middle of its upgrade, and the raised version would then stop the old nodes. So a log at version 4 that has had such a vouch does not halt. And a leader that knew
+middle of its upgrade, and the raised version would then stop the old nodes. So a log at version 4 that had had such a vouch did not halt. And a leader that knew
 of version 5, with a log that had gone back to 4, waited to commit that version before it asked the nodes, while the lanes waited for the asking. After two
 seconds it went on unchecked. It now asks first. Neither was shown on real processes.
+
+That excuse was taken out again, since it traded a stall for numbers that were used twice, and a cluster at version 5 halts for the same node anyway. Excusing only marks
+from before the vouch would still be wrong after two vouches. `TestALeaderHaltsThoughAnEarlierReleaseHadAVouch` in `internal/authority/replica` covers it.

@@ -72,7 +72,7 @@ func (r *Replica) NoteSeen(who string, seen *pb.LogMark) {
 	s, h := r.raft.Load(), &r.epochs.halt
 	lacks := func() (lacking bool) {
 		_, _ = r.viewAs(s, func(m *state.Machine) error {
-			lacking = m.Lacks(seen) && m.Halted() == nil && !m.MayHaveGivenUp(seen)
+			lacking = m.Lacks(seen) && m.Halted() == nil
 			return nil
 		})
 		return lacking

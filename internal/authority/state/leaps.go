@@ -17,12 +17,6 @@ func (m *Machine) noteLeap(index, term uint64) {
 	}
 }
 
-// MayHaveGivenUp reports whether the upgrade is unfinished, and a vouch under an earlier release may explain why the log lacks a
-// commit. A halt would raise the version, and so stop every node that still runs that release.
-func (m *Machine) MayHaveGivenUp(seen *pb.LogMark) bool {
-	return !m.has(epochs) && m.lastVouch != 0 && seen.GetEpoch() == 0 && seen.GetTokenFloor() <= uint64(m.recoveryFloor)
-}
-
 // barIfAhead bars a session whose worker has had an answer from a part of the log that a vouch has lost. Such a worker
 // may hold leases that were never granted here, and its appends and requests would be out of order for ever.
 // The renewals of a worker that could not hear are answered and not counted, so they prove nothing. A counter does, since a

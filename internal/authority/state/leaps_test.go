@@ -154,20 +154,3 @@ func TestAVouchTakesTokensNoFurtherThanARestoreAllowsFor(t *testing.T) {
 		t.Errorf("tokens have leapt by %d", leap)
 	}
 }
-
-func TestOnlyAnEarlierVouchExcusesALackingCommit(t *testing.T) {
-	r := newRigOfVersion4(t)
-	r.open(1)
-	seen := &pb.LogMark{Index: 1 << 40}
-	if r.m.MayHaveGivenUp(seen) {
-		t.Error("a log that has had no vouch is excused")
-	}
-	if r.vouch(); !r.m.MayHaveGivenUp(seen) || !r.twin.MayHaveGivenUp(seen) {
-		t.Error("a log that has had a vouch is not excused")
-	}
-	for _, later := range []*pb.LogMark{{Epoch: 7}, {TokenFloor: 1 << 62}} {
-		if r.m.MayHaveGivenUp(later) {
-			t.Errorf("it is excused for %v, which only version 5 makes", later)
-		}
-	}
-}
