@@ -31,8 +31,8 @@ type FeedOptions struct {
 	// Share, from 0, takes one of Shares equal parts of the streams, for consumers that work in
 	// parallel. A stream always belongs to the same share. Zero Shares means one.
 	Share, Shares int
-	// BlockSplit splits the streams among the shares in blocks of 4,096, which are cheaper to read apart, but even only in very large
-	// pools. Like Shares, it must be the same for all shares. With no Shares, it resumes such a share's position as the whole feed.
+	// BlockSplit resumes, as the whole feed, the position of a share that splits the streams as the first release did.
+	// It is refused together with Shares.
 	BlockSplit bool
 	// Follow waits for new events instead of stopping once the feed has caught up.
 	Follow bool

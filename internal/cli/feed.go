@@ -26,7 +26,7 @@ type feedCmd struct {
 	PrintPositions bool    `help:"Print the position after the events, each second, and leave it to the reader to write it to the position file."`
 	Share          int     `placeholder:"K" help:"Take only this share of the streams, counting from 0."`
 	Shares         int     `placeholder:"N" help:"How many shares there are."`
-	BlockSplit     bool    `help:"Split the streams among the shares in blocks of 4,096. Like --shares, it must be the same for all shares. With no --shares, resume such a share's position as the whole feed."`
+	BlockSplit     bool    `help:"Resume, as the whole feed, the position of a share that splits the streams as the first release did. It does not go with --shares."`
 	SkipTrimmed    bool    `help:"Go on, with a warning, past events that were deleted before the feed reached them."`
 	Progress       bool    `help:"Report the lag on standard error each second."`
 	format

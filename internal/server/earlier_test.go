@@ -232,8 +232,6 @@ func TestSharesThatAreSplitInDifferentWaysAreNotMixed(t *testing.T) {
 		c.wantWhole()
 		_, even, err := c.drain(driftproof.FeedOptions{Shares: 2})
 		c.check(err)
-		_, inBlocks, err := c.drain(driftproof.FeedOptions{Shares: 2, Share: 1, BlockSplit: true})
-		c.check(err)
 		for i, step := range []struct {
 			options driftproof.FeedOptions
 			refusal string
@@ -243,20 +241,20 @@ func TestSharesThatAreSplitInDifferentWaysAreNotMixed(t *testing.T) {
 			{driftproof.FeedOptions{Position: even, Shares: 2}, "<nil>"},
 			{driftproof.FeedOptions{Position: even, Shares: 2, BlockSplit: true}, "splits the streams evenly"},
 			{driftproof.FeedOptions{Position: even, BlockSplit: true}, "is for share 0 of 2"},
-			{driftproof.FeedOptions{Position: inBlocks, Shares: 2, Share: 1}, "give every share"},
-			{driftproof.FeedOptions{Position: inBlocks, Shares: 2, Share: 1, BlockSplit: true}, "<nil>"},
-			{driftproof.FeedOptions{Position: inBlocks}, "is for share 1 of 2"},
+			{driftproof.FeedOptions{Shares: 2, Share: 1, BlockSplit: true}, "splits the streams evenly"},
 		} {
 			if _, _, err := c.drain(step.options); !strings.Contains(fmt.Sprint(err), step.refusal) {
 				c.t.Errorf("step %d gave %v", i, err)
 			}
 		}
 
-		lease, err := c.client.Acquire(c.ctx, "new") // which is in the other block's share
+		_, whole, err := c.drain(driftproof.FeedOptions{Position: c.Position, BlockSplit: true})
+		c.check(err)
+		lease, err := c.client.Acquire(c.ctx, "new")
 		c.check(err)
 		_, err = lease.Append(nil, nil)
 		c.check(err)
-		if events, _, err := c.drain(driftproof.FeedOptions{Position: inBlocks, BlockSplit: true}); events != 1 || err != nil {
+		if events, _, err := c.drain(driftproof.FeedOptions{Position: whole, BlockSplit: true}); events != 1 || err != nil {
 			c.t.Errorf("as the whole feed, a share's position gave %d events (%v)", events, err)
 		}
 	})

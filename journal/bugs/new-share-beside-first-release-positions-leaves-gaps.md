@@ -16,20 +16,19 @@ one sends the same request as the first share of any new feed, and took the even
 
 ## Fix
 
-We first wrote that none was possible, since the new share cannot be refused. But the old one can be, for good. A position keeps the log index
-at which its feed began, and the state knows where the first release's log ended, so this also finds positions that later releases have rewritten.
+We first wrote that none was possible, since the new share cannot be refused. But the old one can be, for good. So is any new share that asks for the old split.
 Such a feed must move to new shares once. So that this loses nothing, an old share's position can be resumed as the whole feed.
 
 | Option | Why not |
 | --- | --- |
-| Remove the option altogether | It is also the cheap way to read a pool of millions in shares, and `driftlab` reads its steady state that way. One who chooses it for a new feed must give all shares the same value, as with their number |
+| Refuse only the first release's positions | That was built first, since blocks are also a cheap way to read a pool of millions in shares. But a new feed that gave the option to only some shares had the same gaps. A consumer group splits such a pool cheaply, and the cluster keeps its split |
 | Let the old share go on, but only without `--follow` | A feed that a timer runs would leave the same gaps |
 | Switch each old share to the even split at one log index | A stream would change its reader in the middle of a run, and a share that starts from the oldest event would still differ below that index |
 | Give the old share the streams of both splits | No gap, but two readers would then get the same stream for ever |
 
 ## Cost
 
-One upgrade step for feeds that began under 59b2783 and have several shares. If it is taken only after the upgrade, each event of the catch-up comes once for each old share.
+One upgrade step for feeds whose shares are split in blocks. If it is taken only after the upgrade, each event of the catch-up comes once for each old share.
 
 ## Test
 

@@ -61,7 +61,7 @@ export interface FeedOptions extends Abortable {
   fromNow?: boolean | undefined;
   /** Take part `index`, from 0, of the streams, which are split into `of` parts. */
   share?: { index: number; of: number } | undefined;
-  /** Split the streams in blocks of 4,096. Like `share.of`, it must be the same for all of the feed's shares. */
+  /** Resume, as the whole feed, the position of a share that splits the streams as the first release did. */
   blockSplit?: boolean | undefined;
   /** Wait for new events once the feed has caught up. */
   follow?: boolean | undefined;

@@ -219,6 +219,8 @@ func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
 	start, sought := state.ParseStart(req.GetPosition())
 	switch split := f.at.Share; {
 	case sought && f.group != nil:
+	case split.InBlocks && split.Of > 1 && len(req.GetPosition()) == 0:
+		return f.checkSplit(req)
 	case len(req.GetPosition()) > 0:
 		if f.at, err = parsePosition(f.cfg.Cluster, req); err == nil {
 			err = f.checkSplit(req)

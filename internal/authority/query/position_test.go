@@ -123,3 +123,14 @@ func TestOnlyAPositionThatHasNotPassedTheForkIsCutThere(t *testing.T) {
 		}
 	}
 }
+
+func TestAShareInBlocksGoesOnAsTheWholeFeedOnlyOnRequest(t *testing.T) {
+	share := newPosition("test", &pb.FeedRequest{Part: 1, Parts: 2, BlockSplit: true})
+	share.At.After = 7
+	if _, err := parsePosition("test", &pb.FeedRequest{Position: share.encode()}); pb.CodeOf(err) != pb.Code_CODE_INVALID {
+		t.Errorf("without the option it gave %v", err)
+	}
+	if p := must(parsePosition("test", &pb.FeedRequest{Position: share.encode(), BlockSplit: true})); p.Share.Of != 1 || p.Share.Number != 0 || p.At != share.At {
+		t.Errorf("it became %+v", p)
+	}
+}

@@ -10,9 +10,6 @@ import (
 // Version returns the cluster's version. A program must apply nothing more to a machine whose version it does not support.
 func (m *Machine) Version() uint8 { return m.version }
 
-// IsOfFirstRelease reports whether a log index that has been applied is from before the cluster had version 2.
-func (m *Machine) IsOfFirstRelease(index uint64) bool { return index < m.upgraded }
-
 // BeginAt gives the first state of a new or restored cluster its version, so that its log has no entry under earlier rules.
 func (m *Machine) BeginAt(v uint8) { m.version = max(m.version, v) }
 

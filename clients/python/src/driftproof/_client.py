@@ -239,8 +239,8 @@ class Client:
         them raise TrimmedError, or with `skip_trimmed` are listed in `FeedPage.missed`.
 
         The prefix "scans" covers "scans" and "scans/7", but not "scans-hr". One that does not end in a letter or
-        digit, such as "dock-", covers every name that starts with it, and so does "scans*". `block_split` splits the
-        streams in blocks of 4,096. Like `shares`, it must be the same for all of the feed's shares.
+        digit, such as "dock-", covers every name that starts with it, and so does "scans*". `block_split` resumes,
+        as the whole feed, the position of a share that splits the streams as the first release did.
         """
         if prefix:
             check_name(prefix)

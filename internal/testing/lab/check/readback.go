@@ -305,8 +305,7 @@ func (s *server) feed(ctx context.Context, i int, after func(*driftproof.FeedPag
 	}
 	defer c.Close()
 	share, shares := s.in.Slice.share(i, len(s.shares))
-	for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: source.Pool + "/", Share: share, Shares: shares, Position: s.positions[i],
-		BlockSplit: s.in.Scenario.Expires()}) { // which spares the nodes, whose load such a run measures
+	for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: source.Pool + "/", Share: share, Shares: shares, Position: s.positions[i]}) {
 		if err != nil {
 			return err
 		}
