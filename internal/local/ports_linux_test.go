@@ -54,8 +54,14 @@ func TestOnlyAListenerGetsThePortsOfANodeThatIsDown(t *testing.T) {
 
 func TestAPortThatAConnectionHasIsNotFree(t *testing.T) {
 	port := openOne(t).port
-	if err := connectFrom(t, addr(port+1)); err != nil {
-		t.Skipf("the port was not to be had: %v", err)
+	for tries := 1; ; tries++ {
+		err := connectFrom(t, addr(port+1))
+		if err == nil {
+			break
+		} else if !errors.Is(err, syscall.EADDRINUSE) || tries == 20 {
+			t.Fatal(err)
+		}
+		port = openOne(t).port // an earlier cluster's closed connections still have that one
 	}
 	if _, err := Open(Config{Dir: t.TempDir(), Servers: 2, Port: port}); !errors.Is(err, syscall.EADDRINUSE) {
 		t.Errorf("got %v", err)
