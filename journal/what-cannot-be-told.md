@@ -1,0 +1,46 @@
+# Five cases that became assumptions
+
+Each of these was once listed as a wrong result. For each there are two runs in which the program has the same inputs, and of which one is ordinary use. So no
+check can treat them differently, and the only choice is to allow both or refuse both. That much is proved here. Allowing both is a judgement, and each
+section says what refusing would cost. Where refusing was cheap, we [did](bugs/history-that-version-3-gave-up-returns.md) [refuse](bugs/new-share-beside-first-release-positions-leaves-gaps.md).
+
+## A founder that is given only itself
+
+In one run, an operator founds the cluster `test` with server 1 alone, and wants that. In the other, the operator types the same, but gives servers 2 and 3 a list of three.
+Until one of those dials it, server 1 has the same flags, files and messages in both, and that can take any time. It must confirm appends in the first run, so it does in the second.
+
+Refusing both means that no cluster of one can have a chosen id, which every script that founds a test cluster relies on. A flag to confirm it would be one more input
+that can be wrong in the same way. An id from `init` has no such case, since it commits to the founders: a server that is given that id and other members is refused.
+
+## Bundles whose verdicts are gone
+
+A node stores a bundle before the log judges it. Let two bundles claim the same number with different payloads, as an old holder's and its successor's do. The node gets only
+the first, and goes away. In one run the first counts, and in the other the second. The window is sealed at version 3, which drops its verdicts, the log is compacted, and both other
+disks of the set are lost. Later appends can leave the state the same in both runs, and the node's disk is the same. Serving the bundle is right in one run, and gives a refused payload in the other.
+
+So this case is refused already: the events are listed as lost before the operator agrees, and the bytes are kept. What is assumed is only that their last copy is a run.
+
+## A pipe's reader that dies after it has read everything
+
+`feed` saves its position only once the pipe is empty, and it sends the last event by itself. In one run the reader then waits for the end of its input, and handles
+the events, as `sort` and `$(...)` do. In the other it waits in the same way, and dies. The feed sees the same until it exits, and a reader may wait for that exit. If it saves in the first run, it does in the second.
+
+Refusing both breaks every script that captures a short feed, which is the commonest use. A reader that needs more can save the position itself, with `--print-positions`.
+
+## A source that brings back what it has dropped
+
+A worker has stored items 1 to 3, and has seen the source drop them. It stops. In one run nothing happens. In the other the source goes back to item 1, gives the numbers 2 and 3
+to new items, and drops all three. The next worker gets the same id, first number and end in both, and there is no item to compare. No worker could have stored the new items, so all that is
+lost is the report.
+
+Refusing both stops every partition that has been idle for longer than its retention, at each handover.
+
+## A server of a history that version 3 gave up, with no entry to compare
+
+Its log ends at some index and term, and the others' logs have that index and term too, but no entry with data is in both, since one of them begins at a snapshot there. In one run it is a server
+that is behind. In the other it has been away since a vouch whose leader had the same term. The messages are the same, and a snapshot of version 3 has no digest of the log before it. The others no longer have their
+state as of that index, so its own cannot be checked against anything.
+
+Refusing both makes the operator empty a sound server after an ordinary upgrade, and a majority of them if all had just taken a snapshot.
+Replacing its state with the leader's would do for a follower, but not if it is elected itself. That was not built: a log is this short only if
+its server stopped between an erasure or a full disk and the next entry.
