@@ -17,10 +17,10 @@ follows if every key must get everything in an outage.
 With no majority, any known key still gets the status and the metrics, since alerts need them most then. They show nothing that the key could not see before its revoke, apart from the
 nodes' health. Stale reads, profiles and a vouch take a read barrier, unless the key is an outage key. The stale reads of other keys thereby also see every trim.
 
-The oldest admin key is an outage key by default. The operator needs some key for a vouch, and `init` puts this one beside `ca.key`, whose holder controls the cluster anyway. "Key 1" was the first
-idea, and is wrong after a restore or once that key has been replaced. So the old hole is left for exactly the keys that an operator has named, and that one, unless `outage_keys` is `none`.
+The oldest admin key may vouch by default. At first it got stale reads and profiles too, for which a second reader found no need. The operator needs some key for a vouch, and `init` puts this one beside `ca.key`, whose holder controls the cluster anyway. "Key 1" was the first
+idea, and is wrong after a restore or once that key has been replaced. So the old hole is left for exactly the keys that an operator has named, and for a vouch with that one, unless `outage_keys` is `none`.
 
-The price is that a stale read with any other key now waits out an outage until its key is named. That and "a revoke takes effect at once" cannot both hold for one key, by the first paragraph.
+The price is that a stale read now waits out an outage until its key is named. That and "a revoke takes effect at once" cannot both hold for one key, by the first paragraph.
 
 ## A key at a cluster that has none
 
@@ -32,10 +32,6 @@ and makes a stranger `WRONG_CLUSTER`, which a client passes over, and not `UNAUT
 
 A key that a restore keeps is valid in two clusters, one of which may be a rehearsal. Its clients must now name the new id. We did not make the door demand that too, since Prometheus and the status page
 send no id, and can do no harm.
-
-## A doubt about the default
-
-By default the oldest admin key is an outage key. A second reader found that the argument needs that only for a vouch, and not for stale reads or profiles. Narrowing it was not built.
 
 ## A key's prefix and consumer groups
 

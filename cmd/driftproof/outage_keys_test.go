@@ -16,7 +16,7 @@ func TestServerWithNoMajorityTrustsOnlyItsOutageKeys(t *testing.T) {
 	admin, c := openCluster(t, local.Config{Servers: 3, Secure: true})
 	admin.pipe("secret\n", "append", "payroll").exits(0)
 	revoked := strings.TrimSpace(admin.ok("key", "create", "former", "--role", "admin"))
-	named := strings.TrimSpace(admin.ok("key", "create", "dashboard", "--role", "read"))
+	named := strings.TrimSpace(admin.ok("key", "create", "on-call", "--role", "admin"))
 	gone := c.Servers[2]
 	at := func(key string) shell {
 		return admin.with("DRIFTPROOF_ADDR="+gone.Door, "DRIFTPROOF_KEY="+key)
@@ -46,11 +46,14 @@ func TestServerWithNoMajorityTrustsOnlyItsOutageKeys(t *testing.T) {
 	gone.Args = []string{"--outage-keys", "3"}
 	admin.equal(gone.Start(t.Context()), nil)
 
-	at(c.Key).pipe("", staleRead...).exits(0, "secret")
 	at(named).pipe("", staleRead...).exits(0, "secret")
-	admin.equal(get(c.Key, "/debug/pprof/heap"), http.StatusOK)
+	admin.equal(get(named, "/debug/pprof/heap"), http.StatusOK)
+	oldest := at(c.Key).start(append(staleRead, "--timeout", "3s")...)
+	admin.equal(get(c.Key, "/debug/pprof/heap") == http.StatusOK, false)
 	admin.equal(get(revoked, "/metrics"), http.StatusOK)
 	admin.equal(get(revoked, "/debug/pprof/heap") == http.StatusOK, false)
 	at(revoked).pipe("", append(staleRead, "--timeout", "3s")...).exits(1)
 	at(revoked).pipe("", "member", "vouch", "3", "--accept-risk").exits(1, "--outage-keys")
+	oldest.exits(1)
+	at(c.Key).ok("member", "vouch", "3", "--accept-risk")
 }

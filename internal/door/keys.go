@@ -79,7 +79,7 @@ func (d *Door) AuthenticateAdmin(ctx context.Context, secret string) (*pb.Key, e
 	if err != nil || key.GetId() == 0 || key.GetRole() != pb.Role_ROLE_ADMIN || key.GetPrefix() != "" {
 		return key, err
 	}
-	req := &pb.Request{Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.Done{}}}
+	req := &pb.Request{Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.AdminCheck{ToRead: true}}}
 	d.sign(req, key)
 	resp, err := d.await(ctx, func(reply upstream.Reply) { d.upstream.Queries.Add(req, reply) })
 	if refusal := resp.GetVerdict().GetRefusal(); refusal != nil {

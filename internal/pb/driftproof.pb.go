@@ -4053,8 +4053,8 @@ type FeedRequest struct {
 	// A page holds at most this many events. With 0, a share that is held gets pages that its holder can
 	// handle in about a third of its lease, judging by how soon it came back with the last page's position.
 	Limit uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Split the streams as positions of format version 1 do. Those are refused without it, and all others with it,
-	// since shares that are split in different ways skip streams. Give all parts of a feed the same value.
+	// Resume, as the whole feed, the position of a part that splits the streams as those of format version 1 do.
+	// It is refused if there are several parts.
 	BlockSplit bool `protobuf:"varint,10,opt,name=block_split,json=blockSplit,proto3" json:"block_split,omitempty"`
 	// With group: how long the holder took for each event of the last page that it handled. Without it, the service also counts
 	// the round trips as the holder's time, which shrinks the pages of one that is far away.

@@ -1114,7 +1114,7 @@ func (x *Request) GetStatusOf() *Member {
 	return nil
 }
 
-func (x *Request) GetCheckAdmin() *Done {
+func (x *Request) GetCheckAdmin() *AdminCheck {
 	if x != nil {
 		if x, ok := x.Body.(*Request_CheckAdmin); ok {
 			return x.CheckAdmin
@@ -1413,7 +1413,7 @@ type Request_StatusOf struct {
 }
 
 type Request_CheckAdmin struct {
-	CheckAdmin *Done `protobuf:"bytes,55,opt,name=check_admin,json=checkAdmin,proto3,oneof"` // verdict
+	CheckAdmin *AdminCheck `protobuf:"bytes,55,opt,name=check_admin,json=checkAdmin,proto3,oneof"` // verdict
 }
 
 type Request_Compare struct {
@@ -2519,6 +2519,52 @@ func (x *AuthenticateRequest) GetHash() []byte {
 	return nil
 }
 
+// AdminCheck asks whether a key is an admin's.
+type AdminCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is for a profile, and not for a vouch.
+	ToRead        bool `protobuf:"varint,1,opt,name=to_read,json=toRead,proto3" json:"to_read,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminCheck) Reset() {
+	*x = AdminCheck{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminCheck) ProtoMessage() {}
+
+func (x *AdminCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminCheck.ProtoReflect.Descriptor instead.
+func (*AdminCheck) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AdminCheck) GetToRead() bool {
+	if x != nil {
+		return x.ToRead
+	}
+	return false
+}
+
 // KeyVerdict says whether a request's key is an admin's, by one server's state as it is.
 type KeyVerdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2538,7 +2584,7 @@ type KeyVerdict struct {
 
 func (x *KeyVerdict) Reset() {
 	*x = KeyVerdict{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2596,7 @@ func (x *KeyVerdict) String() string {
 func (*KeyVerdict) ProtoMessage() {}
 
 func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[13]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2609,7 @@ func (x *KeyVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVerdict.ProtoReflect.Descriptor instead.
 func (*KeyVerdict) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{13}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyVerdict) GetIndex() uint64 {
@@ -2616,7 +2662,7 @@ type TrimMany struct {
 
 func (x *TrimMany) Reset() {
 	*x = TrimMany{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2674,7 @@ func (x *TrimMany) String() string {
 func (*TrimMany) ProtoMessage() {}
 
 func (x *TrimMany) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[14]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2687,7 @@ func (x *TrimMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimMany.ProtoReflect.Descriptor instead.
 func (*TrimMany) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{14}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TrimMany) GetShardIds() []uint32 {
@@ -2683,7 +2729,7 @@ type LabelSurvey struct {
 
 func (x *LabelSurvey) Reset() {
 	*x = LabelSurvey{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2741,7 @@ func (x *LabelSurvey) String() string {
 func (*LabelSurvey) ProtoMessage() {}
 
 func (x *LabelSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[15]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2754,7 @@ func (x *LabelSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSurvey.ProtoReflect.Descriptor instead.
 func (*LabelSurvey) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LabelSurvey) GetAfter() uint64 {
@@ -2736,7 +2782,7 @@ type MemberTurn struct {
 
 func (x *MemberTurn) Reset() {
 	*x = MemberTurn{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2794,7 @@ func (x *MemberTurn) String() string {
 func (*MemberTurn) ProtoMessage() {}
 
 func (x *MemberTurn) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[16]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2807,7 @@ func (x *MemberTurn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberTurn.ProtoReflect.Descriptor instead.
 func (*MemberTurn) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MemberTurn) GetOver() bool {
@@ -2783,7 +2829,7 @@ type ClusterVersion struct {
 
 func (x *ClusterVersion) Reset() {
 	*x = ClusterVersion{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2841,7 @@ func (x *ClusterVersion) String() string {
 func (*ClusterVersion) ProtoMessage() {}
 
 func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[17]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2854,7 @@ func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersion.ProtoReflect.Descriptor instead.
 func (*ClusterVersion) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{17}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClusterVersion) GetVersion() uint32 {
@@ -2835,7 +2881,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2893,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +2906,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IncarnationRequest) GetServer() uint64 {
@@ -2884,7 +2930,7 @@ type Stamps struct {
 
 func (x *Stamps) Reset() {
 	*x = Stamps{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +2942,7 @@ func (x *Stamps) String() string {
 func (*Stamps) ProtoMessage() {}
 
 func (x *Stamps) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +2955,7 @@ func (x *Stamps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamps.ProtoReflect.Descriptor instead.
 func (*Stamps) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stamps) GetSubject() uint64 {
@@ -2946,7 +2992,7 @@ type ArchivedRun struct {
 
 func (x *ArchivedRun) Reset() {
 	*x = ArchivedRun{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3004,7 @@ func (x *ArchivedRun) String() string {
 func (*ArchivedRun) ProtoMessage() {}
 
 func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3017,7 @@ func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRun.ProtoReflect.Descriptor instead.
 func (*ArchivedRun) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchivedRun) GetName() string {
@@ -3007,7 +3053,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3065,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3078,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArchiveChange) GetAdd() []*ArchivedRun {
@@ -3067,7 +3113,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3125,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3138,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CutRequest) GetMark() uint64 {
@@ -3111,7 +3157,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3169,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3182,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -3150,7 +3196,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3208,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3221,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -3213,7 +3259,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3271,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3284,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -3311,7 +3357,7 @@ type CopyDigest struct {
 
 func (x *CopyDigest) Reset() {
 	*x = CopyDigest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3369,7 @@ func (x *CopyDigest) String() string {
 func (*CopyDigest) ProtoMessage() {}
 
 func (x *CopyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3382,7 @@ func (x *CopyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDigest.ProtoReflect.Descriptor instead.
 func (*CopyDigest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CopyDigest) GetSet() uint32 {
@@ -3380,7 +3426,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3438,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3451,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -3439,7 +3485,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3497,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3510,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -3540,7 +3586,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3598,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3611,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{29}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Topology) GetTerm() uint64 {
@@ -3725,7 +3771,7 @@ type KeyRate struct {
 
 func (x *KeyRate) Reset() {
 	*x = KeyRate{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3783,7 @@ func (x *KeyRate) String() string {
 func (*KeyRate) ProtoMessage() {}
 
 func (x *KeyRate) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3796,7 @@ func (x *KeyRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRate.ProtoReflect.Descriptor instead.
 func (*KeyRate) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{30}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeyRate) GetBinding() uint64 {
@@ -3782,7 +3828,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3840,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3853,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{31}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -3843,7 +3889,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3855,7 +3901,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3868,7 +3914,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{32}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -3898,7 +3944,7 @@ type LabelSurvey_Stretch struct {
 
 func (x *LabelSurvey_Stretch) Reset() {
 	*x = LabelSurvey_Stretch{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +3956,7 @@ func (x *LabelSurvey_Stretch) String() string {
 func (*LabelSurvey_Stretch) ProtoMessage() {}
 
 func (x *LabelSurvey_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +3969,7 @@ func (x *LabelSurvey_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSurvey_Stretch.ProtoReflect.Descriptor instead.
 func (*LabelSurvey_Stretch) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{15, 0}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *LabelSurvey_Stretch) GetThrough() uint64 {
@@ -3984,7 +4030,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\x95$\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xa1$\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -4084,8 +4130,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05claim\x18^ \x01(\v2\x1f.driftproof.internal.PayloadRefH\x00R\x05claim\x12N\n" +
 	"\fauthenticate\x182 \x01(\v2(.driftproof.internal.AuthenticateRequestH\x00R\fauthenticate\x12C\n" +
 	"\rmember_status\x183 \x01(\v2\x1c.driftproof.v1.StatusRequestH\x00R\fmemberStatus\x125\n" +
-	"\tstatus_of\x18\xb6\x03 \x01(\v2\x15.driftproof.v1.MemberH\x00R\bstatusOf\x126\n" +
-	"\vcheck_admin\x187 \x01(\v2\x13.driftproof.v1.DoneH\x00R\n" +
+	"\tstatus_of\x18\xb6\x03 \x01(\v2\x15.driftproof.v1.MemberH\x00R\bstatusOf\x12B\n" +
+	"\vcheck_admin\x187 \x01(\v2\x1f.driftproof.internal.AdminCheckH\x00R\n" +
 	"checkAdmin\x12?\n" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompare\x12\x19\n" +
 	"\x06screen\x18\x84\x01 \x01(\fH\x00R\x06screen\x12&\n" +
@@ -4158,7 +4204,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tResponses\x12;\n" +
 	"\tresponses\x18\x01 \x03(\v2\x1d.driftproof.internal.ResponseR\tresponses\")\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"\xda\x01\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\"%\n" +
+	"\n" +
+	"AdminCheck\x12\x17\n" +
+	"\ato_read\x18\x01 \x01(\bR\x06toRead\"\xda\x01\n" +
 	"\n" +
 	"KeyVerdict\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
@@ -4287,7 +4336,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                  // 0: driftproof.internal.Hello
 	(*Welcome)(nil),                // 1: driftproof.internal.Welcome
@@ -4302,78 +4351,78 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Commands)(nil),               // 10: driftproof.internal.Commands
 	(*Responses)(nil),              // 11: driftproof.internal.Responses
 	(*AuthenticateRequest)(nil),    // 12: driftproof.internal.AuthenticateRequest
-	(*KeyVerdict)(nil),             // 13: driftproof.internal.KeyVerdict
-	(*TrimMany)(nil),               // 14: driftproof.internal.TrimMany
-	(*LabelSurvey)(nil),            // 15: driftproof.internal.LabelSurvey
-	(*MemberTurn)(nil),             // 16: driftproof.internal.MemberTurn
-	(*ClusterVersion)(nil),         // 17: driftproof.internal.ClusterVersion
-	(*IncarnationRequest)(nil),     // 18: driftproof.internal.IncarnationRequest
-	(*Stamps)(nil),                 // 19: driftproof.internal.Stamps
-	(*ArchivedRun)(nil),            // 20: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),          // 21: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),             // 22: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),          // 23: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),          // 24: driftproof.internal.DigestRequest
-	(*Digest)(nil),                 // 25: driftproof.internal.Digest
-	(*CopyDigest)(nil),             // 26: driftproof.internal.CopyDigest
-	(*Genesis)(nil),                // 27: driftproof.internal.Genesis
-	(*LinkHello)(nil),              // 28: driftproof.internal.LinkHello
-	(*Topology)(nil),               // 29: driftproof.internal.Topology
-	(*KeyRate)(nil),                // 30: driftproof.internal.KeyRate
-	(*Membership)(nil),             // 31: driftproof.internal.Membership
-	(*Memberships)(nil),            // 32: driftproof.internal.Memberships
-	nil,                            // 33: driftproof.internal.Welcome.ZonesEntry
-	(*LabelSurvey_Stretch)(nil),    // 34: driftproof.internal.LabelSurvey.Stretch
-	nil,                            // 35: driftproof.internal.Topology.ZonesEntry
-	(*OpenSessionRequest)(nil),     // 36: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),           // 37: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),    // 38: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),         // 39: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),         // 40: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),        // 41: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),          // 42: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),               // 43: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),    // 44: driftproof.v1.SetPoolStateRequest
-	(*DeletePoolRequest)(nil),      // 45: driftproof.v1.DeletePoolRequest
-	(*ShrinkPoolRequest)(nil),      // 46: driftproof.v1.ShrinkPoolRequest
-	(*SeekRequest)(nil),            // 47: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),            // 48: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),            // 49: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),          // 50: driftproof.v1.RetentionRule
-	(*Key)(nil),                    // 51: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),       // 52: driftproof.v1.RevokeKeyRequest
-	(*LimitKeyRequest)(nil),        // 53: driftproof.v1.LimitKeyRequest
-	(*StampRequest)(nil),           // 54: driftproof.v1.StampRequest
-	(*SetRequest)(nil),             // 55: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),           // 56: driftproof.v1.EraseRequest
-	(*Reopen)(nil),                 // 57: driftproof.internal.Reopen
-	(*ArchivePlaces)(nil),          // 58: driftproof.internal.ArchivePlaces
-	(*SetSteps)(nil),               // 59: driftproof.internal.SetSteps
-	(*Rebalance)(nil),              // 60: driftproof.internal.Rebalance
-	(*SplitGroup)(nil),             // 61: driftproof.internal.SplitGroup
-	(*History)(nil),                // 62: driftproof.internal.History
-	(*Halt)(nil),                   // 63: driftproof.internal.Halt
-	(*LeaseRef)(nil),               // 64: driftproof.v1.LeaseRef
-	(*ChangesRequest)(nil),         // 65: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 66: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 67: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 68: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 69: driftproof.v1.ListPoolsRequest
-	(*ResizeGroupRequest)(nil),     // 70: driftproof.v1.ResizeGroupRequest
-	(*ReadRequest)(nil),            // 71: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 72: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 73: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 74: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 75: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 76: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 77: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 78: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 79: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 80: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 81: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 82: driftproof.v1.ActivityRequest
-	(*Member)(nil),                 // 83: driftproof.v1.Member
-	(*Done)(nil),                   // 84: driftproof.v1.Done
+	(*AdminCheck)(nil),             // 13: driftproof.internal.AdminCheck
+	(*KeyVerdict)(nil),             // 14: driftproof.internal.KeyVerdict
+	(*TrimMany)(nil),               // 15: driftproof.internal.TrimMany
+	(*LabelSurvey)(nil),            // 16: driftproof.internal.LabelSurvey
+	(*MemberTurn)(nil),             // 17: driftproof.internal.MemberTurn
+	(*ClusterVersion)(nil),         // 18: driftproof.internal.ClusterVersion
+	(*IncarnationRequest)(nil),     // 19: driftproof.internal.IncarnationRequest
+	(*Stamps)(nil),                 // 20: driftproof.internal.Stamps
+	(*ArchivedRun)(nil),            // 21: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),          // 22: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),             // 23: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),          // 24: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),          // 25: driftproof.internal.DigestRequest
+	(*Digest)(nil),                 // 26: driftproof.internal.Digest
+	(*CopyDigest)(nil),             // 27: driftproof.internal.CopyDigest
+	(*Genesis)(nil),                // 28: driftproof.internal.Genesis
+	(*LinkHello)(nil),              // 29: driftproof.internal.LinkHello
+	(*Topology)(nil),               // 30: driftproof.internal.Topology
+	(*KeyRate)(nil),                // 31: driftproof.internal.KeyRate
+	(*Membership)(nil),             // 32: driftproof.internal.Membership
+	(*Memberships)(nil),            // 33: driftproof.internal.Memberships
+	nil,                            // 34: driftproof.internal.Welcome.ZonesEntry
+	(*LabelSurvey_Stretch)(nil),    // 35: driftproof.internal.LabelSurvey.Stretch
+	nil,                            // 36: driftproof.internal.Topology.ZonesEntry
+	(*OpenSessionRequest)(nil),     // 37: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),           // 38: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),    // 39: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),         // 40: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),         // 41: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),        // 42: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),          // 43: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),               // 44: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),    // 45: driftproof.v1.SetPoolStateRequest
+	(*DeletePoolRequest)(nil),      // 46: driftproof.v1.DeletePoolRequest
+	(*ShrinkPoolRequest)(nil),      // 47: driftproof.v1.ShrinkPoolRequest
+	(*SeekRequest)(nil),            // 48: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),            // 49: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),            // 50: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),          // 51: driftproof.v1.RetentionRule
+	(*Key)(nil),                    // 52: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),       // 53: driftproof.v1.RevokeKeyRequest
+	(*LimitKeyRequest)(nil),        // 54: driftproof.v1.LimitKeyRequest
+	(*StampRequest)(nil),           // 55: driftproof.v1.StampRequest
+	(*SetRequest)(nil),             // 56: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),           // 57: driftproof.v1.EraseRequest
+	(*Reopen)(nil),                 // 58: driftproof.internal.Reopen
+	(*ArchivePlaces)(nil),          // 59: driftproof.internal.ArchivePlaces
+	(*SetSteps)(nil),               // 60: driftproof.internal.SetSteps
+	(*Rebalance)(nil),              // 61: driftproof.internal.Rebalance
+	(*SplitGroup)(nil),             // 62: driftproof.internal.SplitGroup
+	(*History)(nil),                // 63: driftproof.internal.History
+	(*Halt)(nil),                   // 64: driftproof.internal.Halt
+	(*LeaseRef)(nil),               // 65: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 66: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 67: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 68: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 69: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 70: driftproof.v1.ListPoolsRequest
+	(*ResizeGroupRequest)(nil),     // 71: driftproof.v1.ResizeGroupRequest
+	(*ReadRequest)(nil),            // 72: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 73: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 74: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 75: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 76: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 77: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 78: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 79: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 80: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 81: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 82: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 83: driftproof.v1.ActivityRequest
+	(*Member)(nil),                 // 84: driftproof.v1.Member
 	(*CompareRequest)(nil),         // 85: driftproof.internal.CompareRequest
 	(*Error)(nil),                  // 86: driftproof.v1.Error
 	(*SessionUpdate)(nil),          // 87: driftproof.v1.SessionUpdate
@@ -4398,69 +4447,69 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Epoch)(nil),                  // 106: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	33,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
-	36,  // 1: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	37,  // 2: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	38,  // 3: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	39,  // 4: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	40,  // 5: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	41,  // 6: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	42,  // 7: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	43,  // 8: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	44,  // 9: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	45,  // 10: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
-	46,  // 11: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
-	47,  // 12: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	48,  // 13: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	49,  // 14: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	50,  // 15: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	51,  // 16: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	52,  // 17: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	53,  // 18: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
-	22,  // 19: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	23,  // 20: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	54,  // 21: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	55,  // 22: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	56,  // 23: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	57,  // 24: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
-	14,  // 25: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	21,  // 26: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	58,  // 27: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
-	16,  // 28: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	59,  // 29: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	17,  // 30: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	15,  // 31: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	60,  // 32: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
-	61,  // 33: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
-	62,  // 34: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	63,  // 35: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	64,  // 36: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	34,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
+	37,  // 1: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	38,  // 2: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	39,  // 3: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	40,  // 4: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	41,  // 5: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	42,  // 6: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	43,  // 7: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	44,  // 8: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	45,  // 9: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	46,  // 10: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
+	47,  // 11: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
+	48,  // 12: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	49,  // 13: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	50,  // 14: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	51,  // 15: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	52,  // 16: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	53,  // 17: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	54,  // 18: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
+	23,  // 19: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	24,  // 20: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	55,  // 21: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	56,  // 22: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	57,  // 23: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	58,  // 24: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
+	15,  // 25: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	22,  // 26: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	59,  // 27: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	17,  // 28: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	60,  // 29: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	18,  // 30: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	16,  // 31: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	61,  // 32: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
+	62,  // 33: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
+	63,  // 34: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	64,  // 35: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	65,  // 36: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
 	5,   // 37: driftproof.internal.Request.find_inbox:type_name -> driftproof.internal.FindInboxRequest
-	65,  // 38: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	66,  // 39: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	67,  // 40: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	68,  // 41: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	69,  // 42: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	70,  // 43: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
-	71,  // 44: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	72,  // 45: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	73,  // 46: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	74,  // 47: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	75,  // 48: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	76,  // 49: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	77,  // 50: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	78,  // 51: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	79,  // 52: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	80,  // 53: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	81,  // 54: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
-	24,  // 55: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	82,  // 56: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	18,  // 57: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	66,  // 38: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	67,  // 39: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	68,  // 40: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	69,  // 41: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	70,  // 42: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	71,  // 43: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
+	72,  // 44: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	73,  // 45: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	74,  // 46: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	75,  // 47: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	76,  // 48: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	77,  // 49: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	78,  // 50: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	79,  // 51: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	80,  // 52: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	81,  // 53: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	82,  // 54: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	25,  // 55: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	83,  // 56: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	19,  // 57: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
 	8,   // 58: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
 	12,  // 59: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	75,  // 60: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	83,  // 61: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
-	84,  // 62: driftproof.internal.Request.check_admin:type_name -> driftproof.v1.Done
+	76,  // 60: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	84,  // 61: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	13,  // 62: driftproof.internal.Request.check_admin:type_name -> driftproof.internal.AdminCheck
 	85,  // 63: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
 	86,  // 64: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
 	87,  // 65: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
@@ -4471,13 +4520,13 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	92,  // 70: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
 	93,  // 71: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
 	94,  // 72: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	51,  // 73: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	52,  // 73: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
 	95,  // 74: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
 	96,  // 75: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	25,  // 76: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	26,  // 76: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
 	97,  // 77: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
 	98,  // 78: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	13,  // 79: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	14,  // 79: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
 	99,  // 80: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
 	100, // 81: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
 	101, // 82: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
@@ -4489,21 +4538,21 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	4,   // 88: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
 	86,  // 89: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
 	102, // 90: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	34,  // 91: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	20,  // 92: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	26,  // 93: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	25,  // 94: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	51,  // 95: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	35,  // 91: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	21,  // 92: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	27,  // 93: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	26,  // 94: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	52,  // 95: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
 	103, // 96: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
 	104, // 97: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	83,  // 98: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	84,  // 98: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
 	105, // 99: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	17,  // 100: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	30,  // 101: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
+	18,  // 100: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	31,  // 101: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
 	106, // 102: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	35,  // 103: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
-	83,  // 104: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	31,  // 105: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	36,  // 103: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
+	84,  // 104: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	32,  // 105: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
 	106, // [106:106] is the sub-list for method output_type
 	106, // [106:106] is the sub-list for method input_type
 	106, // [106:106] is the sub-list for extension type_name
@@ -4615,14 +4664,14 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Response_Compared)(nil),
 		(*Response_Screened)(nil),
 	}
-	file_driftproof_internal_protocol_proto_msgTypes[14].OneofWrappers = []any{}
+	file_driftproof_internal_protocol_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

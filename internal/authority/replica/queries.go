@@ -83,7 +83,7 @@ func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 	}
 	a.key = req.GetKeyId()
 	if err == nil && req.GetRead().GetStale() {
-		err = a.confirmKey(pb.Code_CODE_UNAVAILABLE)
+		err = a.confirmKey(pb.Code_CODE_UNAVAILABLE, false)
 	}
 	call := a.readers.Call(a.ctx, door, req, a.push)
 	switch {
@@ -139,7 +139,7 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 	case *pb.Request_Activity:
 		return a.activity()
 	case *pb.Request_CheckAdmin:
-		return a.checkKey()
+		return a.checkKey(!req.GetCheckAdmin().GetToRead())
 	case *pb.Request_ChangeSets:
 		return a.changeSets(req)
 	case *pb.Request_ChangeArchive:

@@ -42,7 +42,7 @@ func (a asked) vouch(incarnation uint64, options *pb.VouchOptions) error {
 		}
 	}
 	asking.Wait()
-	own, _ := a.checkKey()
+	own, _ := a.checkKey(true)
 	best := own.GetVerdict()
 	for i, v := range checks {
 		if v != nil && v.GetNewestVersion() < version.V5 {
@@ -101,8 +101,8 @@ func (a asked) recoveryFor(options *pb.VouchOptions, verdicts []*pb.KeyVerdict) 
 }
 
 // checkKey says whether the key is an admin's by this server's state, which for an outage key needs no leader.
-func (a asked) checkKey() (*pb.Response, error) {
-	v, unconfirmed := new(pb.KeyVerdict), a.confirmKey(pb.Code_CODE_REFUSED)
+func (a asked) checkKey(toVouch bool) (*pb.Response, error) {
+	v, unconfirmed := new(pb.KeyVerdict), a.confirmKey(pb.Code_CODE_REFUSED, toVouch)
 	index, err := a.viewReplayed(func(m *state.Machine) error {
 		if err := cmp.Or(m.Authorize(a.key, pb.Role_ROLE_ADMIN, ""), unconfirmed); err != nil {
 			v.Refusal = pb.Failure(err).GetError()
@@ -121,5 +121,5 @@ func (a asked) checkKey() (*pb.Response, error) {
 
 // askKeyCheck returns another server's answer, or nil if it gives none.
 func (a asked) askKeyCheck(ctx context.Context, m *pb.Member) *pb.KeyVerdict {
-	return a.askServer(ctx, m, &pb.Request{Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.Done{}}}).GetVerdict()
+	return a.askServer(ctx, m, &pb.Request{Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.AdminCheck{}}}).GetVerdict()
 }

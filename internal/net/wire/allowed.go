@@ -15,6 +15,7 @@ import (
 // addedIn gives the version of each field and enum value of a command that came after version.First.
 // Until the cluster has that version, they count as unknown.
 var addedIn = map[protoreflect.FullName]uint8{
+	"driftproof.internal.AdminCheck.to_read":       5,
 	"driftproof.internal.CompareRequest.save":      4,
 	"driftproof.internal.CompareRequest.token":     4,
 	"driftproof.internal.Request.archive_places":   5,
