@@ -19,15 +19,22 @@ type shardState struct {
 	cursor  string
 }
 
+// shardCall is the model's input. A grant also has the next lower token that was granted. Tokens only grow, so that says
+// nothing new, but without it the search tries every subset of the grants that overlap.
+type shardCall struct {
+	record.Probe
+	follows uint64
+}
+
 // shardModel says what one copy of a shard, asked one thing at a time, could answer. It knows no
 // clock: a grant may come at any moment, and an append may be refused at any moment.
 var shardModel = porcupine.Model{
 	Init: func() any { return shardState{} },
 	Step: func(state, input, _ any) (bool, any) {
-		s, p := state.(shardState), input.(record.Probe)
+		s, p := state.(shardState), input.(shardCall)
 		switch p.Call {
 		case record.CallAcquire:
-			ok := p.Token > s.token && p.Seq == s.events+1 && p.Data == s.cursor
+			ok := p.Token > s.token && p.follows == s.token && p.Seq == s.events+1 && p.Data == s.cursor
 			s.token, s.revoked = p.Token, false
 			return ok, s
 		case record.CallRevoke:
@@ -63,7 +70,7 @@ func (h *history) checkProbes(final []record.Probe) (operations int64) {
 		histories[i] = operationsOf(h.probes[shard])
 		for _, p := range final {
 			if p.Shard == shard {
-				histories[i] = append(histories[i], porcupine.Operation{Input: p, Call: int64(forever) - 1, Return: int64(forever)})
+				histories[i] = append(histories[i], porcupine.Operation{Input: shardCall{Probe: p}, Call: int64(forever) - 1, Return: int64(forever)})
 			}
 		}
 		operations += int64(len(histories[i]))
@@ -82,11 +89,15 @@ func (h *history) checkProbes(final []record.Probe) (operations int64) {
 
 func operationsOf(probes []probe) []porcupine.Operation {
 	answered := map[string]bool{}
+	tokens := []uint64{0}
 	for _, p := range probes {
 		if p.Call == record.CallAppend && p.Outcome != record.Unknown {
 			answered[p.Data] = true
+		} else if p.Call == record.CallAcquire {
+			tokens = append(tokens, p.Token)
 		}
 	}
+	slices.Sort(tokens)
 	var operations []porcupine.Operation
 	for _, p := range probes {
 		switch {
@@ -95,7 +106,8 @@ func operationsOf(probes []probe) []porcupine.Operation {
 		case p.Outcome == record.Unknown:
 			p.returned = forever
 		}
-		operations = append(operations, porcupine.Operation{Input: p.Probe, Call: int64(p.Began), Return: int64(p.returned)})
+		place, _ := slices.BinarySearch(tokens, p.Token)
+		operations = append(operations, porcupine.Operation{Input: shardCall{p.Probe, tokens[max(place, 1)-1]}, Call: int64(p.Began), Return: int64(p.returned)})
 	}
 	return operations
 }
