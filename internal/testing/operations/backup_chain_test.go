@@ -149,7 +149,7 @@ func TestTheStepsOfTheBackupPage(t *testing.T) {
 		}
 		cmd := command(nil, kind, "--config", filepath.Join(restored, name, "driftproof.toml"))
 		if kind == "server" {
-			cmd.Args = append(cmd.Args, "--witness-dir", t.TempDir())
+			cmd.Args = append(cmd.Args, "--witness-dir", t.TempDir(), "--record-dir", t.TempDir())
 		}
 		background(t, cmd)
 	}

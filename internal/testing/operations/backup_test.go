@@ -346,7 +346,7 @@ func TestBackupAndRestoreOfASecuredCluster(t *testing.T) {
 	for i := range doors {
 		config := filepath.Join(dir, fmt.Sprintf("server-%d", i+1), "driftproof.toml")
 		fails(t, command(nil, "found", "--config", config))
-		background(t, command(nil, "server", "--config", config, "--witness-dir", t.TempDir()))
+		background(t, command(nil, "server", "--config", config, "--witness-dir", t.TempDir(), "--record-dir", t.TempDir()))
 	}
 	ca := filepath.Join(dir, "ca.pem")
 	asAdmin := []string{"DRIFTPROOF_ADDR=" + doors[0], "DRIFTPROOF_CA=" + ca, "DRIFTPROOF_KEY_FILE=" + filepath.Join(dir, "admin.key")}
