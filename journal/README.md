@@ -69,6 +69,7 @@ The last column marks each entry whose design has been replaced since.
 | [operating-sets](operating-sets.md) | The commands that add, change and remove sets | |
 | [retiring-sets](retiring-sets.md) | Removing a set into another | |
 | [accepting-a-loss](accepting-a-loss.md) | Going on when events are gone from every disk | |
+| [screening-only-stale-appends](screening-only-stale-appends.md) | Keeping late copies of erased events off the disks, at no cost to other appends | |
 | [upgrade-from-version-1](upgrade-from-version-1.md) | Opening released data without converting it | |
 | [slow-door](slow-door.md) | Keeping a slow door's appends from being starved on a busy set | |
 | [hung-disk](hung-disk.md) | Leaving a node whose process lives and whose disk does not | |
@@ -129,7 +130,8 @@ The last column marks each entry whose design has been replaced since.
 | [swamped-doors](swamped-doors.md) | Why a door that was short of CPU passed on almost nothing | |
 | [overload-loops](overload-loops.md) | The feedback loops that made an overload worse | In part, by [delay-creates-no-work](delay-creates-no-work.md) |
 | [delay-creates-no-work](delay-creates-no-work.md) | Keeping late answers from causing more dials, probes and renewals | |
-| [credit](credit.md) | Slowing clients with credit for each storage set, in place of refusing their appends | |
+| [credit](credit.md) | Slowing clients with credit for each storage set, in place of refusing their appends | In part, by [one-credit](one-credit.md) |
+| [one-credit](one-credit.md) | The door's queue as a pure core, one credit, and a window that follows bandwidth times delay | |
 | [pacing-clients](pacing-clients.md) | Spacing the packets of a crowd of clients, when the network or a door cannot carry them | |
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
 | [one-judge](one-judge.md) | Telling distance from illness, how soon a verdict comes, and one rest between moves of the lead | |
