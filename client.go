@@ -24,6 +24,7 @@ import (
 	"github.com/driftproof/driftproof/internal/client/dial"
 	"github.com/driftproof/driftproof/internal/client/driver"
 	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/client/identity"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -54,6 +55,8 @@ type Client struct {
 	hooks  hookQueue
 	// session is the default one, or nil.
 	session *Session
+	// identity is nil unless Config.IdentityDir is in use.
+	identity *identity.File
 	// producers are those with unconfirmed events.
 	producers map[*Producer]struct{}
 
@@ -91,6 +94,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.driver = driver.New(driver.Config{Clock: clk, Finder: c.finder, DialDatagrams: config.datagramDialer(), Logger: config.Logger}, host{c})
 	c.core = c.driver.Core
 	c.driver.Start(conn)
+	c.takeOver(ctx)
 	return c, nil
 }
 
@@ -153,6 +157,7 @@ func (c *Client) shutdown(ctx context.Context, limit time.Duration) error {
 	}
 	unpublished := c.flushProducers(ctx)
 
+	defer c.identity.Close()
 	c.lock()
 	defer c.unlock()
 	c.driver.Abort(ErrClosed)

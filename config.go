@@ -65,11 +65,16 @@ type Config struct {
 	// Lease is how long a session lasts without a renewal, from 1 s to 1 h. A dead worker's shards
 	// wait about this long for a new owner. The default is DefaultLease.
 	Lease time.Duration
-	// Worker labels this worker for people. The default is the host name and process id.
+	// Worker labels this worker, for people and so that its pools are balanced together. The default is the host name and process id.
 	Worker string
 	// Zone is where this client is. It uses the doors of that zone while any of them is well. The default
 	// is $DRIFTPROOF_ZONE. With none, it uses the nearest doors.
 	Zone string
+	// IdentityDir is a local folder in which the client keeps a locked file. If the process crashes, the next client that is given
+	// the folder ends its sessions at once, so that its shards do not wait for the lease to run out. The default is $DRIFTPROOF_IDENTITY_DIR.
+	// It is off because only you know a folder that outlasts the process, and whether work that it has handed to another may go on after
+	// its death. Turn it on if that work checks the token, or if there is none. See journal/takeover.md.
+	IdentityDir string
 
 	// NoDiscovery keeps the client on Addrs, as it must behind a load balancer or a tunnel.
 	NoDiscovery bool
@@ -92,6 +97,7 @@ func (c *Config) readEnv() (err error) {
 	if addrs := os.Getenv("DRIFTPROOF_ADDR"); len(c.Addrs) == 0 && addrs != "" {
 		c.Addrs = strings.Split(addrs, ",")
 	}
+	c.IdentityDir = cmp.Or(c.IdentityDir, os.Getenv("DRIFTPROOF_IDENTITY_DIR"))
 	c.Cluster = cmp.Or(c.Cluster, os.Getenv("DRIFTPROOF_EXPECT_CLUSTER"))
 	c.Zone = cmp.Or(c.Zone, os.Getenv(zone.Env))
 	if file := os.Getenv("DRIFTPROOF_KEY_FILE"); c.Key == "" && file != "" {

@@ -81,7 +81,10 @@ func (h host) Happened(e holder.Event) {
 	s := e.Session.Owner.(*Session)
 	switch e.Kind {
 	case holder.Opened:
+		h.identity.Note(e.Session.ID(), 0)
 		close(s.opened)
+	case holder.Renewing:
+		h.identity.Note(e.Session.ID(), e.Session.LastRenewal())
 	case holder.Postponed:
 		h.hooks.add(func() { h.config.Logger.Warn("driftproof: waiting for a session", "reason", e.Err) })
 	case holder.Suspended:
@@ -94,6 +97,7 @@ func (h host) Happened(e holder.Event) {
 		s.writable.Fire()
 		h.hooks.add(s.hooks.Writable)
 	case holder.Ended:
+		h.identity.Forget(e.Session.ID())
 		h.hooks.add(func() {
 			if s.hooks.Ended != nil {
 				s.hooks.Ended(public(e.Err))

@@ -37,6 +37,7 @@ The last column marks each entry whose design has been replaced since.
 | [what-cannot-be-told](what-cannot-be-told.md) | Five wrong results that no check can tell from ordinary use, and so are assumptions | |
 | [eased-promises](eased-promises.md) | Six promises that had been reworded: which are restored, and why the others cannot be | |
 | [dealing-by-load](dealing-by-load.md) | Weights for busy shards, and two moves at most in a rolling deploy | |
+| [takeover](takeover.md) | Proving by a locked file that a worker is dead | |
 | [deleting-pools](deleting-pools.md) | Undoing a mistyped `pool create`, and using its shards' ids again | |
 | [source-cursors](source-cursors.md) | A cursor names its source's history and last item, so that reused numbers skip nothing | |
 | [prefixes](prefixes.md) | One meaning for prefixes, and what keys can see | |

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -25,7 +26,8 @@ func scanAt(position int) []byte {
 
 // work is a whole worker. It has no code for retries, renewals, failover or duplicates.
 func work(ctx context.Context, name string) error {
-	client, err := driftproof.Dial(ctx, driftproof.Config{Worker: name, Lease: lease})
+	cache, _ := os.UserCacheDir() // with none, the folder is in the working directory
+	client, err := driftproof.Dial(ctx, driftproof.Config{Worker: name, Lease: lease, IdentityDir: filepath.Join(cache, "driftproof")})
 	if err != nil {
 		return err
 	}

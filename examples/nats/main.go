@@ -13,13 +13,15 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/driftproof/driftproof"
 )
 
 func main() {
-	if err := run(driftproof.Config{}); err != nil {
+	cache, _ := os.UserCacheDir() // with none, the folder is in the working directory
+	if err := run(driftproof.Config{IdentityDir: filepath.Join(cache, "driftproof")}); err != nil {
 		log.Fatal(err)
 	}
 }

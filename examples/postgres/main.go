@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -66,7 +67,8 @@ func connect(ctx context.Context, url, stream string, lease time.Duration) (*pro
 	if _, err := db.Exec(ctx, schema); err != nil {
 		return nil, fmt.Errorf("creating the tables in $DATABASE_URL: %w", err)
 	}
-	client, err := driftproof.Dial(ctx, driftproof.Config{Lease: lease})
+	cache, _ := os.UserCacheDir() // with none, the folder is in the working directory
+	client, err := driftproof.Dial(ctx, driftproof.Config{Lease: lease, IdentityDir: filepath.Join(cache, "driftproof")})
 	if err != nil {
 		return nil, err
 	}

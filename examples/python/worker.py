@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import logging
+from pathlib import Path
 
 import driftproof
 
@@ -18,7 +19,7 @@ async def handle(lease: driftproof.Lease) -> None:
 
 
 async def main(pool: str, lease_ms: int) -> None:
-    async with driftproof.Client(lease=lease_ms / 1000) as client:
+    async with driftproof.Client(lease=lease_ms / 1000, identity_dir=Path.home() / ".cache/driftproof") as client:
         await client.work(pool, handle, stop=driftproof.stop_on_signals())
 
 

@@ -36,7 +36,7 @@ type scan struct {
 }
 
 func main() {
-	if err := run(driftproof.Config{}, os.Args[1:]); err != nil {
+	if err := run(driftproof.Config{IdentityDir: os.ExpandEnv("$HOME/.cache/driftproof")}, os.Args[1:]); err != nil {
 		log.Fatal(err)
 	}
 }

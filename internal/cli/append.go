@@ -48,7 +48,7 @@ func (c appendCmd) Run(a *app) error {
 		},
 		Suspended: func() { go notef("the cluster has not renewed the lease in time; waiting for it") },
 	}
-	return c.hold(a, hooks, func(lease *driftproof.Lease) error {
+	return c.hold(a, hooks, func(_ *driftproof.Client, lease *driftproof.Lease) error {
 		ctx, stop := context.WithCancelCause(a.ctx)
 		defer stop(nil)
 		first := lease.Next()

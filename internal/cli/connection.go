@@ -34,6 +34,8 @@ type connection struct {
 	Timeout           time.Duration `env:"DRIFTPROOF_TIMEOUT" default:"10s" help:"Give up when the cluster does not answer for this long."`
 	NoDiscovery       bool          `help:"Use only the given addresses, as one must through a tunnel or load balancer."`
 	Zone              zoneName      `env:"DRIFTPROOF_ZONE" placeholder:"NAME" help:"The zone or region that this node or client is in."`
+
+	identityDir string // set by the commands that hold a shard
 }
 
 // config leaves nothing to the client's own reading of the environment, which the flags override.
@@ -42,6 +44,7 @@ func (c connection) config() (config driftproof.Config, err error) {
 		Addrs: strings.Split(cmp.Or(c.Addr, driftproof.DefaultAddr), ","), Cluster: c.ExpectCluster, NoDiscovery: c.NoDiscovery,
 		Key: os.Getenv("DRIFTPROOF_KEY"), CAFile: c.CA, AllowCleartextKey: c.AllowCleartextKey, IgnoreEnv: true,
 		Zone: string(c.Zone), Logger: slog.New(noteHandler{}),
+		IdentityDir: c.identityDir,
 	}
 	if c.Timeout <= 0 {
 		return config, misuse(fmt.Errorf("--timeout must be positive, not %v", c.Timeout))

@@ -11,10 +11,15 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/guard"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
+
+// aboveShellsFiles is a descriptor that scripts do not redirect.
+const aboveShellsFiles = 40
 
 type runCmd struct {
 	leaseFlags
@@ -41,7 +46,7 @@ func (c runCmd) Run(a *app) error {
 	if _, err := exec.LookPath(cmd.Path); err != nil {
 		return cannotRun(err)
 	}
-	return c.hold(a, driftproof.Hooks{}, func(lease *driftproof.Lease) error {
+	return c.hold(a, driftproof.Hooks{}, func(client *driftproof.Client, lease *driftproof.Lease) error {
 		a.keepSignals()
 		// SIGTSTP is caught and dropped: Ctrl-Z would pause this program and not the command.
 		signals := make(chan os.Signal, 8)
@@ -54,6 +59,13 @@ func (c runCmd) Run(a *app) error {
 			return err
 		}
 		env := append(os.Environ(), fmt.Sprint("DRIFTPROOF_TOKEN=", lease.Token()), "DRIFTPROOF_SHARD="+c.Shard)
+		if own := client.IdentityFile(); own != nil { // nobody may take over while the guard or the command lives
+			inherited, err := unix.FcntlInt(own.Fd(), unix.F_DUPFD, aboveShellsFiles)
+			if err != nil {
+				return fmt.Errorf("passing on the identity file: %w", err)
+			}
+			defer unix.Close(inherited)
+		}
 		running, err := guard.Start(a.clock, guard.Spec{Path: cmd.Path, Args: cmd.Args, Env: env, Deadline: deadline, Grace: c.Grace}, "guard")
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@
 //   driftproof pool create scans --shards 4
 //   node dist/examples/worker.js scans
 
+import { homedir } from "node:os";
 import { setTimeout } from "node:timers/promises";
 import { Client, type Lease, shutdownSignal } from "driftproof";
 
@@ -18,5 +19,5 @@ async function handle(lease: Lease): Promise<void> {
 }
 
 const [pool = "scans"] = process.argv.slice(2);
-await using client = await Client.connect();
+await using client = await Client.connect({ identityDir: `${homedir()}/.cache/driftproof` });
 await client.work(pool, handle, { signal: shutdownSignal() });

@@ -52,6 +52,11 @@ export class Client implements AsyncDisposable {
       doors.watch.close();
       throw error;
     }
+    await settings.identity.takeOver(settings.identityDir, {
+      id: doors.directory.cluster,
+      logger: settings.logger,
+      close: (request, signal) => doors.call((service, options) => service.closeSession(request, options), { signal }),
+    });
     return new Client(settings, doors);
   }
 
@@ -154,6 +159,7 @@ export class Client implements AsyncDisposable {
       await this.#producers.close(this.#settings.leaseMs);
     } finally {
       this.#doors.watch.close();
+      await this.#settings.identity.close();
     }
   }
 }

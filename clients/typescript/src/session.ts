@@ -101,6 +101,7 @@ export class Session {
     const session = update.session;
     if (!session) throw new Error("the door returned no session");
     this.#id = session;
+    this.#settings.identity.note(session, 0n);
     this.holdings.settling.epoch = update.epoch;
     await this.#confirm(session, sent, update);
     this.#start(this.#keepRenewing(session, sent.at));
@@ -147,6 +148,7 @@ export class Session {
     const clockMs = BigInt(Math.max(Math.round(sent.at - openedAt), 0));
     const flushing = this.holdings.recalls.flushing(leaseMs);
     const request = { session, number, heard: this.#heard, have: this.#have, clockMs, flushing };
+    this.#settings.identity.note(session, number);
     const complain = () => {
       if (this.#heard < number) watch.stuck(door, "renewals");
     };
@@ -229,6 +231,7 @@ export class Session {
     this.error = error;
     this.#stop.abort(error);
     this.holdings.end(error, error.code === "closed" || error instanceof SessionEndedError);
+    if (this.#id) this.#settings.identity.forget(this.#id);
   }
 }
 

@@ -3,6 +3,7 @@ import { isIPv4 } from "node:net";
 import { hostname } from "node:os";
 import { checkInteger, checkName } from "./checks.js";
 import { invalid, messageOf } from "./errors.js";
+import { Identity } from "./identity.js";
 import { type Clock, sleepAwareClock } from "./term.js";
 import { systemCAs } from "./trust.js";
 
@@ -39,6 +40,12 @@ export interface ClientOptions {
   leaseMs?: number | undefined;
   /** A label for people. The default is the host name and the process id. */
   worker?: string | undefined;
+  /**
+   * A local folder for a locked file. If the process crashes, the next client with that folder ends its sessions at
+   * once. The default is $DRIFTPROOF_IDENTITY_DIR. It is off because only you know a folder that outlasts the process.
+   * Turn it on unless unfenced work goes on after the process's death. See journal/takeover.md.
+   */
+  identityDir?: string | undefined;
   /** How long `connect` tries. The default is 30 s. */
   connectTimeoutMs?: number | undefined;
   /** The default is `console`. */
@@ -54,6 +61,8 @@ export class Settings {
   readonly discover: boolean;
   readonly leaseMs: number;
   readonly worker: string;
+  readonly identityDir: string;
+  readonly identity = new Identity();
   readonly connectTimeoutMs: number;
   readonly logger: Logger;
   readonly clock: Clock;
@@ -80,6 +89,7 @@ export class Settings {
     this.discover = options.discover ?? true;
     this.leaseMs = checkInteger("leaseMs", options.leaseMs ?? 10_000, 1000, 3_600_000);
     this.worker = options.worker ?? `${hostname()}:${process.pid}`;
+    this.identityDir = options.identityDir || env("IDENTITY_DIR");
     this.connectTimeoutMs = checkInteger("connectTimeoutMs", options.connectTimeoutMs ?? 30_000, 1, 2 ** 31 - 1);
     this.logger = options.logger ?? console;
     this.clock = options.clock ?? sleepAwareClock();

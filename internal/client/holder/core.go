@@ -64,6 +64,7 @@ const (
 	Released          // with Lease
 	Lost              // with Lease; the answers to its pending appends follow
 	Postponed         // with Err, once: the service will open the session later
+	Renewing          // a renewal is about to be sent
 )
 
 // Event is something that happened in a session.

@@ -96,6 +96,12 @@ func (s *Session) Postponed() *pb.Error {
 	return s.command.lastRefusal
 }
 
+// ID returns nil until the service has opened the session.
+func (s *Session) ID() *pb.Session { return s.id }
+
+// LastRenewal returns the number of the latest renewal, or 0 before the first.
+func (s *Session) LastRenewal() uint64 { return s.validity.number }
+
 // Err returns why the session ended, or nil if it has not. After Close, that is ErrClosed.
 func (s *Session) Err() error { return s.err }
 

@@ -88,6 +88,7 @@ func (s *Session) renew() {
 		return
 	}
 	v.number++
+	s.tell(Event{Kind: Renewing})
 	r := s.stamp(v.number)
 	request := &pb.RenewRequest{Session: s.id, Number: v.number, Heard: v.heard, Have: s.have, Flushing: s.isFlushing(),
 		ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}

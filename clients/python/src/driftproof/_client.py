@@ -12,6 +12,7 @@ from ._dealt import Block, Share
 from ._doors import Doors
 from ._errors import ClosedError, InvalidError, UnavailableError
 from ._forks import claim_grpc
+from ._identity import Identity
 from ._lease import Lease
 from ._named import Named
 from ._producer import Producer, flush_all, open_producer
@@ -41,6 +42,9 @@ class Client:
         discover: False keeps the client on `addrs`, as it must behind a load balancer or a tunnel.
         lease: The seconds for which a session lasts without a renewal, from 1 to 3600.
         worker: A label for people, by default the host name and the process id.
+        identity_dir: A local folder for a locked file, by default $DRIFTPROOF_IDENTITY_DIR. If the process crashes,
+            the next client with that folder ends its sessions at once. It is off because only you know a folder that
+            outlasts the process. Turn it on unless unfenced work goes on after its death. See journal/takeover.md.
         connect_timeout: The seconds after which connecting raises UnavailableError.
         clock: The clock by which leases are timed, in seconds. Replace it only in tests.
     """
@@ -58,12 +62,14 @@ class Client:
         discover: bool = True,
         lease: float = 10,
         worker: str | None = None,
+        identity_dir: str | os.PathLike[str] | None = None,
         connect_timeout: float = 30,
         clock: Callable[[], float] = boot_clock,
     ) -> None:
         if not 1 <= lease <= 3600:
             raise InvalidError(f"a lease lasts from 1 to 3600 seconds, not {lease}")
-        self._settings = SessionSettings(lease, worker or f"{socket.gethostname()}:{os.getpid()}", clock)
+        identity = Identity(identity_dir or (os.environ.get("DRIFTPROOF_IDENTITY_DIR") if use_env else None))
+        self._settings = SessionSettings(lease, worker or f"{socket.gethostname()}:{os.getpid()}", clock, identity)
         check_name(self._settings.worker)
         access = Access.resolve(os.environ if use_env else {}, addrs, key, ca_file, tls, allow_cleartext_key, cluster)
         self._all_doors, self._connect_timeout = Doors(access, discover, lease), connect_timeout
@@ -77,7 +83,9 @@ class Client:
         claim_grpc()
         try:
             await self._all_doors.connect(self._connect_timeout)
+            await self._settings.identity.take_over(self._all_doors)
         except BaseException:
+            await self._settings.identity.close()
             await self._all_doors.close()
             raise
         self._connected = True
@@ -102,6 +110,7 @@ class Client:
         finally:
             for session in sessions:
                 session.abort(ClosedError("the client is closed"))
+            await self._settings.identity.close()
             await self._all_doors.close()
 
     async def __aenter__(self) -> Self:

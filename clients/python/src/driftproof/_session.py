@@ -24,6 +24,7 @@ from ._errors import (
     UnavailableError,
     exception_for,
 )
+from ._identity import Identity
 from ._lease import Lease
 from ._outbox import Outbox
 from ._path import ADVICE, Path
@@ -45,6 +46,7 @@ class SessionSettings:
     lease: float
     worker: str
     clock: Callable[[], float]
+    identity: Identity = field(default_factory=lambda: Identity(None))
 
 
 @dataclass(eq=False)
@@ -140,6 +142,7 @@ class Session:
         )
         update = await self._doors.call("OpenSession", request, pb.SessionUpdate)
         self._id, self._settling.epoch = update.session, update.epoch
+        settings.identity.note(self._id, 0)
         await self._catch_up(update)
         self.term.confirm(sent, update.hold_ms / 1000)
         for part in self._keep_renewing(), self._watch(), self._send_commands():
@@ -182,6 +185,7 @@ class Session:
     async def _renew(self, door: Door, number: int) -> None:
         """A renewal outlasts a move to another door, since a service that is slow would never answer it otherwise."""
         lease, watch = self._settings.lease, self._doors.watch
+        self._settings.identity.note(self._id, number)
         request = pb.RenewRequest(
             session=self._id, number=number, heard=self._heard, have=self._have, flushing=self._recalls.flushing()
         )
@@ -418,6 +422,7 @@ class Session:
             self._finish(lease, None if freed and lease._release_queued else error)
         for claim in list(self._claims.values()):
             self._vacate(claim, error)
+        self._settings.identity.forget(self._id)
         self.ended.set()
 
 

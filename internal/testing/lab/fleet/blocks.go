@@ -32,7 +32,9 @@ func runBlocks(ctx context.Context, p *process) {
 	var running sync.WaitGroup
 	for i := p.Index; i < fleet.Workers; i += fleet.Machines {
 		running.Go(func() {
-			client := m.connect(ctx, driftproof.Config{Lease: fleet.Lease.Duration, Worker: fmt.Sprintf("m%d/%d", p.Index, i)})
+			config := p.workerConfig()
+			config.Worker = fmt.Sprintf("m%d/%d", p.Index, i)
+			client := m.connect(ctx, config)
 			if client == nil {
 				return
 			}

@@ -88,6 +88,7 @@ type Fleet struct {
 	Machines        int      `toml:"machines"`
 	Workers         int      `toml:"workers"`
 	ShareConnection bool     `toml:"share_connection"`
+	IdentityDir     bool     `toml:"identity_dir"`
 	Shards          int      `toml:"shards"`
 	Lease           Duration `toml:"lease"`
 	ClockOffset     Duration `toml:"clock_offset"`
