@@ -70,3 +70,9 @@ The leader moves the odd blocks instead, which gives 3 each.
 
 With other shards at other workers, a test of failing shards failed. A shard that was on trial at a second worker went back to the least loaded after its next failure, and
 that could be the first. It now stays for its second try.
+
+## A fault of the first version
+
+The whole-node simulation showed one shard that was granted every 17 ms. In a small pool a newcomer could take one block more than its share while an older member lacked one. It was then
+asked for that block, and as a newcomer got it again. The first tests only checked that each step of dealing ends, which the pace of recalls ensures even then. `TestRecalledShardsSeldomComeBack` counts such
+grants: 27,511 in the first history that had the fault.

@@ -287,3 +287,21 @@ func BenchmarkSpan(b *testing.B) {
 	b.ReportMetric(float64(holds[len(holds)*99/100].Microseconds()), "µs/hold-p99")
 	b.ReportMetric(float64(len(holds))/float64(b.N), "holds")
 }
+
+// A newcomer was dealt again each shard that had been recalled from it, without end. A few may come back once, when it has given up more than the other newcomers lack.
+func TestRecalledShardsSeldomComeBack(t *testing.T) {
+	for seed := range uint64(200) {
+		r := newRig(t, seed, &pb.PoolSpec{Name: "p", Shards: 2 + uint32(seed%50)})
+		r.startAll(5, "p")
+		for i := range 6 {
+			r.run(4 * time.Second)
+			r.stop(fmt.Sprint("w", r.random.IntN(5+i)))
+			if r.run(4 * time.Second); r.random.IntN(3) > 0 {
+				r.start(fmt.Sprint("w", 5+i), "p")
+			}
+		}
+		if r.run(2 * time.Minute); r.cameBack > len(r.rates)/8 || slices.Max(r.counts())-r.counts()[0] > 1 {
+			t.Fatalf("seed %d: %d shards came back, and the workers have %v", seed, r.cameBack, r.counts())
+		}
+	}
+}

@@ -31,6 +31,7 @@ type rig struct {
 	behind   []*session
 	holders  map[wire.ShardID]*session
 	moves    map[wire.ShardID]int
+	cameBack int // grants to the session that had the shard last
 
 	rates   []float64 // by shard
 	picks   int       // in a span
@@ -173,6 +174,9 @@ func (r *rig) catchUp(s *session) (more bool) {
 	var recalled []*pb.LeaseRef
 	for _, c := range u.GetChanges() {
 		if s.have++; c.GetKind() == pb.Change_KIND_GRANTED {
+			if r.holders[wire.ShardID(c.GetShardId())] == s {
+				r.cameBack++
+			}
 			r.holders[wire.ShardID(c.GetShardId())] = s
 			r.moves[wire.ShardID(c.GetShardId())]++
 		} else {

@@ -68,7 +68,7 @@ func (m *Machine) moves(p *pool, id wire.ShardID) int {
 // takerOf returns who gets a free block that the given member is due.
 func (m *Machine) takerOf(p *pool, block uint32, due *holding) *holding {
 	if p.newcomers.Len() > 0 && !due.indexed.newcomer && m.moves(p, p.id(block*p.block)) > 0 {
-		if each, extra := p.share(); p.newcomers.top().indexed.load < each+max(each/slackPerShare, one(extra > 0)) {
+		if each, _ := p.share(); p.newcomers.top().indexed.load < max(each+each/slackPerShare, due.indexed.load+1) {
 			return p.newcomers.top()
 		}
 	}
@@ -98,8 +98,12 @@ func (m *Machine) surplusBlock(h *holding, passed *int) (block uint32, ok bool) 
 		_, index := m.poolOf(h.shards[pos])
 		return index / p.block
 	}
+	tooOften := 2
+	if each, _ := p.share(); each >= slackPerShare && p.newcomers.Len() > 0 && p.newcomers.top().indexed.load >= each {
+		tooOften = 1 // it would go to a newcomer, and none lacks any
+	}
 	for ; *passed < min(h.kept, maxPassedOver+h.heavy*int(p.block)); *passed++ {
-		if pos := h.kept - 1 - *passed; m.moves(p, h.shards[pos]) < 2 && !p.isHeavy(blockAt(pos)) {
+		if pos := h.kept - 1 - *passed; m.moves(p, h.shards[pos]) < tooOften && !p.isHeavy(blockAt(pos)) {
 			return blockAt(pos), true
 		}
 	}
@@ -112,6 +116,6 @@ func (m *Machine) surplusBlock(h *holding, passed *int) (block uint32, ok bool) 
 		}
 	}
 	m.editSession(h.session)
-	h.sparedUntil = max(p.turnover.ends, m.clock.now+1)
+	h.sparedUntil = m.clock.now + 1 // its next renewal
 	return 0, false
 }
