@@ -18,10 +18,13 @@ import (
 
 // Admin groups the calls of operators. Each waits out failovers until its context ends, and may
 // then still take effect, but never after a later call about the same rule, pool or members.
-type Admin struct{ client *Client }
+type Admin struct {
+	client  *Client
+	anyZone bool
+}
 
 // Admin returns the calls of operators.
-func (c *Client) Admin() Admin { return Admin{c} }
+func (c *Client) Admin() Admin { return Admin{client: c} }
 
 func (a Admin) do(ctx context.Context, r *pb.Request) error {
 	_, err := a.command(ctx, r)

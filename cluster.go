@@ -90,6 +90,8 @@ type Status struct {
 	Programs []NodeProgram
 	// DoorZones has the zone of each gateway and each server's door that has one, by its address.
 	DoorZones map[string]string
+	// PreferredZones are those in which the leader should be. See Admin.PreferZones.
+	PreferredZones []string
 }
 
 // Status asks how the cluster is doing. It needs no quorum.
@@ -100,7 +102,7 @@ func (a Admin) Status(ctx context.Context) (Status, error) {
 		Cluster: s.GetCluster(), Health: Health(s.GetHealth()), Reasons: s.GetReasons(), Leader: s.GetLeader(), Term: s.GetTerm(),
 		Gateways: s.GetGateways(), Sessions: s.GetSessions(), Shards: s.GetShards(), Events: s.GetEvents(), FailingShards: s.GetFailingShards(),
 		ServiceTime: millis(s.GetServiceTimeMs()), Totals: Totals(s.GetTotals()), Slow: s.GetSlow(), ClusterVersion: int(s.GetClusterVersion()),
-		DoorZones: s.GetDoorZones(),
+		DoorZones: s.GetDoorZones(), PreferredZones: s.GetPreferredZones(),
 	}
 	for _, p := range s.GetPrograms() {
 		status.Programs = append(status.Programs, NodeProgram{p.GetNode(), p.GetRelease(), int(p.GetNewestVersion())})
@@ -120,11 +122,15 @@ func (a Admin) Status(ctx context.Context) (Status, error) {
 }
 
 // AddMember adds a server as a learner. It becomes a voter once it has caught up.
-func (a Admin) AddMember(ctx context.Context, m Member) error {
+func (a Admin) AddMember(ctx context.Context, m Member) error { return a.AddMemberFor(ctx, 0, m) }
+
+// AddMemberFor is AddMember for a server that is to replace another. It removes none, but the zones are checked as if it did.
+func (a Admin) AddMemberFor(ctx context.Context, old uint64, m Member) error {
 	if err := checkNames(m.PeerAddr, m.DoorAddr); err != nil {
 		return err
 	}
-	return a.member(ctx, pb.MemberRequest_ACTION_ADD, &pb.Member{Id: m.ID, PeerAddr: m.PeerAddr, DoorAddr: m.DoorAddr})
+	return a.do(ctx, &pb.Request{Body: &pb.Request_Member{Member: &pb.MemberRequest{Action: pb.MemberRequest_ACTION_ADD,
+		Member: &pb.Member{Id: m.ID, PeerAddr: m.PeerAddr, DoorAddr: m.DoorAddr}, Replaces: old, AnyZone: a.anyZone}}})
 }
 
 // RemoveMember removes a server. Once it has returned nil, that server can be stopped for good. It
@@ -151,7 +157,7 @@ func (a Admin) TransferLeadership(ctx context.Context, id uint64) error {
 }
 
 func (a Admin) member(ctx context.Context, action pb.MemberRequest_Action, m *pb.Member) error {
-	return a.do(ctx, &pb.Request{Body: &pb.Request_Member{Member: &pb.MemberRequest{Action: action, Member: m}}})
+	return a.do(ctx, &pb.Request{Body: &pb.Request_Member{Member: &pb.MemberRequest{Action: action, Member: m, AnyZone: a.anyZone}}})
 }
 
 // StorageNode is a process that `driftproof storage` runs. In set 0, and in a set that was removed into it, it is a server.
@@ -198,10 +204,12 @@ type StorageSet struct {
 	Nodes []StorageNodeStatus
 	// Problem says why the set takes no appends, or what a change of its members is waiting for. It is empty if the set is well.
 	Problem string
+	// NeededZones are those whose loss would leave the set without a majority. For set 0, that stops the servers.
+	NeededZones []string
 }
 
 func setOf(s *pb.StorageSet) StorageSet {
-	set := StorageSet{ID: int(s.GetId()), State: SetState(s.GetState()), HeldBy: int(s.GetHeldBy()), Slots: int(s.GetSlots()), Problem: s.GetProblem()}
+	set := StorageSet{ID: int(s.GetId()), State: SetState(s.GetState()), HeldBy: int(s.GetHeldBy()), Slots: int(s.GetSlots()), Problem: s.GetProblem(), NeededZones: s.GetNeededZones()}
 	for _, n := range s.GetNodes() {
 		set.Nodes = append(set.Nodes, StorageNodeStatus{
 			StorageNode: StorageNode{ID: n.GetNode().GetId(), PeerAddr: n.GetNode().GetPeerAddr()}, Role: n.GetRole(), Problem: n.GetProblem(),
@@ -279,6 +287,7 @@ func (a Admin) changeSets(ctx context.Context, req *pb.ChangeSetsRequest, nodes 
 		}
 		req.Nodes = append(req.Nodes, &pb.StorageNode{Id: n.ID, PeerAddr: n.PeerAddr})
 	}
+	req.AnyZone = a.anyZone
 	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_ChangeSets{ChangeSets: req}})
 	return int(reply.GetSet().GetId()), err
 }

@@ -109,6 +109,14 @@ groups:
           summary: "{{ $labels.instance }} is much slower than its peers."
           runbook: docs/runbook.md#driftproofslownode
 
+      - alert: DriftproofNeedsOneZone
+        expr: max by (job, set) (driftproof_set_needed_zones) > 0 and on (job) max by (job) (driftproof_zones) > 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The loss of one zone would leave set {{ $labels.set }} without a majority."
+          runbook: docs/runbook.md#driftproofneedsonezone
+
       - alert: DriftproofSlowDisk
         expr: >-
           histogram_quantile(0.99, sum by (job, instance, le) (rate(driftproof_log_sync_seconds_bucket[5m]))) > 0.05

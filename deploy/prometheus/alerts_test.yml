@@ -287,6 +287,24 @@ tests:
               summary: "b is much slower than its peers."
               runbook: docs/runbook.md#driftproofslownode
 
+  - name: NeedsOneZone
+    interval: 1m
+    input_series:
+      - {series: 'driftproof_zones{job="driftproof",instance="a"}', values: '3x120'}
+      - {series: 'driftproof_set_needed_zones{job="driftproof",instance="a",set="0"}', values: '0x120'}
+      - {series: 'driftproof_set_needed_zones{job="driftproof",instance="a",set="1"}', values: '0x29 1x90'}
+      - {series: 'driftproof_zones{job="one-zone",instance="b"}', values: '1x120'}
+      - {series: 'driftproof_set_needed_zones{job="one-zone",instance="b",set="0"}', values: '1x120'}
+    alert_rule_test:
+      - {alertname: DriftproofNeedsOneZone, eval_time: 80m}
+      - alertname: DriftproofNeedsOneZone
+        eval_time: 100m
+        exp_alerts:
+          - exp_labels: {job: driftproof, set: "1", severity: ticket}
+            exp_annotations:
+              summary: "The loss of one zone would leave set 1 without a majority."
+              runbook: docs/runbook.md#driftproofneedsonezone
+
   - name: SlowDisk
     interval: 1m
     input_series:

@@ -47,6 +47,7 @@ type commands struct {
 	Erase     eraseCmd     `cmd:"" group:"operate" help:"Remove trimmed events from every disk and from the archive."`
 	Retention retentionCmd `cmd:"" group:"operate" help:"Manage the rules that delete old events."`
 	Member    memberCmd    `cmd:"" group:"operate" help:"Manage the cluster's servers."`
+	Leader    leaderCmd    `cmd:"" group:"operate" help:"Say in which zones the leader should be."`
 	Reopen    reopenCmd    `cmd:"" group:"operate" help:"Change how long a recovered or restored cluster waits for earlier leases."`
 	Set       setCmd       `cmd:"" group:"operate" help:"Manage the storage sets, which hold the events."`
 	Archive   archiveCmd   `cmd:"" group:"operate" help:"Manage the object storage that takes old runs."`

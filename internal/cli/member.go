@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 type memberCmd struct {
@@ -41,12 +42,15 @@ func (c memberListCmd) Run(a *app) error {
 }
 
 type memberAddCmd struct {
+	anyZoneFlag
 	Member memberSpec `arg:"" help:"The new server, as ID=PEER_ADDR,DOOR_ADDR."`
 }
 
-func (c memberAddCmd) Run(a *app) error {
+func (c memberAddCmd) Run(a *app) error { return c.add(a, 0) }
+
+func (c memberAddCmd) add(a *app, replaces uint64) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		err := client.Admin().AddMember(ctx, driftproof.Member{ID: c.Member.id, PeerAddr: c.Member.peer, DoorAddr: c.Member.door})
+		err := c.admin(client).AddMemberFor(ctx, replaces, driftproof.Member{ID: c.Member.id, PeerAddr: c.Member.peer, DoorAddr: c.Member.door})
 		if err == nil {
 			a.out.printf("Added server %d. It votes once it runs, has caught up and has copied the events.\n", c.Member.id)
 		}
@@ -59,12 +63,12 @@ type memberID struct {
 }
 
 // act does something to the server, and then says so.
-func (m memberID) act(a *app, action func(driftproof.Admin, context.Context, uint64) error, done string) error {
+func (m memberID) act(a *app, admin func(*driftproof.Client) driftproof.Admin, action func(driftproof.Admin, context.Context, uint64) error, done string) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
 		if _, err := findMember(ctx, client, m.ID); err != nil {
 			return err
 		}
-		err := action(client.Admin(), ctx, m.ID)
+		err := action(admin(client), ctx, m.ID)
 		if err == nil {
 			a.out.printf("Server %d %s.\n", m.ID, done)
 		}
@@ -84,10 +88,13 @@ func findMember(ctx context.Context, client *driftproof.Client, id uint64) (drif
 	return status.Members[i], nil
 }
 
-type memberRemoveCmd struct{ memberID }
+type memberRemoveCmd struct {
+	memberID
+	anyZoneFlag
+}
 
 func (c memberRemoveCmd) Run(a *app) error {
-	err := c.act(a, driftproof.Admin.RemoveMember, removed)
+	err := c.act(a, c.admin, driftproof.Admin.RemoveMember, removed)
 	if errors.Is(err, driftproof.ErrNotFound) {
 		// An interrupted removal may have left the list before it was safe to stop the server.
 		if err = c.remove(a); err == nil {
@@ -100,19 +107,20 @@ func (c memberRemoveCmd) Run(a *app) error {
 const removed = "is no longer a member, and can be stopped"
 
 // remove also succeeds for a server that is no member, once the others can do without it.
-func (m memberID) remove(a *app) error {
+func (c memberRemoveCmd) remove(a *app) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		return client.Admin().RemoveMember(ctx, m.ID)
+		return c.admin(client).RemoveMember(ctx, c.ID)
 	})
 }
 
 type memberTransferCmd struct{ memberID }
 
 func (c memberTransferCmd) Run(a *app) error {
-	return c.act(a, driftproof.Admin.TransferLeadership, "is the leader")
+	return c.act(a, (*driftproof.Client).Admin, driftproof.Admin.TransferLeadership, "is the leader")
 }
 
 type memberReplaceCmd struct {
+	anyZoneFlag
 	Old uint64     `arg:"" help:"The id of the server that goes."`
 	New memberSpec `arg:"" help:"The new server, as ID=PEER_ADDR,DOOR_ADDR."`
 }
@@ -137,7 +145,16 @@ func (c memberReplaceCmd) Run(a *app) error {
 	}); err != nil {
 		return err
 	}
-	if err := (memberAddCmd{c.New}).Run(a); err != nil {
+	// The zones are checked before anything is copied.
+	status, err := a.status(false)
+	if err != nil {
+		return err
+	}
+	var replaces uint64
+	if status.ClusterVersion >= version.V5 {
+		replaces = c.Old
+	}
+	if err := (memberAddCmd{c.anyZoneFlag, c.New}).add(a, replaces); err != nil {
 		return err
 	}
 	if err := a.withClient(func(client *driftproof.Client) error {
@@ -151,7 +168,7 @@ func (c memberReplaceCmd) Run(a *app) error {
 	}); err != nil {
 		return err
 	}
-	if err := (memberID{c.Old}).remove(a); err != nil {
+	if err := (memberRemoveCmd{memberID{c.Old}, c.anyZoneFlag}).remove(a); err != nil {
 		return err
 	}
 	a.out.printf("Server %d %s.\n", c.Old, removed)

@@ -64,6 +64,7 @@ func (c setListCmd) Run(a *app) error {
 }
 
 type setAddCmd struct {
+	anyZoneFlag
 	Nodes []storageSpec `arg:"" help:"The running nodes, each as ID=PEER_ADDR."`
 }
 
@@ -73,7 +74,7 @@ func (c setAddCmd) Run(a *app) error {
 		nodes = append(nodes, driftproof.StorageNode(n))
 	}
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		set, err := client.Admin().AddSet(ctx, nodes...)
+		set, err := c.admin(client).AddSet(ctx, nodes...)
 		if err == nil {
 			a.out.printf("Added set %d.\n", set)
 		}
@@ -82,6 +83,7 @@ func (c setAddCmd) Run(a *app) error {
 }
 
 type setReplaceCmd struct {
+	anyZoneFlag
 	Old uint64      `arg:"" help:"The id of the storage node that goes. It may be dead."`
 	New storageSpec `arg:"" help:"The new, running node, as ID=PEER_ADDR."`
 }
@@ -93,7 +95,7 @@ func (setReplaceCmd) Help() string { return waitsForCopy }
 func (c setReplaceCmd) Run(a *app) error {
 	var id int
 	err := a.call(func(ctx context.Context, client *driftproof.Client) (err error) {
-		id, err = client.Admin().ReplaceStorageNode(ctx, c.Old, driftproof.StorageNode(c.New))
+		id, err = c.admin(client).ReplaceStorageNode(ctx, c.Old, driftproof.StorageNode(c.New))
 		return err
 	})
 	if err != nil {
@@ -275,6 +277,8 @@ type setView struct {
 	Slots   int                 `json:"slots"`
 	Problem string              `json:"problem,omitempty"`
 	Nodes   []storageNodeView   `json:"nodes"`
+
+	NeededZones []string `json:"needed_zones,omitempty"`
 }
 
 type storageNodeView struct {
@@ -289,7 +293,7 @@ type storageNodeView struct {
 }
 
 func viewSet(s driftproof.StorageSet) setView {
-	v := setView{ID: s.ID, State: s.State, HeldBy: s.HeldBy, Slots: s.Slots, Problem: s.Problem, Nodes: []storageNodeView{}}
+	v := setView{ID: s.ID, State: s.State, HeldBy: s.HeldBy, Slots: s.Slots, Problem: s.Problem, Nodes: []storageNodeView{}, NeededZones: s.NeededZones}
 	for _, n := range s.Nodes {
 		v.Nodes = append(v.Nodes, storageNodeView{n.ID, n.PeerAddr, n.Role, n.Problem, n.DiskFreeBytes, n.SealedBytes, n.SealedEvents, n.Zone})
 	}

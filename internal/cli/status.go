@@ -128,6 +128,7 @@ type statusView struct {
 	ClusterVersion int               `json:"cluster_version"`
 	Programs       []programView     `json:"programs"`
 	DoorZones      map[string]string `json:"door_zones,omitempty"`
+	PreferredZones []string          `json:"preferred_zones,omitempty"`
 }
 
 // viewStatus gives lists that are empty, not null.
@@ -136,7 +137,7 @@ func viewStatus(s driftproof.Status) statusView {
 		Cluster: s.Cluster, Health: s.Health, Reasons: append([]string{}, s.Reasons...), Leader: s.Leader, Term: s.Term,
 		Members: []memberView{}, Gateways: append([]string{}, s.Gateways...), Totals: s.Totals, Sets: []setView{},
 		Slow: append([]string{}, s.Slow...), FailingShards: s.FailingShards, ClusterVersion: s.ClusterVersion, Programs: []programView{},
-		DoorZones: s.DoorZones,
+		DoorZones: s.DoorZones, PreferredZones: s.PreferredZones,
 	}
 	if s.Totals != driftproof.TotalsUnknown {
 		v.Sessions, v.Shards, v.Events, v.ServiceTimeMs = &s.Sessions, &s.Shards, &s.Events, new(s.ServiceTime.Milliseconds())

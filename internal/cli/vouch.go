@@ -73,7 +73,7 @@ func (c memberVouchCmd) Run(a *app) error {
 		}
 		return admin.VouchWith(ctx, id, options)
 	}
-	if err := c.act(a, vouch, "now trusts its disk"); err != nil {
+	if err := c.act(a, (*driftproof.Client).Admin, vouch, "now trusts its disk"); err != nil {
 		return err
 	}
 	notef("if the cluster had no leader, its next one begins a new epoch, and `driftproof status` says what that still waits for")

@@ -52,7 +52,7 @@ func (d *Door) route(from net.Conn, req *pb.Request, reply upstream.Reply) {
 	switch req.GetBody().(type) {
 	case nil:
 		reply(wire.Failure(pb.Code_CODE_UNSUPPORTED_VERSION, "this node does not know the request: it may be older than the client"))
-	case *pb.Request_TrimMany, *pb.Request_Rebalance, *pb.Request_SplitGroup, *pb.Request_Archive, *pb.Request_ArchivePlaces, *pb.Request_SetSteps, *pb.Request_SetVersion, *pb.Request_LabelSurvey, *pb.Request_BeginEpoch, *pb.Request_Halt, *pb.Request_ChangeSet, *pb.Request_Compare, *pb.Request_EndGrant, *pb.Request_Screen, *pb.Request_ConfirmEpoch, *pb.Request_MemberTurn, *pb.Request_Authenticate, *pb.Request_MemberStatus, *pb.Request_StatusOf, *pb.Request_CheckAdmin:
+	case *pb.Request_TrimMany, *pb.Request_Rebalance, *pb.Request_SplitGroup, *pb.Request_Archive, *pb.Request_ArchivePlaces, *pb.Request_SetSteps, *pb.Request_SetVersion, *pb.Request_LabelSurvey, *pb.Request_BeginEpoch, *pb.Request_Halt, *pb.Request_NodeZones, *pb.Request_ChangeSet, *pb.Request_Compare, *pb.Request_EndGrant, *pb.Request_Screen, *pb.Request_ConfirmEpoch, *pb.Request_MemberTurn, *pb.Request_Authenticate, *pb.Request_MemberStatus, *pb.Request_StatusOf, *pb.Request_CheckAdmin:
 		reply(wire.Failure(pb.Code_CODE_DENIED, "only the cluster's own nodes send this request"))
 	case *pb.Request_Claim:
 		d.claim(req.GetClaim(), reply)

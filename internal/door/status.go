@@ -1,6 +1,7 @@
 package door
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -164,6 +165,9 @@ func mergeZones(status *pb.ClusterStatus, members []*pb.MemberStatus, views []*p
 	for i, m := range members {
 		if views[i] == nil {
 			m.Zone = zones[m.GetMember().GetDoorAddr()]
+			for _, recorded := range inSets(status.GetSets(), m.GetMember().GetId()) {
+				m.Zone = cmp.Or(m.GetZone(), recorded.GetZone())
+			}
 		}
 	}
 }
@@ -238,7 +242,7 @@ func fillIn(status *pb.ClusterStatus, views []*pb.ClusterStatus) {
 	slices.Sort(status.Gateways)
 	status.Gateways = slices.Compact(status.Gateways)
 	status.Sessions, status.Shards, status.Events, status.ServiceTimeMs = best.GetSessions(), best.GetShards(), best.GetEvents(), best.GetServiceTimeMs()
-	status.Sets = best.GetSets()
+	status.Sets, status.PreferredZones = best.GetSets(), best.GetPreferredZones()
 	if status.Totals = pb.TotalsLastKnown; best == nil {
 		status.Totals = pb.TotalsUnknown
 	}

@@ -5105,7 +5105,9 @@ type StorageSet struct {
 	// The nodes that were not asked, since they do not answer and are being replaced.
 	AbsentNodes []uint64 `protobuf:"varint,24,rep,packed,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
 	// How many runs and bundles stay missing or damaged until the loss is accepted, even if no stream has lost an event.
-	Missing       uint64 `protobuf:"varint,25,opt,name=missing,proto3" json:"missing,omitempty"`
+	Missing uint64 `protobuf:"varint,25,opt,name=missing,proto3" json:"missing,omitempty"`
+	// The zones whose loss would leave the set without a majority. For set 0, that stops the servers.
+	NeededZones   []string `protobuf:"bytes,40,rep,name=needed_zones,json=neededZones,proto3" json:"needed_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5224,6 +5226,13 @@ func (x *StorageSet) GetMissing() uint64 {
 	return 0
 }
 
+func (x *StorageSet) GetNeededZones() []string {
+	if x != nil {
+		return x.NeededZones
+	}
+	return nil
+}
+
 type ListSetsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -5313,7 +5322,9 @@ type ChangeSetsRequest struct {
 	Nodes   []*StorageNode `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	OldNode uint64         `protobuf:"varint,4,opt,name=old_node,json=oldNode,proto3" json:"old_node,omitempty"`
 	// The default, 0, is the servers.
-	Into          uint32 `protobuf:"varint,5,opt,name=into,proto3" json:"into,omitempty"`
+	Into uint32 `protobuf:"varint,5,opt,name=into,proto3" json:"into,omitempty"`
+	// Make the change even if the loss of one zone could then stop more than before.
+	AnyZone       bool `protobuf:"varint,40,opt,name=any_zone,json=anyZone,proto3" json:"any_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5381,6 +5392,13 @@ func (x *ChangeSetsRequest) GetInto() uint32 {
 		return x.Into
 	}
 	return 0
+}
+
+func (x *ChangeSetsRequest) GetAnyZone() bool {
+	if x != nil {
+		return x.AnyZone
+	}
+	return false
 }
 
 type Member struct {
@@ -5452,10 +5470,14 @@ func (x *Member) GetLearner() bool {
 }
 
 type MemberRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Action        MemberRequest_Action   `protobuf:"varint,1,opt,name=action,proto3,enum=driftproof.v1.MemberRequest_Action" json:"action,omitempty"`
-	Member        *Member                `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
-	Vouch         *VouchOptions          `protobuf:"bytes,3,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Action MemberRequest_Action   `protobuf:"varint,1,opt,name=action,proto3,enum=driftproof.v1.MemberRequest_Action" json:"action,omitempty"`
+	Member *Member                `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	Vouch  *VouchOptions          `protobuf:"bytes,3,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	// Make the change even if the loss of one zone could then stop more than before.
+	AnyZone bool `protobuf:"varint,40,opt,name=any_zone,json=anyZone,proto3" json:"any_zone,omitempty"`
+	// With ACTION_ADD: the server that will then be removed, so that the zones are checked for the outcome.
+	Replaces      uint64 `protobuf:"varint,41,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5509,6 +5531,20 @@ func (x *MemberRequest) GetVouch() *VouchOptions {
 		return x.Vouch
 	}
 	return nil
+}
+
+func (x *MemberRequest) GetAnyZone() bool {
+	if x != nil {
+		return x.AnyZone
+	}
+	return false
+}
+
+func (x *MemberRequest) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
 }
 
 // VouchOptions say what a recovery may take over from a log that has perhaps lost its end.
@@ -5935,9 +5971,11 @@ type ClusterStatus struct {
 	// What each server, storage node and gateway that answered is running.
 	Programs []*NodeProgram `protobuf:"bytes,31,rep,name=programs,proto3" json:"programs,omitempty"`
 	// The zone of each gateway and each server's door that has one, by its address.
-	DoorZones     map[string]string `protobuf:"bytes,40,rep,name=door_zones,json=doorZones,proto3" json:"door_zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DoorZones map[string]string `protobuf:"bytes,40,rep,name=door_zones,json=doorZones,proto3" json:"door_zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The zones in which the leader should be, best first.
+	PreferredZones []string `protobuf:"bytes,41,rep,name=preferred_zones,json=preferredZones,proto3" json:"preferred_zones,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -6092,6 +6130,13 @@ func (x *ClusterStatus) GetPrograms() []*NodeProgram {
 func (x *ClusterStatus) GetDoorZones() map[string]string {
 	if x != nil {
 		return x.DoorZones
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetPreferredZones() []string {
+	if x != nil {
+		return x.PreferredZones
 	}
 	return nil
 }
@@ -6868,7 +6913,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\x04 \x01(\x04R\rdiskFreeBytes\x12!\n" +
 	"\fsealed_bytes\x18\x05 \x01(\x04R\vsealedBytes\x12#\n" +
 	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\x98\x03\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xbb\x03\n" +
 	"\n" +
 	"StorageSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -6882,16 +6927,18 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x11untrimmed_streams\x18\x16 \x01(\x04R\x10untrimmedStreams\x12%\n" +
 	"\x0etrimmed_before\x18\x17 \x03(\x04R\rtrimmedBefore\x12!\n" +
 	"\fabsent_nodes\x18\x18 \x03(\x04R\vabsentNodes\x12\x18\n" +
-	"\amissing\x18\x19 \x01(\x04R\amissing\"\x11\n" +
+	"\amissing\x18\x19 \x01(\x04R\amissing\x12!\n" +
+	"\fneeded_zones\x18( \x03(\tR\vneededZones\"\x11\n" +
 	"\x0fListSetsRequest\"A\n" +
 	"\x10ListSetsResponse\x12-\n" +
-	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\x99\x03\n" +
+	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\xb4\x03\n" +
 	"\x11ChangeSetsRequest\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.driftproof.v1.ChangeSetsRequest.ActionR\x06action\x12\x15\n" +
 	"\x03set\x18\x02 \x01(\rH\x00R\x03set\x88\x01\x01\x120\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1a.driftproof.v1.StorageNodeR\x05nodes\x12\x19\n" +
 	"\bold_node\x18\x04 \x01(\x04R\aoldNode\x12\x12\n" +
-	"\x04into\x18\x05 \x01(\rR\x04into\"\xc2\x01\n" +
+	"\x04into\x18\x05 \x01(\rR\x04into\x12\x19\n" +
+	"\bany_zone\x18( \x01(\bR\aanyZone\"\xc2\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -6908,11 +6955,13 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tpeer_addr\x18\x02 \x01(\tR\bpeerAddr\x12\x1b\n" +
 	"\tdoor_addr\x18\x03 \x01(\tR\bdoorAddr\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\bR\alearner\"\xc5\x02\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\xfc\x02\n" +
 	"\rMemberRequest\x12;\n" +
 	"\x06action\x18\x01 \x01(\x0e2#.driftproof.v1.MemberRequest.ActionR\x06action\x12-\n" +
 	"\x06member\x18\x02 \x01(\v2\x15.driftproof.v1.MemberR\x06member\x121\n" +
-	"\x05vouch\x18\x03 \x01(\v2\x1b.driftproof.v1.VouchOptionsR\x05vouch\"\x94\x01\n" +
+	"\x05vouch\x18\x03 \x01(\v2\x1b.driftproof.v1.VouchOptionsR\x05vouch\x12\x19\n" +
+	"\bany_zone\x18( \x01(\bR\aanyZone\x12\x1a\n" +
+	"\breplaces\x18) \x01(\x04R\breplaces\"\x94\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -6963,7 +7012,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rsealed_events\x18\n" +
 	" \x01(\x04R\fsealedEvents\x12\x18\n" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xbb\x05\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xe4\x05\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x18\n" +
@@ -6984,7 +7033,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x126\n" +
 	"\bprograms\x18\x1f \x03(\v2\x1a.driftproof.v1.NodeProgramR\bprograms\x12J\n" +
 	"\n" +
-	"door_zones\x18( \x03(\v2+.driftproof.v1.ClusterStatus.DoorZonesEntryR\tdoorZones\x1a<\n" +
+	"door_zones\x18( \x03(\v2+.driftproof.v1.ClusterStatus.DoorZonesEntryR\tdoorZones\x12'\n" +
+	"\x0fpreferred_zones\x18) \x03(\tR\x0epreferredZones\x1a<\n" +
 	"\x0eDoorZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +

@@ -357,6 +357,7 @@ type Request struct {
 	//	*Request_ChangeSet
 	//	*Request_Erase
 	//	*Request_Reopen
+	//	*Request_PreferZones
 	//	*Request_TrimMany
 	//	*Request_Archive
 	//	*Request_ArchivePlaces
@@ -368,6 +369,7 @@ type Request struct {
 	//	*Request_SplitGroup
 	//	*Request_BeginEpoch
 	//	*Request_Halt
+	//	*Request_NodeZones
 	//	*Request_EndGrant
 	//	*Request_Publish
 	//	*Request_FindInbox
@@ -763,6 +765,15 @@ func (x *Request) GetReopen() *Reopen {
 	return nil
 }
 
+func (x *Request) GetPreferZones() *Placement {
+	if x != nil {
+		if x, ok := x.Body.(*Request_PreferZones); ok {
+			return x.PreferZones
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetTrimMany() *TrimMany {
 	if x != nil {
 		if x, ok := x.Body.(*Request_TrimMany); ok {
@@ -857,6 +868,15 @@ func (x *Request) GetHalt() *Halt {
 	if x != nil {
 		if x, ok := x.Body.(*Request_Halt); ok {
 			return x.Halt
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetNodeZones() *Placement {
+	if x != nil {
+		if x, ok := x.Body.(*Request_NodeZones); ok {
+			return x.NodeZones
 		}
 	}
 	return nil
@@ -1251,6 +1271,10 @@ type Request_Reopen struct {
 	Reopen *Reopen `protobuf:"bytes,245,opt,name=reopen,proto3,oneof"` // no body
 }
 
+type Request_PreferZones struct {
+	PreferZones *Placement `protobuf:"bytes,400,opt,name=prefer_zones,json=preferZones,proto3,oneof"` // no body; takes only `preferred`
+}
+
 type Request_TrimMany struct {
 	// Commands that only a server proposes.
 	TrimMany *TrimMany `protobuf:"bytes,20,opt,name=trim_many,json=trimMany,proto3,oneof"` // no body
@@ -1294,6 +1318,10 @@ type Request_BeginEpoch struct {
 
 type Request_Halt struct {
 	Halt *Halt `protobuf:"bytes,241,opt,name=halt,proto3,oneof"` // no body
+}
+
+type Request_NodeZones struct {
+	NodeZones *Placement `protobuf:"bytes,401,opt,name=node_zones,json=nodeZones,proto3,oneof"` // no body; takes only `nodes`
 }
 
 type Request_EndGrant struct {
@@ -1477,6 +1505,8 @@ func (*Request_Erase) isRequest_Body() {}
 
 func (*Request_Reopen) isRequest_Body() {}
 
+func (*Request_PreferZones) isRequest_Body() {}
+
 func (*Request_TrimMany) isRequest_Body() {}
 
 func (*Request_Archive) isRequest_Body() {}
@@ -1498,6 +1528,8 @@ func (*Request_SplitGroup) isRequest_Body() {}
 func (*Request_BeginEpoch) isRequest_Body() {}
 
 func (*Request_Halt) isRequest_Body() {}
+
+func (*Request_NodeZones) isRequest_Body() {}
 
 func (*Request_EndGrant) isRequest_Body() {}
 
@@ -2817,6 +2849,61 @@ func (x *MemberTurn) GetOver() bool {
 	return false
 }
 
+// Placement says where the servers and storage nodes are, and where the leader should be.
+type Placement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Best first.
+	Preferred []string `protobuf:"bytes,1,rep,name=preferred,proto3" json:"preferred,omitempty"`
+	// Sorted by id. A node with no zone is left out.
+	Nodes         []*Placement_Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Placement) GetPreferred() []string {
+	if x != nil {
+		return x.Preferred
+	}
+	return nil
+}
+
+func (x *Placement) GetNodes() []*Placement_Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // ClusterVersion is a version that the cluster has reached.
 type ClusterVersion struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2829,7 +2916,7 @@ type ClusterVersion struct {
 
 func (x *ClusterVersion) Reset() {
 	*x = ClusterVersion{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2928,7 @@ func (x *ClusterVersion) String() string {
 func (*ClusterVersion) ProtoMessage() {}
 
 func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[18]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2941,7 @@ func (x *ClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterVersion.ProtoReflect.Descriptor instead.
 func (*ClusterVersion) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClusterVersion) GetVersion() uint32 {
@@ -2881,7 +2968,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +2980,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[19]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +2993,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{19}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IncarnationRequest) GetServer() uint64 {
@@ -2930,7 +3017,7 @@ type Stamps struct {
 
 func (x *Stamps) Reset() {
 	*x = Stamps{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3029,7 @@ func (x *Stamps) String() string {
 func (*Stamps) ProtoMessage() {}
 
 func (x *Stamps) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[20]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3042,7 @@ func (x *Stamps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamps.ProtoReflect.Descriptor instead.
 func (*Stamps) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{20}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Stamps) GetSubject() uint64 {
@@ -2992,7 +3079,7 @@ type ArchivedRun struct {
 
 func (x *ArchivedRun) Reset() {
 	*x = ArchivedRun{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3091,7 @@ func (x *ArchivedRun) String() string {
 func (*ArchivedRun) ProtoMessage() {}
 
 func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[21]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3104,7 @@ func (x *ArchivedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRun.ProtoReflect.Descriptor instead.
 func (*ArchivedRun) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{21}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArchivedRun) GetName() string {
@@ -3053,7 +3140,7 @@ type ArchiveChange struct {
 
 func (x *ArchiveChange) Reset() {
 	*x = ArchiveChange{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3152,7 @@ func (x *ArchiveChange) String() string {
 func (*ArchiveChange) ProtoMessage() {}
 
 func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[22]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3165,7 @@ func (x *ArchiveChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveChange.ProtoReflect.Descriptor instead.
 func (*ArchiveChange) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{22}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ArchiveChange) GetAdd() []*ArchivedRun {
@@ -3113,7 +3200,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3212,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[23]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3225,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{23}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CutRequest) GetMark() uint64 {
@@ -3157,7 +3244,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3256,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[24]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3269,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{24}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
 }
 
 // DigestRequest asks one server for its Digest. The server gives up on one that nobody asks for.
@@ -3196,7 +3283,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3295,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[25]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3308,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{25}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DigestRequest) GetServer() uint64 {
@@ -3259,7 +3346,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3358,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[26]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3371,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{26}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -3357,7 +3444,7 @@ type CopyDigest struct {
 
 func (x *CopyDigest) Reset() {
 	*x = CopyDigest{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3456,7 @@ func (x *CopyDigest) String() string {
 func (*CopyDigest) ProtoMessage() {}
 
 func (x *CopyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[27]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3469,7 @@ func (x *CopyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDigest.ProtoReflect.Descriptor instead.
 func (*CopyDigest) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{27}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CopyDigest) GetSet() uint32 {
@@ -3426,7 +3513,7 @@ type Genesis struct {
 
 func (x *Genesis) Reset() {
 	*x = Genesis{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3525,7 @@ func (x *Genesis) String() string {
 func (*Genesis) ProtoMessage() {}
 
 func (x *Genesis) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[28]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3538,7 @@ func (x *Genesis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Genesis.ProtoReflect.Descriptor instead.
 func (*Genesis) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{28}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Genesis) GetDriftPpm() uint32 {
@@ -3485,7 +3572,7 @@ type LinkHello struct {
 
 func (x *LinkHello) Reset() {
 	*x = LinkHello{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3584,7 @@ func (x *LinkHello) String() string {
 func (*LinkHello) ProtoMessage() {}
 
 func (x *LinkHello) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[29]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3597,7 @@ func (x *LinkHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHello.ProtoReflect.Descriptor instead.
 func (*LinkHello) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{29}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LinkHello) GetGatewayAddr() string {
@@ -3586,7 +3673,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3598,7 +3685,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[30]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3611,7 +3698,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{30}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Topology) GetTerm() uint64 {
@@ -3771,7 +3858,7 @@ type KeyRate struct {
 
 func (x *KeyRate) Reset() {
 	*x = KeyRate{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3870,7 @@ func (x *KeyRate) String() string {
 func (*KeyRate) ProtoMessage() {}
 
 func (x *KeyRate) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[31]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3883,7 @@ func (x *KeyRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRate.ProtoReflect.Descriptor instead.
 func (*KeyRate) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{31}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeyRate) GetBinding() uint64 {
@@ -3828,7 +3915,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +3927,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[32]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +3940,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{32}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Membership) GetIndex() uint64 {
@@ -3889,7 +3976,7 @@ type Memberships struct {
 
 func (x *Memberships) Reset() {
 	*x = Memberships{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +3988,7 @@ func (x *Memberships) String() string {
 func (*Memberships) ProtoMessage() {}
 
 func (x *Memberships) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[33]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +4001,7 @@ func (x *Memberships) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memberships.ProtoReflect.Descriptor instead.
 func (*Memberships) Descriptor() ([]byte, []int) {
-	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{33}
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Memberships) GetChanges() []*Membership {
@@ -3944,7 +4031,7 @@ type LabelSurvey_Stretch struct {
 
 func (x *LabelSurvey_Stretch) Reset() {
 	*x = LabelSurvey_Stretch{}
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[35]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4043,7 @@ func (x *LabelSurvey_Stretch) String() string {
 func (*LabelSurvey_Stretch) ProtoMessage() {}
 
 func (x *LabelSurvey_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_internal_protocol_proto_msgTypes[35]
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,6 +4087,58 @@ func (x *LabelSurvey_Stretch) GetDisorder() int64 {
 	return 0
 }
 
+type Placement_Node struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Placement_Node) Reset() {
+	*x = Placement_Node{}
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement_Node) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement_Node) ProtoMessage() {}
+
+func (x *Placement_Node) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_internal_protocol_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement_Node.ProtoReflect.Descriptor instead.
+func (*Placement_Node) Descriptor() ([]byte, []int) {
+	return file_driftproof_internal_protocol_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *Placement_Node) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Placement_Node) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 var File_driftproof_internal_protocol_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_protocol_proto_rawDesc = "" +
@@ -4030,7 +4169,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xa1$\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xa9%\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -4082,7 +4221,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
 	"change_set\x18P \x01(\v2\x1f.driftproof.internal.SetRequestH\x00R\tchangeSet\x124\n" +
 	"\x05erase\x18\x82\x01 \x01(\v2\x1b.driftproof.v1.EraseRequestH\x00R\x05erase\x126\n" +
-	"\x06reopen\x18\xf5\x01 \x01(\v2\x1b.driftproof.internal.ReopenH\x00R\x06reopen\x12<\n" +
+	"\x06reopen\x18\xf5\x01 \x01(\v2\x1b.driftproof.internal.ReopenH\x00R\x06reopen\x12D\n" +
+	"\fprefer_zones\x18\x90\x03 \x01(\v2\x1e.driftproof.internal.PlacementH\x00R\vpreferZones\x12<\n" +
 	"\ttrim_many\x18\x14 \x01(\v2\x1d.driftproof.internal.TrimManyH\x00R\btrimMany\x12>\n" +
 	"\aarchive\x18\x15 \x01(\v2\".driftproof.internal.ArchiveChangeH\x00R\aarchive\x12L\n" +
 	"\x0earchive_places\x18\x84\x02 \x01(\v2\".driftproof.internal.ArchivePlacesH\x00R\rarchivePlaces\x12B\n" +
@@ -4097,7 +4237,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"splitGroup\x12@\n" +
 	"\vbegin_epoch\x18\xf0\x01 \x01(\v2\x1c.driftproof.internal.HistoryH\x00R\n" +
 	"beginEpoch\x120\n" +
-	"\x04halt\x18\xf1\x01 \x01(\v2\x19.driftproof.internal.HaltH\x00R\x04halt\x127\n" +
+	"\x04halt\x18\xf1\x01 \x01(\v2\x19.driftproof.internal.HaltH\x00R\x04halt\x12@\n" +
+	"\n" +
+	"node_zones\x18\x91\x03 \x01(\v2\x1e.driftproof.internal.PlacementH\x00R\tnodeZones\x127\n" +
 	"\tend_grant\x18\xfc\x02 \x01(\v2\x17.driftproof.v1.LeaseRefH\x00R\bendGrant\x12\x1a\n" +
 	"\apublish\x18\x0f \x01(\fH\x00R\apublish\x12G\n" +
 	"\n" +
@@ -4235,7 +4377,13 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\bdisorder\x18\x04 \x01(\x03R\bdisorder\" \n" +
 	"\n" +
 	"MemberTurn\x12\x12\n" +
-	"\x04over\x18\x01 \x01(\bR\x04over\"D\n" +
+	"\x04over\x18\x01 \x01(\bR\x04over\"\x90\x01\n" +
+	"\tPlacement\x12\x1c\n" +
+	"\tpreferred\x18\x01 \x03(\tR\tpreferred\x129\n" +
+	"\x05nodes\x18\x02 \x03(\v2#.driftproof.internal.Placement.NodeR\x05nodes\x1a*\n" +
+	"\x04Node\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\"D\n" +
 	"\x0eClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\",\n" +
@@ -4336,7 +4484,7 @@ func file_driftproof_internal_protocol_proto_rawDescGZIP() []byte {
 	return file_driftproof_internal_protocol_proto_rawDescData
 }
 
-var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_driftproof_internal_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*Hello)(nil),                  // 0: driftproof.internal.Hello
 	(*Welcome)(nil),                // 1: driftproof.internal.Welcome
@@ -4356,208 +4504,213 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*TrimMany)(nil),               // 15: driftproof.internal.TrimMany
 	(*LabelSurvey)(nil),            // 16: driftproof.internal.LabelSurvey
 	(*MemberTurn)(nil),             // 17: driftproof.internal.MemberTurn
-	(*ClusterVersion)(nil),         // 18: driftproof.internal.ClusterVersion
-	(*IncarnationRequest)(nil),     // 19: driftproof.internal.IncarnationRequest
-	(*Stamps)(nil),                 // 20: driftproof.internal.Stamps
-	(*ArchivedRun)(nil),            // 21: driftproof.internal.ArchivedRun
-	(*ArchiveChange)(nil),          // 22: driftproof.internal.ArchiveChange
-	(*CutRequest)(nil),             // 23: driftproof.internal.CutRequest
-	(*VerifyRequest)(nil),          // 24: driftproof.internal.VerifyRequest
-	(*DigestRequest)(nil),          // 25: driftproof.internal.DigestRequest
-	(*Digest)(nil),                 // 26: driftproof.internal.Digest
-	(*CopyDigest)(nil),             // 27: driftproof.internal.CopyDigest
-	(*Genesis)(nil),                // 28: driftproof.internal.Genesis
-	(*LinkHello)(nil),              // 29: driftproof.internal.LinkHello
-	(*Topology)(nil),               // 30: driftproof.internal.Topology
-	(*KeyRate)(nil),                // 31: driftproof.internal.KeyRate
-	(*Membership)(nil),             // 32: driftproof.internal.Membership
-	(*Memberships)(nil),            // 33: driftproof.internal.Memberships
-	nil,                            // 34: driftproof.internal.Welcome.ZonesEntry
-	(*LabelSurvey_Stretch)(nil),    // 35: driftproof.internal.LabelSurvey.Stretch
-	nil,                            // 36: driftproof.internal.Topology.ZonesEntry
-	(*OpenSessionRequest)(nil),     // 37: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),           // 38: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),    // 39: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),         // 40: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),         // 41: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),        // 42: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),          // 43: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),               // 44: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),    // 45: driftproof.v1.SetPoolStateRequest
-	(*DeletePoolRequest)(nil),      // 46: driftproof.v1.DeletePoolRequest
-	(*ShrinkPoolRequest)(nil),      // 47: driftproof.v1.ShrinkPoolRequest
-	(*SeekRequest)(nil),            // 48: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),            // 49: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),            // 50: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),          // 51: driftproof.v1.RetentionRule
-	(*Key)(nil),                    // 52: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),       // 53: driftproof.v1.RevokeKeyRequest
-	(*LimitKeyRequest)(nil),        // 54: driftproof.v1.LimitKeyRequest
-	(*StampRequest)(nil),           // 55: driftproof.v1.StampRequest
-	(*SetRequest)(nil),             // 56: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),           // 57: driftproof.v1.EraseRequest
-	(*Reopen)(nil),                 // 58: driftproof.internal.Reopen
-	(*ArchivePlaces)(nil),          // 59: driftproof.internal.ArchivePlaces
-	(*SetSteps)(nil),               // 60: driftproof.internal.SetSteps
-	(*Rebalance)(nil),              // 61: driftproof.internal.Rebalance
-	(*SplitGroup)(nil),             // 62: driftproof.internal.SplitGroup
-	(*History)(nil),                // 63: driftproof.internal.History
-	(*Halt)(nil),                   // 64: driftproof.internal.Halt
-	(*LeaseRef)(nil),               // 65: driftproof.v1.LeaseRef
-	(*ChangesRequest)(nil),         // 66: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 67: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 68: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 69: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 70: driftproof.v1.ListPoolsRequest
-	(*ResizeGroupRequest)(nil),     // 71: driftproof.v1.ResizeGroupRequest
-	(*ReadRequest)(nil),            // 72: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 73: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 74: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 75: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 76: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 77: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 78: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 79: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 80: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 81: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 82: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 83: driftproof.v1.ActivityRequest
-	(*Member)(nil),                 // 84: driftproof.v1.Member
-	(*CompareRequest)(nil),         // 85: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 86: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 87: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 88: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 89: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 90: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 91: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 92: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 93: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 94: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 95: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 96: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 97: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 98: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 99: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 100: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 101: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 102: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 103: driftproof.v1.NodeProgram
-	(*LogMark)(nil),                // 104: driftproof.internal.LogMark
-	(*Layout)(nil),                 // 105: driftproof.internal.Layout
-	(*Epoch)(nil),                  // 106: driftproof.internal.Epoch
+	(*Placement)(nil),              // 18: driftproof.internal.Placement
+	(*ClusterVersion)(nil),         // 19: driftproof.internal.ClusterVersion
+	(*IncarnationRequest)(nil),     // 20: driftproof.internal.IncarnationRequest
+	(*Stamps)(nil),                 // 21: driftproof.internal.Stamps
+	(*ArchivedRun)(nil),            // 22: driftproof.internal.ArchivedRun
+	(*ArchiveChange)(nil),          // 23: driftproof.internal.ArchiveChange
+	(*CutRequest)(nil),             // 24: driftproof.internal.CutRequest
+	(*VerifyRequest)(nil),          // 25: driftproof.internal.VerifyRequest
+	(*DigestRequest)(nil),          // 26: driftproof.internal.DigestRequest
+	(*Digest)(nil),                 // 27: driftproof.internal.Digest
+	(*CopyDigest)(nil),             // 28: driftproof.internal.CopyDigest
+	(*Genesis)(nil),                // 29: driftproof.internal.Genesis
+	(*LinkHello)(nil),              // 30: driftproof.internal.LinkHello
+	(*Topology)(nil),               // 31: driftproof.internal.Topology
+	(*KeyRate)(nil),                // 32: driftproof.internal.KeyRate
+	(*Membership)(nil),             // 33: driftproof.internal.Membership
+	(*Memberships)(nil),            // 34: driftproof.internal.Memberships
+	nil,                            // 35: driftproof.internal.Welcome.ZonesEntry
+	(*LabelSurvey_Stretch)(nil),    // 36: driftproof.internal.LabelSurvey.Stretch
+	(*Placement_Node)(nil),         // 37: driftproof.internal.Placement.Node
+	nil,                            // 38: driftproof.internal.Topology.ZonesEntry
+	(*OpenSessionRequest)(nil),     // 39: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),           // 40: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),    // 41: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),         // 42: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),         // 43: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),        // 44: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),          // 45: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),               // 46: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),    // 47: driftproof.v1.SetPoolStateRequest
+	(*DeletePoolRequest)(nil),      // 48: driftproof.v1.DeletePoolRequest
+	(*ShrinkPoolRequest)(nil),      // 49: driftproof.v1.ShrinkPoolRequest
+	(*SeekRequest)(nil),            // 50: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),            // 51: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),            // 52: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),          // 53: driftproof.v1.RetentionRule
+	(*Key)(nil),                    // 54: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),       // 55: driftproof.v1.RevokeKeyRequest
+	(*LimitKeyRequest)(nil),        // 56: driftproof.v1.LimitKeyRequest
+	(*StampRequest)(nil),           // 57: driftproof.v1.StampRequest
+	(*SetRequest)(nil),             // 58: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),           // 59: driftproof.v1.EraseRequest
+	(*Reopen)(nil),                 // 60: driftproof.internal.Reopen
+	(*ArchivePlaces)(nil),          // 61: driftproof.internal.ArchivePlaces
+	(*SetSteps)(nil),               // 62: driftproof.internal.SetSteps
+	(*Rebalance)(nil),              // 63: driftproof.internal.Rebalance
+	(*SplitGroup)(nil),             // 64: driftproof.internal.SplitGroup
+	(*History)(nil),                // 65: driftproof.internal.History
+	(*Halt)(nil),                   // 66: driftproof.internal.Halt
+	(*LeaseRef)(nil),               // 67: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 68: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 69: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 70: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 71: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 72: driftproof.v1.ListPoolsRequest
+	(*ResizeGroupRequest)(nil),     // 73: driftproof.v1.ResizeGroupRequest
+	(*ReadRequest)(nil),            // 74: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 75: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 76: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 77: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 78: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 79: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 80: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 81: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 82: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 83: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 84: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 85: driftproof.v1.ActivityRequest
+	(*Member)(nil),                 // 86: driftproof.v1.Member
+	(*CompareRequest)(nil),         // 87: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 88: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 89: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 90: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 91: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 92: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 93: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 94: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 95: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 96: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 97: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 98: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 99: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 100: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 101: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 102: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 103: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 104: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 105: driftproof.v1.NodeProgram
+	(*LogMark)(nil),                // 106: driftproof.internal.LogMark
+	(*Layout)(nil),                 // 107: driftproof.internal.Layout
+	(*Epoch)(nil),                  // 108: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
-	34,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
-	37,  // 1: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	38,  // 2: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	39,  // 3: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	40,  // 4: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	41,  // 5: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	42,  // 6: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	43,  // 7: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	44,  // 8: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	45,  // 9: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	46,  // 10: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
-	47,  // 11: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
-	48,  // 12: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	49,  // 13: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	50,  // 14: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	51,  // 15: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	52,  // 16: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	53,  // 17: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	54,  // 18: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
-	23,  // 19: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	24,  // 20: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	55,  // 21: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	56,  // 22: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	57,  // 23: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	58,  // 24: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
-	15,  // 25: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	22,  // 26: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	59,  // 27: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
-	17,  // 28: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	60,  // 29: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	18,  // 30: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	16,  // 31: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	61,  // 32: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
-	62,  // 33: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
-	63,  // 34: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	64,  // 35: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	65,  // 36: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
-	5,   // 37: driftproof.internal.Request.find_inbox:type_name -> driftproof.internal.FindInboxRequest
-	66,  // 38: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	67,  // 39: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	68,  // 40: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	69,  // 41: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	70,  // 42: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	71,  // 43: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
-	72,  // 44: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	73,  // 45: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	74,  // 46: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	75,  // 47: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	76,  // 48: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	77,  // 49: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	78,  // 50: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	79,  // 51: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	80,  // 52: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	81,  // 53: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	82,  // 54: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
-	25,  // 55: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	83,  // 56: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	19,  // 57: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	8,   // 58: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	12,  // 59: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	76,  // 60: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	84,  // 61: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
-	13,  // 62: driftproof.internal.Request.check_admin:type_name -> driftproof.internal.AdminCheck
-	85,  // 63: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	86,  // 64: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	87,  // 65: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	88,  // 66: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	89,  // 67: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	90,  // 68: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	91,  // 69: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	92,  // 70: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	93,  // 71: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	94,  // 72: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	52,  // 73: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	95,  // 74: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	96,  // 75: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	26,  // 76: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	97,  // 77: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	98,  // 78: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	14,  // 79: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	99,  // 80: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	100, // 81: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	101, // 82: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
-	6,   // 83: driftproof.internal.Response.inbox:type_name -> driftproof.internal.Inbox
-	9,   // 84: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	7,   // 85: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	8,   // 86: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,   // 87: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,   // 88: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	86,  // 89: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	102, // 90: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	35,  // 91: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	21,  // 92: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	27,  // 93: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	26,  // 94: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	52,  // 95: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	103, // 96: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	104, // 97: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	84,  // 98: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	105, // 99: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	18,  // 100: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	31,  // 101: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
-	106, // 102: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	36,  // 103: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
-	84,  // 104: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	32,  // 105: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	35,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
+	39,  // 1: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	40,  // 2: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	41,  // 3: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	42,  // 4: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	43,  // 5: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	44,  // 6: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	45,  // 7: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	46,  // 8: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	47,  // 9: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	48,  // 10: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
+	49,  // 11: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
+	50,  // 12: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	51,  // 13: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	52,  // 14: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	53,  // 15: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	54,  // 16: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	55,  // 17: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	56,  // 18: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
+	24,  // 19: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	25,  // 20: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	57,  // 21: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	58,  // 22: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	59,  // 23: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	60,  // 24: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
+	18,  // 25: driftproof.internal.Request.prefer_zones:type_name -> driftproof.internal.Placement
+	15,  // 26: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	23,  // 27: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	61,  // 28: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	17,  // 29: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	62,  // 30: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	19,  // 31: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	16,  // 32: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	63,  // 33: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
+	64,  // 34: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
+	65,  // 35: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	66,  // 36: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	18,  // 37: driftproof.internal.Request.node_zones:type_name -> driftproof.internal.Placement
+	67,  // 38: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	5,   // 39: driftproof.internal.Request.find_inbox:type_name -> driftproof.internal.FindInboxRequest
+	68,  // 40: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	69,  // 41: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	70,  // 42: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	71,  // 43: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	72,  // 44: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	73,  // 45: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
+	74,  // 46: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	75,  // 47: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	76,  // 48: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	77,  // 49: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	78,  // 50: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	79,  // 51: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	80,  // 52: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	81,  // 53: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	82,  // 54: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	83,  // 55: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	84,  // 56: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	26,  // 57: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	85,  // 58: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	20,  // 59: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	8,   // 60: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	12,  // 61: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	78,  // 62: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	86,  // 63: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	13,  // 64: driftproof.internal.Request.check_admin:type_name -> driftproof.internal.AdminCheck
+	87,  // 65: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	88,  // 66: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	89,  // 67: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	90,  // 68: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	91,  // 69: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	92,  // 70: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	93,  // 71: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	94,  // 72: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	95,  // 73: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	96,  // 74: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	54,  // 75: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	97,  // 76: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	98,  // 77: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	27,  // 78: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	99,  // 79: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	100, // 80: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	14,  // 81: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	101, // 82: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	102, // 83: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	103, // 84: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	6,   // 85: driftproof.internal.Response.inbox:type_name -> driftproof.internal.Inbox
+	9,   // 86: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	7,   // 87: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	8,   // 88: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,   // 89: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,   // 90: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	88,  // 91: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	104, // 92: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	36,  // 93: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	37,  // 94: driftproof.internal.Placement.nodes:type_name -> driftproof.internal.Placement.Node
+	22,  // 95: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	28,  // 96: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	27,  // 97: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	54,  // 98: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	105, // 99: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	106, // 100: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	86,  // 101: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	107, // 102: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	19,  // 103: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	32,  // 104: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
+	108, // 105: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	38,  // 106: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
+	86,  // 107: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	33,  // 108: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }
@@ -4595,6 +4748,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_ChangeSet)(nil),
 		(*Request_Erase)(nil),
 		(*Request_Reopen)(nil),
+		(*Request_PreferZones)(nil),
 		(*Request_TrimMany)(nil),
 		(*Request_Archive)(nil),
 		(*Request_ArchivePlaces)(nil),
@@ -4606,6 +4760,7 @@ func file_driftproof_internal_protocol_proto_init() {
 		(*Request_SplitGroup)(nil),
 		(*Request_BeginEpoch)(nil),
 		(*Request_Halt)(nil),
+		(*Request_NodeZones)(nil),
 		(*Request_EndGrant)(nil),
 		(*Request_Publish)(nil),
 		(*Request_FindInbox)(nil),
@@ -4671,7 +4826,7 @@ func file_driftproof_internal_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_internal_protocol_proto_rawDesc), len(file_driftproof_internal_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -116,6 +116,7 @@ func (c *Controller) Start() {
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.surveyLabels) })
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.lendLedgers) })
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.visitCallers) })
+	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.recordZones) })
 	c.startUpkeep(c.ctx, c.Nodes.own)
 	c.startArchiveKeeper()
 }

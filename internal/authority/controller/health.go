@@ -24,6 +24,9 @@ type Health struct {
 	Spare []int
 	// MergeBacklogs is by set, or nil.
 	MergeBacklogs []uint32
+	// Zones counts those that have a server or a storage node. Preferred are the leader's.
+	Zones     int
+	Preferred []string
 	// Programs is set only for a status.
 	Programs []*pb.NodeProgram
 }
@@ -37,7 +40,6 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 			node, report := set.Nodes[j], reports[m.GetId()]
 			node.Problem, node.DiskFreeBytes = v.Trouble(m, report), monitor.Unclaimed(report.NodeReport)
 			node.SealedBytes, node.SealedEvents = report.Of(v.ID).GetRunBytes(), report.Of(v.ID).GetRunEvents()
-			node.Zone = report.GetZone()
 			// A new leader does not give up on a node before it has asked.
 			if _, asked := reports[m.GetId()]; report.NodeReport != nil || !asked {
 				if answering = append(answering, m); !v.CannotStore(report) {
@@ -116,15 +118,19 @@ func (c *Controller) FreshHealth(ctx context.Context) Health {
 				return nil
 			})
 			health.Programs = storagePrograms(found.views, found.reports)
+			c.Placement().updated(found.views, found.reports).describe(health, found.views)
 			return *health
 		}
 	}
 	views, _ := c.viewSets(s) // with no state there are none to tell
-	return Health{Sets: sets.Describe(views)}
+	health := Health{Sets: sets.Describe(views)}
+	c.Placement().describe(&health, views)
+	return health
 }
 
 // Collect gives the figures that only the leader has, since it polls every node.
 func (h *Health) Collect(m metrics.Sink) {
+	m.Gauge("zones", "Named zones that have a server or a storage node.", float64(h.Zones))
 	for i, set := range h.Sets {
 		id := fmt.Sprint(set.GetId())
 		whole, bytes := 0, uint64(0)
@@ -138,6 +144,7 @@ func (h *Health) Collect(m metrics.Sink) {
 		if h.Judged {
 			m.Gauge("set_spare_nodes", "How many more of a set's nodes may fail before it loses a majority.", float64(max(h.Spare[i], 0)), "set", id)
 		}
+		m.Gauge("set_needed_zones", "Zones whose loss would leave a set without a majority.", float64(len(set.GetNeededZones())), "set", id)
 		m.Gauge("set_slots", "How many of the 256 slots send their appends to a set.", float64(set.GetSlots()), "set", id)
 		m.Gauge("set_sealed_bytes", "Size of one copy of a set's sealed history.", float64(bytes), "set", id)
 		m.Flag("set_stopped", "1 if a set cannot take its shards' appends, for lack of nodes or of disk space.", sets.Stopped(set), "set", id)

@@ -71,6 +71,7 @@ func (c *Controller) reconcile(s *RaftView) {
 	c.managed.Store(&managed)
 	c.judgeNodes(views)
 	found := judgeSets(views, votersOf(s), reports)
+	c.Placement().describe(found, views)
 	if found.isNewsAfter(c.health.Swap(found)) {
 		c.server.Announce()
 	}

@@ -23,7 +23,11 @@ func (c *Controller) ChangeSets(ctx context.Context, req *pb.Request) (*pb.Stora
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkChange(ctx, views, command, fresh); err != nil {
+	reports := c.LatestReports(views)
+	if err := c.checkChange(ctx, views, command, fresh, reports); err != nil {
+		return nil, err
+	}
+	if err := c.checkSetZones(views, command, reports); err != nil && !req.GetChangeSets().GetAnyZone() {
 		return nil, err
 	}
 	entry := &pb.Request{KeyId: req.GetKeyId(), Stamp: req.GetStamp(), StampedByDoor: req.GetStampedByDoor(), Body: &pb.Request_ChangeSet{ChangeSet: command}}
@@ -39,11 +43,10 @@ func (c *Controller) ChangeSets(ctx context.Context, req *pb.Request) (*pb.Stora
 	return sets.Describe(views)[command.GetSet()], nil
 }
 
-// checkChange refuses to have a set copied to nodes that it would fill, which would stop their appends.
-func (c *Controller) checkChange(ctx context.Context, views []sets.View, command *pb.SetRequest, fresh []*pb.SetMember) error {
+// checkChange refuses to have a set copied to nodes that it would fill, which would stop their appends. It adds the fresh nodes' reports.
+func (c *Controller) checkChange(ctx context.Context, views []sets.View, command *pb.SetRequest, fresh []*pb.SetMember, reports map[uint64]sets.Report) error {
 	var size uint64
 	var removing bool
-	reports := c.LatestReports(views)
 	copied := []uint32{command.GetSet()}
 	if set := int(command.GetSet()); set < len(views) && !views[set].OnServers && !views[set].Removed() {
 		size = sizeOf(views[set], reports)
@@ -53,7 +56,7 @@ func (c *Controller) checkChange(ctx context.Context, views []sets.View, command
 		removing = command.GetAction() == pb.SetRequest_ACTION_REMOVE && views[set].Drained && int(command.GetInto()) < len(views)
 	}
 	for _, node := range fresh {
-		if err := c.checkNewNode(ctx, node, copied, size); err != nil {
+		if err := c.checkNewNode(ctx, node, copied, size, reports); err != nil {
 			return err
 		}
 	}
@@ -77,15 +80,12 @@ func lacksRoom(size uint64) string {
 }
 
 // checkNewNode refuses a node that could not serve. A set of such nodes would stop its share of all appends.
-func (c *Controller) checkNewNode(ctx context.Context, node *pb.SetMember, copied []uint32, size uint64) error {
+func (c *Controller) checkNewNode(ctx context.Context, node *pb.SetMember, copied []uint32, size uint64, reports map[uint64]sets.Report) error {
 	if slices.ContainsFunc(c.server.Members(), func(m *pb.Member) bool { return m.GetId() == node.GetId() }) || node.GetId() == 0 {
 		return pb.Errorf(pb.Code_CODE_INVALID, "a storage node needs an id above 0 that no server has, and %d is not that", node.GetId())
 	}
-	asking, cancel := clock.WithTimeout(ctx, c.cfg.Clock, 2*reportTimeout)
-	defer cancel()
-	remote := storage.Dial(c.cfg.Net, c.cfg.Clock, node)
-	defer remote.Close()
-	report, err := remote.Report(asking)
+	report, err := c.askNewNode(ctx, node)
+	reports[node.GetId()] = sets.Report{NodeReport: report}
 	var trouble string
 	switch {
 	case ctx.Err() != nil:
@@ -100,6 +100,15 @@ func (c *Controller) checkNewNode(ctx context.Context, node *pb.SetMember, copie
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because storage node %d %s", node.GetId(), trouble)
+}
+
+// askNewNode gets the report of a node that no set lists.
+func (c *Controller) askNewNode(ctx context.Context, node *pb.SetMember) (*pb.NodeReport, error) {
+	asking, cancel := clock.WithTimeout(ctx, c.cfg.Clock, 2*reportTimeout)
+	defer cancel()
+	remote := storage.Dial(c.cfg.Net, c.cfg.Clock, node)
+	defer remote.Close()
+	return remote.Report(asking)
 }
 
 // CheckNewServer refuses a server the id of a storage node.

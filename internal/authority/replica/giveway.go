@@ -7,10 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/monitor"
+	"github.com/driftproof/driftproof/internal/zone"
 )
 
 // Appends stop if the leader's disk is full, or if it cannot reach a set, though Raft finds nothing wrong with it.
@@ -23,24 +26,38 @@ const (
 	checkFolderEvery = time.Second
 )
 
-// tellPlaces runs at each beat, and tells consensus how well each server is placed to lead.
-func (r *Replica) tellPlaces() {
-	s, places := r.raft.Load(), map[uint64]health.Place{}
-	views, _ := r.viewSets(s) // with none, no server's space is known
-	if sets := r.controller.LatestHealth(); sets != nil {
-		reports := r.controller.LatestReports(views[:min(len(views), 1)])
-		for _, m := range s.Members {
-			places[m.GetId()] = health.Place{Space: spaceOf(reports[m.GetId()].NodeReport)}
+// placeTeller returns what runs at each beat, and tells consensus how well each server is placed to lead.
+func (r *Replica) placeTeller() func() {
+	var last controller.Placement
+	return func() {
+		p := r.controller.Placement()
+		if len(p.Zones) == 0 { // a new leader has no state to go by for a moment
+			p = controller.Placement{Preferred: last.Preferred}
 		}
-		for _, d := range r.doorsReach() {
-			if p, member := places[d.server]; member {
-				p.Lacks, p.SaysReach = d.blocked.Lasting(doubtBeats), d.blocked != nil
-				p.Stops = slices.DeleteFunc(slices.Clone(p.Lacks), func(set wire.SetID) bool { return !slices.Contains(sets.Stopped, uint32(set)) })
-				places[d.server] = p
-			}
-		}
+		r.node.SetPlaces(r.places(p), !slices.Equal(p.Preferred, last.Preferred))
+		last = p
 	}
-	r.node.SetPlaces(places, false)
+}
+
+// places has only the zones' ranks, unless this server leads.
+func (r *Replica) places(p controller.Placement) map[uint64]health.Place {
+	s, places := r.raft.Load(), map[uint64]health.Place{}
+	var reports map[uint64]sets.Report
+	var doors []doorReach
+	found := r.controller.LatestHealth()
+	if found != nil {
+		views, _ := r.viewSets(s) // with none, no server's space is known
+		reports, doors = r.controller.LatestReports(views[:min(len(views), 1)]), r.doorsReach()
+	}
+	for _, m := range s.Members {
+		place := health.Place{Rank: zone.Rank(p.Zones[m.GetId()], p.Preferred), Space: spaceOf(reports[m.GetId()].NodeReport)}
+		if i := slices.IndexFunc(doors, func(d doorReach) bool { return d.server == m.GetId() }); i >= 0 {
+			place.Lacks, place.SaysReach = doors[i].blocked.Lasting(doubtBeats), doors[i].blocked != nil
+			place.Stops = slices.DeleteFunc(slices.Clone(place.Lacks), func(set wire.SetID) bool { return !slices.Contains(found.Stopped, uint32(set)) })
+		}
+		places[m.GetId()] = place
+	}
+	return places
 }
 
 func spaceOf(report *pb.NodeReport) health.Space {

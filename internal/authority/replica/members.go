@@ -50,8 +50,14 @@ func (r *Replica) actOnMembers(ctx context.Context, req *pb.MemberRequest) error
 		if err := r.controller.CheckNewServer(req.GetMember().GetId()); err != nil {
 			return err
 		}
+		if err := r.controller.CheckServerZones(ctx, req); err != nil {
+			return err
+		}
 		return r.node.AddMember(ctx, req.GetMember())
 	case pb.MemberRequest_ACTION_REMOVE:
+		if err := r.controller.CheckServerZones(ctx, req); err != nil {
+			return err
+		}
 		return r.removeMember(ctx, req.GetMember().GetId())
 	case pb.MemberRequest_ACTION_REVOKE_CERTIFICATE:
 		return r.revokeCertificate(req.GetMember().GetId())

@@ -185,7 +185,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() { r.passes.keepSaving(r.ctx, cfg.Clock) })
 	r.watchSpace()
 	r.keepBars()
-	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, beat, r.tellPlaces) })
+	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, beat, r.placeTeller()) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, hangTellEvery, r.tellOfHang) })
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, checkFolderEvery, r.stopWithoutFolder) })
 	r.tasks.Go(func() {

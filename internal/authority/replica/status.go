@@ -72,7 +72,7 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 		Reasons: health.Reasons, Leader: node.Leader, Term: node.Term, Members: members, Gateways: r.doors.gatewaysLocked(),
 		Sessions: uint64(totals.Sessions), Shards: uint64(totals.Shards), Events: totals.Events,
 		ServiceTimeMs: uint64(totals.ServiceTime.Milliseconds()), Totals: freshness, Sets: health.Sets, Slow: slow, FailingShards: uint64(totals.Failing),
-		ClusterVersion: r.clusterVersion().GetVersion(), Programs: programs, DoorZones: r.doors.zonesLocked(node.Members),
+		ClusterVersion: r.clusterVersion().GetVersion(), Programs: programs, PreferredZones: health.Preferred, DoorZones: r.doors.zonesLocked(node.Members),
 	}}}
 }
 

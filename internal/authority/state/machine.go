@@ -268,7 +268,7 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		return m.counted(key, b.JoinPool, func(s *session) error { return m.joinPool(s, b.JoinPool) })
 	case *pb.Request_TakeStamp:
 		return m.takeStamp(key)
-	case *pb.Request_Revoke, *pb.Request_PutPool, *pb.Request_SetPoolState, *pb.Request_Trim, *pb.Request_Reopen, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey, *pb.Request_LimitKey,
+	case *pb.Request_Revoke, *pb.Request_PutPool, *pb.Request_SetPoolState, *pb.Request_Trim, *pb.Request_Reopen, *pb.Request_PreferZones, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey, *pb.Request_LimitKey,
 		*pb.Request_DeletePool, *pb.Request_ShrinkPool, *pb.Request_Seek, *pb.Request_Skip, *pb.Request_ChangeSet:
 		return m.administer(r)
 	case *pb.Request_Cut:
@@ -309,6 +309,9 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 		return nil, m.takeSurvey(b.LabelSurvey)
 	case *pb.Request_TrimMany:
 		return nil, m.trimMany(b.TrimMany)
+	case *pb.Request_NodeZones:
+		m.placement = &pb.Placement{Preferred: m.placement.GetPreferred(), Nodes: b.NodeZones.GetNodes()}
+		return nil, nil
 	case *pb.Request_ArchivePlaces:
 		m.addPlaces(b.ArchivePlaces)
 		return nil, nil

@@ -37,6 +37,7 @@ func (m *Machine) Restored(floor wire.Token) error {
 	if floor >= tokenLimit-tokenSpan {
 		return fmt.Errorf("a token floor of %d leaves no room for tokens below 2^53", floor)
 	}
+	m.placement = nil
 	m.floor, m.archive, m.places, m.out = floor, nil, nil, &Outcome{Quiet: true}
 	m.restoreSets()
 	m.epochBook = epochBook{}

@@ -13,6 +13,7 @@ var sections = []struct {
 	{version.V5, (*Machine).appendEpochs, (*Machine).readEpochs},
 	{version.V5, (*Machine).appendDeletions, (*Machine).readDeletions},
 	{version.V5, (*Machine).appendPlaces, (*Machine).readPlaces},
+	{version.V5, (*Machine).appendPlacement, (*Machine).readPlacement},
 	{version.V5, (*Machine).appendInboxes, (*Machine).readInboxes},
 	{version.V5, (*Machine).appendWeights, (*Machine).readWeights},
 	{version.V5, (*Machine).appendStreamCounts, (*Machine).readStreamCounts},

@@ -17,6 +17,7 @@ type setTable struct {
 	owners       []*pb.SlotOwners  // oldest first; the messages are immutable
 	archive      []*pb.ArchivedRun // sorted by name; the messages are immutable
 	places       *pb.ArchivePlaces // immutable; nil until an archive is attached
+	placement    *pb.Placement     // immutable; may be nil
 	windowWeight uint64
 	erasure      *pb.ErasureState              // immutable; nil if there never was one
 	released     *pb.SetsRecord_ReleasedWindow // nil unless the log is still of version 1

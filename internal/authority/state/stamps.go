@@ -196,6 +196,8 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 			confirm:   func() (*pb.Response, error) { return nil, m.skip(key, b.Skip, false) },
 			overrides: func() bool { return m.skip(key, b.Skip, false) == nil }}
 		c.follows, c.marks = orderAsPartOf(b.Skip.GetGroup())
+	case *pb.Request_PreferZones:
+		c = m.preferCommand(key, b.PreferZones.GetPreferred())
 	case *pb.Request_Reopen:
 		c = adminCommand{kind: "reopen", name: "", confirm: func() (*pb.Response, error) { return nil, m.Authorize(key, pb.Role_ROLE_ADMIN, "") },
 			run: func() (*pb.Response, error) { return nil, m.reopen(key, b.Reopen) }}

@@ -53,6 +53,12 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.v1.SettleRequest.epochs":           5,
 	"driftproof.v1.RenewRequest.flushing":          4,
 
+	"driftproof.internal.Request.prefer_zones": 5,
+	"driftproof.internal.Request.node_zones":   5,
+	"driftproof.v1.ChangeSetsRequest.any_zone": 5,
+	"driftproof.v1.MemberRequest.any_zone":     5,
+	"driftproof.v1.MemberRequest.replaces":     5,
+
 	"driftproof.v1.MemberRequest.ACTION_REVOKE_CERTIFICATE": 5,
 
 	"driftproof.internal.Request.rebalance":          5,

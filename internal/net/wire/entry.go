@@ -109,7 +109,7 @@ func Lane(r *pb.Request) Kind {
 	case *pb.Request_OpenSession, *pb.Request_Renew, *pb.Request_CloseSession:
 		return KindRenewals
 	case *pb.Request_Acquire, *pb.Request_Release, *pb.Request_JoinPool, *pb.Request_Revoke, *pb.Request_PutPool, *pb.Request_SetPoolState,
-		*pb.Request_Trim, *pb.Request_Reopen, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey, *pb.Request_LimitKey, *pb.Request_Cut, *pb.Request_Verify,
+		*pb.Request_Trim, *pb.Request_Reopen, *pb.Request_PreferZones, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey, *pb.Request_LimitKey, *pb.Request_Cut, *pb.Request_Verify,
 		*pb.Request_DeletePool, *pb.Request_ShrinkPool, *pb.Request_Seek, *pb.Request_Skip, *pb.Request_TakeStamp, *pb.Request_Erase:
 		return KindCommands
 	}

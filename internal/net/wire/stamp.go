@@ -6,7 +6,7 @@ import "github.com/driftproof/driftproof/internal/pb"
 // or repeated copy of it is harmless.
 func IsStamped(r *pb.Request) bool {
 	switch r.GetBody().(type) {
-	case *pb.Request_PutRetention, *pb.Request_PutPool, *pb.Request_SetPoolState, *pb.Request_Seek, *pb.Request_Skip, *pb.Request_Trim, *pb.Request_Reopen, *pb.Request_Revoke,
+	case *pb.Request_PutRetention, *pb.Request_PutPool, *pb.Request_SetPoolState, *pb.Request_Seek, *pb.Request_Skip, *pb.Request_Trim, *pb.Request_Reopen, *pb.Request_PreferZones, *pb.Request_Revoke,
 		*pb.Request_DeletePool, *pb.Request_ShrinkPool, *pb.Request_ResizeGroup, *pb.Request_CreateKey, *pb.Request_RevokeKey, *pb.Request_LimitKey, *pb.Request_Member, *pb.Request_ChangeSets, *pb.Request_ChangeArchive, *pb.Request_RaiseVersion:
 		return true
 	}

@@ -64,7 +64,7 @@ func (o operator) addServer(starved bool) *node {
 	o.w.starve(starved, n)
 	n.launch()
 	o.insist("add "+n.name, func(ctx context.Context) error {
-		return o.c.Admin().AddMember(ctx, driftproof.Member{ID: n.id, PeerAddr: n.addr(peerPort), DoorAddr: n.addr(doorPort)})
+		return o.c.Admin().AnyZone().AddMember(ctx, driftproof.Member{ID: n.id, PeerAddr: n.addr(peerPort), DoorAddr: n.addr(doorPort)})
 	}, driftproof.ErrRefused)
 	return n
 }

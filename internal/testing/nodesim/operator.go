@@ -81,6 +81,11 @@ func (o operator) revoke() {
 
 func (o operator) transfer() {
 	to := pick(o.dice, o.w.cluster.serversNow()...)
+	if o.w.setup.NamedZones && o.chance(0.5) {
+		o.try("prefer the zone of "+to.name, func(ctx context.Context) error { return o.c.Admin().PreferZones(ctx, to.zoneName()) },
+			driftproof.ErrNotFound, driftproof.ErrUnavailable)
+		return
+	}
 	o.try("hand over to "+to.name, func(ctx context.Context) error { return o.c.Admin().TransferLeadership(ctx, to.id) },
 		driftproof.ErrRefused, driftproof.ErrNotFound, driftproof.ErrInvalid)
 }
@@ -182,7 +187,7 @@ func (o operator) reshape() {
 		n := c.newServer()
 		n.launch()
 		o.insist("add "+n.name, func(ctx context.Context) error {
-			return admin.AddMember(ctx, driftproof.Member{ID: n.id, PeerAddr: n.addr(peerPort), DoorAddr: n.addr(doorPort)})
+			return admin.AnyZone().AddMember(ctx, driftproof.Member{ID: n.id, PeerAddr: n.addr(peerPort), DoorAddr: n.addr(doorPort)})
 		}, driftproof.ErrRefused)
 		o.awaitStatus(func(s driftproof.Status) bool {
 			return slices.ContainsFunc(s.Members, func(m driftproof.MemberStatus) bool { return m.ID == n.id && !m.Learner })
@@ -198,7 +203,7 @@ func (o operator) reshape() {
 		return
 	}
 	o.w.locked(func() { n.leaving = true })
-	o.insist("remove "+n.name, func(ctx context.Context) error { return admin.RemoveMember(ctx, n.id) }, driftproof.ErrRefused)
+	o.insist("remove "+n.name, func(ctx context.Context) error { return admin.AnyZone().RemoveMember(ctx, n.id) }, driftproof.ErrRefused)
 	n.retire()
 	o.aftershock()
 }

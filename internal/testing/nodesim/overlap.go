@@ -109,7 +109,7 @@ func (m mover) move(s *set) {
 	m.slow(0.3, fresh, m.guests(s)...)
 	for i, n := range fresh {
 		m.insist(fmt.Sprintf("replace %v by %v", old[i], n), func(ctx context.Context) error {
-			_, err := m.c.Admin().ReplaceStorageNode(ctx, old[i].id, n.asStorageNode())
+			_, err := m.c.Admin().AnyZone().ReplaceStorageNode(ctx, old[i].id, n.asStorageNode())
 			return err
 		}, driftproof.ErrRefused)
 	}

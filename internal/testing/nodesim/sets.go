@@ -78,7 +78,7 @@ func (o operator) addSet(size int) {
 		nodes = append(nodes, c.newStorageNode(s).asStorageNode())
 	}
 	o.insist(fmt.Sprintf("add a set of %v", nodes), func(ctx context.Context) (err error) {
-		s.id, err = o.c.Admin().AddSet(ctx, nodes...)
+		s.id, err = o.c.Admin().AnyZone().AddSet(ctx, nodes...)
 		return err
 	}, driftproof.ErrRefused)
 	c.sets = append(c.sets, s)
@@ -110,7 +110,7 @@ func (o operator) replaceNode(s *set) {
 	}
 	n := c.newStorageNode(s)
 	o.insist(fmt.Sprintf("replace %v by %v", old, n), func(ctx context.Context) error {
-		_, err := o.c.Admin().ReplaceStorageNode(ctx, old.id, n.asStorageNode())
+		_, err := o.c.Admin().AnyZone().ReplaceStorageNode(ctx, old.id, n.asStorageNode())
 		return err
 	}, driftproof.ErrRefused)
 	ended := func() {}

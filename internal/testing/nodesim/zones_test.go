@@ -1,8 +1,14 @@
 package nodesim
 
 import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/driftproof/driftproof"
 )
 
 // No zone has a majority, so each append must cross to another and back.
@@ -40,5 +46,87 @@ func TestTheStatusSaysWhereEachNodeIs(t *testing.T) {
 			s := w.cluster.status
 			w.assert(s.DoorZones[n.addr(doorPort)] == n.zoneName() && (n.id == 0 || s.Members[n.id-1].Zone == n.zoneName()), "%v is not in its zone: %+v", n, s)
 		}
+	})
+}
+
+// blackOut cuts the power of a zone's nodes until restore is called.
+func (w *world) blackOut(zone int) (restore func()) {
+	keepDown := func(down bool) {
+		w.locked(func() {
+			for _, n := range w.cluster.nodesThat(func(n *node) bool { return n.zone == zone }) {
+				if n.keptDown = down; down {
+					n.kill(true)
+				}
+			}
+		})
+	}
+	keepDown(true)
+	return func() { keepDown(false) }
+}
+
+func TestTheLeadGoesHomeAndReturnsThere(t *testing.T) {
+	tellInZones(t, 80*time.Millisecond, func(w *world, _ dice) {
+		first, ctx := w.leader(), context.Background()
+		others := slices.DeleteFunc(w.cluster.serversNow()[:zones], func(n *node) bool { return n.zone == first.zone })
+		home, second, admin := others[0], others[1], w.cluster.connectTo(first).Admin()
+		w.assert(errors.Is(admin.PreferZones(ctx, "mistyped"), driftproof.ErrNotFound), "a zone with no server was taken")
+		term := w.cluster.status.Term
+		movesOnceTo := func(n *node, within time.Duration) {
+			w.sleep(within)
+			s, err := admin.Status(ctx)
+			term++
+			w.assert(err == nil && s.Leader != 0 && s.Members[s.Leader-1].Zone == n.zoneName() && s.Term == term && len(s.Slow) == 0,
+				"zone %s does not lead in term %d: %+v, %v", n.zoneName(), term, s, err)
+		}
+		w.must(admin.PreferZones(ctx, home.zoneName(), second.zoneName()), "preferring")
+		movesOnceTo(home, 6*time.Second)
+		restore := w.blackOut(home.zone)
+		movesOnceTo(second, 3*time.Second)
+		restore()
+		w.leader()
+		movesOnceTo(home, 15*time.Second)
+	})
+}
+
+func TestAChangeThatWouldDependOnAZoneIsRefused(t *testing.T) {
+	tellInZones(t, 2*time.Millisecond, func(w *world, d dice) {
+		ctx, leader := context.Background(), w.leader()
+		o := operator{w: w, p: w.observer, c: w.cluster.connectTo(leader), dice: d}
+		o.addSet(3)
+		w.leader()
+		admin, set := o.c.Admin(), w.cluster.sets[0]
+		refused := func(err error) {
+			w.assert(errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), "--any-zone"), "the answer was %v", err)
+		}
+		needs := func(id, zones int) {
+			w.within("the status to name the zones", func() {
+				o.awaitStatus(func(s driftproof.Status) bool {
+					return s.Health == driftproof.Healthy && min(len(s.Sets[id].NeededZones), 1) == zones
+				})
+			})
+		}
+		elsewhere := func(among []*node, than *node) uint64 {
+			return among[slices.IndexFunc(among, func(n *node) bool { return n.zone != than.zone })].id
+		}
+		needs(0, 0)
+		needs(1, 0)
+
+		spare := w.cluster.newStorageNode(set)
+		w.sleep(time.Second)
+		old, node := elsewhere(w.cluster.nodesOf(set), spare), spare.asStorageNode()
+		_, err := admin.ReplaceStorageNode(ctx, old, node)
+		refused(err)
+		_, err = admin.AnyZone().ReplaceStorageNode(ctx, old, node)
+		w.must(err, "replacing")
+		needs(1, 1)
+
+		servers, added := w.cluster.serversNow(), w.cluster.newServer()
+		w.locked(func() { added.zone = servers[0].zone })
+		added.launch()
+		w.sleep(time.Second)
+		refused(admin.AddMemberFor(ctx, elsewhere(servers, added), driftproof.Member{ID: added.id, PeerAddr: added.addr(peerPort), DoorAddr: added.addr(doorPort)}))
+		refused(admin.RemoveMember(ctx, elsewhere(servers, leader)))
+		w.must(admin.AnyZone().RemoveMember(ctx, elsewhere(servers, leader)), "removing")
+		needs(0, 1)
 	})
 }
