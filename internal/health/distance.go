@@ -53,3 +53,11 @@ func Delay(trip, distance time.Duration) time.Duration {
 
 // Farther reports whether one distance is so much longer than another that work should go to the other.
 func Farther(distance, than time.Duration) bool { return distance > bound(than, workMargin) }
+
+// Steps returns how many times a distance is Farther, counting from none: once over 10 ms, and again over 40 and 130.
+func Steps(distance time.Duration) (steps int) {
+	for from := time.Duration(0); Farther(distance, from); from = bound(from, workMargin) {
+		steps++
+	}
+	return steps
+}

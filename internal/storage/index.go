@@ -23,7 +23,8 @@ import (
 const (
 	// A verdict may overtake its bundle, which needed only a majority. The bundle gets this long to come from its door.
 	doorGrace = 20 * time.Millisecond
-	// So many missing bundles are fetched at once.
+	// The missing bundles of so many verdicts are asked for in one call. Of those that do not come, fetchAhead are fetched at once.
+	askAhead   = 4096
 	fetchAhead = 8
 	fetchRetry = 100 * time.Millisecond
 )
@@ -119,13 +120,18 @@ func (s *set) fetchBundleFrom(ctx context.Context, peers []*pb.Member, v *pb.Ver
 		}
 		s.noteRebuilt(v)
 	}
+	return s.keepFetched(v, name, body, stored), nil
+}
+
+// keepFetched hands a peer's copy of a bundle to the log, and returns the copy to use.
+func (s *set) keepFetched(v *pb.Verdict, name wire.BundleName, body []byte, stored func(error)) []byte {
 	// Rebuilt copies may differ, and the one that has been indexed must stay.
 	if own, err := s.loadLocal(v, new([]byte)); err == nil && !bytes.Equal(own, body) {
 		stored(nil)
-		return own, nil
+		return own
 	}
 	s.log.Append(name, wire.BundleSum(body), body, stored)
-	return body, nil
+	return body
 }
 
 func (s *set) downloadBundle(ctx context.Context, peer *pb.Member, name wire.BundleName, sum uint64) ([]byte, error) {
@@ -252,11 +258,18 @@ func (x *indexer) load(l *layout, verdicts []*pb.Verdict) ([]byte, error) {
 		return body, nil
 	}
 	var missing []*pb.Verdict
-	for _, next := range verdicts[:min(len(verdicts), 4*fetchAhead)] {
+	for _, next := range verdicts[:min(len(verdicts), askAhead)] {
 		if written, _ := x.inLog(next); next == v || !written && next.GetIndex() <= x.overdue {
 			missing = append(missing, next)
 		}
 	}
+	x.fetched = x.fetchMany(missing)
+	if body := x.fetched[v]; body != nil {
+		delete(x.fetched, v)
+		return body, nil
+	}
+	missing = slices.DeleteFunc(missing, func(next *pb.Verdict) bool { return x.fetched[next] != nil })
+	missing = missing[:min(len(missing), 4*fetchAhead)]
 	bodies, failures := make([][]byte, len(missing)), make([]error, len(missing))
 	var group errgroup.Group
 	group.SetLimit(fetchAhead)
@@ -267,13 +280,31 @@ func (x *indexer) load(l *layout, verdicts []*pb.Verdict) ([]byte, error) {
 		})
 	}
 	_ = group.Wait()
-	x.fetched = map[*pb.Verdict][]byte{}
 	for i := 1; i < len(missing); i++ {
 		if failures[i] == nil {
 			x.fetched[missing[i]] = bodies[i]
 		}
 	}
 	return bodies[0], failures[0]
+}
+
+// fetchMany copies from the best peer those bundles that it gives in one call, and hands them to the log.
+func (x *indexer) fetchMany(verdicts []*pb.Verdict) map[*pb.Verdict][]byte {
+	fetched := map[*pb.Verdict][]byte{}
+	peers, up := x.watcher.peersInOrder()
+	if up == 0 || len(verdicts) <= fetchAhead {
+		return fetched
+	}
+	names := make([]string, len(verdicts))
+	for i, v := range verdicts {
+		names[i] = bundleBlob(x.id, nameOf(v), v.GetSum())
+	}
+	for i, body := range x.node.blobs.FetchSmall(x.ctx, peers[0], names) {
+		if v := verdicts[i]; body != nil && wire.BundleSum(body) == v.GetSum() {
+			fetched[v] = x.keepFetched(v, nameOf(v), body, func(error) {})
+		}
+	}
+	return fetched
 }
 
 // pause waits for at most d, until done says so.

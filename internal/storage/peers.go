@@ -227,7 +227,7 @@ func (pw *peerWatcher) peerViews(now clock.Instant) (views []plan.Peer) {
 	return views
 }
 
-// peersUpFirst returns the set's other nodes, those first that have answered lately and keep up.
+// peersUpFirst returns the set's other nodes, those first that have answered lately and keep up, and of those the nearest.
 func (pw *peerWatcher) peersUpFirst() []*pb.Member {
 	peers, _ := pw.peersInOrder()
 	return peers
@@ -246,5 +246,8 @@ func (pw *peerWatcher) peersInOrder() (_ []*pb.Member, up int) {
 			rest = append(rest, peer)
 		}
 	}
+	slices.SortStableFunc(first, func(a, b *pb.Member) int {
+		return pw.set.cfg.Net.Remoteness(a.GetId(), "") - pw.set.cfg.Net.Remoteness(b.GetId(), "")
+	})
 	return append(first, rest...), len(first)
 }

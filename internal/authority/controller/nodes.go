@@ -196,7 +196,7 @@ func (ns *Nodes) probe(n *Node) {
 	}()
 }
 
-// othersInTurn returns a set's other nodes, from the one with the fewest unanswered questions on, and slow ones last. A node that
+// othersInTurn returns a set's other nodes, from the one with the fewest unanswered questions on, and far or slow ones last. A node that
 // has stopped answering would otherwise soon hold every reader, until they time out.
 // Readers that belong together all ask the first node, while it has fewer than fewQuestions. The same goes for a preferred node.
 func (ns *Nodes) othersInTurn(s query.Source) (others []*Node) {
@@ -214,7 +214,8 @@ func (ns *Nodes) othersInTurn(s query.Source) (others []*Node) {
 			others = append(others, n)
 		}
 	}
-	slices.SortStableFunc(others, func(a, b *Node) int { return cmp.Compare(max(a.load(), least), max(b.load(), least)) })
+	cost := func(n *Node) int32 { return max(n.load(), least) + farLoad*n.speed.remoteness.Load() }
+	slices.SortStableFunc(others, func(a, b *Node) int { return cmp.Compare(cost(a), cost(b)) })
 	return others
 }
 
@@ -229,6 +230,7 @@ func (ns *Nodes) learnSpeed(n *Node) {
 		defer cancel()
 		if report, err := n.Report(ctx); err == nil {
 			n.speed.said.Store(report.GetSlow())
+			n.speed.remoteness.Store(int32(ns.cfg.Net.Remoteness(n.id, report.GetZone())))
 		}
 		n.speed.askedAt.Store(ns.beats.Load())
 	}()

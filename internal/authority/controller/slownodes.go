@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/health"
+	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 )
@@ -13,8 +14,9 @@ import (
 const (
 	// A server that reads from a node asks it this often whether it is slow.
 	askSpeedBeats = 5
-	// A slow node is asked before a quick one only when that has this many more questions unanswered.
-	slowLoad = 16
+	// A node is asked before a nearer one only when that has farLoad more questions unanswered for each step. A slow one comes after the farthest.
+	farLoad  = 8
+	slowLoad = farLoad * 2 * transport.MostRemote
 )
 
 // nodeSpeed is what a server knows of another node's speed.
@@ -26,10 +28,11 @@ type nodeSpeed struct {
 	judged atomic.Bool
 	// byDisk says that the write was most of the latest delay that had one, so that the network is not to blame.
 	byDisk atomic.Bool
-	// said is the node's own word, from beat askedAt.
-	said    atomic.Bool
-	askedAt atomic.Int64
-	asking  atomic.Bool
+	// said is the node's own word, and remoteness goes by its zone. Both are from beat askedAt.
+	remoteness atomic.Int32
+	said       atomic.Bool
+	askedAt    atomic.Int64
+	asking     atomic.Bool
 }
 
 // noteSpeed takes the outcome of a poll.

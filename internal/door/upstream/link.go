@@ -48,6 +48,7 @@ type link struct {
 	bundles, queries, renewals *wire.Outbox
 	hangUp                     context.CancelFunc
 	topology                   *pb.Topology
+	zone                       string // the server's
 }
 
 func startLink(u *Upstream, m *pb.Member) *link {

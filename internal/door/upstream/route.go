@@ -3,6 +3,7 @@ package upstream
 import (
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -41,7 +42,7 @@ func (u *Upstream) routeFor(req *pb.Request) route {
 }
 
 // pick returns a live link on the route, other than those tried, and its outbox for queries.
-// It prefers a server that is serving, among those one that does not lag, then the route's choice, then one that is not
+// It prefers a server that is serving, among those one that does not lag, then the nearest, then the route's choice, then one that is not
 // leading while bundles wait for it, and then the door's own.
 func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 	u.mu.Lock()
@@ -54,15 +55,15 @@ func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 		if !l.alive() || slices.Contains(tried, l) || (r.leader && l != u.leader) || (r.server != 0 && l.id != r.server) || (r.current && u.hasLeft(l.topology)) {
 			continue
 		}
-		rank := 1
+		rank := 1 + 8*(transport.MostRemote-u.cfg.Net.Remoteness(l.id, l.zone))
 		if l.topology.GetServing() {
-			rank += 16
+			rank += 128
 		}
 		if !l.topology.GetLagging() {
-			rank += 8
+			rank += 64
 		}
 		if l.id == r.prefer && r.insist {
-			rank += 32
+			rank += 256
 		} else if l.id == r.prefer && l != u.leader || r.forAppends && l.id == u.cfg.Server {
 			rank += 4
 		}

@@ -178,6 +178,9 @@ func (u *Upstream) onTopology(l *link, t *pb.Topology) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	l.topology = t
+	if i := slices.IndexFunc(t.GetMembers(), l.leadsTo); i >= 0 {
+		l.zone = t.GetZones()[t.Members[i].GetDoorAddr()]
+	}
 	switch {
 	case follows:
 		u.barredKeys.Store(&t.BarredKeys)

@@ -26,12 +26,16 @@ const (
 	// typeRange asks for offset u64, name. Pieces of the range follow, and the result is the blob's size u64.
 	typeRange = rpc.TypeUser + iota
 	typePiece
+	// typeSmall, from version 5, asks for names with a newline between. For each of them, a piece with its place u64 and all of the blob may follow.
+	typeSmall
 
 	rangeBytes = 1 << 20
 	// A piece is small enough to cross a slow link before the caller times out.
 	pieceBytes = 128 << 10
-	// lanes is how many ranges of one blob are on their way at once.
+	// lanes is how many ranges of one blob are on their way at once, for each step of the other node's Remoteness.
 	lanes = 4
+	// smallBytes bounds the answer to typeSmall.
+	smallBytes = 16 << 20
 	// A node that takes this long to open a blob, or to read a piece, leaves the caller to ask another.
 	stuckAfter = 3 * time.Second
 )
@@ -65,40 +69,51 @@ func (e *Exchange) Close() {
 // Offer serves the blobs whose names start with a kind and a slash.
 func (e *Exchange) Offer(kind string, open Opener) { e.kinds.Store(kind, open) }
 
-func (e *Exchange) serve(ctx context.Context, c *rpc.Conn, _ wire.Type, request []byte) ([]byte, error) {
-	offset, path, err := wire.SplitID(request)
-	if err != nil {
-		return nil, err
-	}
-	kind, name, _ := strings.Cut(string(path), "/")
-	offered, _ := e.kinds.Load(kind)
-	open, ok := offered.(Opener)
-	if !ok {
-		return nil, fmt.Errorf("it offers nothing of the kind %q", kind)
-	}
+func (e *Exchange) serve(ctx context.Context, c *rpc.Conn, t wire.Type, request []byte) ([]byte, error) {
 	var progressed atomic.Int64
 	clk := e.client.Clock
 	progressed.Store(int64(clk.Now()))
 	c.FallSilentWhile(func() bool { return clk.Now().Sub(clock.Instant(progressed.Load())) >= stuckAfter })
-	src, done, err := open(ctx, name)
+	send := func(parts ...[]byte) error {
+		err := c.Send(typePiece, parts...)
+		progressed.Store(int64(clk.Now()))
+		return err
+	}
+	buf := buffers.Get().(*[rangeBytes]byte)
+	defer buffers.Put(buf)
+	if t == typeSmall {
+		return nil, e.sendSmall(ctx, strings.Split(string(request), "\n"), buf[:], send)
+	}
+	offset, path, err := wire.SplitID(request)
+	if err != nil {
+		return nil, err
+	}
+	src, done, err := e.open(ctx, string(path))
 	if err != nil {
 		return nil, err
 	}
 	defer done()
-	buf := buffers.Get().(*[rangeBytes]byte)
-	defer buffers.Put(buf)
 	size := uint64(src.Size())
 	for at, end := offset, min(size, offset+rangeBytes); at < end; at += pieceBytes {
 		piece := buf[:min(end-at, pieceBytes)]
 		if n, err := src.ReadAt(piece, int64(at)); n < len(piece) {
 			return nil, err
 		}
-		if err := c.Send(typePiece, piece); err != nil {
+		if err := send(piece); err != nil {
 			return nil, err
 		}
-		progressed.Store(int64(clk.Now()))
 	}
 	return wire.AppendID(nil, size), nil
+}
+
+func (e *Exchange) open(ctx context.Context, path string) (*io.SectionReader, func(), error) {
+	kind, name, _ := strings.Cut(path, "/")
+	offered, _ := e.kinds.Load(kind)
+	open, ok := offered.(Opener)
+	if !ok {
+		return nil, nil, fmt.Errorf("it offers nothing of the kind %q", kind)
+	}
+	return open(ctx, name)
 }
 
 // fetched is one range.
@@ -152,7 +167,7 @@ func (e *Exchange) Fetch(ctx context.Context, from *pb.Member, name string, limi
 			}
 			return fmt.Errorf("node %d: %v", from.GetId(), f.err) //nolint:errorlint // as documented
 		}
-		for ; asked < size && len(coming) < lanes; asked += rangeBytes {
+		for ; asked < size && len(coming) < lanes*max(e.client.Net.Remoteness(from.GetId(), ""), 1); asked += rangeBytes {
 			lane, offset := make(chan fetched, 1), asked
 			coming = append(coming, lane)
 			fetching.Go(func() { lane <- e.fetchRange(ctx, from, name, offset) })

@@ -234,7 +234,7 @@ func (c *Client) Do(ctx context.Context, to *pb.Member, call Call) error {
 	// Only the first try takes an idle connection. Other calls keep bringing those, and the callee may hang up on each.
 	for conn, reused := c.take(key); ; reused = false {
 		if !reused {
-			dialing, cancel := clock.WithTimeout(ctx, c.Clock, call.timeout())
+			dialing, cancel := clock.WithTimeout(ctx, c.Clock, call.timeout()+3*c.Net.Distance(to.GetId())) // for TCP, TLS and the hello
 			raw, err := c.Net.Dial(dialing, to, c.Service)
 			if cancel(); err != nil {
 				return unreachable(ctx, to, err)

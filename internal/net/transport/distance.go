@@ -33,3 +33,16 @@ func (n *Network) Distance(id uint64) time.Duration {
 	d := n.distances.to[id]
 	return d.RoundTrip()
 }
+
+// Remoteness orders the nodes that could do the same work, given the zone that each has named. It is 0 for all of a
+// cluster in one place, 1 in another zone nearby, and grows each time that the distance is health.Farther again, up to MostRemote.
+func (n *Network) Remoteness(id uint64, zone string) int {
+	steps := health.Steps(n.Distance(id))
+	if steps > 0 || zone != "" && n.Zone() != "" && zone != n.Zone() {
+		steps++
+	}
+	return min(steps, MostRemote)
+}
+
+// MostRemote is reached at a round trip of 130 ms.
+const MostRemote = 4
