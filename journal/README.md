@@ -135,6 +135,7 @@ The last column marks each entry whose design has been replaced since.
 | [one-credit](one-credit.md) | The door's queue as a pure core, one credit, and a window that follows bandwidth times delay | |
 | [pacing-clients](pacing-clients.md) | Spacing the packets of a crowd of clients, when the network or a door cannot carry them | |
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
+| [placement](placement.md) | Zones' names, checked placement, the leader's home, and catching up at a distance | |
 | [one-judge](one-judge.md) | Telling distance from illness, how soon a verdict comes, and one rest between moves of the lead | |
 | [slow-doors](slow-doors.md) | Moving clients off a door that is slower than the others | |
 | [spreading-busy-connections](spreading-busy-connections.md) | Moving a large connection from a busy door to an idle one | |

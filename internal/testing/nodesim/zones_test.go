@@ -71,20 +71,20 @@ func TestTheLeadGoesHomeAndReturnsThere(t *testing.T) {
 		home, second, admin := others[0], others[1], w.cluster.connectTo(first).Admin()
 		w.assert(errors.Is(admin.PreferZones(ctx, "mistyped"), driftproof.ErrNotFound), "a zone with no server was taken")
 		term := w.cluster.status.Term
-		movesOnceTo := func(n *node, within time.Duration) {
+		movesTo := func(n *node, within time.Duration, elections uint64) {
 			w.sleep(within)
 			s, err := admin.Status(ctx)
-			term++
-			w.assert(err == nil && s.Leader != 0 && s.Members[s.Leader-1].Zone == n.zoneName() && s.Term == term && len(s.Slow) == 0,
-				"zone %s does not lead in term %d: %+v, %v", n.zoneName(), term, s, err)
+			w.assert(err == nil && s.Leader != 0 && s.Members[s.Leader-1].Zone == n.zoneName() && s.Term <= term+elections && len(s.Slow) == 0,
+				"zone %s does not lead by term %d: %+v, %v", n.zoneName(), term+elections, s, err)
+			term = s.Term
 		}
 		w.must(admin.PreferZones(ctx, home.zoneName(), second.zoneName()), "preferring")
-		movesOnceTo(home, 6*time.Second)
+		movesTo(home, 6*time.Second, 1)
 		restore := w.blackOut(home.zone)
-		movesOnceTo(second, 3*time.Second)
+		movesTo(second, 10*time.Second, 2) // a server elsewhere may have the longest log
 		restore()
 		w.leader()
-		movesOnceTo(home, 15*time.Second)
+		movesTo(home, 20*time.Second, 1)
 	})
 }
 

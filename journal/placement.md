@@ -1,0 +1,54 @@
+# Zones: names, placement and the leader's home
+
+## Problem
+
+Nothing knew where a node was. `set add` took three nodes in one site without a word. The lead went to the lowest id and stayed there,
+although an append from another site costs twice as much. A storage node in another site needed four times its absence to catch up.
+
+## Who knows a node's zone
+
+| Option | Why, or why not |
+| --- | --- |
+| Part of the membership, given with `member add` and `set add` | Kubernetes chooses a pod's zone after the cluster was founded. A running cluster could not add names without replacing its members |
+| Only the node's own setting | Once a zone is dark, a new leader cannot say where its storage nodes were, which is when an operator asks |
+| **The node's setting, which the leader commits when it changes** | **Built.** It costs one entry for each change, and none in a cluster with no names |
+
+Gateways are not committed. Each door names its zone when it links to a server, and the leader passes those on with the list of doors.
+
+`init` and `enroll` take `HOST@ZONE`, and refuse `--zone`. An operator's own `DRIFTPROOF_ZONE` would otherwise have put every node in one zone.
+
+## What is worse
+
+A group needs a zone that has half of its nodes. We first meant to refuse any change that adds such a zone. That would forbid every ordinary change
+of three servers in three zones, since a fourth always makes two in one. So an even number counts as the best that one removal could make of it, and
+`member replace` names the old server when it adds the new one, so that it is refused before the copying and not after.
+
+The rule counts zones, and does not compare their names. A cluster in one zone can then move to another, one server at a time. A zone that the servers
+need does not count against a set. A bad placement leaves the cluster healthy, or no cluster in one zone could ever be so.
+
+## The home
+
+The home is one more cause in [the judge's table](one-judge.md), so it cannot fight the others. The lead does not go to a server that is slow, full or cut off from
+a set. It returns only once the rest after a handover for slowness is over, so that it could leave again at once. A home that cannot bear the lead is thus tried after
+8 s, 16 s and so on, up to every 10 minutes, for about 2 s each time.
+
+Servers in a preferred zone also campaign first. We expected that to save the second election, and wrote a test that said so. It failed in a third of its runs:
+a server elsewhere won, as it must if the last entry reached only that one.
+
+## Near before far
+
+Doors rank servers, and servers rank storage nodes, by one figure: the same zone, another one nearby, and steps at 10, 40 and 130 ms. Comparing the raw round
+trips would send all reads to whichever machine of one zone was a few microseconds nearer. Being well still comes before being near.
+
+## Catching up
+
+A node fetched each missing bundle by a call of its own, eight at a time, which is 100 a second at 80 ms. A door makes several hundred.
+
+| Option | Why, or why not |
+| --- | --- |
+| More calls at once | Each has a connection and a buffer of 1 MiB, and 160 ms would need hundreds |
+| Cut the window, so that the node copies a run | It makes small runs, and does nothing for a node that one door cannot reach |
+| **Ask for up to 4,096 bundles in one call** | **Built.** What does not come is fetched as before |
+
+After 15 s away at 3,000 events/s and 80 ms, the node was still copying after 60 s. It is now whole in 3 s. Runs and snapshots have 4 MiB on their way for each step of distance,
+where they had 4 MiB in all. We did not time that by itself.
