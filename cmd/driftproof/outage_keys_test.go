@@ -48,12 +48,11 @@ func TestServerWithNoMajorityTrustsOnlyItsOutageKeys(t *testing.T) {
 
 	at(named).pipe("", staleRead...).exits(0, "secret")
 	admin.equal(get(named, "/debug/pprof/heap"), http.StatusOK)
-	oldest := at(c.Key).start(append(staleRead, "--timeout", "3s")...)
+	at(c.Key).pipe("", staleRead...).exits(0, "secret")
 	admin.equal(get(c.Key, "/debug/pprof/heap") == http.StatusOK, false)
 	admin.equal(get(revoked, "/metrics"), http.StatusOK)
 	admin.equal(get(revoked, "/debug/pprof/heap") == http.StatusOK, false)
 	at(revoked).pipe("", append(staleRead, "--timeout", "3s")...).exits(1)
 	at(revoked).pipe("", "member", "vouch", "3", "--accept-risk").exits(1, "--outage-keys")
-	oldest.exits(1)
 	at(c.Key).ok("member", "vouch", "3", "--accept-risk")
 }

@@ -9,7 +9,7 @@ import (
 
 // OutageKeys are the keys that a server trusts with more than its health while it reaches no majority. It cannot know
 // then whether a key has been revoked: it may have been removed while it was away, or be on an old disk.
-// In the zero value, the oldest admin key with no prefix may vouch, and do no more.
+// In the zero value, the oldest admin key with no prefix may vouch and read stale, which are the operator's last ways to the data.
 type OutageKeys struct {
 	// All is off, and IDs empty, because a revoke may never reach this server. Name the keys whose stale reads must
 	// go on in an outage. See journal/keys-in-an-outage.md.
@@ -19,21 +19,21 @@ type OutageKeys struct {
 	NoAdmin bool
 }
 
-func (o OutageKeys) has(m *state.Machine, key uint64, toVouch bool) bool {
+func (o OutageKeys) has(m *state.Machine, key uint64, forProfile bool) bool {
 	oldest, needsKeys := m.OldestAdmin()
-	return !needsKeys || o.All || toVouch && key == oldest && !o.NoAdmin || slices.Contains(o.IDs, key)
+	return !needsKeys || o.All || !forProfile && key == oldest && !o.NoAdmin || slices.Contains(o.IDs, key)
 }
 
 // confirmKey returns once the state machine is as current as the key must be judged by, or else fails with this code.
-func (a asked) confirmKey(code pb.Code, toVouch bool) error {
+func (a asked) confirmKey(code pb.Code, forProfile bool) error {
 	var trusted bool
 	_ = a.peek(func(m *state.Machine) error {
-		trusted = a.cfg.OutageKeys.has(m, a.key, toVouch)
+		trusted = a.cfg.OutageKeys.has(m, a.key, forProfile)
 		return nil
 	})
 	if trusted || a.barrier(a.ctx) == nil {
 		return nil
 	}
 	return pb.Errorf(code, "server %d cannot confirm with a majority that key %d has not been revoked. Until it can, it takes this request "+
-		"only with a key that the servers' --outage-keys names, or a vouch with the oldest admin key", a.cfg.ID, a.key)
+		"only with a key that the servers' --outage-keys names, or a stale read or a vouch with the oldest admin key", a.cfg.ID, a.key)
 }

@@ -139,7 +139,7 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 	case *pb.Request_Activity:
 		return a.activity()
 	case *pb.Request_CheckAdmin:
-		return a.checkKey(!req.GetCheckAdmin().GetToRead())
+		return a.checkKey(req.GetCheckAdmin().GetToRead())
 	case *pb.Request_ChangeSets:
 		return a.changeSets(req)
 	case *pb.Request_ChangeArchive:

@@ -42,7 +42,7 @@ func (a asked) vouch(incarnation uint64, options *pb.VouchOptions) error {
 		}
 	}
 	asking.Wait()
-	own, _ := a.checkKey(true)
+	own, _ := a.checkKey(false)
 	best := own.GetVerdict()
 	for i, v := range checks {
 		if v != nil && v.GetNewestVersion() < version.V5 {
@@ -101,8 +101,8 @@ func (a asked) recoveryFor(options *pb.VouchOptions, verdicts []*pb.KeyVerdict) 
 }
 
 // checkKey says whether the key is an admin's by this server's state, which for an outage key needs no leader.
-func (a asked) checkKey(toVouch bool) (*pb.Response, error) {
-	v, unconfirmed := new(pb.KeyVerdict), a.confirmKey(pb.Code_CODE_REFUSED, toVouch)
+func (a asked) checkKey(forProfile bool) (*pb.Response, error) {
+	v, unconfirmed := new(pb.KeyVerdict), a.confirmKey(pb.Code_CODE_REFUSED, forProfile)
 	index, err := a.viewReplayed(func(m *state.Machine) error {
 		if err := cmp.Or(m.Authorize(a.key, pb.Role_ROLE_ADMIN, ""), unconfirmed); err != nil {
 			v.Refusal = pb.Failure(err).GetError()
