@@ -113,7 +113,8 @@ func (f *fitted) write(dst io.Writer, stored storedRun) (run.Info, error) {
 		spans := *f
 		spans.Cursor = f.run.Seek(stored.file, 0, 0)
 		defer spans.Close()
-		return run.Write(context.Background(), dst, run.Contents{Header: f.run.Header(), Spans: &spans, Ended: f.run.Ended(), Cuts: f.run.Cuts(), First: f.backup.firstKept})
+		return run.Write(context.Background(), dst, run.Contents{Header: f.run.Header(), Spans: &spans, Ended: f.run.Ended(), Cuts: f.run.Cuts(), First: f.backup.firstKept,
+			Version3: f.run.Version3()})
 	})
 }
 

@@ -49,6 +49,8 @@ type History interface {
 	// next one. If it yields nothing and does not fail, the set never held that event. lastAppend is a log index
 	// at or after the last of them. An event that is gone gives CODE_TRIMMED.
 	Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error
+	// Find is Read for the events of a subject. Of each stretch of others it yields only the last, with just its Seq and Index.
+	Find(ctx context.Context, at At, id wire.ShardID, subject string, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error
 	// Ended returns the stream's ended range with the highest token up to the given one, or the zero Range.
 	Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (Ended, error)
 	// Cursor returns the cursor of the append that has the numbers from `from` to just before end, at a log index. It serves events
@@ -84,8 +86,10 @@ type PageQuery struct {
 	Ranges []wire.ShardID
 	// Match, unless nil, picks among the rest.
 	Match func(wire.ShardID) bool
-	// Subject, unless empty, leaves out the events that have another. The order and the places stay the same.
+	// Subject, unless empty, leaves out the events that have another. Any trimmed event may have had it, so the sink is told of them all,
+	// unless the feed is Fresh: it begins with this page, and so cannot have missed any.
 	Subject string
+	Fresh   bool
 	// A page ends at about Bytes, or 1 MiB if that is zero. Each change of stream counts for NameBytes, or else for the longest name.
 	Bytes, NameBytes int
 	// A local node, which can ask, also ends it once Full, unless nil, says so.

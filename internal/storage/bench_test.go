@@ -2,6 +2,7 @@ package storage
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -13,18 +14,27 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 	lab "github.com/driftproof/driftproof/internal/testing/lab/source"
 )
 
-var benchEvents = flag.Int("events", 3_000_000, "how many events BenchmarkHistory stores")
+var (
+	benchEvents   = flag.Int("events", 3_000_000, "how many events BenchmarkHistory stores")
+	benchSubjects = flag.Bool("subjects", false, "whether each of them is about a parcel")
+)
+
+// A parcel has so many events on average, in any streams and all through the history.
+const benchScans = 25
+
+func parcel(n int) string { return fmt.Sprintf("HL%010d", n*2654435761%1e10) }
 
 const harborline = `
 name = "history"
 duration = "1s"
 fleet = { machines = 1, workers = 1, shards = 2000000, lease = "10s" }
-traffic = { rate = 500000, zipf = 0.9, hot = [50000], payload = { median = 190, p99 = 260, max = 4096 } }
+traffic = { rate = 500000, zipf = 0.9, hot = [50000], payload = { median = 200, p99 = 600, max = 4096 } }
 `
 
 // A window of driftlab's traffic has about this many bundles, with one event an append.
@@ -68,11 +78,15 @@ func BenchmarkHistory(b *testing.B) {
 				var payload, coded []byte
 				for _, a := range heads[i] {
 					payload = traffic.AppendPayload(payload[:0], uint32(a.Shard), uint64(a.Seq-1))
-					coded = wire.AppendEvent(coded[:0], payload)
+					var subject string
+					if *benchSubjects {
+						subject = parcel(int(hash(uint64(a.Shard), uint64(a.Seq)) % uint64(*benchEvents/benchScans)))
+					}
+					coded, a.Cursor = wire.AppendAbout(coded[:0], subject, payload), payload[9:17]
 					builder.Add(&a, coded)
 				}
 				body := builder.AppendStored(nil)
-				entries[i] = entry{&pb.Verdict{Name: wire.BundleName{Window: h.cuts, Count: uint64(i)}.AppendTo(nil), Sum: wire.BundleSum(body)}, body}
+				entries[i] = entry{&pb.Verdict{Name: wire.BundleName{Window: h.cuts, Count: uint64(i)}.AppendTo(nil), Sum: wire.BundleSum(body), Fingerprinted: true}, body}
 			})
 		}
 		makers.Wait()
@@ -130,6 +144,13 @@ func BenchmarkHistory(b *testing.B) {
 	b.ReportMetric(float64(waits[1000].Microseconds()), "last10-p50-µs")
 	b.ReportMetric(float64(waits[1980].Microseconds()), "last10-p99-µs")
 
+	if *benchSubjects {
+		benchLookups(b, n)
+	}
+	if benchMerge(b, n); windows > 3 {
+		return // reading it all would take long
+	}
+
 	for name, share := range map[string]Share{"1-share": {Of: 1}, "8-shares": {Of: 8}, "8-wide-shares": {Of: 8, WideCount: uint32(len(counts))}} {
 		began, at, sink := cpuTime(), n.latest(), new(countingSink)
 		for ; share.Number < share.Of; share.Number++ {
@@ -140,6 +161,44 @@ func BenchmarkHistory(b *testing.B) {
 		}
 		b.ReportMetric(float64(cpuTime()-began)/float64(*sink), name+"-ns/event")
 	}
+}
+
+// benchLookups times feeds of one parcel from the start.
+func benchLookups(b *testing.B, n *node) {
+	const lookups = 1000
+	var waits []time.Duration
+	at, sink := n.latest(), new(countingSink)
+	for i := range lookups {
+		began, q := time.Now(), PageQuery{Goal: at.Index, Subject: parcel(i), Fresh: true}
+		for ; q.From.GetAfter() < at.Index; q.Fresh = false {
+			var err error
+			q.From, err = n.remote.Set(0).Page(b.Context(), at, q, sink)
+			must(b, err)
+		}
+		waits = append(waits, time.Since(began))
+	}
+	slices.Sort(waits)
+	b.ReportMetric(float64(*sink)/lookups, "parcel-events")
+	b.ReportMetric(float64(waits[lookups/2].Microseconds()), "parcel-p50-µs")
+	b.ReportMetric(float64(waits[lookups*99/100].Microseconds()), "parcel-p99-µs")
+}
+
+// benchMerge gives the CPU time of merging the first runs, and of one node's check of that.
+func benchMerge(b *testing.B, n *node) {
+	n.seal()
+	w := rewriting{parts: n.runs()[:min(n.cfg.FanIn, len(n.runs()))], level: 1}
+	var draft *catalog.Draft
+	began := cpuTime()
+	must(b, n.withContents(b.Context(), w, func(c run.Contents) (err error) {
+		draft, err = n.write(b.Context(), c, func() {})
+		return err
+	}))
+	defer draft.Discard()
+	merged := cpuTime()
+	must(b, n.checkOffer(b.Context(), draft))
+	b.ReportMetric(float64(cpuTime()-merged)/float64(draft.Events), "merge-check-ns/event")
+	b.ReportMetric(float64(merged-began)/float64(draft.Events), "merge-ns/event")
+	b.ReportMetric(float64(draft.Bytes)/float64(draft.Events), "merged-B/event")
 }
 
 type countingSink int

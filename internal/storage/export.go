@@ -69,7 +69,7 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, a
 		write := func(dst io.Writer) (run.Info, error) {
 			contents := h.Part(blocks, part, unknownNext)
 			defer contents.Spans.Close()
-			contents.First = first
+			contents.First, contents.Scratch = first, s.catalog.Scratch
 			return run.Write(ctx, dst, contents)
 		}
 		if err := add(func(dst io.Writer) (run.Info, error) { return run.WriteTwice(dst, write) }); err != nil {

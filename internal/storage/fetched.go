@@ -71,7 +71,7 @@ func appendSized(b, part []byte) []byte { return append(varint.Append(b, uint64(
 func (c *historyCall) page(ctx context.Context) error {
 	a := c.args
 	q := PageQuery{From: a.GetPlace(), Goal: a.GetIndex(), Share: Share{a.GetShare(), a.GetShares(), a.GetInBlocks(), a.GetWideFirst(), a.GetWideCount()},
-		Bytes: int(a.GetBytes()), NameBytes: int(a.GetNameBytes()), Subject: a.GetSubject()}
+		Bytes: int(a.GetBytes()), NameBytes: int(a.GetNameBytes()), Subject: a.GetSubject(), Fresh: a.GetFresh()}
 	if a.GetRanged() {
 		q.Ranges = make([]wire.ShardID, len(a.GetRanges()))
 		for i, id := range a.GetRanges() {
@@ -124,7 +124,7 @@ func (h remoteSet) Fetch(ctx context.Context, at At, q PageQuery) (*Fetched, err
 
 func (h remoteSet) fetch(ctx context.Context, at At, q PageQuery, labels bool) (*Fetched, error) {
 	args := &pb.HistoryCall{Place: q.From, Index: q.Goal, Share: q.Share.Number, Shares: q.Share.Of, InBlocks: q.Share.InBlocks,
-		WideFirst: q.Share.WideFirst, WideCount: q.Share.WideCount, Subject: q.Subject,
+		WideFirst: q.Share.WideFirst, WideCount: q.Share.WideCount, Subject: q.Subject, Fresh: q.Fresh,
 		Ranged: q.Ranges != nil, Bytes: uint32(q.Bytes), NameBytes: uint32(q.NameBytes), PayloadRefs: q.Refs, Labels: labels}
 	for _, id := range q.Ranges {
 		args.Ranges = append(args.Ranges, uint32(id))

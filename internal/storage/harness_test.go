@@ -25,6 +25,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/recovery"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // small makes a fully merged run of every nine windows.
@@ -45,6 +46,8 @@ type voter struct {
 	places   *pb.ArchivePlaces
 	// earlier keeps the archive from being attached, as at version 4.
 	earlier bool
+	// version is the cluster's when a node is added, or 0 for the newest.
+	version uint8
 	erasure *pb.ErasureState
 	// These are of the latest recovery. A node whose folder is of an earlier epoch enters this one at a poll.
 	epochs     epoch.Chain
@@ -101,6 +104,7 @@ func (v *voter) add(fs disk.FS, options Options) *node {
 	must(v.t, err)
 	n := &node{voter: v, fs: fs, options: options, member: &pb.SetMember{Id: uint64(len(v.nodes) + 1), PeerAddr: l.Addr().String()}}
 	n.net = transport.New(transport.Config{Cluster: "test", Self: n.member.GetId(), SelfAddr: n.member.GetPeerAddr()})
+	must(v.t, n.net.Versions().Learn(cmp.Or(v.version, version.Newest), ""))
 	n.remote, v.nodes, v.members = Dial(n.net, clock.System{}, n.member), append(v.nodes, n), append(v.members, n)
 	n.open()
 	n.net.Serve(l)
@@ -319,7 +323,7 @@ func runFiles(fs *disk.Mem) []string {
 
 func sameEvent(a, b Event) bool {
 	return a.Seq == b.Seq && a.Token == b.Token && a.UnixMilli == b.UnixMilli && a.Index == b.Index &&
-		a.ServiceMilli == b.ServiceMilli && bytes.Equal(a.Data, b.Data)
+		a.ServiceMilli == b.ServiceMilli && a.SubjectLen == b.SubjectLen && bytes.Equal(a.Data, b.Data)
 }
 
 // read compares one read with the model.

@@ -187,11 +187,15 @@ func (h local) Await(ctx context.Context, at At) error {
 }
 
 func (h local) Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error {
+	return h.Find(ctx, at, id, "", from, end, lastAppend, yield)
+}
+
+func (h local) Find(ctx context.Context, at At, id wire.ShardID, subject string, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error {
 	s, serve, err := h.reachToRead(ctx, at)
 	if err != nil {
 		return err
 	}
-	r := streamRead{set: s, ctx: ctx, id: id, from: from, end: end, last: min(lastAppend, at.Index), yield: yield}
+	r := streamRead{set: s, ctx: ctx, id: id, subject: subject, from: from, end: end, last: min(lastAppend, at.Index), yield: yield}
 	if err := serve(ctx, r.read); err != nil {
 		return err
 	}

@@ -27,6 +27,8 @@ type history struct {
 	windowWeight, weight   int
 	cuts, digest, released uint64
 	now                    time.Duration
+	// subject, if set, draws each event's.
+	subject func() string
 
 	mu      sync.RWMutex
 	streams []modelStream
@@ -152,8 +154,13 @@ func (h *history) bundle(appends int, draw func() (wire.ShardID, [][]byte)) {
 		}
 		var coded []byte
 		for _, data := range events {
-			coded = wire.AppendEvent(coded, data)
-			s.events = append(s.events, Event{Seq: s.next(), Token: s.token, UnixMilli: label, Index: index, ServiceMilli: now.Milliseconds(), Data: data})
+			var subject string
+			if h.subject != nil {
+				subject = h.subject()
+			}
+			coded = wire.AppendAbout(coded, subject, data)
+			s.events = append(s.events, Event{Seq: s.next(), Token: s.token, UnixMilli: label, Index: index, ServiceMilli: now.Milliseconds(),
+				Data: append([]byte(subject), data...), SubjectLen: uint8(len(subject))})
 		}
 		builder.Add(&a, coded)
 		weight += len(coded) + 32*len(events)

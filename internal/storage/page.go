@@ -140,6 +140,8 @@ func (p *pager) advance(l *layout) (err error) {
 			if err = p.inLogOrder(w, min(p.Goal, end)); err != nil && inRun {
 				p.at.Through, err = min(r.Through, p.Goal), nil
 			}
+		case inRun && p.Subject != "":
+			err = p.fewInRun(l, r)
 		case inRun:
 			p.at.Through = min(r.Through, p.Goal)
 		case w != nil:
@@ -171,11 +173,15 @@ func (p *pager) inLogOrder(w *heldWindow, through uint64) error {
 	split := p.Share.split()
 	verdicts := w.Verdicts(p.at.After, through)
 	foreign := w.Foreign(verdicts, p.Ranges)
+	var lacksSubject func(int) bool
+	if p.Subject != "" {
+		lacksSubject = w.Lacking(p.Subject, p.at.After)
+	}
 	for i, v := range verdicts {
 		if p.full() {
 			return nil
 		}
-		if p.work++; window.HasBundle(v) && (foreign == nil || !foreign[i]) {
+		if p.work++; window.HasBundle(v) && (foreign == nil || !foreign[i]) && (lacksSubject == nil || !lacksSubject(i)) {
 			unpacked = false
 			b, err := p.node.cache.Hold(v, local, slow)
 			if err != nil {

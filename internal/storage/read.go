@@ -22,6 +22,9 @@ type streamRead struct {
 	yield     func(Event) bool
 	gone      error // the read has begun in a gap
 	gave      bool
+	// With a subject, passed is the last event before from, if that has another and the caller has yet to be told.
+	subject string
+	passed  Event
 }
 
 func errTrimmedBefore(seq, first wire.Seq) error {
@@ -65,13 +68,35 @@ func (r *streamRead) noneMissing(l *layout) error {
 	return err
 }
 
+// passOver goes on to a number, since the events before it have other subjects. The last of them has a log index.
+func (r *streamRead) passOver(end wire.Seq, index uint64) {
+	if r.gone != nil {
+		r.from = r.end
+		return
+	}
+	r.from, r.gave = min(end, r.end), true
+	r.passed = Event{Seq: r.from - 1, Index: index}
+}
+
+// tellPassed is called after each run or window, so that the caller can end a long search.
+func (r *streamRead) tellPassed() (more bool) {
+	e := r.passed
+	if r.passed.Seq = 0; e.Seq != 0 && !r.yield(e) {
+		r.from = r.end
+		return false
+	}
+	return true
+}
+
 func (r *streamRead) give(e Event) bool {
 	switch {
 	case e.Token == rebuilt.GoneToken:
 		r.passGap(e.Seq + 1)
 	case r.gone != nil:
 		r.from = r.end
-	default:
+	case !e.IsAbout(r.subject):
+		r.passOver(e.Seq+1, e.Index)
+	case r.tellPassed():
 		if r.from, r.gave = r.from+1, true; !r.yield(e) {
 			r.from = r.end
 		}
@@ -89,19 +114,27 @@ func (r *streamRead) passGap(end wire.Seq) {
 }
 
 func (r *streamRead) fromWindows(l *layout) error {
+	defer r.tellPassed()
+	hint := wire.HintOf([]byte(r.subject))
 	for _, w := range l.windows {
 		if r.from >= r.end || w.passed.Load() || l.inRuns(w) {
 			continue
 		}
-		verdicts, first := w.Find(r.id, r.from, r.end)
-		if first > r.from {
-			return nil
+		found := w.Find(r.id, r.from, r.end)
+		if r.subject == "" && len(found) > 0 && found[0].First <= r.from {
+			r.node.cache.MakeRoomBehind(len(found))
 		}
-		r.node.cache.MakeRoomBehind(len(verdicts))
-		for _, v := range verdicts {
+		for _, f := range found {
 			before := r.from
-			if err := r.fromBundle(v); err != nil || r.from == before || r.from >= r.end {
+			if f.First > r.from {
+				return nil
+			} else if r.subject != "" && !f.Hints.MayHave(hint) && !w.rebuilt.Load() {
+				r.passOver(f.End, f.Verdict.GetIndex())
+			} else if err := r.fromBundle(f.Verdict); err != nil {
 				return err
+			}
+			if r.from == before || r.from >= r.end {
+				return nil
 			}
 		}
 	}
@@ -139,6 +172,10 @@ func (r *streamRead) fromRun(in catalog.Run) (more bool, _ error) {
 		return true, err
 	}
 	defer c.Close()
+	if r.subject != "" {
+		c.LookUp(r.subject, false)
+		defer r.tellPassed()
+	}
 	for r.from < r.end && c.Next() && c.Span().Shard == r.id {
 		span := c.Span()
 		if span.First > r.from {
@@ -149,6 +186,9 @@ func (r *streamRead) fromRun(in catalog.Run) (more bool, _ error) {
 			continue
 		} else if span.Trimmed {
 			return false, errTrimmedBefore(r.from, span.End)
+		} else if r.subject != "" && !c.MayBeAbout() && span.End <= r.end { // or else the index of the last wanted event is in the block
+			r.passOver(span.End, span.LastIndex)
+			continue
 		}
 		events, err := c.Events()
 		if err != nil {

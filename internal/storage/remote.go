@@ -187,19 +187,23 @@ func garbledUnless(ok bool) error {
 func (remoteSet) Await(context.Context, At) error { return nil }
 
 func (h remoteSet) Read(ctx context.Context, at At, id wire.ShardID, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error {
+	return h.Find(ctx, at, id, "", from, end, lastAppend, yield)
+}
+
+func (h remoteSet) Find(ctx context.Context, at At, id wire.ShardID, subject string, from, end wire.Seq, lastAppend uint64, yield func(Event) bool) error {
 	for from < end {
 		r, err := h.call(ctx, typeRead, at, &pb.HistoryCall{Shard: uint32(id), From: uint64(from), End: uint64(end), Index: lastAppend,
-			Fingerprints: true}, nil, nil)
+			Fingerprints: true, Subject: subject}, nil, nil)
 		if err != nil || len(r.Rest) == 0 {
 			return err
 		}
 		for len(r.Rest) > 0 {
 			e := parseEvent(r)
 			e.Batch = parseFingerprint(r)
-			if r.Bad || e.Seq != from {
+			if passes := subject != "" && e.SubjectLen == 0 && from < e.Seq && e.Seq < end; r.Bad || e.Seq != from && !passes {
 				return garbledUnless(false)
 			}
-			if from++; !yield(e) {
+			if from = e.Seq + 1; !yield(e) {
 				return nil
 			}
 		}

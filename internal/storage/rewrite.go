@@ -71,7 +71,7 @@ func (s *set) withContents(ctx context.Context, w rewriting, use func(run.Conten
 		cursors, readers = append(cursors, c), append(readers, c.handle.Reader)
 	}
 	contents := run.Merged(readers, cursors, w.level)
-	contents.First, contents.Scratch = w.first, s.catalog.Scratch
+	contents.First = w.first
 	if w.through != nil {
 		contents.Spans = w.through(contents.Spans)
 	}
@@ -85,10 +85,18 @@ func (s *set) checkDraft(ctx context.Context, d *catalog.Draft, w rewriting, all
 		return err
 	}
 	defer h.Release()
-	err = s.withContents(ctx, w, func(c run.Contents) error {
-		allow(&c, h)
-		return h.Check(ctx, h.File, c)
-	})
+	check := func(bySum bool) error {
+		return s.withContents(ctx, w, func(c run.Contents) error {
+			if allow(&c, h); !bySum {
+				c.EventSum = 0
+			}
+			return h.Check(ctx, h.File, c)
+		})
+	}
+	// One way unpacks what the draft has dropped of its parts, and the other what it has kept.
+	if err = check(w.through == nil && 2*int64(d.Events) > eventsIn(w.parts)); errors.Is(err, run.ErrSumDiffers) {
+		err = check(false)
+	}
 	if errors.Is(err, run.ErrDiffers) {
 		s.problems.logger.Error("a run does not hold its parts' events, so a node's memory or disk may be faulty", "run", d.Name(), "error", err)
 	}

@@ -19,14 +19,14 @@ func (q *PageQuery) inRanges(id wire.ShardID) (_ wire.ShardID, ok bool) {
 	return max(id, q.Ranges[2*i]), true
 }
 
-// seeking is a cursor over a run that jumps over the stretches of ids in which a query has no stream.
+// seeking is a cursor over a run that jumps over the stretches of ids in which a query has no stream, and over the blocks that lack its subject.
 type seeking struct {
 	runCursor
 	query *PageQuery
 }
 
 func (c seeking) Next() bool {
-	for c.runCursor.Next() {
+	for c.query.Subject == "" && c.runCursor.Next() || c.query.Subject != "" && c.NextAbout() {
 		id := c.Span().Shard
 		next, ok := c.query.inRanges(c.query.Share.skip(id))
 		if !ok || next == id {
@@ -38,8 +38,11 @@ func (c seeking) Next() bool {
 }
 
 func (q *PageQuery) seekIn(spans run.Cursor) run.Cursor {
-	if file, ok := spans.(runCursor); ok {
-		return seeking{file, q}
+	file, ok := spans.(runCursor)
+	if !ok {
+		return spans
+	} else if q.Subject != "" {
+		file.LookUp(q.Subject, !q.Fresh)
 	}
-	return spans
+	return seeking{file, q}
 }

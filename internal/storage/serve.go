@@ -122,7 +122,7 @@ func (c *historyCall) short(ctx context.Context, t wire.Type) error {
 	a, id := c.args, wire.ShardID(c.args.GetShard())
 	switch t {
 	case typeRead:
-		err := c.Read(ctx, c.at, id, wire.Seq(a.GetFrom()), wire.Seq(a.GetEnd()), a.GetIndex(), func(e Event) bool {
+		err := c.Find(ctx, c.at, id, a.GetSubject(), wire.Seq(a.GetFrom()), wire.Seq(a.GetEnd()), a.GetIndex(), func(e Event) bool {
 			if c.result = appendEvent(c.result, &e); a.GetFingerprints() {
 				c.result = appendFingerprint(c.result, e.Batch)
 			}

@@ -23,13 +23,13 @@ const (
 
 // aheadKey has all that decides which events a fetched page holds.
 type aheadKey struct {
-	epoch   uint64
-	set     wire.SetID
-	from    place
-	share   storage.Share
-	prefix  prefix.Prefix
-	subject string
-	refs    bool
+	epoch       uint64
+	set         wire.SetID
+	from        place
+	share       storage.Share
+	prefix      prefix.Prefix
+	subject     string
+	refs, fresh bool
 }
 
 type pageAhead struct {
@@ -47,7 +47,7 @@ type pagesAhead struct {
 }
 
 func (f *feedPage) aheadKey(set wire.SetID, query storage.PageQuery) aheadKey {
-	return aheadKey{f.log.Epochs.ID(), set, placeOf(query.From), query.Share, f.prefix, query.Subject, query.Refs}
+	return aheadKey{f.log.Epochs.ID(), set, placeOf(query.From), query.Share, f.prefix, query.Subject, query.Refs, query.Fresh}
 }
 
 // fetchAhead sees to it that so many pages from a place on are fetched, unless too many wait already.

@@ -35,6 +35,7 @@ type feedPage struct {
 	page    *page
 	prefix  prefix.Prefix
 	subject string
+	fresh   bool         // a feed of a subject begins with this page
 	at      position     // exactly after what the page has
 	group   *state.Group // nil unless the feed is a share of one
 	// inherited says that the prefix is wider than the caller gave it. See resumedPrefix.
@@ -84,7 +85,7 @@ type feedPage struct {
 
 // fill codes the page's events, and returns its other fields.
 func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) {
-	query := storage.PageQuery{Match: f.hasPrefix(&f.memory.names, f.prefix, f.whole), Subject: f.subject}
+	query := storage.PageQuery{Match: f.hasPrefix(&f.memory.names, f.prefix, f.whole), Subject: f.subject, Fresh: f.fresh}
 	f.page, f.kept, f.lookUpStream, query.Ranges = p, 0, f.nameStream, f.ranges
 	if told := f.tellDoubts(); !told || f.start.FromNow {
 		return &pb.FeedResponse{Position: f.start.Encode(), CaughtUp: told, Missed: f.named(f.missed), Skipped: f.named(f.skipped)}, nil
@@ -124,6 +125,7 @@ func (f *feedPage) named(before passedOver) (list []*pb.MissedEvents) {
 // begin picks the state that the page goes up to, and waits for the server's own node to reach it.
 func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 	f.at, f.prefix, f.subject = newPosition(f.cfg.Cluster, req), prefix.Parse(req.GetPrefix()), req.GetSubject()
+	f.fresh = f.subject != "" && len(req.GetPosition()) == 0
 	var share state.Share
 	f.index, err = f.server.View(func(m *state.Machine) (err error) {
 		f.memory, f.log, f.whole = f.memoryOf(m), m.Log(), m.PoolsUnder(f.prefix)

@@ -42,6 +42,11 @@ func streamOf(m *state.Machine, id wire.ShardID) stream {
 // readEvents yields a stream's events with numbers from `from` up to, not including, end, until yield returns
 // false. Each stretch comes from whichever set holds it. It never skips an event: a hole is an error.
 func (a Call) readEvents(ctx context.Context, s stream, from, end wire.Seq, yield func(storage.Event) bool) error {
+	return a.findEvents(ctx, s, "", from, end, yield)
+}
+
+// findEvents is to readEvents what storage.History's Find is to its Read.
+func (a Call) findEvents(ctx context.Context, s stream, subject string, from, end wire.Seq, yield func(storage.Event) bool) error {
 	take := func(e storage.Event) bool {
 		if from = e.Seq + 1; !yield(e) {
 			from = end
@@ -54,7 +59,12 @@ func (a Call) readEvents(ctx context.Context, s stream, from, end wire.Seq, yiel
 			if from >= end {
 				return nil
 			}
-			read := func(at storage.At) error { return h.Read(ctx, at, s.id, from, end, s.index, take) }
+			read := func(at storage.At) error {
+				if subject != "" {
+					return h.Find(ctx, at, s.id, subject, from, end, s.index, take)
+				}
+				return h.Read(ctx, at, s.id, from, end, s.index, take)
+			}
 			return s.readFarBehind(ctx, h, s.lastVerdicts[src.Set], read(src.At), read)
 		})
 		if err != nil {

@@ -8,8 +8,8 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 )
 
-// A page of one subject ends once it has passed over this much of other events, so that its turn stays short.
-const passedOverBytes = 4 * PageBytes
+// A page of one subject ends once it has passed over about so many runs, so that its turn stays short.
+const passedOverRuns = 512
 
 func checkSubject(subject string) error {
 	if err := wire.CheckSubject(subject); err != nil {
@@ -29,13 +29,14 @@ func checkFeedSubject(req *pb.FeedRequest) error {
 // and the log index of the event before that, or the stream's own index if it has passed none.
 func (a Call) readAbout(ctx context.Context, s stream, subject string, from, end wire.Seq, yield func(storage.Event) bool) (next wire.Seq, index uint64, err error) {
 	next, index = from, s.index
-	room := passedOverBytes
-	err = a.readEvents(ctx, s, from, end, func(e storage.Event) bool {
+	passed := 0
+	err = a.findEvents(ctx, s, subject, from, end, func(e storage.Event) bool {
 		if next, index = e.Seq+1, e.Index; e.IsAbout(subject) {
+			passed-- // each event found splits what is passed over in two
 			return yield(e)
 		}
-		room -= len(e.Data) + scanEventBytes
-		return room > 0
+		passed++
+		return passed < passedOverRuns
 	})
 	return next, index, err
 }

@@ -9,7 +9,8 @@ import (
 
 // A bundle is appends that travel together. Its body is
 //
-//	count u32, size of the heads u32, layout u8, the heads, [a secret u64 for each], [each one's size, and all events as one block], [their Tally]
+//	count u32, size of the heads u32, layout u8, the heads, [a secret u64 for each], [each one's size, and all events as one block],
+//	[SubjectHints, and their size u32], [the events' Tally]
 //
 // Voters need the heads and the secrets, and storage nodes the heads and the events, so the layout says which parts follow.
 // A head is uvarints: shard*2, the token less the previous head's (signed), and the first number. If the first is odd,
@@ -24,7 +25,8 @@ const (
 	layoutSecrets = 0x40
 	layoutEvents  = 0x20
 	layoutTally   = 0x10
-	layoutCodec   = 0x0f
+	layoutHints   = 0x08 // only with a subject, and so from version 5 on
+	layoutCodec   = 0x07
 
 	secretSize = 8
 )
@@ -76,12 +78,12 @@ func (b *BundleBuilder) Reset() {
 // Finish appends to dst a KindAppends entry, which holds the events with their heads, and empties the builder.
 func (b *BundleBuilder) Finish(dst []byte, number uint64) []byte {
 	defer b.Reset()
-	return b.appendTally(b.appendBody(BeginEntry(dst, KindAppends, number), layoutSecrets|layoutEvents|layoutTally))
+	return b.appendTallied(BeginEntry(dst, KindAppends, number), layoutSecrets|layoutEvents)
 }
 
 // AppendStored appends the body that storage nodes keep.
 func (b *BundleBuilder) AppendStored(dst []byte) []byte {
-	return b.appendTally(b.appendBody(dst, layoutEvents|layoutTally))
+	return b.appendTallied(dst, layoutEvents)
 }
 
 // AppendHeads appends the body that voters order, which ends a KindHeads entry.
@@ -106,6 +108,8 @@ func (b *BundleBuilder) appendBody(dst []byte, parts byte) []byte {
 type Bundle struct {
 	// Appends point into the parsed body. Their Secret and Size are zero if it lacks that part.
 	Appends []Append
+	// Hints point there too.
+	Hints SubjectHints
 
 	layout byte
 	block  []byte
@@ -123,7 +127,7 @@ func (b *Bundle) EventBytes() int { return b.size }
 
 // Parse reads a bundle's body, but leaves its events compressed.
 func (b *Bundle) Parse(body []byte) (err error) {
-	b.Appends, b.size = b.Appends[:0], 0
+	b.Appends, b.Hints, b.size = b.Appends[:0], nil, 0
 	if len(body) < bundleHeader || int(le.Uint32(body[4:])) > len(body)-bundleHeader {
 		return garbled("a bundle is cut short")
 	}
@@ -132,7 +136,7 @@ func (b *Bundle) Parse(body []byte) (err error) {
 	if b.layout&layoutCompact == 0 {
 		b.layout |= layoutSecrets | layoutEvents
 		err = b.parseWholeHeads(body[bundleHeader:split])
-	} else if !b.parseHeads(body[bundleHeader:split]) || !b.parseSecrets() || !b.cutTally() || !b.parseSizes() {
+	} else if !b.parseHeads(body[bundleHeader:split]) || !b.parseSecrets() || !b.cutTally() || !b.cutHints() || !b.parseSizes() {
 		err = garbled("a bundle's heads are cut short or out of range")
 	}
 	if err == nil && (len(b.Appends) != int(le.Uint32(body)) || b.size > maxBundleEvents) {

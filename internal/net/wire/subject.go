@@ -153,3 +153,6 @@ func HasSubjects(events []byte) bool {
 	}
 	return false
 }
+
+// SubjectHash is what indexes know a subject by. It is part of the formats of runs and bundles.
+func SubjectHash(subject []byte) uint64 { return xxhash.Sum64(subject) }

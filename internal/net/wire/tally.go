@@ -27,15 +27,25 @@ type tallied struct {
 	size  uint32
 }
 
-func (b *BundleBuilder) appendTally(dst []byte) []byte {
+// appendTallied appends a body with some parts, and then its hints and its tally.
+func (b *BundleBuilder) appendTallied(dst []byte, parts byte) []byte {
 	var t Tally
-	rest := b.events
+	start := len(dst)
+	dst = b.appendBody(dst, parts|layoutTally)
+	rest, hints := b.events, len(dst)
 	for _, a := range b.tallied {
 		for data, subjectLen, coded, ok := NextEvent(rest[:a.size]); ok; data, subjectLen, coded, ok = NextEvent(coded) {
 			t.Add(a.shard, a.token, a.seq, data, subjectLen)
-			a.seq++
+			if a.seq++; subjectLen > 0 {
+				hint := HintOf(data[:subjectLen])
+				dst = append(dst, hint[:]...)
+			}
 		}
 		rest = rest[a.size:]
+	}
+	if len(dst) > hints {
+		dst[start+layoutAt] |= layoutHints
+		dst = le.AppendUint32(dst, uint32(len(dst)-hints))
 	}
 	return le.AppendUint64(le.AppendUint64(dst, t.Events), t.Sum)
 }

@@ -61,6 +61,16 @@ func (c *Catalog) OpenUnchecked(r Run) (_ *io.SectionReader, release func(), _ e
 	return io.NewSectionReader(f, 0, min(size, r.Bytes)), release, nil
 }
 
+// LacksSubject is run.LacksSubject. It keeps nothing open.
+func (c *Catalog) LacksSubject(r Run, subject string, trims bool) (_ run.Header, lacks bool, _ error) {
+	file, release, err := c.OpenUnchecked(r)
+	if err != nil {
+		return run.Header{}, false, err
+	}
+	defer release()
+	return run.LacksSubject(r.Info, offsetReader{file, r.Bytes - file.Size(), nil}, subject, trims)
+}
+
 func (c *Catalog) openFile(r Run, name string, pace func(int)) (_ *Handle, err error) {
 	f, err := c.fs.Open(name)
 	if err != nil {

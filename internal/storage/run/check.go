@@ -17,17 +17,25 @@ import (
 // ErrDiffers is wrapped when a run has sound checksums, and still does not hold what it was made from.
 var ErrDiffers = errors.New("it differs from what it was made from")
 
+// ErrSumDiffers says that a run's events could not be shown by their sum to be the right ones.
+var ErrSumDiffers = fmt.Errorf("%w: its events have another sum", ErrDiffers)
+
 // Check reads all of a run, and compares it with the contents that it was written from. Checksums are made from what
 // the writer had in memory, so they do not show a fault there. The contents must therefore be read afresh.
 //
 // The run may lack an event only if want.First says that it is trimmed, or returns 0 since it cannot tell.
+//
+// Given want.EventSum, it unpacks only those of the contents' events that the run lacks. The sums can differ for a sound run, as when
+// one side has lost fingerprints, so ErrSumDiffers calls for a check without it.
 func (r *Reader) Check(ctx context.Context, blocks io.ReaderAt, want Contents) error {
 	if r.Header() != want.Header || r.info.chained() && !slices.Equal(r.cuts, want.Cuts) {
 		return fmt.Errorf("%w: it covers another stretch of the log", ErrDiffers)
 	}
-	spans := r.Seek(blocks, 0, 0)
+	spans := r.Audit(blocks)
 	defer spans.Close()
-	if err := r.checkSpans(ctx, &stepper{Cursor: spans}, &stepper{Cursor: want.Spans}, want.First); err != nil {
+	if err := r.checkSpans(ctx, &stepper{Cursor: spans}, &stepper{Cursor: want.Spans}, want); err != nil {
+		return err
+	} else if err := spans.CheckIndex(ctx); err != nil {
 		return err
 	}
 	return r.checkEnded(want.Ended)
@@ -51,7 +59,24 @@ func (p *stepper) more() bool {
 	return true
 }
 
-func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, first func(wire.ShardID) wire.Seq) error {
+// eventsTo returns the events of the step that ends at a number.
+func (p *stepper) eventsTo(end wire.Seq) ([]Event, error) {
+	events, err := p.Events()
+	if err != nil {
+		return nil, err
+	}
+	return events[p.at-p.span.First : end-p.span.First], nil
+}
+
+func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, c Contents) error {
+	var sum uint64
+	first, compare := c.First, sameEvents
+	if c.EventSum != 0 {
+		compare = func(has []Event, want *stepper, _ wire.Seq) (bool, error) {
+			sum += sumOf(want.span.Shard, has)
+			return true, nil
+		}
+	}
 	if first == nil {
 		first = func(wire.ShardID) wire.Seq { return 1 }
 	}
@@ -63,15 +88,29 @@ func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, first func(
 		if err := cmp.Or(got.Err(), want.Err(), ctx.Err()); err != nil {
 			return err
 		} else if !hasMore && !wantsMore && events == r.info.Events {
+			if sum != c.EventSum {
+				return ErrSumDiffers
+			}
 			return nil
 		}
 		shard, end := got.span.Shard, min(got.span.End, want.span.End)
 		same := hasMore && wantsMore && shard == want.span.Shard && got.at == want.at && r.MayHold(shard)
 		if same && got.span.Trimmed {
 			same = want.span.Trimmed && got.span.Gap == want.span.Gap || end <= kept.get(shard) || kept.get(shard) == 0
+			if !want.span.Trimmed && c.EventSum != 0 {
+				dropped, err := want.eventsTo(end)
+				if err != nil {
+					return ErrSumDiffers // trimmed events need not be readable
+				}
+				sum += sumOf(shard, dropped)
+			}
 		} else if same {
-			var err error
-			if same, err = sameEvents(got, want, end); err != nil {
+			all, err := got.Events()
+			// Another node's run may keep events that this node has freed.
+			if same = err == nil && (got.at > got.span.First || SpanOf(shard, all) == got.span); same && !want.span.Trimmed {
+				same, err = compare(all[got.at-got.span.First:end-got.span.First], want, end)
+			}
+			if err != nil {
 				return err
 			}
 			events += uint64(end - got.at)
@@ -86,22 +125,12 @@ func (r *Reader) checkSpans(ctx context.Context, got, want *stepper, first func(
 	}
 }
 
-// sameEvents compares two spans up to a number. Another node's run may keep events that this node has freed.
-func sameEvents(got, want *stepper, end wire.Seq) (bool, error) {
-	has, err := got.Events()
-	if err != nil || got.at == got.span.First && SpanOf(got.span.Shard, has) != got.span {
-		return false, err
-	} else if want.span.Trimmed {
-		return true, nil
-	}
-	wants, err := want.Events()
-	if err != nil {
-		return false, err
-	}
-	return slices.EqualFunc(has[got.at-got.span.First:end-got.span.First], wants[want.at-want.span.First:end-want.span.First], func(a, b Event) bool {
+func sameEvents(has []Event, want *stepper, end wire.Seq) (bool, error) {
+	wants, err := want.eventsTo(end)
+	return slices.EqualFunc(has, wants, func(a, b Event) bool {
 		return a.Token == b.Token && a.Index == b.Index && a.UnixMilli == b.UnixMilli && a.ServiceMilli == b.ServiceMilli &&
 			!a.Batch.Contradicts(b.Batch) && a.SubjectLen == b.SubjectLen && bytes.Equal(a.Data, b.Data)
-	}), nil
+	}), err
 }
 
 func (r *Reader) checkEnded(ended iter.Seq2[wire.Range, error]) error {

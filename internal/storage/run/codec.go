@@ -9,20 +9,29 @@ import (
 	"github.com/minio/minlz"
 )
 
-// Only unmerged runs of version 1 use the cheap codec.
+// The later two codecs are for a block whose heads have fingerprints.
 const (
 	codecMinLZ = 1 + iota
 	codecZstd
-	// codecFingerprinted is zstd for a block whose heads have fingerprints.
 	codecFingerprinted
+	codecMinLZFingerprinted
 )
 
-func codecFor(e Extent) byte {
-	if e.Level == 0 && !e.chained() {
+// codecOf picks MinLZ if the block is to be quick. That takes a third of zstd's time, and leaves half as many bytes again.
+func codecOf(quick, fingerprinted bool) byte {
+	switch {
+	case quick && fingerprinted:
+		return codecMinLZFingerprinted
+	case quick:
 		return codecMinLZ
+	case fingerprinted:
+		return codecFingerprinted
 	}
 	return codecZstd
 }
+
+func isQuick(codec byte) bool         { return codec == codecMinLZ || codec == codecMinLZFingerprinted }
+func isFingerprinted(codec byte) bool { return codec >= codecFingerprinted }
 
 var (
 	zstdEncoders = sync.Pool{New: func() any {
@@ -45,7 +54,7 @@ func must[T any](v T, err error) T {
 // compress returns a block, in buf if it fits.
 func compress(buf, raw []byte, codec byte) []byte {
 	buf = append(buf[:0], codec)
-	if codec != codecMinLZ {
+	if !isQuick(codec) {
 		e := zstdEncoders.Get().(*zstd.Encoder)
 		defer zstdEncoders.Put(e)
 		return e.EncodeAll(raw, buf)
@@ -59,7 +68,7 @@ func decompress(buf, block []byte) ([]byte, error) {
 	switch {
 	case len(block) > 0 && (block[0] == codecZstd || block[0] == codecFingerprinted):
 		return zstdDecoder().DecodeAll(block[1:], buf[:0])
-	case len(block) > 0 && block[0] == codecMinLZ:
+	case len(block) > 0 && isQuick(block[0]):
 		if n, err := minlz.DecodedLen(block[1:]); err != nil || n > maxBlock {
 			return nil, errors.New("its length is out of range")
 		}

@@ -37,6 +37,9 @@ type FileCursor struct {
 	loaded                bool // events holds the group's block
 	events                []Event
 	pageBuf, packed, data []byte
+
+	// stretches are those that LookUp found and that have not been passed, the last one first.
+	stretches []int64
 }
 
 type group struct {
@@ -179,7 +182,7 @@ func (c *FileCursor) unpack() (err error) {
 	c.events = c.events[:0]
 	for h := (head{}); len(heads.Rest) > 0; {
 		h = head{h.size + heads.Signed(), h.token + heads.Signed(), h.index + heads.Signed(), h.label + heads.Signed(), h.skew + heads.Signed(), h.batch}
-		if c.packed[0] == codecFingerprinted {
+		if isFingerprinted(c.packed[0]) {
 			h.batch = wire.Fingerprint{Save: h.batch.Save + uint64(heads.Signed()), Sum: h.batch.Sum ^ uint32(heads.Next())}
 		}
 		c.events = append(c.events, Event{Token: wire.Token(h.token), UnixMilli: h.label, Index: uint64(h.index),

@@ -3,7 +3,7 @@
 //
 // A run is
 //
-//	blocks | span pages | ended pages | top | footer
+//	blocks | span pages | ended pages | subject index | top | footer
 //
 // Everything after the blocks is the index. Only the top is kept in memory. The footer holds the
 // top's checksum, the top holds the pages', and the span pages hold the blocks', so the footer's own
@@ -36,6 +36,9 @@
 // that saved has a 0 and the number of its last save before its first number.
 //
 // From version 4 of the cluster, a trimmed span with 1 for its payload bytes is a gap.
+//
+// Version 3 comes with version 5 of the cluster. It adds the subject index, which keys.go describes, a summary at the end
+// of the top, and a quick codec for blocks with fingerprints.
 package run
 
 import (
@@ -48,7 +51,7 @@ import (
 )
 
 const (
-	version = 2
+	version = 3
 	magic   = "DPRUN\r\n"
 
 	blockTarget = 32 << 10
@@ -137,6 +140,7 @@ type footer struct {
 	SpanPages, EndedPages uint32
 	TopSum                uint32
 	Cuts, FilterBytes     uint32
+	version3              bool
 }
 
 const (
@@ -155,8 +159,10 @@ func (f *footer) fields(chained bool) []any {
 
 func (f *footer) appendTo(b []byte) (_ []byte, sum uint32) {
 	start, v := len(b), byte(1)
-	if f.chained() {
-		v = version
+	if f.version3 {
+		v = 3
+	} else if f.chained() {
+		v = 2
 	}
 	for _, field := range f.fields(f.chained()) {
 		b, _ = binary.Append(b, le, field) // a number cannot fail
@@ -177,6 +183,7 @@ func (f *footer) parse(b []byte) (sum uint32, err error) {
 	case checksum(body) != sum:
 		return 0, damaged("the footer's checksum does not match")
 	}
+	f.version3 = body[len(body)-1] == 3
 	for _, field := range f.fields(len(b) > footerSize) {
 		n, _ := binary.Decode(body, le, field) // the size is fixed
 		body = body[n:]

@@ -2,8 +2,8 @@ package run
 
 import (
 	"cmp"
-	"container/heap"
 	"iter"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
@@ -29,12 +29,18 @@ func MergeSparse(parts ...Cursor) Cursor {
 // Merged returns the contents of the run that takes the place of consecutive ones, given a cursor over each.
 func Merged(parts []*Reader, spans []Cursor, level uint8) Contents {
 	var cuts []Cut
+	var sum uint64
 	for _, r := range parts {
+		sum += r.summary.EventSum
 		cuts = append(append(cuts, r.cuts...), Cut{r.info.Through, r.info.Digest, r.footer.EndMilli, r.info.Level})
+	}
+	if slices.ContainsFunc(parts, func(r *Reader) bool { return r.summary.EventSum == 0 && r.info.Events > 0 }) {
+		sum = 0
 	}
 	h, last := parts[0].Header(), cuts[len(cuts)-1]
 	h.Through, h.Digest, h.EndMilli, h.Level = last.Index, last.Digest, last.Milli, level
-	return Contents{Header: h, Spans: MergeSparse(spans...), Ended: MergeEnded(parts...), Cuts: cuts[:len(cuts)-1]}
+	return Contents{Header: h, Spans: MergeSparse(spans...), Ended: MergeEnded(parts...), Cuts: cuts[:len(cuts)-1],
+		Version3: slices.ContainsFunc(parts, (*Reader).Version3), EventSum: sum}
 }
 
 type merged struct {
@@ -98,10 +104,10 @@ func (m *merged) fitTrimmed(last Span) {
 	m.ahead = true
 }
 
-func (m *merged) advance(part int) (wire.ShardID, bool) {
+func (m *merged) advance(part int) (shard uint64, _ bool) {
 	c := m.parts[part]
 	if c.Next() {
-		return c.Span().Shard, true
+		return uint64(c.Span().Shard), true
 	}
 	if m.err == nil {
 		m.err = c.Err()
@@ -125,10 +131,10 @@ func MergeEnded(runs ...*Reader) iter.Seq2[wire.Range, error] {
 		var order order
 		var err error
 		nexts, heads := make([]func() (wire.Range, error, bool), len(runs)), make([]wire.Range, len(runs))
-		advance := func(i int) (_ wire.ShardID, ok bool) {
+		advance := func(i int) (shard uint64, ok bool) {
 			heads[i], err, ok = nexts[i]()
 			heads[i].Index = cmp.Or(heads[i].Index, runs[i].info.Through)
-			return heads[i].Shard, ok
+			return uint64(heads[i].Shard), ok
 		}
 		for i := 0; i < len(runs) && err == nil; i++ {
 			var stop func()
@@ -144,31 +150,39 @@ func MergeEnded(runs ...*Reader) iter.Seq2[wire.Range, error] {
 	}
 }
 
-// order is a heap of a merge's parts, by their current stream and then by age.
+// order is a heap of a merge's parts, by their current key, such as a stream, and then by age.
+// Going through container/heap's interface would cost more than all the rest of a step.
 type order []uint64
 
-func (o *order) add(shard wire.ShardID, part int) { heap.Push(o, uint64(shard)<<32|uint64(part)) }
+const partBits = 24
 
-// part returns the part that comes first.
-func (o order) part() int { return int(uint32(o[0])) }
-
-// move notes that the first part has gone on to a stream, or has ended.
-func (o *order) move(shard wire.ShardID, more bool) {
-	if !more {
-		heap.Pop(o)
-	} else if k := uint64(shard)<<32 | uint64(o.part()); k != (*o)[0] {
-		(*o)[0] = k
-		heap.Fix(o, 0)
-	}
+func (o *order) add(key uint64, part int) {
+	k := key<<partBits | uint64(part)
+	i, _ := slices.BinarySearch(*o, k) // all are added before any moves, and a sorted list is a heap
+	*o = slices.Insert(*o, i, k)
 }
 
-func (o *order) Len() int           { return len(*o) }
-func (o *order) Less(i, j int) bool { return (*o)[i] < (*o)[j] }
-func (o *order) Swap(i, j int)      { (*o)[i], (*o)[j] = (*o)[j], (*o)[i] }
-func (o *order) Push(x any)         { *o = append(*o, x.(uint64)) }
+// part returns the part that comes first.
+func (o order) part() int { return int(o[0] % (1 << partBits)) }
 
-func (o *order) Pop() any {
-	last := (*o)[len(*o)-1]
-	*o = (*o)[:len(*o)-1]
-	return last
+// move notes that the first part has gone on to a key, or has ended.
+func (o *order) move(key uint64, more bool) {
+	heap, k := *o, key<<partBits|uint64(o.part())
+	if !more {
+		heap, k = heap[:len(heap)-1], heap[len(heap)-1]
+		if *o = heap; len(heap) == 0 {
+			return
+		}
+	}
+	at := 0
+	for child := 1; child < len(heap); at, child = child, 2*child+1 {
+		if child+1 < len(heap) && heap[child+1] < heap[child] {
+			child++
+		}
+		if k <= heap[child] {
+			break
+		}
+		heap[at] = heap[child]
+	}
+	heap[at] = k
 }

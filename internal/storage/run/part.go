@@ -37,7 +37,7 @@ func (r *Reader) Parts(after, through uint64) (parts []Header) {
 // So a trimmed span that ends after h.Through is cut at the number that next gives for it, and is left out with 0.
 func (r *Reader) Part(blocks io.ReaderAt, h Header, next func(Span) wire.Seq) Contents {
 	within := func(index uint64) bool { return h.After < index && index <= h.Through }
-	return Contents{Header: h, Spans: &part{Cursor: r.Seek(blocks, 0, 0), extent: h.Extent, next: next},
+	return Contents{Header: h, Spans: &part{Cursor: r.Seek(blocks, 0, 0), extent: h.Extent, next: next}, Version3: r.Version3(),
 		Cuts:  slices.DeleteFunc(slices.Clone(r.cuts), func(c Cut) bool { return !within(c.Index) || c.Index == h.Through }),
 		Ended: r.endedThat(func(e wire.Range) bool { return within(e.Index) })}
 }

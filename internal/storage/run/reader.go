@@ -22,37 +22,60 @@ type Reader struct {
 	spans, ended pageRefs
 	cuts         []Cut
 	filter       filter
+	summary      summary
 }
+
+// readFooter returns where the footer begins.
+func (r *Reader) readFooter() (offset int64, _ error) {
+	b := make([]byte, footerSize, footerSize+chainedFields)
+	if r.info.chained() {
+		b = b[:cap(b)]
+	}
+	offset = r.info.Bytes - int64(len(b))
+	if err := readFull(r.index, b, offset); err != nil {
+		return 0, r.fail(offset, err)
+	}
+	sum, err := r.footer.parse(b)
+	if err != nil {
+		return 0, r.fail(offset, err)
+	} else if (Info{r.footer.Extent, r.footer.Events, r.info.Bytes, sum}) != r.info {
+		return 0, r.fail(offset, errOtherName)
+	}
+	return offset, nil
+}
+
+var errOtherName = damaged("the footer does not match the name")
 
 // Open reads the footer and the top of the run that info describes. It reads nothing before
 // IndexOffset, so the blocks may be kept elsewhere.
 func Open(info Info, index io.ReaderAt) (*Reader, error) {
 	r := &Reader{info: info, index: index}
-	b := make([]byte, footerSize, footerSize+chainedFields)
-	if info.chained() {
-		b = b[:cap(b)]
-	}
-	offset := info.Bytes - int64(len(b))
-	if err := readFull(index, b, offset); err != nil {
-		return nil, r.fail(offset, err)
+	offset, err := r.readFooter()
+	if err != nil {
+		return nil, err
 	}
 	f := &r.footer
-	sum, err := f.parse(b)
-	if err != nil {
-		return nil, r.fail(offset, err)
-	}
 	refsSize := (int64(f.SpanPages) + int64(f.EndedPages)) * pageRefSize
-	topSize := refsSize + int64(f.Cuts)*int64(binary.Size(Cut{})) + int64(f.FilterBytes)
-	if (Info{f.Extent, f.Events, info.Bytes, sum}) != info || f.IndexOffset < 0 || f.IndexOffset > offset-topSize {
-		return nil, r.fail(offset, damaged("the footer does not match the name"))
+	filterEnd := refsSize + int64(f.Cuts)*int64(binary.Size(Cut{})) + int64(f.FilterBytes)
+	topSize := filterEnd
+	if f.version3 {
+		topSize += summarySize
+	}
+	if f.IndexOffset < 0 || f.IndexOffset > offset-topSize {
+		return nil, r.fail(offset, errOtherName)
 	}
 	top, err := readChecked(index, nil, offset-topSize, int(topSize), f.TopSum)
 	if err != nil {
 		return nil, r.fail(offset-topSize, err)
 	}
 	split := int(f.SpanPages) * pageRefSize
-	r.spans, r.ended, r.cuts, r.filter = top[:split], top[split:refsSize], make([]Cut, f.Cuts), top[topSize-int64(f.FilterBytes):]
+	r.spans, r.ended, r.cuts, r.filter = top[:split], top[split:refsSize], make([]Cut, f.Cuts), top[filterEnd-int64(f.FilterBytes):filterEnd]
 	_, _ = binary.Decode(top[refsSize:], le, r.cuts) // the size is right
+	if f.version3 {
+		if err := r.parseSummary(top[filterEnd:], offset-summarySize); err != nil {
+			return nil, err
+		}
+	}
 	return r, nil
 }
 
@@ -217,5 +240,5 @@ func (r *Reader) Verify(ctx context.Context, blocks io.ReaderAt) error {
 			return err
 		}
 	}
-	return nil
+	return r.eachKey(ctx, nil)
 }

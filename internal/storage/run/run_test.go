@@ -137,13 +137,6 @@ func TestARunReadsBack(t *testing.T) {
 }
 
 func TestARunOfVersion1StillReads(t *testing.T) {
-	if name := fmt.Sprintf("testdata/v%d.run", version); *update {
-		if _, err := os.Stat(name); err != nil {
-			list, ended := sample(100)
-			file, _ := write(t, list, ended)
-			_ = os.WriteFile(name, file, 0o644)
-		}
-	}
 	file, err := os.ReadFile("testdata/v1.run")
 	if err != nil {
 		t.Fatal(err)
@@ -233,7 +226,7 @@ func FuzzRun(f *testing.F) {
 	f.Add([]byte{}, []byte{}, []byte{}, []byte(r.spans))
 
 	f.Fuzz(func(t *testing.T, block, spans, ranges, extraRef []byte) {
-		file := compress(nil, block, codecFor(Extent{Level: uint8(len(block) % 2)}))
+		file := compress(nil, block, codecOf(len(block)%2 == 0, false))
 		page := append(le.AppendUint32(varint.Append(nil, uint64(len(file))), checksum(file)), spans...)
 		top := pageRef{size: uint32(len(page)), sum: checksum(page)}.appendTo(nil)
 		top = append(top, extraRef[:len(extraRef)/pageRefSize*pageRefSize]...)

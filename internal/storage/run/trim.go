@@ -29,7 +29,7 @@ func AnyTrimmed(c Cursor, first func(wire.ShardID) wire.Seq) (bool, error) {
 func (r *Reader) WriteKept(ctx context.Context, dst io.Writer, blocks io.ReaderAt, first func(wire.ShardID) wire.Seq) (Info, error) {
 	c := r.Seek(blocks, 0, 0)
 	defer c.Close()
-	return Write(ctx, dst, Contents{Header: r.Header(), Spans: c, Ended: r.Ended(), Cuts: r.cuts, First: first})
+	return Write(ctx, dst, Contents{Header: r.Header(), Spans: c, Ended: r.Ended(), Cuts: r.cuts, First: first, Version3: r.Version3()})
 }
 
 // firsts asks for a stream's first kept number once, while its spans follow each other.
@@ -55,9 +55,10 @@ type wholeRun interface{ file() *FileCursor }
 
 func (c *FileCursor) file() *FileCursor { return c }
 
-// copyBlock takes over the block that begins at the cursor's span without unpacking it, unless some of its events are
+// copyBlock takes over the block that begins at the cursor's span as it is, unless some of its events are
 // to be left out. It then moves the cursor to the block's last span. A rewrite thus compresses only what it changes.
-func (w *writer) copyBlock(c *FileCursor, kept *firsts) (copied bool) {
+// The block is unpacked only for its subjects, or if the events' sum is wanted.
+func (w *writer) copyBlock(c *FileCursor, kept *firsts, sum bool) (copied bool) {
 	if c.group.size == 0 || c.group.left+1 != c.group.spans || kept.cuts(c.span) {
 		return false
 	}
@@ -66,15 +67,39 @@ func (w *writer) copyBlock(c *FileCursor, kept *firsts) (copied bool) {
 	if ahead.err != nil || slices.ContainsFunc(w.copied[1:], kept.cuts) {
 		return false
 	}
-	if *c = ahead; w.err == nil {
-		w.err = cmp.Or(c.readBlock(), w.ctx.Err())
-	}
 	w.endGroup()
 	g := w.nextGroup()
-	g.spans, g.packed = append(g.spans, w.copied...), append(g.packed, c.packed...)
-	for _, s := range g.spans {
-		w.addStream(s.Shard)
+	w.sums = w.sums && sum
+	for i, s := range w.copied {
+		if w.addStream(s.Shard); i > 0 {
+			c.step()
+		}
+		if s.Trimmed {
+			g.hashes = append(g.hashes, hashOfMark(s))
+		} else if (w.sums || c.r.summary.Subjects || c.r.summary.Lost || w.footer.version3 != c.r.Version3()) && w.err == nil {
+			var events []Event
+			events, w.err = c.Events()
+			for i := range events {
+				g.hashes = w.note(g.hashes, s.Shard, &events[i])
+			}
+		}
 	}
-	w.footer.Events += c.group.events
+	if w.err == nil && !c.loaded {
+		w.err = c.readBlock()
+	}
+	g.spans, g.packed = append(g.spans, w.copied...), append(g.packed, c.packed...)
+	w.err, w.footer.Events = cmp.Or(w.err, w.ctx.Err()), w.footer.Events+c.group.events
 	return true
+}
+
+// fillsBlock reports whether a block is so full of one stream that a merge would gain nothing by packing it anew.
+func fillsBlock(spans int, first Span) bool { return spans == 1 && first.Bytes >= blockTarget/2 }
+
+// copyLoneBlock is copyBlock for a merge, which can take over a block that the current span fills.
+func (w *writer) copyLoneBlock(m *merged, kept *firsts) bool {
+	if m.ahead || !fillsBlock(1, m.span) {
+		return false
+	}
+	part, ok := m.parts[m.order.part()].(wholeRun)
+	return ok && part.file().group.spans == 1 && part.file().r.info.chained() && w.copyBlock(part.file(), kept, true)
 }

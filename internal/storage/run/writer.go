@@ -27,6 +27,10 @@ type Contents struct {
 	// Scratch, if set, makes a file in which a large index waits until the blocks have been written.
 	// Without it the index waits in memory, and a merge of millions of streams has tens of MB.
 	Scratch func() (Scratch, error)
+	// Version3 asks for that format, which a cluster may hold from its version 5 on. A run with a subject has it in any case.
+	Version3 bool
+	// EventSum, unless 0, is that of all the events of Spans, those that First leaves out included. It spares Check from reading them.
+	EventSum uint64
 	// Helpers is how many other goroutines may compress. The bytes are the same with any number.
 	Helpers int
 }
@@ -44,7 +48,8 @@ func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 	defer w.recycle()
 	w.out.Reset(dst)
 	w.ctx, w.footer, w.makeScratch, w.pacer = ctx, footer{Header: c.Header}, c.Scratch, priority.PacerOf(ctx)
-	w.helpers = c.Helpers
+	w.helpers, w.footer.version3, w.keyer.emit = c.Helpers, c.Version3 && c.chained(), w.addKey
+	w.sums = w.footer.version3
 	if err := w.addSpans(c.Spans, c.First); err != nil {
 		return Info{}, err
 	}
@@ -63,6 +68,13 @@ func Write(ctx context.Context, dst io.Writer, c Contents) (Info, error) {
 		w.footer.Cuts, w.footer.FilterBytes = uint32(len(c.Cuts)), uint32(len(f))
 		w.top, _ = binary.Append(w.top, le, c.Cuts) // fixed-size structs cannot fail
 		w.top = append(w.top, f...)
+	}
+	if w.footer.version3 {
+		w.writeKeys()
+		if w.summary.Kinds = w.keyer.kinds; !w.sums {
+			w.summary.EventSum = 0
+		}
+		w.top = w.summary.appendTo(w.top)
 	}
 	w.footer.TopSum = checksum(w.top)
 	end, sum := w.footer.appendTo(w.top)
@@ -85,11 +97,17 @@ type writer struct {
 	footer  footer
 	streams []wire.ShardID
 
+	summary summary
+	sums    bool // its EventSum covers every event so far
+	keyer   keyer
+	sorter  keySorter
+
 	copied []Span // scratch space of copyBlock
 
 	// The open group.
 	spans           []Span
 	heads, payloads []byte
+	hashes          []uint64 // of its subjects and marks
 	previous        head
 	fingerprinted   bool
 
@@ -127,12 +145,17 @@ func (w *writer) recycle() {
 	if cap(w.pages) > keepPages {
 		w.pages = nil
 	}
-	if w.scratch != nil {
-		_ = w.scratch.Close() // nothing in it is needed any more
+	for _, s := range []Scratch{w.scratch, w.sorter.scratch} {
+		if s != nil {
+			_ = s.Close() // nothing in it is needed any more
+		}
+	}
+	if cap(w.sorter.keys) > 2*keysAtOnce {
+		w.sorter = keySorter{}
 	}
 	w.out.Reset(nil)
 	*w = writer{out: w.out, streams: w.streams[:0], copied: w.copied[:0], spans: w.spans[:0], heads: w.heads[:0], payloads: w.payloads[:0],
-		pages: w.pages[:0], top: w.top[:0]}
+		pages: w.pages[:0], top: w.top[:0], hashes: w.hashes[:0], sorter: keySorter{keys: w.sorter.keys[:0], spare: w.sorter.spare}}
 	writers.Put(w)
 }
 
@@ -150,12 +173,13 @@ func (w *writer) addSpans(c Cursor, firstKept func(wire.ShardID) wire.Seq) error
 	}
 	kept := firsts{of: firstKept}
 	whole, _ := c.(wholeRun)
+	parts, _ := c.(*merged)
 	for w.err == nil && c.Next() {
 		s := c.Span()
 		if err := checkOrder(last, s, w.footer.chained()); err != nil {
 			return err
 		}
-		if whole != nil && w.copyBlock(whole.file(), &kept) {
+		if whole != nil && w.copyBlock(whole.file(), &kept, false) || parts != nil && w.copyLoneBlock(parts, &kept) {
 			last = c.Span()
 			continue
 		}
@@ -219,7 +243,7 @@ func (w *writer) extend(shard wire.ShardID, first wire.Seq, trimmed, gap bool) *
 
 func (w *writer) addTrimmed(gone Span) {
 	s := w.extend(gone.Shard, gone.First, true, gone.Gap)
-	s.End, s.LastIndex = gone.End, gone.LastIndex
+	s.End, s.LastIndex, w.hashes = gone.End, gone.LastIndex, append(w.hashes, hashOfMark(gone))
 }
 
 func (w *writer) addEvent(shard wire.ShardID, e *Event) {
@@ -238,9 +262,22 @@ func (w *writer) addEvent(shard wire.ShardID, e *Event) {
 	}
 	w.previous, w.payloads = h, append(w.payloads, e.Data...)
 	w.footer.Events++
+	w.hashes = w.note(w.hashes, shard, e)
 	if len(w.heads)+len(w.payloads) >= blockTarget {
 		w.endGroup()
 	}
+}
+
+// note adds an event to the summary, and its hash to those of its group.
+func (w *writer) note(hashes []uint64, shard wire.ShardID, e *Event) []uint64 {
+	if w.sums {
+		w.summary.EventSum += eventHash(shard, e)
+	}
+	if !isKeyed(e) {
+		return hashes
+	}
+	w.footer.version3 = w.footer.version3 || e.SubjectLen > 0 && w.footer.chained()
+	return append(hashes, hashOfEvent(e))
 }
 
 // endGroup passes the open block on, to be compressed and written.
@@ -252,9 +289,9 @@ func (w *writer) endGroup() {
 	if g.spans = append(g.spans, w.spans...); len(w.heads) > 0 {
 		g.raw = append(append(binary.AppendUvarint(g.raw, uint64(len(w.heads))), w.heads...), w.payloads...)
 	}
-	if g.codec = codecFor(w.footer.Extent); w.fingerprinted {
-		g.codec = codecFingerprinted
-	}
+	// Each event goes through zstd once: in its merge, unless that will take over its block as it is.
+	quick := w.footer.Level == 0 && (!w.footer.chained() || w.footer.version3 && !fillsBlock(len(w.spans), w.spans[0]))
+	g.codec, g.hashes, w.hashes = codecOf(quick, w.fingerprinted), append(g.hashes, w.hashes...), w.hashes[:0]
 	w.spans, w.heads, w.payloads, w.previous, w.fingerprinted = w.spans[:0], w.heads[:0], w.payloads[:0], head{}, false
 	if w.err == nil {
 		w.err = w.ctx.Err()
@@ -264,6 +301,9 @@ func (w *writer) endGroup() {
 // writeGroup writes a block and adds its spans to the open page.
 func (w *writer) writeGroup(g *endedGroup) {
 	w.beginPage(key{g.spans[0].Shard, uint64(g.spans[0].First)})
+	for _, hash := range g.hashes {
+		w.keyer.add(hash, w.offset)
+	}
 	w.write(g.packed)
 	w.pages = le.AppendUint32(binary.AppendUvarint(w.pages, uint64(len(g.packed))), checksum(g.packed))
 	w.pages = binary.AppendUvarint(w.pages, uint64(len(g.spans)))

@@ -76,6 +76,8 @@ type Node struct {
 	Repairer *repair.Repairer
 	// Epochs are those of the folder.
 	Epochs epoch.Chain
-	Clock  clock.Clock
-	Logger *slog.Logger
+	// Version3 says whether runs may have that format yet.
+	Version3 func() bool
+	Clock    clock.Clock
+	Logger   *slog.Logger
 }

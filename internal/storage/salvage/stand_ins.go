@@ -70,7 +70,8 @@ func (s *Node) standInForRun(ctx context.Context, lost Holding) error {
 		marks[i].LastIndex, marks[i].Trimmed = cmp.Or(marks[i].LastIndex, lost.Through), true
 	}
 	draft, err := s.Catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
-		info, err := run.Write(ctx, dst, run.Contents{Header: header, Spans: &withMarks{Cursor: sorted.Seek(0, 0), marks: marks}, Ended: sorted.Ended})
+		info, err := run.Write(ctx, dst, run.Contents{Header: header, Spans: &withMarks{Cursor: sorted.Seek(0, 0), marks: marks}, Ended: sorted.Ended,
+			Version3: s.Version3()})
 		return catalog.Run{Info: info}, err
 	})
 	if err != nil {

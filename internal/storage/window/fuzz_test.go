@@ -94,8 +94,8 @@ func FuzzClientFrame(f *testing.F) {
 			for _, e := range events {
 				got = append(got, payload{spans.Span().Shard, e.Data})
 			}
-			if found, first := w.Find(spans.Span().Shard, spans.Span().End-1, spans.Span().End); len(found) != 1 || first != 1 {
-				t.Fatalf("the index has %d bundles from event %d for %+v", len(found), first, spans.Span())
+			if found := w.Find(spans.Span().Shard, spans.Span().End-1, spans.Span().End); len(found) != 1 || found[0].First != 1 {
+				t.Fatalf("the index has %v for the end of %+v", found, spans.Span())
 			}
 		}
 		slices.SortStableFunc(want, func(a, b payload) int { return cmp.Compare(a.shard, b.shard) })

@@ -4,7 +4,6 @@ package window
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -25,6 +24,8 @@ type Window struct {
 	packed   int64
 	// totals has, for each indexed verdict, the sums through its bundle.
 	totals []total
+	// hints has those of the indexed verdicts, as far as the last that has any.
+	hints []wire.SubjectHints
 	// ended has each stream's ended ranges in the indexed verdicts, in order.
 	ended map[wire.ShardID][]wire.Range
 
@@ -119,6 +120,11 @@ func (w *Window) Index(b *wire.Bundle, size int) {
 			w.stretches = append(w.stretches, stretch{a.Shard, a.Count, a.Seq})
 			return true
 		})
+		if len(b.Hints) > 0 { // first, since Find goes by the streams' records
+			w.mu.Lock()
+			w.hints = append(append(w.hints, make([]wire.SubjectHints, w.indexed-len(w.hints))...), slices.Clone(b.Hints))
+			w.mu.Unlock()
+		}
 		w.streams.add(uint32(w.indexed), w.stretches)
 		sum = total{sum.eventBytes + b.EventBytes(), sum.appends + maxCounted(b, v)}
 	}
@@ -133,23 +139,45 @@ func (w *Window) Index(b *wire.Bundle, size int) {
 	}
 }
 
-// Find returns the indexed verdicts that hold a stream's events from `from` up to end, in order, and the first
-// number that the earliest of them holds.
-func (w *Window) Find(shard wire.ShardID, from, end wire.Seq) (found []*pb.Verdict, first wire.Seq) {
+// Found is a stream's events in one verdict's bundle.
+type Found struct {
+	Verdict    *pb.Verdict
+	First, End wire.Seq
+	// Hints are those of the whole bundle.
+	Hints wire.SubjectHints
+}
+
+// Find returns the indexed verdicts that hold a stream's events from `from` up to end, in order.
+func (w *Window) Find(shard wire.ShardID, from, end wire.Seq) (found []Found) {
 	var verdicts []*pb.Verdict
+	var hints []wire.SubjectHints
 	for r := range w.streams.backward(shard) {
-		if r.first+wire.Seq(r.count) <= from {
+		f := Found{First: r.first, End: r.first + wire.Seq(r.count)}
+		if f.End <= from {
 			break
 		}
-		if verdicts == nil {
-			verdicts = w.Verdicts(0, math.MaxUint64) // only now are they sure to include the record's
+		if verdicts == nil { // only now are they sure to include the record's
+			w.mu.RLock()
+			verdicts, hints = w.verdicts, w.hints
+			w.mu.RUnlock()
+		}
+		if f.Verdict = verdicts[r.verdict]; int(r.verdict) < len(hints) {
+			f.Hints = hints[r.verdict]
 		}
 		if r.first < end {
-			found, first = append(found, verdicts[r.verdict]), r.first
+			found = append(found, f)
 		}
 	}
 	slices.Reverse(found)
-	return found, first
+	return found
+}
+
+// Lacking returns a function that reports whether the i-th verdict above an index is known to have no event of a subject.
+func (w *Window) Lacking(subject string, after uint64) func(i int) bool {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	hint, from, indexed, hints := wire.HintOf([]byte(subject)), w.above(after), w.indexed, w.hints
+	return func(i int) bool { return from+i < indexed && (from+i >= len(hints) || !hints[from+i].MayHave(hint)) }
 }
 
 // LastEnded returns the stream's indexed range with the highest token up to the given one, or the zero Range.

@@ -45,12 +45,12 @@ func TestAReaderFindsAStreamWholeWhileTheIndexGrows(t *testing.T) {
 		}
 	})
 	for seen := 0; seen < verdicts; {
-		found, first := w.Find(0, 1, verdicts+1)
-		if len(found) < seen || len(found) > 0 && first != 1 {
-			t.Fatalf("found %d verdicts from event %d, after %d", len(found), first, seen)
+		found := w.Find(0, 1, verdicts+1)
+		if len(found) < seen || len(found) > 0 && found[0].First != 1 {
+			t.Fatalf("found %d verdicts after %d, or not from the first event", len(found), seen)
 		}
-		for i, v := range found {
-			if v.GetIndex() != uint64(i+1) {
+		for i, f := range found {
+			if v := f.Verdict; v.GetIndex() != uint64(i+1) {
 				t.Fatalf("event %d is in verdict %d", i+1, v.GetIndex())
 			}
 		}
