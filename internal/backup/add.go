@@ -269,7 +269,7 @@ func (t *taking) take(ctx context.Context, r record) (err error) {
 		t.tips = append(t.tips, run.Cut{Index: state.Origin})
 	}
 	// The epochs have agreed, so this is left for an accepted loss to cause, and for a log that went back before version 4.
-	if tip := t.tips[r.set]; r.run.After != tip.Index || r.run.AfterDigest != tip.Digest && tip.Index != state.Origin {
+	if tip := t.tips[r.set]; !goesOnFrom(tip, r.run, d) {
 		return fmt.Errorf("%w: set %d has other events through log index %d", errDiverged, r.set, tip.Index)
 	}
 	t.runs[r.set], t.tips[r.set] = nil, run.Cut{Index: r.run.Through, Digest: r.run.Digest}
@@ -278,6 +278,15 @@ func (t *taking) take(ctx context.Context, r record) (err error) {
 		return t.store(ctx, object{ID: t.ID, set: r.set, Info: r.run}, d)
 	})
 	return nil
+}
+
+// goesOnFrom reports whether a run begins at a cut, or has been merged across it.
+func goesOnFrom(tip run.Cut, info run.Info, file io.ReaderAt) bool {
+	if info.After >= tip.Index {
+		return info.After == tip.Index && (info.AfterDigest == tip.Digest || tip.Index == state.Origin)
+	}
+	r, err := run.Open(info, file)
+	return err == nil && slices.ContainsFunc(r.Cuts(), func(c run.Cut) bool { return c.Index == tip.Index && c.Digest == tip.Digest })
 }
 
 func (t *taking) endState(ctx context.Context) (err error) {

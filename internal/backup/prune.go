@@ -153,20 +153,57 @@ func (p *pruning) sweep(ctx context.Context, l *listing) error {
 		}
 	}
 	// An older backup that is still being taken may store its state at any time, and would be left without its runs.
-	// So no run goes before the mark is stored. The states need no mark, and in a full repository they make room for it.
-	marked := l.oldest == p.Oldest || p.putMark(ctx, p.Oldest, "") == nil
-	if err := p.delete(ctx, states); err != nil {
-		return err
+	// So the mark comes first, if the repository has room for it.
+	if l.oldest == p.Oldest || p.putMark(ctx, p.Oldest, "") == nil {
+		err = p.delete(ctx, states)
+	} else {
+		runs, err = p.makeRoomForMark(ctx, states, runs)
 	}
-	if !marked {
-		if err := p.putMark(ctx, p.Oldest, ""); err != nil {
-			return fmt.Errorf("the older backups are deleted, but not yet their events: %w. If the repository is full, make room for one empty file, and prune again", err)
-		}
+	if err != nil {
+		return err
 	}
 	if runs, err = p.withoutRepaired(ctx, runs); err != nil {
 		return err
 	}
 	return p.delete(ctx, runs)
+}
+
+// makeRoomForMark deletes the states, and if that is not enough the runs of earlier chains. It returns the runs that are left.
+//
+// A backup reads its runs after it has stored its state, and this looks for states after it has deleted their runs.
+// So a backup of such a chain that ends meanwhile either fails, or is deleted like the others.
+func (p *pruning) makeRoomForMark(ctx context.Context, states, runs []string) (left []string, _ error) {
+	if err := p.delete(ctx, states); err != nil || p.putMark(ctx, p.Oldest, "") == nil {
+		return runs, err
+	}
+	var earlier []string
+	for _, name := range runs {
+		if o, _ := parseObject(name); o.Chain < p.Oldest.Chain && !o.isMark {
+			earlier = append(earlier, name)
+		} else {
+			left = append(left, name)
+		}
+	}
+	if err := p.Objects.Sync(); err != nil { // or a state could come back without its runs
+		return nil, err
+	}
+	failed := p.delete(ctx, earlier)
+	refused := p.putMark(ctx, p.Oldest, "")
+	if refused == nil {
+		return left, failed
+	}
+	l, err := p.list(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var late []string
+	for _, o := range l.states {
+		if o.Chain < p.Oldest.Chain {
+			late = append(late, o.name())
+		}
+	}
+	return nil, cmp.Or(p.delete(ctx, late), failed, fmt.Errorf("the older backups are deleted, with the events of all earlier chains, "+
+		"but the repository still takes no upload: %w. To free more, make room for one empty file, and prune again", refused))
 }
 
 // withoutRepaired leaves out each run that was found damaged, if another prune may store it again and then delete its

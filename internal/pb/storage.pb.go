@@ -1492,6 +1492,8 @@ type HistoryCall struct {
 	PayloadRefs bool       `protobuf:"varint,53,opt,name=payload_refs,json=payloadRefs,proto3" json:"payload_refs,omitempty"`
 	Subject     string     `protobuf:"bytes,420,opt,name=subject,proto3" json:"subject,omitempty"`
 	Fresh       bool       `protobuf:"varint,421,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// Of an export, from version 5: see storage.Tip.
+	Overlaps bool `protobuf:"varint,422,opt,name=overlaps,proto3" json:"overlaps,omitempty"`
 	// From version 4: see storage.LabelSink.
 	Labels bool `protobuf:"varint,230,opt,name=labels,proto3" json:"labels,omitempty"`
 	// Of retention, in nanoseconds.
@@ -1697,6 +1699,13 @@ func (x *HistoryCall) GetFresh() bool {
 	return false
 }
 
+func (x *HistoryCall) GetOverlaps() bool {
+	if x != nil {
+		return x.Overlaps
+	}
+	return false
+}
+
 func (x *HistoryCall) GetLabels() bool {
 	if x != nil {
 		return x.Labels
@@ -1884,7 +1893,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\amerging\x18\x04 \x03(\x04R\amerging\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12!\n" +
 	"\ferased_disks\x18\x06 \x01(\x04R\verasedDisks\x12\x15\n" +
-	"\x05epoch\x18\xfa\x01 \x01(\x06R\x05epoch\"\x9b\x06\n" +
+	"\x05epoch\x18\xfa\x01 \x01(\x06R\x05epoch\"\xb8\x06\n" +
 	"\vHistoryCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x19\n" +
 	"\bat_index\x18\x02 \x01(\x04R\aatIndex\x12\x1b\n" +
@@ -1912,7 +1921,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"name_bytes\x184 \x01(\rR\tnameBytes\x12!\n" +
 	"\fpayload_refs\x185 \x01(\bR\vpayloadRefs\x12\x19\n" +
 	"\asubject\x18\xa4\x03 \x01(\tR\asubject\x12\x15\n" +
-	"\x05fresh\x18\xa5\x03 \x01(\bR\x05fresh\x12\x17\n" +
+	"\x05fresh\x18\xa5\x03 \x01(\bR\x05fresh\x12\x1b\n" +
+	"\boverlaps\x18\xa6\x03 \x01(\bR\boverlaps\x12\x17\n" +
 	"\x06labels\x18\xe6\x01 \x01(\bR\x06labels\x12\x10\n" +
 	"\x03now\x18\x11 \x01(\x03R\x03now\x12\x1a\n" +
 	"\barchived\x18\x14 \x03(\tR\barchived\x12\x14\n" +

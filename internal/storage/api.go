@@ -65,13 +65,20 @@ type History interface {
 	Digest(ctx context.Context, at At, of Checkpoint) (Digest, error)
 	// Export gives add each run from the cut `after` through the cut at.Index, oldest first, as a function that writes it out.
 	// Events below their stream's first kept number are left out. If after is not known as a cut, it gives CODE_CONFLICT.
-	Export(ctx context.Context, after uint64, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error
+	Export(ctx context.Context, after Tip, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error
 	// Tidy does a round of one job, on the runs through the cut at which the caller's state has the set sealed.
 	// For each job, one caller at a time calls it over and over.
 	Tidy(ctx context.Context, sealed At, job Job, trims Trims) error
 	// Archive does a round of the work for object storage. One caller at a time calls it over and over, and picks one
 	// node of the set to lead. If that one returns a change, the caller commits it, and may call again at once.
 	Archive(ctx context.Context, lead bool) (*pb.ArchiveChange, error)
+}
+
+// Tip is the cut through which a backup has a set's runs.
+type Tip struct {
+	Index uint64
+	// Overlaps says that the backup is in a repository, which also takes a run that begins earlier.
+	Overlaps bool
 }
 
 // PageQuery asks for a page of the feed.

@@ -20,7 +20,7 @@ const (
 	hurryAfter = time.Minute
 )
 
-// unmerged counts, by level, the runs that are yet to be merged.
+// unmerged counts, by level, the runs that are yet to be merged, less those that are being saved up.
 func (s *set) unmerged(l *layout) (counts [topLevel]int) {
 	archives := s.node.archive.Any()
 	for _, r := range l.runs {
@@ -28,6 +28,7 @@ func (s *set) unmerged(l *layout) (counts [topLevel]int) {
 			counts[r.Level]++
 		}
 	}
+	counts[0] -= len(s.savedUp(l.runs))
 	return counts
 }
 
@@ -50,8 +51,10 @@ func (s *set) upkeepIsLate() bool { return s.short.Load() || s.late.Load() }
 
 // noteLateness brings upkeepIsLate up to date.
 func (s *set) noteLateness() {
-	counts := s.unmerged(s.layout.Load())
-	s.late.Store(slices.Max(counts[:]) > maxUnmerged+(busyGroups-1)*s.cfg.FanIn || s.problems.backlogOver(hurryAfter, s.cfg.Clock.Now()) != "")
+	l, n := s.layout.Load(), s.cfg.FanIn
+	counts := s.unmerged(l)
+	s.late.Store(slices.Max(counts[:]) > maxUnmerged+(busyGroups-1)*n || len(s.savedUp(l.runs)) == savedGroups*n*n ||
+		s.problems.backlogOver(hurryAfter, s.cfg.Clock.Now()) != "")
 }
 
 // behind says how upkeep is falling behind, or returns "". It goes by what is on the disk, so it also shows a job that never runs.

@@ -16,9 +16,9 @@ import (
 
 // export gives add each run between two cuts. Archived runs are read from object storage, and every checksum is
 // checked on the way.
-func (s *set) export(ctx context.Context, after, through uint64, first firstKept, add func(func(io.Writer) (run.Info, error)) error) error {
+func (s *set) export(ctx context.Context, tip Tip, through uint64, first firstKept, add func(func(io.Writer) (run.Info, error)) error) error {
 	err := s.await(ctx, longTimeout, func() bool { return s.runs().Reach(catalog.Origin) >= through })
-	for at := after; at < through && err == nil; {
+	for at := tip.Index; at < through && err == nil; {
 		var r catalog.Run
 		var h *catalog.Handle
 		err = s.serve(ctx, func(l *layout) (err error) {
@@ -30,7 +30,7 @@ func (s *set) export(ctx context.Context, after, through uint64, first firstKept
 			return err
 		})
 		if err == nil {
-			err = s.exportRun(ctx, r, h, at, through, first, add)
+			err = s.exportRun(ctx, r, h, Tip{at, tip.Overlaps}, through, first, add)
 			h.Release()
 			at = r.Through
 		}
@@ -42,12 +42,19 @@ func (s *set) export(ctx context.Context, after, through uint64, first firstKept
 	return err
 }
 
+// Each part that is taken out of a run costs two passes through all of it. So a run that is larger than so many small groups, or 4 GiB, goes
+// whole to a repository that has its start.
+const splitGroups = 64
+
 // exportRun gives add what a run holds above after, through through. Merges go on during an export, so it may
 // hold more at either end.
-func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, after, through uint64, first firstKept,
+func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, tip Tip, through uint64, first firstKept,
 	add func(func(io.Writer) (run.Info, error)) error) error {
-	blocks := s.blocks(ctx, r, h, scan)
-	if r.After == after && r.Through <= through {
+	after, blocks := tip.Index, s.blocks(ctx, r, h, scan)
+	if r.After != after && !slices.ContainsFunc(h.Cuts(), func(c run.Cut) bool { return c.Index == after }) {
+		return pb.Errorf(pb.Code_CODE_CONFLICT, "no run of set %d has ended at log index %d", s.id, after)
+	}
+	if large := r.Bytes > splitGroups*s.cfg.SmallGroup && h.Version3() && tip.Overlaps; (r.After == after || large) && r.Through <= through {
 		return add(func(dst io.Writer) (run.Info, error) {
 			if trimmed, err := h.HoldsTrimmed(first); err != nil {
 				return r.Info, err
@@ -58,9 +65,6 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, a
 		})
 	}
 	through = min(through, r.Through)
-	if r.After != after && !slices.ContainsFunc(h.Cuts(), func(c run.Cut) bool { return c.Index == after }) {
-		return pb.Errorf(pb.Code_CODE_CONFLICT, "no run of set %d has ended at log index %d", s.id, after)
-	}
 	parts := h.Parts(after, through)
 	if len(parts) == 0 || parts[0].After != after || parts[len(parts)-1].Through != through {
 		return unavailable(fmt.Errorf("the run that ended at log index %d or %d is already merged with others", after, through))

@@ -21,7 +21,7 @@ func TestExportNoticesAFooterThatWasDamagedWhileTheRunWasOpen(t *testing.T) {
 	n.settle()
 	keepAll := func(wire.ShardID) wire.Seq { return 1 }
 	export := func() error {
-		return n.call().Export(t.Context(), 1, n.latest(), keepAll, func(write func(io.Writer) (run.Info, error)) error {
+		return n.call().Export(t.Context(), Tip{Index: 1}, n.latest(), keepAll, func(write func(io.Writer) (run.Info, error)) error {
 			_, err := write(io.Discard)
 			return err
 		})
@@ -58,7 +58,7 @@ func TestExportNoticesARunThatComesOutOtherwiseASecondTime(t *testing.T) {
 			}
 			return 2
 		}
-		err := n.node.Set(n.voter.id).Export(t.Context(), 1, n.latest(), first, func(write func(io.Writer) (run.Info, error)) error {
+		err := n.node.Set(n.voter.id).Export(t.Context(), Tip{Index: 1}, n.latest(), first, func(write func(io.Writer) (run.Info, error)) error {
 			written.Reset()
 			_, err := write(&written)
 			return err
@@ -77,7 +77,7 @@ func TestAnExportThatMeetsDamageLeavesTheBackupToAnotherNode(t *testing.T) {
 	h.cut()
 	n.settle()
 	must(t, fsys.Corrupt(catalog.Dir+"/"+n.runs()[0].File(), 10, 4))
-	err := n.call().Export(t.Context(), 1, n.latest(), func(wire.ShardID) wire.Seq { return 1 }, func(write func(io.Writer) (run.Info, error)) error {
+	err := n.call().Export(t.Context(), Tip{Index: 1}, n.latest(), func(wire.ShardID) wire.Seq { return 1 }, func(write func(io.Writer) (run.Info, error)) error {
 		_, err := write(io.Discard)
 		return err
 	})

@@ -27,7 +27,7 @@ func TestAnExportBeginsBeforeItsFirstBytesAreRead(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	runs := 0
-	must(t, n.remote.Set(n.voter.id).Export(ctx, 1, n.latest(), func(wire.ShardID) wire.Seq { return 1 },
+	must(t, n.remote.Set(n.voter.id).Export(ctx, Tip{Index: 1}, n.latest(), func(wire.ShardID) wire.Seq { return 1 },
 		func(write func(io.Writer) (run.Info, error)) error {
 			resume()
 			runs++

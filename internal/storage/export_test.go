@@ -27,7 +27,7 @@ func TestAnExportAccountsForEventsThatWereTrimmedAndMergedAfterItsCut(t *testing
 		t.Fatalf("no trimmed run reaches across entry %d: %v", at.Index, n.runs())
 	}
 	reach := slices.Repeat([]wire.Seq{1}, len(h.streams))
-	must(t, n.call().Export(t.Context(), 1, at, func(wire.ShardID) wire.Seq { return 1 }, func(write func(io.Writer) (run.Info, error)) error {
+	must(t, n.call().Export(t.Context(), Tip{Index: 1}, at, func(wire.ShardID) wire.Seq { return 1 }, func(write func(io.Writer) (run.Info, error)) error {
 		var file bytes.Buffer
 		info, err := write(&file)
 		must(t, err)

@@ -117,7 +117,7 @@ func FuzzAnswer(f *testing.F) {
 		case 5:
 			_, _ = h.Digest(ctx, At{}, Checkpoint{Stream: func(wire.ShardID) (wire.Token, wire.Seq) { return 1, 1 }})
 		case 6:
-			_ = h.Export(ctx, 0, At{}, first, func(write func(io.Writer) (run.Info, error)) error {
+			_ = h.Export(ctx, Tip{Index: 0}, At{}, first, func(write func(io.Writer) (run.Info, error)) error {
 				_, err := write(io.Discard)
 				return err
 			})

@@ -251,7 +251,7 @@ func (h local) Digest(ctx context.Context, at At, of Checkpoint) (d Digest, _ er
 	return d, err
 }
 
-func (h local) Export(ctx context.Context, after uint64, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
+func (h local) Export(ctx context.Context, after Tip, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
 	return h.long(ctx, at, func(ctx context.Context, s *set) error { return s.export(ctx, after, at.Index, first, add) })
 }
 

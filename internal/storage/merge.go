@@ -22,8 +22,6 @@ import (
 // merged only when that costs little, when they are bound for the archive, or when there are too many of them.
 const (
 	topLevel = catalog.TopLevel
-	// smallGroup is the size up to which a group is merged at once.
-	smallGroup = 64 << 20
 	// Runs are hollow if their indexes have this much for each event. A larger group is opened to see that only if it has few events.
 	hollowIndexBytes, fewEvents = 32, 1 << 18
 	// A tiny group takes its time in round trips and syncs, so several are merged at once.
@@ -36,9 +34,12 @@ const (
 	mergeStepIn = 10 * time.Second
 	// What the peers have said of their runs is used for this long.
 	listLasts = 500 * time.Millisecond
-	// A merge must leave this much of the disk free. Finding that out by writing would take the last of it from the log.
+	// A large merge must leave this much of the disk free. Finding that out by writing would take the last of it from the log.
 	mergeReserve = 512 << 20
 )
+
+// roomToMerge returns how much must be free to merge runs of some size. A disk with less has room for few more like them, so they cannot pile up.
+func roomToMerge(bytes int64) int64 { return bytes + min(16*bytes, mergeReserve) }
 
 // merges has, for each group that is due and waits for a peer, since when.
 type merges map[run.Extent]clock.Instant
@@ -102,12 +103,8 @@ func (m *merger) pass() (bool, error) {
 	defer func(few bool) { m.canMerge[m.level].Store(m.hadRoom || few) }(unmerged <= maxUnmerged)
 	before, waiting := m.merges[m.level], merges{}
 	m.merges[m.level] = waiting
-	for group := range runs.Groups(m.cfg.FanIn) {
-		if group[0].Level != m.level || slices.ContainsFunc(group, func(in catalog.Run) bool { return in.Archived }) {
-			continue
-		}
-		due := m.isDue(group, unmerged)
-		if unmerged -= len(group); !due || m.repairer.Suspects(group...) {
+	for _, group := range m.dueGroups(runs, unmerged) {
+		if m.repairer.Suspects(group...) {
 			continue
 		}
 		whole := group.Joined(m.level + 1)
@@ -128,6 +125,24 @@ func (m *merger) pass() (bool, error) {
 	}
 	failure = cmp.Or(tasks.Wait(), failure)
 	return merged.Load(), failure
+}
+
+// dueGroups returns the groups that are to become runs of the next level.
+func (m *merger) dueGroups(runs catalog.Runs, unmerged int) (due []catalog.Runs) {
+	if m.level+1 == topLevel {
+		due = m.wholeGroups(runs)
+	}
+	saved := m.savedUp(runs)
+	for group := range runs.Groups(m.cfg.FanIn) {
+		if group[0].Level != m.level || slices.ContainsFunc(group, func(in catalog.Run) bool { return in.Archived }) {
+			continue
+		}
+		if _, waits := saved.Next(group[0].After); !waits && m.isDue(group, unmerged) {
+			due = append(due, group)
+		}
+		unmerged -= len(group)
+	}
+	return due
 }
 
 // peerLists says what the peers have and are merging. One answer serves for many small merges.
@@ -155,7 +170,7 @@ func (s *set) isDue(group catalog.Runs, unmerged int) bool {
 	if unmerged > maxUnmerged {
 		return true
 	}
-	cheap := group.Bytes() <= smallGroup || eventsIn(group) <= fewEvents && isHollow(group, s.indexBytes)
+	cheap := group.Bytes() <= s.cfg.SmallGroup || eventsIn(group) <= fewEvents && isHollow(group, s.indexBytes)
 	if !s.node.archive.Any() {
 		return cheap
 	}
@@ -215,7 +230,7 @@ func (m *merger) take(group catalog.Runs, whole run.Extent, waited time.Duration
 		return nil
 	}
 	// With too little room the runs just stay as they are.
-	if m.catalog.Has(group[0]) && m.hasRoomBeside(t.claim, t.bytes+mergeReserve) {
+	if m.catalog.Has(group[0]) && m.hasRoomBeside(t.claim, roomToMerge(t.bytes)) {
 		m.hadRoom = true
 		m.canMerge[m.level].Store(true) // the pass may take minutes
 		m.findWays(t, waited)

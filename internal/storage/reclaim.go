@@ -173,7 +173,7 @@ func (r round) mergeHollow() (failure error) {
 			continue
 		}
 		if c := r.claim(group); c != nil {
-			if r.hasRoomBeside(c, c.bytes+mergeReserve) {
+			if r.hasRoomBeside(c, roomToMerge(c.bytes)) {
 				_, err := r.rewrite(r.ctx, group, group[0].Level+1, r.First)
 				failure = cmp.Or(failure, err)
 			}
@@ -211,12 +211,26 @@ func (r round) shrink(c *claim, in catalog.Run, first firstKept) (run.Info, erro
 		}
 		// A margin stays free for the log. But this is the way out of a full disk, so a run that keeps next to nothing needs less.
 		if margin := min(16*kept, shrinkMargin); !r.hasRoom(need + margin) {
-			return run.Info{}, errNoRoomFor(in, need)
+			if !r.makeRoom(in, first, need+margin) {
+				return run.Info{}, errNoRoomFor(in, need)
+			}
 		} else if margin == shrinkMargin && !r.hasRoomBeside(c, need+margin) {
 			return run.Info{}, nil // there is room once the other jobs have ended
 		}
 	}
 	return r.rewrite(r.ctx, catalog.Runs{in}, in.Level, first)
+}
+
+// makeRoom frees a run's wholly trimmed blocks where they lie, and reports whether so many bytes are then free. The run counts
+// as damaged until it has been rewritten, so this is done only if it will make enough room for that.
+func (r round) makeRoom(in catalog.Run, first firstKept, bytes int64) bool {
+	return !in.Archived && r.withIndex(r.ctx, in, func(h *catalog.Handle) error {
+		dead, size, err := h.TrimmedBlocks(first)
+		if err != nil || !r.hasRoom(max(bytes-size, 0)) {
+			return err
+		}
+		return r.freeTrimmed(in, dead)
+	}) == nil && r.hasRoom(bytes)
 }
 
 func errNoRoomFor(in catalog.Run, need int64) error {

@@ -2,9 +2,11 @@ package storage
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 func TestARunThatIsHalfTrimmedIsRewrittenWhateverThePattern(t *testing.T) {
@@ -44,5 +46,59 @@ func TestALimitOfNoBytesKeepsNoByte(t *testing.T) {
 				t.Errorf("with Under %v, the stream is trimmed before %d", under, got)
 			}
 		}
+	}
+}
+
+// brimming is a disk that has no free byte, apart from those that are punched out of a file.
+type brimming struct {
+	*disk.Mem
+	free *atomic.Int64
+	// snatched says that another program takes those too.
+	snatched *atomic.Bool
+}
+
+func (b brimming) Free() (uint64, error) { return uint64(b.free.Load()), nil }
+
+func (b brimming) Open(name string) (disk.File, error) {
+	f, err := b.Mem.Open(name)
+	return brimmingFile{f, b}, err
+}
+
+type brimmingFile struct {
+	disk.File
+	on brimming
+}
+
+func (f brimmingFile) Punch(offset, length int64) error {
+	if !f.on.snatched.Load() {
+		f.on.free.Add(length)
+	}
+	return f.File.Punch(offset, length)
+}
+
+func TestATrimFreesSpaceOnADiskThatHasNone(t *testing.T) {
+	t.Parallel()
+	for _, interrupted := range []bool{false, true} {
+		h, fs := newHistory(1, 3), brimming{newMem(1), new(atomic.Int64), new(atomic.Bool)}
+		fs.free.Store(1 << 40)
+		n := newNode(t, h, fs, small)
+		n.addRun(1<<20, 20<<10, 1<<20)
+		h.trim(0, 1<<40)
+		h.trim(2, 1<<40)
+		n.apply()
+		if fs.free.Store(0); interrupted {
+			if fs.snatched.Store(true); n.tryReclaim(false) == nil {
+				t.Fatal("it rewrote a run with no room")
+			}
+			must(t, n.readAll())
+			n.shut()
+			fs.free.Store(1 << 20)
+			n.open()
+			n.seal()
+		}
+		if n.reclaim(false); n.runs().Bytes() > 30<<10 {
+			t.Errorf("the runs are %v", n.runs())
+		}
+		n.check()
 	}
 }

@@ -271,10 +271,10 @@ func firstRows(first firstKept) func(wire.ShardID) row {
 }
 
 // Export turns the node's frames back into calls of add, which pulls.
-func (h remoteSet) Export(ctx context.Context, after uint64, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
+func (h remoteSet) Export(ctx context.Context, after Tip, at At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
 	var failure error
 	next, stop := iter.Pull2(func(yield func(wire.Type, []byte) bool) {
-		_, failure = h.call(ctx, typeExport, at, &pb.HistoryCall{Index: after}, firstRows(first), func(t wire.Type, body []byte) error {
+		_, failure = h.call(ctx, typeExport, at, &pb.HistoryCall{Index: after.Index, Overlaps: after.Overlaps}, firstRows(first), func(t wire.Type, body []byte) error {
 			if !yield(t, body) {
 				return context.Canceled
 			}

@@ -72,6 +72,9 @@ func (s *set) withContents(ctx context.Context, w rewriting, use func(run.Conten
 	}
 	contents := run.Merged(readers, cursors, w.level)
 	contents.First = w.first
+	if w.level == topLevel && len(contents.Cuts) == len(w.parts)-1 && len(w.parts) == s.cfg.FanIn*s.cfg.FanIn {
+		raiseCuts(contents.Cuts, s.cfg.FanIn)
+	}
 	if w.through != nil {
 		contents.Spans = w.through(contents.Spans)
 	}

@@ -156,7 +156,7 @@ func (c *historyCall) long(ctx context.Context, t wire.Type) error {
 		c.result, _ = binary.Append(nil, binary.LittleEndian, &d) // a fixed-size struct cannot fail
 		return err
 	case typeExport:
-		return c.Export(ctx, c.args.GetIndex(), c.at, c.table.first, func(write func(io.Writer) (run.Info, error)) error {
+		return c.Export(ctx, Tip{c.args.GetIndex(), c.args.GetOverlaps()}, c.at, c.table.first, func(write func(io.Writer) (run.Info, error)) error {
 			// The caller waits only briefly for a run to begin, and its first bytes may take long to read.
 			if err := c.conn.Send(typeBytes, nil); err != nil {
 				return err

@@ -385,7 +385,7 @@ func TestExportGivesTheKeptEventsThroughACutEvenInsideAMergedRun(t *testing.T) {
 	n.settle()
 	for range 2 {
 		reach, got := At{Index: catalog.Origin}, uint64(0)
-		must(t, n.call().Export(t.Context(), 1, at, h.first, func(write func(io.Writer) (run.Info, error)) error {
+		must(t, n.call().Export(t.Context(), Tip{Index: 1}, at, h.first, func(write func(io.Writer) (run.Info, error)) error {
 			var file bytes.Buffer
 			info, err := write(&file)
 			must(t, err)

@@ -263,6 +263,7 @@ func (e *export) awaitTurn(ctx context.Context) error {
 
 func (r *Replica) startExport(ctx context.Context, src query.Source, after uint64, first func(wire.ShardID) wire.Seq) *export {
 	e := &export{ready: make(chan struct{}), turn: make(chan *backup.Writer, 1), done: make(chan struct{})}
+	incremental := after > state.Origin
 	add := func(write func(io.Writer) (run.Info, error)) error {
 		if err := e.awaitTurn(ctx); err != nil {
 			return err
@@ -284,7 +285,7 @@ func (r *Replica) startExport(ctx context.Context, src query.Source, after uint6
 				defer giveUp()
 				patience := r.cfg.Clock.AfterFunc(exportPatience, giveUp)
 				defer patience.Stop()
-				err := h.Export(asking, after, src.At, first, func(write func(io.Writer) (run.Info, error)) error {
+				err := h.Export(asking, storage.Tip{Index: after, Overlaps: incremental}, src.At, first, func(write func(io.Writer) (run.Info, error)) error {
 					patience.Stop()
 					return add(write)
 				})

@@ -22,7 +22,7 @@ func (r *rig) backUp(w io.Writer) error {
 	}, backup.Request{}, w)
 }
 
-func (h bentHistory) Export(ctx context.Context, after uint64, at storage.At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
+func (h bentHistory) Export(ctx context.Context, after storage.Tip, at storage.At, first func(wire.ShardID) wire.Seq, add func(func(io.Writer) (run.Info, error)) error) error {
 	if err := h.beforeRead(ctx, 0); err != nil {
 		return err
 	}

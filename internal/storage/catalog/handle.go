@@ -14,7 +14,7 @@ import (
 )
 
 // MaxOpen bounds the runs that stay open between uses, and so the memory of their indexes' tops.
-const MaxOpen = 512
+const MaxOpen = 768
 
 // Handle is an open run. It stays readable after the run has been replaced.
 type Handle struct {

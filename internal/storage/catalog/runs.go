@@ -101,6 +101,25 @@ func (rs Runs) Groups(n int) iter.Seq[Runs] {
 	}
 }
 
+// WindowGroups yields, oldest first, each n×n unmerged runs that make a run of the top level, with the size of all earlier runs.
+// The newest runs count too if they begin such a group. They are counted off as in Groups.
+func (rs Runs) WindowGroups(n int) iter.Seq2[int64, Runs] {
+	return func(yield func(int64, Runs) bool) {
+		var before, passed int64
+		start, windows, aligned, at := 0, 0, true, uint64(Origin)
+		for i, r := range rs {
+			aligned = r.Level >= TopLevel || aligned && r.After == at
+			at, passed, windows = r.Through, passed+r.Bytes, windows+[...]int{1, n, n * n}[min(r.Level, TopLevel)]
+			if group := rs[start : i+1]; aligned && len(group) == windows && (windows == n*n || i == len(rs)-1) && !yield(before, group) {
+				return
+			}
+			if windows >= n*n {
+				start, windows, before = i+1, 0, passed
+			}
+		}
+	}
+}
+
 // Joined returns the extent of the run of some level that the runs make together.
 func (rs Runs) Joined(level uint8) run.Extent {
 	first, last := rs[0], rs[len(rs)-1]

@@ -152,6 +152,16 @@ func (f *cowFile) Truncate(size int64) error {
 	return f.file.Truncate(size)
 }
 
+// Punch refuses a file that has another name, since a copy would only take more space.
+func (f *cowFile) Punch(offset, length int64) error {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	if Shared(f.file) || f.fs.nameOf(f) == "" {
+		return fmt.Errorf("the file may have another hard link: %w", errors.ErrUnsupported)
+	}
+	return f.file.Punch(offset, length)
+}
+
 // unshare switches to a copy if the file has a name other than ours. If there is no room for the copy, nothing has changed.
 func (f *cowFile) unshare() error {
 	if f.failed != nil || f.private {

@@ -35,6 +35,8 @@ type File interface {
 	// Links returns how many names the file has, in this tree and outside it.
 	Links() (int, error)
 	Truncate(size int64) error
+	// Punch frees some of the file's bytes, which then read as zeros. Not every file system can.
+	Punch(offset, length int64) error
 	// Sync makes earlier writes durable. After a failure their fate is unknown for good.
 	Sync() error
 	// WriteBack sends written bytes to the device and waits for that. It costs less than Sync, and

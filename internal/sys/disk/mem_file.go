@@ -141,6 +141,16 @@ func (h *memFile) Truncate(size int64) error {
 	})
 }
 
+func (h *memFile) Punch(offset, length int64) error {
+	return h.use(true, func(f *inode) error {
+		if from, to := int(offset), min(int(offset+length), len(f.data)); from < to {
+			f.touch(from, to)
+			clear(f.data[from:to])
+		}
+		return nil
+	})
+}
+
 func (h *memFile) Sync() error {
 	return h.use(true, func(f *inode) (err error) {
 		if h.disk.failSync {

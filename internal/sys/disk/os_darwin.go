@@ -1,6 +1,10 @@
 package disk
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 func freeBytes(st *unix.Statfs_t) uint64 { return st.Bavail * uint64(st.Bsize) }
 
@@ -8,3 +12,5 @@ func freeBytes(st *unix.Statfs_t) uint64 { return st.Bavail * uint64(st.Bsize) }
 func (osFile) WriteBack(_, _ int64) error { return nil }
 
 func (f osFile) Links() (int, error) { return f.statLinks() }
+
+func (osFile) Punch(_, _ int64) error { return errors.ErrUnsupported }

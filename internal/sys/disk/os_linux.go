@@ -21,6 +21,12 @@ func (f osFile) WriteBack(offset, length int64) error {
 	})
 }
 
+func (f osFile) Punch(offset, length int64) error {
+	return f.call("fallocate", func(fd int) error {
+		return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
 // Links asks for nothing else. Once a file's times have been read, newer kernels make its next write update them.
 func (f osFile) Links() (int, error) {
 	var st unix.Statx_t

@@ -126,6 +126,11 @@ func (f watchedFile) Truncate(size int64) error {
 	return f.File.Truncate(size)
 }
 
+func (f watchedFile) Punch(offset, length int64) error {
+	defer f.w.begin().end()
+	return f.File.Punch(offset, length)
+}
+
 func (f watchedFile) Sync() error {
 	defer f.w.begin().end()
 	return f.File.Sync()

@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -72,5 +76,47 @@ func TestAPruneFreesARunThatIsTrimmedInARegularPattern(t *testing.T) {
 	check(t, err)
 	if restorable(t, folder); pruned.Bytes < 300<<10 {
 		t.Errorf("the prune did %+v", pruned)
+	}
+}
+
+// takesNoUpload calls beforeRun before it deletes a run.
+type takesNoUpload struct {
+	archive.Bucket
+	beforeRun func()
+}
+
+func (takesNoUpload) Put(context.Context, string, *io.SectionReader) error { return syscall.EDQUOT }
+
+func (b takesNoUpload) Delete(ctx context.Context, name string) error {
+	if strings.HasSuffix(name, ".run") {
+		b.beforeRun()
+	}
+	return b.Bucket.Delete(ctx, name)
+}
+
+func TestARepositoryThatTakesNoUploadLosesItsEarlierChains(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Servers: 1})
+	client, folder := c.client(), disk.NewMem(nil)
+	putNoise(t, client, "s", 1, 50<<10)
+	_, err := c.addTo(folder, nil)
+	check(t, err)
+	names := folder.Files()
+	state := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".state") })]
+	stored, err := disk.ReadFile(folder, state)
+	check(t, err)
+	kept, err := inMemory(folder).Add(deadline(t), c.ID, true, []backup.Source{c.source(nil)})
+	check(t, err)
+
+	full := inMemory(folder)
+	// The older backup's state arrives only now, as that of a slow one would.
+	full.Objects = archive.New(takesNoUpload{archive.Folder{FS: folder}, sync.OnceFunc(func() {
+		if err := disk.Replace(folder, state, func(w io.Writer) error { _, err := w.Write(stored); return err }); err != nil {
+			t.Error(err)
+		}
+	})}, impatientClock{})
+	pruned, err := full.Prune(t.Context(), 1)
+	if held := restorable(t, folder); len(held) != 1 || held[kept.ID] == "" || pruned.Bytes < 50<<10 || !strings.Contains(fmt.Sprint(err), "still takes no upload") {
+		t.Errorf("the prune did %+v, and left %v: %v", pruned, held, err)
 	}
 }

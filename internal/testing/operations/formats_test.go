@@ -143,14 +143,14 @@ func TestFilesOfALaterVersionAreRefused(t *testing.T) {
 	t.Run("run", func(t *testing.T) {
 		t.Parallel()
 		dir := unpackKept(t)
-		edit(t, only(t, dir, "runs/*.run"), func(b []byte) { b[len(b)-5] += 2 })
+		edit(t, only(t, dir, "runs/*.run"), func(b []byte) { b[len(b)-5] += 3 })
 		cmd, config := serveFolder(t, dir)
 		background(t, cmd)
 		client := dial(t, config)
 		fails(t, command(nil, "read", "kept", "--addr", config.Addrs[0], "--no-discovery", "--timeout", "3s"))
 		eventually(t, func() error {
 			status, err := client.Admin().Status(deadline(t))
-			return errors.Join(err, contains(fmt.Sprint(status.Reasons), "reads versions 1 to 2 of the run format"))
+			return errors.Join(err, contains(fmt.Sprint(status.Reasons), "reads versions 1 to 3 of the run format"))
 		})
 	})
 }

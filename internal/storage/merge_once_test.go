@@ -1,0 +1,122 @@
+package storage
+
+import (
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+// large has no group that is small enough to be merged at once.
+var large = Options{FanIn: 2, SegmentBytes: small.SegmentBytes, SmallGroup: 1}
+
+// addWindows seals windows of the same size.
+func (v *voter) addWindows(count, bytes int) {
+	for v.history.windowWeight = 1 << 30; count > 0; count-- {
+		noise := make([]byte, bytes)
+		_, _ = rand.NewChaCha8([32]byte{byte(v.history.cuts)}).Read(noise)
+		v.history.bundle(1, func() (wire.ShardID, [][]byte) { return 0, slices.Collect(slices.Chunk(noise, bytes/20)) })
+		v.history.cut()
+	}
+	v.seal()
+}
+
+func levelsOf(runs catalog.Runs) (levels string) {
+	for _, r := range runs {
+		levels += string('0' + r.Level)
+	}
+	return levels
+}
+
+func TestALongHistoryIsMergedOnce(t *testing.T) {
+	t.Parallel()
+	nodes := three(t, newHistory(1, 1), large)
+	n := nodes[0]
+	n.addWindows(8, 3000)
+	n.addWindows(10, 2000)
+	n.until("the later groups are merged", func() bool {
+		done := true
+		for _, n := range nodes {
+			must(t, n.tidy(Trims{}))
+			done = done && levelsOf(n.runs()) == "000000002200"
+		}
+		return done
+	})
+	for _, n := range nodes {
+		n.check()
+	}
+
+	// A backup that ends inside a merged run gets the parts that two merges would have made, or the run itself.
+	merged := n.runs()[8]
+	h, err := n.catalog.Hold(merged)
+	must(t, err)
+	defer h.Release()
+	for overlaps, want := range map[bool]string{false: "01200", true: "2200"} {
+		var got catalog.Runs
+		must(t, n.remote.Set(0).Export(t.Context(), Tip{h.Cuts()[0].Index, overlaps}, n.latest(), n.history.first, func(write func(io.Writer) (run.Info, error)) error {
+			info, err := write(io.Discard)
+			got = append(got, catalog.Run{Info: info})
+			return err
+		}))
+		if levelsOf(got) != want {
+			t.Errorf("with Overlaps %v, the export has the levels %s", overlaps, levelsOf(got))
+		}
+	}
+}
+
+func TestWindowsAreNotSavedUpForAMergeThatHasNoRoom(t *testing.T) {
+	t.Parallel()
+	fs := crowdedFS{newMem(1), new(atomic.Uint64)}
+	fs.free.Store(1 << 40)
+	n := newNode(t, newHistory(1, 1), fs, large)
+	n.addWindows(8, 3000)
+	n.addWindows(14, 2000)
+	if saved := n.savedUp(n.runs()); !slices.Equal(saved, n.runs()[8:16]) {
+		t.Errorf("it saves up %v", saved)
+	}
+	fs.free.Store(100 << 10)
+	if must(t, n.tidy(Trims{})); len(n.savedUp(n.runs())) > 0 || len(n.runs()) < 22 {
+		t.Errorf("without room it saves up %d runs, and has the levels %s", len(n.savedUp(n.runs())), levelsOf(n.runs()))
+	}
+	fs.free.Store(1 << 40)
+	n.until("they are merged", func() bool { return n.tidy(Trims{}) == nil && levelsOf(n.runs()) == "0000000022200" })
+}
+
+func TestSmallRunsAreMergedOnADiskWithLittleRoom(t *testing.T) {
+	t.Parallel()
+	fs := crowdedFS{newMem(1), new(atomic.Uint64)}
+	fs.free.Store(Reserve)
+	n := newNode(t, newHistory(1, 1), fs, small)
+	n.addWindows(small.FanIn, 100)
+	if must(t, n.tidy(Trims{})); levelsOf(n.runs()) != "1" {
+		t.Errorf("the runs have the levels %s", levelsOf(n.runs()))
+	}
+}
+
+func TestRunsKeepTheReleasedFormatUntilVersion5(t *testing.T) {
+	t.Parallel()
+	v := newVoter(t, newHistory(1, 1))
+	v.version = version.V4
+	n := v.add(newMem(1), small)
+	formats := func() (later []bool) {
+		for _, r := range n.runs() {
+			must(t, n.withIndex(t.Context(), r, func(h *catalog.Handle) error { later = append(later, h.Version3()); return nil }))
+		}
+		return later
+	}
+	v.poll()
+	v.addWindows(4, 100)
+	v.settle()
+	must(t, n.net.Versions().Learn(version.V5, ""))
+	if v.addWindows(2, 100); !slices.Equal(formats(), []bool{false, false, true, true}) {
+		t.Errorf("these say which runs are of version 3: %v", formats())
+	}
+	v.settle()
+	n.check()
+}
