@@ -173,7 +173,7 @@ func (r round) mergeHollow() (failure error) {
 			continue
 		}
 		if c := r.claim(group); c != nil {
-			if r.hasRoomBeside(c, roomToMerge(c.bytes)) {
+			if r.hasRoomBeside(c, c.bytes+mergeReserve) {
 				_, err := r.rewrite(r.ctx, group, group[0].Level+1, r.First)
 				failure = cmp.Or(failure, err)
 			}

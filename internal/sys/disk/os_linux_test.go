@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -52,5 +53,28 @@ func TestAClosedFileIsNotSynced(t *testing.T) {
 	}
 	if err := f.Sync(); !errors.Is(err, os.ErrClosed) {
 		t.Error(err)
+	}
+}
+
+func TestPunchingSparesAFileThatHasAnotherLink(t *testing.T) {
+	dir, data := t.TempDir(), bytes.Repeat([]byte{7}, 64<<10)
+	if err := errors.Join(os.WriteFile(dir+"/a", data, 0o600), os.Link(dir+"/a", dir+"/b")); err != nil {
+		t.Fatal(err)
+	}
+	f, err := CopyOnWrite(Dir(dir)).Open("a")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	err = f.Punch(0, 32<<10)
+	if other, _ := os.ReadFile(dir + "/b"); err == nil || !bytes.Equal(other, data) {
+		t.Fatalf("the other name lost bytes, or the call gave %v", err)
+	}
+	if err = errors.Join(os.Remove(dir+"/b"), f.Punch(0, 32<<10)); errors.Is(err, errors.ErrUnsupported) {
+		t.Skip(err)
+	}
+	clear(data[:32<<10])
+	if own, _ := os.ReadFile(dir + "/a"); err != nil || !bytes.Equal(own, data) {
+		t.Errorf("with one name, the file has the wrong bytes: %v", err)
 	}
 }
