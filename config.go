@@ -83,9 +83,9 @@ type Config struct {
 	LocalReads bool
 	// Dialer opens connections, beneath TLS. The default is plain TCP.
 	Dialer func(ctx context.Context, addr string) (net.Conn, error)
-	// DatagramDialer opens a socket on which each write is one datagram to a door. A renewal also goes
-	// that way when the connection is late or lost. The default is UDP, unless Dialer is set: then
-	// renewals use only the connection, so that nothing goes around a proxy or a tunnel.
+	// DatagramDialer opens a socket on which each write is one datagram to a door. Small appends go that way,
+	// and a renewal does when the connection is late or lost. The default is UDP, unless Dialer is set: then
+	// all use only the connection, so that nothing goes around a proxy or a tunnel.
 	DatagramDialer func(ctx context.Context, addr string) (net.Conn, error)
 	// Logger hears of handlers that fail, sessions that end, doors that cannot be used (as when a
 	// certificate fails its check) and, at debug level, changes of door. The default is slog.Default().

@@ -145,6 +145,7 @@ The last column marks each entry whose design has been replaced since.
 | **Speed** | | |
 | [front-doors](front-doors.md) | Bundles, resending and backpressure | In part, by [storage-sets-authority](storage-sets-authority.md) and [credit](credit.md) |
 | [connections](connections.md) | A goroutine for each connection, or an event loop | By [packets](packets.md) |
+| [append-datagrams](append-datagrams.md) | Small appends as sealed datagrams, and how their loss is found | |
 | [packets](packets.md) | The cost of a packet, with a process for each worker | |
 | [rounds](rounds.md) | The cost of each bundle, and making bundles larger under load | In part, by [events-in-the-log](events-in-the-log.md): the spacing of bundles |
 | [riding-under-load](riding-under-load.md) | Whether a heavy load's events should travel in the Raft log | By [events-in-the-log](events-in-the-log.md) |

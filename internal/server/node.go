@@ -165,7 +165,7 @@ func (n *Node) metrics(parts []prometheus.Collector) *prometheus.Registry {
 func (n *Node) serveDatagrams(d *door.Door, addr *net.TCPAddr) {
 	datagrams, err := n.Sockets.ListenDatagrams(addr)
 	if err != nil {
-		n.Logger.Warn("cannot open the door's UDP port, so renewals reach this door only over connections", "error", err)
+		n.Logger.Warn("cannot open the door's UDP port, so clients reach this door only over connections", "error", err)
 		return
 	}
 	d.ServeDatagrams(datagrams)

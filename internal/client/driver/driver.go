@@ -46,7 +46,7 @@ type Owner interface {
 type Config struct {
 	Clock  clock.Clock
 	Finder *dial.Finder
-	// DialDatagrams is nil if renewals must use only the connection.
+	// DialDatagrams is nil if all must use only the connection.
 	DialDatagrams func(ctx context.Context, addr string) (net.Conn, error)
 	Logger        *slog.Logger
 }

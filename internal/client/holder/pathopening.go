@@ -59,7 +59,7 @@ func (c *Core) reviewPath() {
 
 func (c *Core) tryOpening() {
 	p, o := &c.path, &c.path.opening
-	own := c.connected && c.Door() == DoorWell && !(p.own && p.loss.silent())
+	own := c.connected && c.Door() == DoorWell && (!p.own || !p.loss.silent())
 	works := p.open && !p.loss.silent()
 	if !c.wantsPath() || works && (own && p.own || !own && p.rerouted) {
 		o.tries = 0
