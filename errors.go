@@ -129,6 +129,7 @@ var causeOfCode = map[pb.Code]error{
 	pb.Code_CODE_INVALID:             ErrInvalid,
 	pb.Code_CODE_NOT_FOUND:           ErrNotFound,
 	pb.Code_CODE_ALREADY_EXISTS:      ErrExists,
+	pb.Code_CODE_FORGOTTEN:           ErrForgotten,
 	pb.Code_CODE_REFUSED:             ErrRefused,
 	pb.Code_CODE_SESSION_ENDED:       ErrSessionEnded,
 	pb.Code_CODE_UNAVAILABLE:         ErrUnavailable,

@@ -159,10 +159,7 @@ func (p *Producer) failure() error {
 }
 
 func publishCause(err error) error {
-	switch pb.CodeOf(err) {
-	case pb.Code_CODE_FORGOTTEN:
-		return &refusal{ErrForgotten, err.Error()}
-	case pb.Code_CODE_CONFLICT:
+	if pb.CodeOf(err) == pb.Code_CODE_CONFLICT {
 		return &refusal{ErrConflict, err.Error()}
 	}
 	return public(err)

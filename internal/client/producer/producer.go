@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// With so many publishes on their way, events gather for the next. More would cost packets and gain little time.
-	maxCalls = 8
+	// For each callsPerEvent publishes that are on their way, the next waits for one more event. A busy producer thus sends
+	// fewer packets than events, and no event waits for a whole round trip. See journal/inboxes.md.
+	callsPerEvent, maxCalls = 4, 64
 	// A publish of this weight takes no more events, and a producer with windowWeight unconfirmed takes none at all.
 	callWeight, windowWeight = 512 << 10, 4 << 20
 
@@ -107,7 +108,7 @@ func (p *Producer) skipStored() {
 }
 
 func (p *Producer) send() {
-	for len(p.calls) < p.allowed && p.sent < p.Next() && (p.flying == 0 || p.flying < p.credit.Bytes) {
+	for len(p.calls) < p.allowed && p.sent+uint64(len(p.calls)/callsPerEvent) < p.Next() && (p.flying == 0 || p.flying < p.credit.Bytes) {
 		waiting, count, total := p.unconfirmed[p.sent-p.stored:], 0, 0
 		for room := min(callWeight, max(p.credit.Bytes-p.flying, 1)); count < len(waiting) && total < room; count++ {
 			total += weight(waiting[count])

@@ -104,6 +104,8 @@ func TestAForgottenProducerStoresNothingAgain(t *testing.T) {
 	wantError(t, all[2].Publish(ctx, message(5)), driftproof.ErrForgotten)
 	_, err := c.NewProducer(ctx, "in", driftproof.ProducerOptions{ID: "another name"})
 	wantError(t, err, driftproof.ErrRefused)
+	_, err = c.NewProducer(ctx, "in", driftproof.ProducerOptions{ID: all[1].ID()})
+	wantError(t, err, driftproof.ErrForgotten)
 	check(t, all[0].Publish(ctx, message(5)))
 	wantMessages(ctx, t, c, "in", 5)
 }
