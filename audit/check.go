@@ -120,6 +120,7 @@ func (c *checker) checkCluster() {
 	c.checkMembers()
 	c.checkReady()
 	c.checkRetention()
+	c.checkInbox()
 }
 
 func (c *checker) summarize() {

@@ -28,6 +28,7 @@ func (p *prepareCmd) Run(ctx context.Context) error {
 	return errors.Join(
 		client.Admin().PutPool(ctx, driftproof.Pool{Name: poolName, Shards: poolShards, Block: 2, RebalanceDelay: delay}),
 		client.Admin().PutPool(ctx, driftproof.Pool{Name: blockPool, Shards: blockCount * blockSize, Partitions: blockCount, RebalanceDelay: delay}),
+		client.Admin().PutInbox(ctx, driftproof.Inbox{Name: inboxName, Partitions: inboxPartitions}),
 		client.Admin().PutGroup(ctx, driftproof.Group{Name: groupName, Prefix: poolName + "/", Shares: groupShares, RebalanceDelay: delay}),
 	)
 }

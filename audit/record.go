@@ -21,30 +21,32 @@ type kind string
 
 // The kinds of entry, with the fields that each uses.
 const (
-	kindGrant    kind = "grant"    // Shard, Token; Seq and Cursor if known; Began if the shard was asked for by name
-	kindHeld     kind = "held"     // Shard, Token: the lease was held at Began or later
-	kindLost     kind = "lost"     // Shard, Token, Note
-	kindSend     kind = "send"     // Shard, Batch, Count; Token and Seq if known; Cursor. Written before the call
-	kindResult   kind = "result"   // Batch, Outcome, Note; Seq, unless the batch is a block's
-	kindBatch    kind = "batch"    // Shard names a block; Token, Batch, Cursor; Seq counts the grant's batches. Its parts are sends
-	kindConsumed kind = "consumed" // every share of the group has caught up, after all writing had stopped
-	kindRead     kind = "read"     // Pass, Shard, Spans, Began, Complete, Final; Seq is where the pass must start
-	kindDescribe kind = "describe" // Shard, Token, Seq, Cursor, Began
-	kindRevoke   kind = "revoke"   // Shard, Token: the service confirmed the revoke
-	kindFault    kind = "fault"    // Note
-	kindWild     kind = "wild"     // Note names a process whose clock was outside the bound from Began
-	kindVouch    kind = "vouch"    // the servers had no leader at Began, and a vouch has given them one. Lease is the longest in use
-	kindUpset    kind = "upset"    // Check, Note: work since Began went wrong in a way that only a vouch excuses
-	kindCalm     kind = "calm"     // every fault is over
-	kindMembers  kind = "members"  // Members: whom the operator has made the servers
-	kindListed   kind = "listed"   // Members: whom a healthy status listed
-	kindBackup   kind = "backup"   // Began; Note names a backup that succeeded
-	kindReady    kind = "ready"    // Shard, Seq: where it ended on a server that was ready or healthy at Began or later
-	kindAged     kind = "aged"     // Shard, Seq: an age rule deleted the event before Seq, which was sent at Began
-	kindCrowded  kind = "crowded"  // Shard, Seq, Count: a size rule left that many events
-	kindProbe    kind = "probe"    // Check, and a Note if it failed
-	kindGaveUp   kind = "gave up"  // Lease: Work was told to end at Began, and returned without handing its shards on
-	kindStop     kind = "stop"     // the worker ended in good order
+	kindGrant     kind = "grant"     // Shard, Token; Seq and Cursor if known; Began if the shard was asked for by name
+	kindHeld      kind = "held"      // Shard, Token: the lease was held at Began or later
+	kindLost      kind = "lost"      // Shard, Token, Note
+	kindSend      kind = "send"      // Shard, Batch, Count; Token and Seq if known; Cursor. Written before the call
+	kindResult    kind = "result"    // Batch, Outcome, Note; Seq, unless the batch is a block's
+	kindBatch     kind = "batch"     // Shard names a block; Token, Batch, Cursor; Seq counts the grant's batches. Its parts are sends
+	kindConsumed  kind = "consumed"  // every share of the group has caught up, after all writing had stopped
+	kindPublished kind = "published" // Producer: its events below Seq were confirmed
+	kindFound     kind = "found"     // Seq is a subject, and Found has the events with it, by producer; Began
+	kindRead      kind = "read"      // Pass, Shard, Spans, Began, Complete, Final; Seq is where the pass must start
+	kindDescribe  kind = "describe"  // Shard, Token, Seq, Cursor, Began
+	kindRevoke    kind = "revoke"    // Shard, Token: the service confirmed the revoke
+	kindFault     kind = "fault"     // Note
+	kindWild      kind = "wild"      // Note names a process whose clock was outside the bound from Began
+	kindVouch     kind = "vouch"     // the servers had no leader at Began, and a vouch has given them one. Lease is the longest in use
+	kindUpset     kind = "upset"     // Check, Note: work since Began went wrong in a way that only a vouch excuses
+	kindCalm      kind = "calm"      // every fault is over
+	kindMembers   kind = "members"   // Members: whom the operator has made the servers
+	kindListed    kind = "listed"    // Members: whom a healthy status listed
+	kindBackup    kind = "backup"    // Began; Note names a backup that succeeded
+	kindReady     kind = "ready"     // Shard, Seq: where it ended on a server that was ready or healthy at Began or later
+	kindAged      kind = "aged"      // Shard, Seq: an age rule deleted the event before Seq, which was sent at Began
+	kindCrowded   kind = "crowded"   // Shard, Seq, Count: a size rule left that many events
+	kindProbe     kind = "probe"     // Check, and a Note if it failed
+	kindGaveUp    kind = "gave up"   // Lease: Work was told to end at Began, and returned without handing its shards on
+	kindStop      kind = "stop"      // the worker ended in good order
 )
 
 type outcome string
@@ -84,9 +86,11 @@ type entry struct {
 	// Complete says that the pass has reached the end of Shard, or of all shards if that is empty.
 	Complete bool `json:",omitempty"`
 	// Final says that this is a whole stream, read after all writing had stopped.
-	Final bool   `json:",omitempty"`
-	Check string `json:",omitempty"`
-	Note  string `json:",omitempty"`
+	Final    bool                 `json:",omitempty"`
+	Producer string               `json:",omitempty"`
+	Found    map[string][]stretch `json:",omitempty"`
+	Check    string               `json:",omitempty"`
+	Note     string               `json:",omitempty"`
 }
 
 func now() int64 { return time.Now().UnixNano() }

@@ -109,6 +109,16 @@ func (r *runCmd) planClients(c *cluster) {
 	c.flooder.argv[slices.Index(c.flooder.argv, "--addr")+1] = strings.Join(c.direct, ",") // the proxies must not be what limits it
 }
 
+func (r *runCmd) planInbox(c *cluster) {
+	worker := func(name, kind string) *process {
+		p := c.newProcess(name, c.client(name, "admin", "worker", "--kind", kind, fmt.Sprint("--seed=", r.Seed), fmt.Sprint("--rate=", 4*r.Rate))...)
+		c.setClock(p, "--reset")
+		return p
+	}
+	c.workers = append(c.workers, worker("producer-1", "producer"), worker("producer-2", "producer"))
+	c.bystanders = append(c.bystanders, worker("finder", "finder"))
+}
+
 // drive runs the load under faults, lets the cluster recover, floods it, and reads everything back.
 func (r *runCmd) drive(ctx context.Context, c *cluster) error {
 	if r.Archive {
@@ -129,6 +139,7 @@ func (r *runCmd) drive(ctx context.Context, c *cluster) error {
 	if err := finish(c.client("prepare", "admin", "prepare")); err != nil {
 		return err
 	}
+	r.planInbox(c) // an earlier release's audit, which starts the other clients, has none
 	setUp := c.track(r.Seed, "clocks")
 	setUp.addSets(r.Sets)
 	for _, p := range slices.Concat(c.nodes(), c.workers) {
@@ -157,6 +168,9 @@ func (r *runCmd) drive(ctx context.Context, c *cluster) error {
 	}
 
 	if err := c.readBack(); err != nil {
+		return err
+	}
+	if err := finish(c.client("last-finder", "admin", "worker", "--kind=finder", "--final", "--for=5m")); err != nil {
 		return err
 	}
 	if err := finish(c.client("probe", "admin", "probe")); err != nil {

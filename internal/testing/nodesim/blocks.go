@@ -114,9 +114,9 @@ func (w *world) offerToBlock(d dice, b *driftproof.Block, at *position) (s *step
 		part := w.ledger.offer(d, blockShards[b.First()+i], b.Token(), at.Stored[i]+1)
 		s.parts, at.Stored[i], at.Cursors[i] = append(s.parts, part), part.end()-1, string(part.cursor())
 		place := 0
-		for _, e := range part.events {
+		for _, m := range w.ledger.messages(part) {
 			place += d.IntN(len(items) - place + 1)
-			items = slices.Insert(items, place, driftproof.Item{Shard: b.First() + i, Data: e})
+			items = slices.Insert(items, place, driftproof.Item{Shard: b.First() + i, Subject: m.Subject, Data: m.Data})
 			place++
 		}
 	}

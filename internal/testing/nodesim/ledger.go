@@ -90,6 +90,8 @@ type batch struct {
 	first  seq
 	events [][]byte
 	call   *check.Call
+	// hasSubjects says that the events were sent as ledger.messages splits them.
+	hasSubjects bool
 }
 
 func (b *batch) end() seq       { return b.first + seq(len(b.events)) }
@@ -97,7 +99,7 @@ func (b *batch) cursor() []byte { return []byte(b.call.Data) }
 
 func newLedger(w *world) *ledger {
 	l := &ledger{w: w, streams: map[string]*stream{}}
-	for _, name := range slices.Concat(allShards, []string{blockName(0), blockName(1)}) {
+	for _, name := range slices.Concat(allShards, inboxShards, []string{blockName(0), blockName(1)}) {
 		l.streams[name] = &stream{bounds: bounds{end: 1, gone: 1, asked: 1}, sent: map[place]*batch{}, stored: map[seq]*batch{}}
 	}
 	return l
@@ -117,7 +119,11 @@ func (l *ledger) with(shard string, f func(*stream)) {
 
 func (l *ledger) bounds() map[string]bounds {
 	all := map[string]bounds{}
-	for _, name := range allShards {
+	names := allShards
+	if l.w.setup.Publishes {
+		names = slices.Concat(names, inboxShards)
+	}
+	for _, name := range names {
 		l.with(name, func(s *stream) { all[name] = s.bounds })
 	}
 	return all
@@ -241,9 +247,13 @@ func (l *ledger) isStored(s *stream, b *batch) {
 
 // saw checks an event that a reader got, and reports whether it ends its batch.
 func (l *ledger) saw(who string, e driftproof.Event) (endsBatch bool) {
+	if isPublished(e) {
+		l.w.sawPublished(who, e)
+		return true
+	}
 	l.with(e.Shard, func(s *stream) {
 		switch b := s.sent[place{e.Token, e.Seq}]; {
-		case b == nil || !bytes.Equal(e.Data, b.events[e.Seq-b.first]):
+		case b == nil || e.Subject != b.subjectOf(e.Seq) || !bytes.Equal(e.Data, b.events[e.Seq-b.first][len(e.Subject):]):
 			l.w.failf("promise 2: %s got %.40q as number %d of %s under token %d, which nobody sent", who, e.Data, e.Seq, e.Shard, e.Token)
 		case b.call.Outcome == record.NotStored:
 			l.w.failf("promise 6: %s got %v, which was reported as not stored", who, b)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -28,6 +29,9 @@ func (w *world) play() {
 		w.must(c.Admin().PutPool(ctx, driftproof.Pool{Name: pool, Shards: poolShards, RebalanceDelay: 300 * time.Millisecond}), "making the pool")
 		w.makeBlocks(d, c)
 		w.must(c.Admin().PutGroup(ctx, driftproof.Group{Name: groupName, Shares: groupShares, RebalanceDelay: 300 * time.Millisecond}), "making the group")
+		if s.Publishes {
+			w.makeInbox(c)
+		}
 		founder := operator{w: w, p: w.observer, c: c, dice: d}
 		for _, size := range s.Sets {
 			founder.addSet(size)
@@ -36,6 +40,11 @@ func (w *world) play() {
 
 	for i := range s.Workers {
 		w.newWorker(i + 1)
+	}
+	var producers sync.WaitGroup
+	if s.Publishes {
+		producers.Go(func() { w.produce("producer1") })
+		producers.Go(func() { w.produce("producer2") })
 	}
 	w.group = w.startGroup()
 	followed := pick(d, allShards...)
@@ -98,6 +107,7 @@ func (w *world) play() {
 		k.stopped = w.await(k.name + " to stop")
 	}
 	endLoad()
+	w.spawn("the producers to stop", producers.Wait)
 	w.spawn("the cluster to be healthy after the load", w.awaitHealth)
 	w.settle()
 
@@ -113,6 +123,9 @@ func (w *world) play() {
 	w.within("a last append to each shard", func() { w.appendToAll(d, c) })
 	w.within("a last append to each block", func() { w.appendToBlocks(d, c) })
 	w.ledger.judge()
+	if s.Publishes {
+		w.within("a read of the inbox", func() { w.checkInbox(c) })
+	}
 	w.spawn("the consumer to finish", func() { feed.finish(feedClient) })
 	w.spawn("the group to finish", w.group.catchUp)
 	w.spawn("the follower to finish", func() {
@@ -164,6 +177,9 @@ func (w *world) startOperators() {
 	w.operate("operator", operator.revoke, operator.transfer, operator.changePool, operator.scrape)
 	w.operate("inspector", operator.describeBlock)
 	w.operate("typist", operator.mistypePool)
+	if s.Subjects {
+		w.operate("finder", operator.findSubject)
+	}
 	if s.Vouches {
 		w.operate("voucher", operator.vouch)
 	}

@@ -158,7 +158,7 @@ func (w *world) restore(d dice) {
 // checkFeedIsWhole requires that the feed of a cluster at rest has every event that each stream keeps, in order.
 func (w *world) checkFeedIsWhole(c *driftproof.Client) {
 	ctx, next, end := context.Background(), map[string]seq{}, map[string]seq{}
-	for _, shard := range allShards {
+	for _, shard := range slices.Concat(allShards, inboxShards) {
 		info, err := c.Describe(ctx, shard)
 		w.must(err, "describing a shard")
 		next[shard], end[shard] = info.First, info.Next

@@ -94,7 +94,7 @@ func (k *worker) use(p *process, l *driftproof.Lease, look func(), rounds int) {
 func (w *world) appendSome(d dice, l *driftproof.Lease) error {
 	if d.chance(0.6) {
 		b := w.ledger.offer(d, l.Shard(), l.Token(), l.Next())
-		first, err := l.Append(b.cursor(), b.events...)
+		first, err := l.AppendMessages(b.cursor(), w.ledger.messages(b)...)
 		if w.ledger.answered(b, err); err == nil && first != b.first {
 			w.failf("promise 2: %v was given number %d", b, first)
 		}

@@ -87,6 +87,8 @@ type setup struct {
 	Overlaps bool
 	// Relapses has the disks that know most go back after the faults, while one server lags.
 	Relapses bool
+	// Subjects gives most events one. Publishes adds an inbox and its producers.
+	Subjects, Publishes bool
 }
 
 // forever is a time that no run reaches.
@@ -145,6 +147,7 @@ func newSetup(d dice) setup {
 	s.Overlaps = s.ChangesSets && !s.TLS && s.LargeBytes != floodBytes && d.chance(0.3)
 	s.AttachesArchive, s.MovesArchive = s.Archive && d.chance(0.25), s.Archive && d.chance(0.5)
 	s.Unrecorded = d.chance(0.5)
+	s.Subjects, s.Publishes = d.chance(0.5), d.chance(0.5)
 	return s
 }
 
@@ -164,6 +167,7 @@ type world struct {
 	clients    []*host
 	workers    []*worker
 	group      *group
+	inbox      published
 	// adopted is where the streams of the first block stood when the pool adopted them.
 	adopted position
 	// stormy ends when the faults do, and loaded when the load does.
@@ -213,6 +217,7 @@ func simulate(seed uint64, s setup, dir string, story io.Writer, play func(*worl
 		net: network{listeners: map[string]*listener{}, cuts: map[[2]*host]int{}, detours: map[detour]*host{}}}
 	w.story.out, w.story.awaited = story, map[string]bool{}
 	w.ledger = newLedger(w)
+	w.inbox.confirmed, w.inbox.places, w.inbox.payloads = map[string]uint64{}, map[string]place{}, map[place]string{}
 	w.observer = w.newProcess(w.newHost("observer"))
 	w.observer.rate = 1
 	w.notef("seed %d: %+v", seed, w.setup)

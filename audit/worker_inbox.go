@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/driftproof/driftproof"
+)
+
+// A producer's event n has the subject n mod subjects. So whoever reads one subject knows which event of each producer is due next.
+const inboxName, inboxPartitions, subjects = "inbox-of-audit", 4, 16
+
+func publishedEvent(producer string, n uint64) driftproof.Message {
+	return driftproof.Message{Subject: fmt.Sprint(n % subjects), Data: fmt.Append(nil, producer, " ", n)}
+}
+
+// produce publishes under the worker's name, through the Go client and over HTTP by turns. Each turn begins with events that are stored already.
+func (w *workerCmd) produce(ctx context.Context) error {
+	client, err := dial(ctx, w.config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	resumed, err := client.NewProducer(ctx, inboxName, driftproof.ProducerOptions{ID: w.Name, Resume: true})
+	if err != nil {
+		return err
+	}
+	rng, web := random(w.Seed, w.rec.who), newAPI(&w.Target, "http")
+	for next := resumed.Next(); ctx.Err() == nil; {
+		first, end := next-rng.Uint64N(min(next, 5)), next+1+rng.Uint64N(4*w.Batch)
+		if rng.IntN(3) == 0 {
+			err = w.publishOverHTTP(web, first, end)
+		} else {
+			err = w.publish(ctx, client, first, end)
+		}
+		if err != nil {
+			return err
+		}
+		next = end
+		w.rec.add(entry{Kind: kindPublished, Producer: w.Name, Seq: next})
+	}
+	return nil
+}
+
+func (w *workerCmd) publish(ctx context.Context, client *driftproof.Client, first, end uint64) error {
+	producer, err := client.NewProducer(ctx, inboxName, driftproof.ProducerOptions{ID: w.Name, First: first})
+	for n := first; n < end && err == nil; n++ {
+		err = producer.Send(ctx, publishedEvent(w.Name, n))
+		sleep(ctx, time.Second/time.Duration(w.Rate))
+	}
+	if err == nil {
+		_, err = producer.Flush(ctx)
+	}
+	return err
+}
+
+func (w *workerCmd) publishOverHTTP(web api, first, end uint64) error {
+	var events [][]byte
+	var about []string
+	for n := first; n < end; n++ {
+		events, about = append(events, publishedEvent(w.Name, n).Data), append(about, publishedEvent(w.Name, n).Subject)
+	}
+	if r := web.call("Publish", object{"inbox": inboxName, "producer": w.Name, "number": first, "events": events, "subjects": about}); r.Next != end {
+		return fmt.Errorf("publishing %d to %d over HTTP gave the next number %d: %s", first, end-1, r.Next, r.refusal)
+	}
+	return nil
+}
+
+// find reads each subject in the inbox, again and again.
+func (w *workerCmd) find(ctx context.Context) error {
+	client, err := dial(ctx, w.config)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	for i := uint64(0); err == nil && (i < subjects || !w.Final); i++ {
+		if err = w.findSubject(ctx, client, i%subjects); !w.Final {
+			sleep(ctx, 200*time.Millisecond)
+		}
+	}
+	return err
+}
+
+func (w *workerCmd) findSubject(ctx context.Context, client *driftproof.Client, subject uint64) error {
+	found := entry{Kind: kindFound, Began: now(), Seq: subject, Found: map[string][]stretch{}}
+	for page, err := range client.Feed(ctx, driftproof.FeedOptions{Prefix: inboxName, Subject: fmt.Sprint(subject)}) {
+		if err != nil {
+			return err
+		}
+		for _, e := range page.Events {
+			var producer string
+			var n uint64
+			_, _ = fmt.Sscan(string(e.Data), &producer, &n) // the check refuses the number 0
+			if had := found.Found[producer]; len(had) > 0 && had[len(had)-1].Last+subjects == n {
+				had[len(had)-1].Last = n
+			} else {
+				found.Found[producer] = append(had, stretch{n, n})
+			}
+		}
+	}
+	w.rec.add(found)
+	return nil
+}
