@@ -38,6 +38,8 @@ The last column marks each entry whose design has been replaced since.
 | [eased-promises](eased-promises.md) | Six promises that had been reworded: which are restored, and why the others cannot be | |
 | [dealing-by-load](dealing-by-load.md) | Weights for busy shards, and two moves at most in a rolling deploy | |
 | [takeover](takeover.md) | Proving by a locked file that a worker is dead | |
+| [inboxes](inboxes.md) | Events from any producer, stored once with bounded memory and no clock | |
+| [subjects](subjects.md) | Where an event's subject lies, so that events without one cost nothing | |
 | [deleting-pools](deleting-pools.md) | Undoing a mistyped `pool create`, and using its shards' ids again | |
 | [source-cursors](source-cursors.md) | A cursor names its source's history and last item, so that reused numbers skip nothing | |
 | [prefixes](prefixes.md) | One meaning for prefixes, and what keys can see | |
@@ -106,6 +108,7 @@ The last column marks each entry whose design has been replaced since.
 | **Clients** | | |
 | [client-api](client-api.md) | The Go client's API and core | |
 | [client-trust](client-trust.md) | Which cluster a client talks to, and where it sends its key | |
+| [key-limits](key-limits.md) | A key's limits on bytes and streams, forgetting revoked keys, and the log of commands | |
 | [keys-in-an-outage](keys-in-an-outage.md) | What a server with no majority gives to a key, keys of another cluster, and keys for groups | |
 | [choosing-a-door](choosing-a-door.md) | When a client leaves its door | By [standby-connections](standby-connections.md) |
 | [reconnecting-alone](reconnecting-alone.md) | Reconnecting with one client in each process | In part, by [delay-creates-no-work](delay-creates-no-work.md): the gaps between handshakes |

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/varint"
@@ -97,7 +99,8 @@ func (ps *producers) linkNewest(place uint32) {
 
 // appendTo writes the records with their places, so that a table which was loaded goes on as its original does.
 func (ps *producers) appendTo(b []byte) []byte {
-	b = varint.Append(b, uint64(ps.limit), ps.admitted, ps.forgotten, uint64(len(ps.places)))
+	const usualBytes = 32
+	b = varint.Append(slices.Grow(b, usualBytes*len(ps.records)), uint64(ps.limit), ps.admitted, ps.forgotten, uint64(len(ps.places)))
 	for i := range ps.records {
 		p := &ps.records[i]
 		b = varint.Append(b, p.id.Birth, p.id.Sum, p.next, uint64(p.firstSum), uint64(p.lastSum), uint64(p.newer))

@@ -33,6 +33,7 @@ var connectCodes = map[pb.Code]connect.Code{
 	pb.Code_CODE_WRONG_CLUSTER:       connect.CodeFailedPrecondition,
 	pb.Code_CODE_UNSUPPORTED_VERSION: connect.CodeUnimplemented,
 	pb.Code_CODE_REFUSED:             connect.CodeFailedPrecondition,
+	pb.Code_CODE_FORGOTTEN:           connect.CodeFailedPrecondition,
 	pb.Code_CODE_FENCED:              connect.CodeFailedPrecondition,
 	pb.Code_CODE_CONFLICT:            connect.CodeAlreadyExists,
 }

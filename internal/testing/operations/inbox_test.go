@@ -39,6 +39,10 @@ func TestPublishingOverHTTPAndOnTheCommandLine(t *testing.T) {
 	} {
 		c.post("Publish", `{"inbox": "in", `+try.rest+`}`, try.want)
 	}
+	succeeds(t, c.command("inbox", "create", "small", "--partitions", "1", "--producers", "1"))
+	for _, try := range []struct{ id, want string }{{"1", `"next":"2"`}, {"2", `"next":"2"`}, {"1", "failed_precondition"}} {
+		c.post("Publish", `{"inbox": "small", "events": [""], "number": 1, "producer": "issued-1-000000000000000`+try.id+`"}`, try.want)
+	}
 	publish := func(c cluster, lines string) {
 		cmd := c.command("publish", "in", "--subject", "p", "--producer", "file")
 		cmd.Stdin = strings.NewReader(lines)
