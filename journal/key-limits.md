@@ -20,8 +20,6 @@ A batch is taken whole on debt, or one that is larger than the allowance could n
 The meter is found by the key's binding, which comes with every append, also in a datagram to a door that has never seen the key. The leader's topology has the limits, so a change holds at once on open
 connections. An append of a key with no limit pays one atomic addition.
 
-TENANT
-
 ## New streams
 
 A rate would only put off the day: streams are never deleted. So the limit is a total, which apply counts. The default of 10 million is twice the 5 million shards that Harborline expects. With the longest

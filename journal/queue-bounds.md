@@ -19,6 +19,7 @@ can meet. This entry has them all, with what happens when each is reached. "Unav
 | --- | --- | --- |
 | Sessions | 1,000,000 | unavailable |
 | Acquires that wait in queues | 65,536 for a shard, 65,536 for a session, 4,194,304 in all | that acquire is refused |
+| Producers that an inbox remembers | 65,536 unless it says otherwise, and 8,388,608 for all | the idlest issued id is forgotten, and a new name is refused |
 | Changes that a session has not applied | 262,144 | it is dealt nothing, and its acquires are unavailable |
 | Times that pools and groups are created or grown. When a pool adopts streams, each range that was created in order counts once, and so does each gap between ranges | 16,384 in all | invalid |
 | Rules, pools and other subjects of administrative commands whose latest stamp is remembered | 16,384 | the older half is forgotten, and a command with a stamp that old needs a new one |
