@@ -7,7 +7,7 @@ import (
 	"unsafe"
 )
 
-// Span is some memory. Fetching it reads nothing, so it needs no lock. The zero value is empty.
+// Span is some memory. Nothing uses what fetching it reads, so that needs no lock. The zero value is empty.
 type Span struct {
 	start unsafe.Pointer
 	size  uintptr
@@ -25,9 +25,15 @@ func Behind(pointer any) Span {
 	return Span{v.UnsafePointer(), v.Type().Elem().Size()}
 }
 
-// Fetch does not wait for the memory.
-func (s Span) Fetch() {
-	if s.start != nil {
-		fetch(s.start, s.size)
+const cacheLine = 64
+
+// Fetch loads a byte from each of the span's cache lines. The result means nothing: it only keeps the compiler from dropping the loads.
+//
+//go:norace
+//go:noinline
+func (s Span) Fetch() (sum byte) {
+	for at := uintptr(0); s.start != nil && at < s.size; at += cacheLine {
+		sum += *(*byte)(unsafe.Add(s.start, at))
 	}
+	return sum
 }
