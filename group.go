@@ -37,6 +37,25 @@ func (a Admin) PutGroup(ctx context.Context, g Group) error {
 		&pb.GroupSpec{Prefix: g.Prefix, FromNow: g.FromNow})
 }
 
+// ResizeGroup changes the number of a group's shares. Each begins where the slowest old one was, so no event is skipped, and some may come again.
+// It returns ErrRefused while a share is held, so pause the group first. Consumers that keep their own positions get ErrInvalid until it is resized back.
+func (a Admin) ResizeGroup(ctx context.Context, name string, shares int) error {
+	if err := checkNames(name); err != nil {
+		return err
+	} else if !fitsUint32(shares) {
+		return invalid(fmt.Errorf("a group cannot have %d shares", shares))
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_ResizeGroup{ResizeGroup: &pb.ResizeGroupRequest{Name: name, Shares: uint32(shares)}}})
+}
+
+// DeleteGroup is DeletePool for a consumer group. Its positions are dropped, and the streams that it reads stay.
+func (a Admin) DeleteGroup(ctx context.Context, name string) error {
+	if err := checkNames(name); err != nil {
+		return err
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_DeletePool{DeletePool: &pb.DeletePoolRequest{Name: name, Group: true}}})
+}
+
 // Consume is Work for a consumer group. It calls handler once for each share that the group grants.
 func (c *Client) Consume(ctx context.Context, group string, handler func(*Share) error) error {
 	if handler == nil {

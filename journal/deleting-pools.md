@@ -61,3 +61,26 @@ took 12.6 s and a backup 2.2 s. Sparse arrays would end that.
 
 A mistyped `pool grow` is the same slip in a pool that has events, so `pool shrink` gives back a pool's last shards by the same steps. It helps only
 until one of those stores an event. Giving back single shards between used ones would leave a pool whose numbers have gaps.
+
+## Groups
+
+A share never stores an event, so a group is deleted as a pool is. The request must say that it means a group, since positions are lost.
+
+A resize gives each new share streams of every old one.
+
+| Option | Why not |
+| --- | --- |
+| Each new share remembers all the old positions, and leaves out what they had passed | Nothing would come twice, but a cursor has room for one position |
+| The old shares stop at one log index, and the new ones begin there | A group is usually resized because it is behind, and would have to catch up first |
+| Only double or halve the shares | A stream's share comes from a hash of its row of ids, so even those do not nest |
+| **All begin at the last index that every old share has passed** | Chosen. Delivery was at least once already |
+
+A share that is in the middle of a round of the sets has passed only the round's start. Apply cannot read positions, and teaching it would tie the replay of old logs to their format. So the leader works
+out the new ones, and the command carries a hash of the old. No share may be held meanwhile. Revoking them in the same entry would save the pause, but cost a lease time and a repeated page each.
+
+A consumer that keeps its own positions has none for a new share, and "none" means the beginning. It would silently apply old events again, so a resized group refuses a request with no position.
+
+## Sets
+
+A removed set's events stay filed under its number. Giving that number to a new set would mean copying them back, and a cancelled copy would name the host's nodes as free to go.
+So the limit of 64 now counts only sets with nodes of their own, and the numbers go on to 255, which is what the table of slots can hold. More than 64 numbers were tried only in the state machine.

@@ -16,6 +16,8 @@ type groupCmd struct {
 	Peek     groupPeekCmd     `cmd:"" help:"Show the first event after a share's saved position."`
 	Skip     groupSkipCmd     `cmd:"" help:"Let a group go on without one event, or without trimmed events."`
 	Seek     groupSeekCmd     `cmd:"" help:"Move a group or one of its shares to the start, to a time or to the present."`
+	Resize   groupResizeCmd   `cmd:"" help:"Change the number of a group's shares."`
+	Delete   groupDeleteCmd   `cmd:"" help:"Delete a consumer group."`
 	poolStateCmds
 }
 
@@ -32,7 +34,7 @@ Examples:
 type groupCreateCmd struct {
 	Name    string `arg:"" help:"The group's name."`
 	Prefix  string `placeholder:"PREFIX" help:"Only the streams under this prefix."`
-	Shares  int    `required:"" placeholder:"N" help:"How many consumers can work at once. It cannot change."`
+	Shares  int    `required:"" placeholder:"N" help:"How many consumers can work at once."`
 	FromNow bool   `help:"Begin with the events that follow, instead of the oldest."`
 	ByCount bool   `help:"Give each consumer the same number of shares, whatever their load."`
 }

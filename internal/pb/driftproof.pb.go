@@ -3062,8 +3062,10 @@ func (x *SetPoolStateRequest) GetState() PoolState {
 }
 
 type DeletePoolRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// It must be set exactly if the name is that of a consumer group, whose positions are then dropped.
+	Group         bool `protobuf:"varint,50,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3103,6 +3105,13 @@ func (x *DeletePoolRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DeletePoolRequest) GetGroup() bool {
+	if x != nil {
+		return x.Group
+	}
+	return false
 }
 
 type ShrinkPoolRequest struct {
@@ -6756,9 +6765,10 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bfrom_now\x18\x02 \x01(\bR\afromNow\"Y\n" +
 	"\x13SetPoolStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\"'\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\"=\n" +
 	"\x11DeletePoolRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"?\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05group\x182 \x01(\bR\x05group\"?\n" +
 	"\x11ShrinkPoolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\"@\n" +

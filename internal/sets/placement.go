@@ -10,8 +10,10 @@ import (
 const (
 	// Slots is the number of units of placement. Every shard belongs to one for good, and the log maps slots to sets.
 	Slots = 256
-	// Max is the most sets that a cluster can have had, so that each has a few slots.
-	Max = Slots / 4
+	// MaxLiving is the most sets that a cluster can have, so that each has a few slots.
+	MaxLiving = Slots / 4
+	// Max is the most that it can have had. A removed set keeps its number, under which its events are filed, and a number is one byte.
+	Max = 255
 )
 
 // Extent is Count shards of a pool, from the id First on, of which the first has the pool's index Index.

@@ -16,6 +16,9 @@ const (
 	ofMean, stillOfMean               = 1.0 / 32, 1.0 / 64
 	// It also needs about so many picks in each span. A fleet with fewer than fewestOfFleet keeps its weights.
 	fewestPicks, fewestOfFleet = 8, 32
+	// Among more workers than this, the sample cannot show what an ordinary one has. Hundreds of blocks may each be above that mean, and
+	// moving their neighbours away would relieve nobody. So a block then needs this fraction of the whole load.
+	manyWorkers, ofWhole = picksPerSpan / fewestPicks, 1.0 / 512
 	// A worker's load is clearly off, or a little off, by these fractions of the mean.
 	clearlyOff, littleOff = 0.25, 0.1
 	// A weight is wrong if it is off by this fraction of itself.
@@ -60,6 +63,9 @@ func (f *fleet) weigh() {
 	for _, p := range f.pools {
 		measure := func(number uint32) estimate { return f.partOf(func(i int) float64 { return p.spans[i].of(number) }) }
 		least := max(ofMean*f.mean(), fewestPicks/f.picks)
+		if len(f.workers) > manyWorkers {
+			least = max(least, ofWhole)
+		}
 		var numbers []uint32
 		for i, s := range p.spans[:spans/2+1] { // it has that much in one of these
 			for _, b := range s.blocks {

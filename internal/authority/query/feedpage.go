@@ -131,7 +131,7 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 		f.memory, f.log, f.whole = f.memoryOf(m), m.Log(), m.PoolsUnder(f.prefix)
 		f.nowMs, f.sources, f.moves, f.ranges = m.ServiceTime().Milliseconds(), AllSources(m), m.Moves(), m.Ranges(req.GetPrefix())
 		if f.group != nil {
-			if *f.group, err = m.Group(f.key, req.GetGroup()); err != nil { // it may skip more than it did before a wait
+			if err = refreshGroup(m, f.key, req.GetGroup(), f.group); err != nil { // it may skip more than it did before a wait
 				return err
 			}
 			if start, _ := state.ParseStart(req.GetPosition()); start.SinceUnixMilli != 0 {
@@ -234,6 +234,8 @@ func (f *feedPage) locate(req *pb.FeedRequest) (err error) {
 			err = f.checkKept(req)
 		}
 		return err
+	case f.group != nil && f.group.Resized():
+		return errOwnPositions
 	case f.group != nil:
 		start = f.group.Start()
 	default:

@@ -26,10 +26,7 @@ func (a Call) joinGroup(req *pb.FeedRequest) (group *state.Group, authorize func
 	}
 	group = new(state.Group)
 	authorize = func() error {
-		_, err := a.server.View(func(m *state.Machine) (err error) {
-			*group, err = m.Group(a.key, req.GetGroup())
-			return err
-		})
+		_, err := a.server.View(func(m *state.Machine) error { return refreshGroup(m, a.key, req.GetGroup(), group) })
 		return err
 	}
 	err = authorize()

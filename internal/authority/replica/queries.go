@@ -170,6 +170,8 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		return call.Settle(body.Settle)
 	case *pb.Request_Describe:
 		return call.Describe(req)
+	case *pb.Request_ResizeGroup:
+		return &pb.Response{}, a.resizeGroup(req)
 	case *pb.Request_ListPools:
 		if body.ListPools.GetWorkers() {
 			return a.describePool(call, req)

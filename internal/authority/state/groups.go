@@ -30,6 +30,8 @@ type Group struct {
 	skipped []eventID
 	// widest is its WidestRange, or nil while the order of the ids still shows that.
 	widest *idRange
+	// firstShares is what Shares was before the first resize, or 0.
+	firstShares uint32
 }
 
 // Start returns where a share begins that has no position. Whatever is trimmed after the group's creation counts as missed.

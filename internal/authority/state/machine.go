@@ -269,7 +269,7 @@ func (m *Machine) command(r *pb.Request) (*pb.Response, error) {
 	case *pb.Request_TakeStamp:
 		return m.takeStamp(key)
 	case *pb.Request_Revoke, *pb.Request_PutPool, *pb.Request_SetPoolState, *pb.Request_Trim, *pb.Request_Reopen, *pb.Request_PreferZones, *pb.Request_PutRetention, *pb.Request_CreateKey, *pb.Request_RevokeKey, *pb.Request_LimitKey,
-		*pb.Request_DeletePool, *pb.Request_ShrinkPool, *pb.Request_Seek, *pb.Request_Skip, *pb.Request_ChangeSet:
+		*pb.Request_DeletePool, *pb.Request_ShrinkPool, *pb.Request_SplitGroup, *pb.Request_Seek, *pb.Request_Skip, *pb.Request_ChangeSet:
 		return m.administer(r)
 	case *pb.Request_Cut:
 		err := m.Authorize(key, pb.Role_ROLE_ADMIN, "")

@@ -15,8 +15,12 @@ import (
 
 const poolDeletion, poolShrinking = "pool-delete", "pool-shrink"
 
-func (m *Machine) deleteCommand(key uint64, name string) adminCommand {
+func (m *Machine) deleteCommand(key uint64, r *pb.DeletePoolRequest) adminCommand {
+	name := r.GetName()
 	c := m.dropCommand(poolDeletion, key, name, 0)
+	if r.GetGroup() {
+		c.run = func() (*pb.Response, error) { return nil, m.deleteGroup(key, name) }
+	}
 	c.confirm = func() (*pb.Response, error) { return nil, m.checkPoolAccess(key, pb.Role_ROLE_ADMIN, name) }
 	return c
 }
@@ -31,7 +35,7 @@ func (m *Machine) dropCommand(kind string, key uint64, name string, keep uint32)
 			case p == nil || p.outer != nil:
 				return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no pool %q", name)
 			case p.group != nil:
-				return nil, invalid("%q is a consumer group, whose shares stay: retire it", name)
+				return nil, invalid("%q is a consumer group, so use `driftproof group delete` or `group resize`", name)
 			case kind == poolDeletion:
 				return nil, m.deletePool(p)
 			default:
@@ -57,6 +61,18 @@ func refused(format string, args ...any) error {
 
 // includes says whether another pool, which may be nil, is this one or its blocks.
 func (p *pool) includes(other *pool) bool { return other != nil && other.named() == p }
+
+func (m *Machine) deleteGroup(key uint64, name string) error {
+	p := m.poolsBy[name]
+	if err := m.checkPoolAccess(key, pb.Role_ROLE_ADMIN, name); err != nil {
+		return err
+	} else if p == nil || p.group == nil {
+		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no consumer group %q", name)
+	} else if err := m.checkLending(key, p); err != nil {
+		return err
+	}
+	return m.deletePool(p)
+}
 
 func (m *Machine) deletePool(p *pool) error {
 	if members := p.dealt().members; members > 0 {
@@ -186,6 +202,7 @@ func (m *Machine) giveBack(e extent) {
 		if *sh != (shard{}) {
 			m.deletedToken = max(m.deletedToken, sh.token)
 			m.cursors.set(m.editShard(wire.ShardID(id)), nil)
+			e.pool.setStrikes(sh, 0)
 			*sh = shard{}
 		}
 	}

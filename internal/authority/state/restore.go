@@ -53,8 +53,8 @@ func (m *Machine) Restored(floor wire.Token) error {
 func (m *Machine) RestoreOnto(nodes [][]*pb.SetMember, sizes []int64, drainServers bool) error {
 	if len(nodes) == 0 {
 		return nil
-	} else if len(nodes) >= sets.Max {
-		return fmt.Errorf("a cluster has at most %d storage sets", sets.Max-1)
+	} else if len(nodes) >= sets.MaxLiving {
+		return fmt.Errorf("a cluster has at most %d storage sets", sets.MaxLiving-1)
 	}
 	for len(m.ledgers) <= len(nodes) {
 		m.ledgers, sizes = append(m.ledgers, newLedger(m.index, nil)), append(sizes, 0)

@@ -16,6 +16,7 @@ var sections = []struct {
 	{version.V5, (*Machine).appendPlacement, (*Machine).readPlacement},
 	{version.V5, (*Machine).appendInboxes, (*Machine).readInboxes},
 	{version.V5, (*Machine).appendWeights, (*Machine).readWeights},
+	{version.V5, (*Machine).appendResizes, (*Machine).readResizes},
 	{version.V5, (*Machine).appendStreamCounts, (*Machine).readStreamCounts},
 }
 

@@ -188,6 +188,8 @@ func (m *Machine) addSet(existing *ledger, r *pb.SetRequest) error {
 		return invalid("the next set is number %d, not %d", len(m.ledgers), r.GetSet())
 	case len(m.ledgers) == sets.Max:
 		return invalid("the cluster has had its limit of %d sets", sets.Max)
+	case m.livingSets() >= sets.MaxLiving:
+		return invalid("the cluster has its limit of %d sets", sets.MaxLiving)
 	case len(m.ledgers[0].State.Members) == 0:
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the cluster is still starting")
 	}

@@ -14,6 +14,15 @@ import (
 // removed reports whether a set has no nodes of its own, or is giving them up. That includes set 0.
 func (l *ledger) removed() bool { return l.OnServers || l.Host != 0 }
 
+// livingSets counts set 0 and those that have nodes of their own.
+func (m *Machine) livingSets() int {
+	living := 1
+	for _, l := range m.ledgers[1:] {
+		living += one(!l.removed() || m.removing(l) || !m.has(uncountedSets))
+	}
+	return living
+}
+
 // holder returns the set whose nodes hold a set, or are to. That is set 0 for the servers.
 func (ts *setTable) holder(l *ledger) *ledger {
 	for l.Host != 0 {

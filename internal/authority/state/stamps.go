@@ -178,7 +178,9 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 	case *pb.Request_ShrinkPool:
 		c = m.dropCommand(poolShrinking, key, b.ShrinkPool.GetName(), b.ShrinkPool.GetShards())
 	case *pb.Request_DeletePool:
-		c = m.deleteCommand(key, b.DeletePool.GetName())
+		c = m.deleteCommand(key, b.DeletePool)
+	case *pb.Request_SplitGroup:
+		c = m.splitCommand(key, b.SplitGroup)
 	case *pb.Request_SetPoolState:
 		c = adminCommand{kind: "pool-state", name: b.SetPoolState.GetName(), follows: &subject{poolDeletion, b.SetPoolState.GetName()},
 			run:       func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, true) },

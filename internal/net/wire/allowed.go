@@ -65,7 +65,9 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.Request.resize_group":       5,
 	"driftproof.internal.Request.split_group":        5,
 	"driftproof.v1.CloseSessionRequest.last_renewal": 5,
+	"driftproof.v1.ListPoolsRequest.workers":         5,
 	"driftproof.v1.PoolSpec.by_count":                5,
+	"driftproof.v1.DeletePoolRequest.group":          5,
 }
 
 // lastKind is the highest kind of entry that a version of the cluster has.

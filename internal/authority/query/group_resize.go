@@ -1,0 +1,72 @@
+package query
+
+import (
+	"math"
+
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// SplitGroup returns the command that resizes a consumer group. A new share has streams of every old one, so each
+// begins at the last log index that all the old ones had passed. A command that must fail has no positions. Apply refuses it, and so knows its late copies.
+func SplitGroup(m *state.Machine, cluster string, key uint64, r *pb.ResizeGroupRequest) *pb.SplitGroup {
+	sum, err := m.CheckResize(key, r)
+	split := &pb.SplitGroup{Resize: r, OldPositions: sum}
+	group, log := m.GroupNamed(r.GetName()), m.Log()
+	if err != nil || group.Shares == r.GetShares() {
+		return split
+	}
+	from, began := place{After: math.MaxUint64}, uint64(math.MaxUint64)
+	for cursor := range m.Positions(r.GetName()) {
+		old, ok := passedBy(group, cursor, newPosition(cluster, &pb.FeedRequest{}).Cluster, log)
+		if !ok {
+			return split
+		}
+		if began = min(began, old.Began); old.At.After < from.After {
+			from = old.At
+		}
+	}
+	first, count := m.WidestRange(r.GetName())
+	for share := range r.GetShares() {
+		p := newPosition(cluster, &pb.FeedRequest{Prefix: group.Prefix, Part: share, Parts: r.GetShares()})
+		p.Share.WideFirst, p.Share.WideCount, p.Began, p.At = uint32(first), count, began, from
+		reached := log.MarkAt(p.highest())
+		p.Epoch, p.Lineage, p.OwnPrefix = reached.GetEpoch(), reached.GetLineage(), true
+		split.Positions = append(split.Positions, p.encode())
+	}
+	return split
+}
+
+// passedBy returns in At the last log index through which a share has had every set's events.
+func passedBy(group *state.Group, cursor []byte, cluster uint32, log state.LogView) (p position, ok bool) {
+	start, sought := state.ParseStart(cursor)
+	if len(cursor) == 0 {
+		start = group.Start()
+	} else if !sought {
+		ok = p.read(cursor) == nil && p.Cluster == cluster && log.Fits(p.mark())
+		if p.At = (place{After: p.At.After, Milli: p.oldestMilli()}); p.To.Index != 0 {
+			p.At.After = p.From.Index
+		}
+		return p, ok
+	}
+	if p.Began, p.At.After = start.Index, state.Origin; start.FromNow {
+		p.At = place{After: start.Index, Milli: start.Time.Milliseconds()}
+	}
+	return p, start.SinceUnixMilli == 0
+}
+
+// refreshGroup brings a request's copy of a group up to date. It fails if the request's streams are no longer those of its share.
+func refreshGroup(m *state.Machine, key uint64, name string, group *state.Group) error {
+	now, err := m.Group(key, name)
+	if err != nil {
+		return err
+	} else if group.Shares != 0 && (now.Index != group.Index || now.Shares != group.Shares) {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the group %q has just been resized, or deleted and created again: ask again", name)
+	}
+	*group = now
+	return nil
+}
+
+// Every share of a resized group has a position, so a request with none is from a consumer that keeps its own.
+var errOwnPositions = pb.Errorf(pb.Code_CODE_INVALID, "the group has been resized, so a consumer that keeps its own positions would get its events again: "+
+	"resize the group back, or use the positions that the group has saved")

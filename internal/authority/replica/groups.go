@@ -1,0 +1,22 @@
+package replica
+
+import (
+	"github.com/driftproof/driftproof/internal/authority/query"
+	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+func (a asked) resizeGroup(req *pb.Request) error {
+	if err := wire.CheckName(req.GetResizeGroup().GetName()); err != nil { // which bounds what is logged
+		return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
+	}
+	s, split := a.raft.Load(), new(pb.Request_SplitGroup)
+	if _, err := a.viewAs(s, func(m *state.Machine) error {
+		split.SplitGroup = query.SplitGroup(m, a.cfg.Cluster, a.key, req.GetResizeGroup())
+		return nil
+	}); err != nil {
+		return err
+	}
+	return a.submit(a.ctx, s, &pb.Request{KeyId: a.key, Stamp: req.GetStamp(), StampedByDoor: req.GetStampedByDoor(), Body: split})
+}

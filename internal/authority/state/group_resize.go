@@ -1,0 +1,102 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/varint"
+)
+
+// Apply cannot read a feed's positions. So the leader works out those of a group's new shares, and they count only if the
+// old ones are still the same. journal/deleting-pools.md has the options.
+
+// CheckResize says why a consumer group cannot be resized now, or else returns a hash of its positions.
+func (m *Machine) CheckResize(key uint64, r *pb.ResizeGroupRequest) (positions []byte, err error) {
+	p, err := m.findPool(key, pb.Role_ROLE_ADMIN, r.GetName())
+	if err != nil {
+		return nil, err
+	} else if p.group == nil {
+		return nil, invalid("%q is not a consumer group", p.name)
+	} else if err := m.checkLending(key, p); err != nil {
+		return nil, err
+	} else if r.GetShares() == 0 || r.GetShares() > maxShares {
+		return nil, invalid("a consumer group has from 1 to %d shares, and not %d", maxShares, r.GetShares())
+	}
+	var all []byte
+	for cursor := range m.Positions(p.name) {
+		all = appendBytes(all, cursor)
+	}
+	if r.GetShares() != p.size && p.busy.count > 0 {
+		return nil, refused("shares of %q are still held: pause the group, and wait until they have been released", p.name)
+	}
+	sum := sha256.Sum256(all)
+	return sum[:], nil
+}
+
+func (m *Machine) splitCommand(key uint64, r *pb.SplitGroup) adminCommand {
+	name := r.GetResize().GetName()
+	return adminCommand{kind: "group-resize", name: name, follows: &subject{"pool", name}, marks: &subject{"seek", name},
+		run:       func() (*pb.Response, error) { return nil, m.splitGroup(key, r) },
+		confirm:   func() (*pb.Response, error) { return nil, m.checkPoolAccess(key, pb.Role_ROLE_ADMIN, name) },
+		overrides: func() bool { _, err := m.CheckResize(key, r.GetResize()); return err == nil }}
+}
+
+func (m *Machine) splitGroup(key uint64, r *pb.SplitGroup) error {
+	positions, err := m.CheckResize(key, r.GetResize())
+	if err != nil {
+		return err
+	}
+	p, shares := m.poolsBy[r.GetResize().GetName()], r.GetResize().GetShares()
+	switch {
+	case shares == p.size:
+		return nil
+	case !bytes.Equal(positions, r.GetOldPositions()):
+		return superseded()
+	case len(r.GetPositions()) != int(shares) || slices.ContainsFunc(r.GetPositions(), func(p []byte) bool { return len(p) > wire.MaxCursorBytes }):
+		return invalid("a share of %q has no place in the log, as after a seek to a time: let it read a page first, or seek to the start", p.name)
+	case shares < p.size:
+		err = m.shrinkPool(p, shares)
+	default:
+		err = m.checkSize(p, &pb.PoolSpec{Name: p.name, Shards: shares}, 0)
+	}
+	if err != nil {
+		return err
+	}
+	m.fixWidestRange(p)
+	m.resize(p, shares, p.maxPerWorker)
+	m.dropMarks(p, 0)
+	for share, position := range r.GetPositions() {
+		sh := m.editShard(p.id(uint32(share)))
+		sh.token = max(sh.token, 1) // a snapshot has no record of a shard with no token
+		m.cursors.set(sh, position)
+		p.setStrikes(sh, 0)
+	}
+	if p.group.firstShares == 0 {
+		p.group.firstShares = p.group.Shares
+	}
+	p.group.Shares = shares
+	return nil
+}
+
+// Resized says whether the group has another number of shares than at its creation.
+func (g *Group) Resized() bool { return g.firstShares != 0 && g.firstShares != g.Shares }
+
+func (m *Machine) appendResizes(b []byte) []byte {
+	for _, p := range m.pools {
+		if p.group != nil {
+			b = varint.Append(b, uint64(p.group.firstShares))
+		}
+	}
+	return b
+}
+
+func (m *Machine) readResizes(d *decoder) {
+	for _, p := range m.pools {
+		if p.group != nil {
+			p.group.firstShares = uint32(d.upTo(maxShares))
+		}
+	}
+}

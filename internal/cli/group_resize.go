@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+type groupDeleteCmd struct {
+	Name string `arg:"" help:"The group's name."`
+}
+
+func (groupDeleteCmd) Help() string {
+	return "The group gives back its name, and its positions are dropped. The streams that it reads stay. Stop its consumers first."
+}
+
+func (c groupDeleteCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		err := client.Admin().DeleteGroup(ctx, c.Name)
+		if err == nil {
+			a.out.printf("The group %s is deleted.\n", c.Name)
+		}
+		return err
+	})
+}
+
+type groupResizeCmd struct {
+	Name   string `arg:"" help:"The group's name."`
+	Shares int    `required:"" placeholder:"N" help:"How many shares it has afterward."`
+}
+
+func (groupResizeCmd) Help() string {
+	return "The consumers can keep running, and the group is paused while they finish their pages. Each new share begins where the slowest old one was, " +
+		"so no event is skipped, and some may come again. Do not resize a group whose consumers keep their own positions."
+}
+
+func (c groupResizeCmd) Run(a *app) error {
+	return a.withClient(func(client *driftproof.Client) error {
+		admin := client.Admin()
+		err := c.resize(a, admin)
+		if errors.Is(err, driftproof.ErrRefused) {
+			err = c.resizePaused(a, admin)
+		}
+		if err == nil {
+			a.out.printf("The group %[1]s has the shares %[1]s/0 to %[1]s/%[2]d.\n", c.Name, c.Shares-1)
+		}
+		return err
+	})
+}
+
+func (c groupResizeCmd) resize(a *app, admin driftproof.Admin) error {
+	return a.within(func(ctx context.Context) error { return admin.ResizeGroup(ctx, c.Name, c.Shares) })
+}
+
+// resizePaused leaves the group in the state that it had, even if the command is interrupted.
+func (c groupResizeCmd) resizePaused(a *app, admin driftproof.Admin) (err error) {
+	var info driftproof.PoolInfo
+	defer func() {
+		if info.State != driftproof.PoolActive {
+			return
+		}
+		ctx, cancel := clock.WithTimeout(context.WithoutCancel(a.ctx), a.clock, a.connection.Timeout)
+		defer cancel()
+		if stuck := admin.ResumePool(ctx, c.Name); stuck != nil {
+			err = errors.Join(err, fmt.Errorf("the group may still be paused, so run `driftproof group resume`: %w", stuck))
+		}
+	}()
+	if err := a.within(func(ctx context.Context) (err error) {
+		if info, err = admin.Pool(ctx, c.Name); info.State == driftproof.PoolActive {
+			err = admin.PausePool(ctx, c.Name)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	notef("%q is paused until its shares have been released", c.Name)
+	for {
+		if err := c.resize(a, admin); !errors.Is(err, driftproof.ErrRefused) {
+			return err
+		} else if clock.Sleep(a.ctx, a.clock, 200*time.Millisecond) != nil {
+			return errors.Join(errInterrupted, err)
+		}
+	}
+}
