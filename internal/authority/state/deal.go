@@ -29,8 +29,9 @@ const (
 	// manyNotices is about as many members as fetch their grants in a tenth of a second.
 	manyNotices = 2048
 
-	// The blocks of one turn lie about this far apart at most. Neighbours are often busy together, but distant records miss the cache.
-	widestStride = 32
+	// The blocks of one turn lie about this far apart at most. Neighbours are often busy together. But distant records miss
+	// the cache, which triples the time that a failover takes, so a pool with more than maxSpread blocks deals adjacent ones.
+	widestStride, maxSpread = 32, 1 << 18
 
 	// Rebalancing is never urgent, so it recalls one shard in each recallSpacing at most. It also waits
 	// while maxRecalling shards, or a 32nd of the pool if that is more, are on their way back. So a busy
@@ -160,7 +161,7 @@ func (m *Machine) dealShare(p *pool) (cost int) {
 	h.reserve(blocks * int(p.block))
 	stride, all := uint64(min(p.freeBlocks()/max(blocks, 1), widestStride)), uint32(p.blocksOf(int(p.size)))
 	for block := all; blocks > 0; blocks-- {
-		if stride == 1 || !m.has(spreadDeals) {
+		if stride == 1 || all > maxSpread || !m.has(spreadDeals) {
 			block = all
 		} else if block < all { // the steps vary, since busy shards may also lie at equal steps
 			block = p.busy.nextMissing(block + uint32(stride/2+1+scatter(p.grants)%stride))
