@@ -62,9 +62,20 @@ in the last column. Leaving it uneven for good was the other choice. A deploy wi
 
 ## Neighbours and small pools
 
-Neither needs load. A turn of dealing now takes free blocks at varying steps of about 32. A fixed step would only trade one bad pattern for another, and
-steps over the whole pool would miss the cache at every grant. For small pools, a hash in the tie-break would give a random spread: 24 shards on 8 workers often leave one with 6.
+Neither needs load. A turn of dealing now takes free blocks at varying steps of about 32. A fixed step would only trade one bad pattern for another.
+We guessed that such short steps would stay in the cache. They did for the first deal, but a million orphans took 1.4 to 1.7 s of apply where they had taken 0.4 to 0.5. So pools of over 262,144 blocks still deal adjacent ones.
+There, a stretch of shards that are each too light to be noticed can still swamp one worker.
+
+For small pools, a hash in the tie-break would give a random spread: 24 shards on 8 workers often leave one with 6.
 The leader moves the odd blocks instead, which gives 3 each.
+
+## 40,000 workers
+
+The mean is then 12 events a second, and over 600 shards were each found to be above it. Each emptied its worker, which moved 23,600 shards in the first 30 s and 5,800 in the next minute, and relieved nobody.
+In so large a fleet a block now needs a 512th of the whole load: 21 are heavy, and 883 and 98 shards move (`BenchmarkSpan`).
+
+One span's measuring and planning took 42 to 125 ms on a busy machine, or 1 to 3% of a core. It reads the state in 420 steps, of 17 to 23 µs at the median and 77 to 118 at p99.
+Half of it is listing the members and matching their labels, which an index in the state could save.
 
 ## A fault that this uncovered
 

@@ -57,3 +57,10 @@ Node.js has no `flock`. The TypeScript client runs the `flock` program on an inh
 
 The successor ends the old session before it opens its own, so the shards go at once to whoever is least loaded. Handing them to the successor itself would save a move. But a worker that
 crashes in a loop would then keep its shards for ever, and never fall silent for long enough to be [put on probation](sick-workers.md).
+
+## Result
+
+In `crash-restart`, a machine with 20 of 200 workers is killed and started again 1 s later. Its shards were held again 1.27 s after the kill at the median, and 1.37 s at most.
+
+The scenario's first version also paused another machine meanwhile, and missed its bound of 2 s with 3.0 s. The paused one was not taken for dead. But it was dealt some of the freed shards, as any worker
+is until it has been silent for half a lease, and those waited for it to wake. That case is now `crash-beside-pause`, whose bound allows for the pause.
