@@ -304,6 +304,8 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 				return asked.err
 			case asked.early && ctx.Err() != nil:
 				return context.Cause(ctx)
+			case first.GetSubject() != "" && slices.ContainsFunc(asked.page.Events, func(e Event) bool { return e.Subject == "" }):
+				return errSubjectIgnored
 			case asked.reply.Gap() != nil && !skipTrimmed:
 				return public(asked.reply.Gap())
 			}

@@ -31,6 +31,9 @@ func (l *Lease) TrySendMessages(tag uint64, cursor []byte, messages ...Message) 
 	return l.trySend(tag, &batch{cursor: cursor, messages: messages})
 }
 
+// errSubjectIgnored ends a read of one subject that an earlier release has answered with every event.
+var errSubjectIgnored = public(wire.AllowSubjects(0))
+
 // CheckSubject returns an error that matches ErrInvalid if no event can have this subject. The empty one stands for none.
 func CheckSubject(subject string) error {
 	if err := wire.CheckSubject(subject); err != nil {

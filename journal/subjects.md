@@ -42,7 +42,8 @@ The host stole 2 to 5 s of CPU in the first two rounds, and 20 to 24 s in the th
 - **An empty `--subject` is refused.** An unset shell variable would otherwise print every parcel.
 - **Requests have a list of subjects beside the list of events,** and no new message for an event. Existing callers and the fast parsers stay as they are.
 - **The clients check the cluster's version.** Protobuf drops unknown fields, so a door of 038032ff would store the event without its subject, and say "stored".
-  Python and TypeScript learn the version from the status, and Go from the welcome.
+  Python and TypeScript learn the version from the status, and Go from the welcome. That left out Go's reads: against a real 038032ff, `read --subject` printed every event.
+  A read or a feed of one subject now fails at an event that has none.
 - **A feed's position covers its subject,** through the checksum that already covered its prefix. A position of one parcel would otherwise skip all others.
 - **`last` with a subject is refused.** A scan would have to read the whole stream before its first page.
 
