@@ -72,7 +72,7 @@ The leader moves the odd blocks instead, which gives 3 each.
 ## 40,000 workers
 
 The mean is then 12 events a second, and over 600 shards were each found to be above it. Each emptied its worker, which moved 23,600 shards in the first 30 s and 5,800 in the next minute, and relieved nobody.
-In so large a fleet a block now needs a 512th of the whole load: 21 are heavy, and 883 and 98 shards move (`BenchmarkSpan`).
+Asking for a 512th of the whole load left 21 heavy blocks, and 883 and 98 moves (`BenchmarkSpan`). Even those take only 1% off their workers. So above 8,192 workers, such blocks are weighed only where two share a worker.
 
 One span's measuring and planning took 42 to 125 ms on a busy machine, or 1 to 3% of a core. It reads the state in 420 steps, of 17 to 23 µs at the median and 77 to 118 at p99.
 Half of it is listing the members and matching their labels, which an index in the state could save.

@@ -185,6 +185,27 @@ func TestAllOfAWorkersPoolsCount(t *testing.T) {
 	})
 }
 
+func TestAHugeFleetOnlyPartsItsBusiestShards(t *testing.T) {
+	const workers = manyWorkers + 1
+	r := newRig(t, 1, &pb.PoolSpec{Name: "p", Shards: 2 * workers})
+	for range workers {
+		r.join(&session{counter: 1}, &pb.JoinPoolRequest{Pool: "p"})
+	}
+	r.run(Span)
+	r.rates[0] = 1
+	if r.requireStill(6 * Span); len(r.moves) > 0 {
+		t.Errorf("%d shards moved away from one that is alone", len(r.moves))
+	}
+	var other wire.ShardID
+	for other = 1; r.holders[other] != r.holders[0]; {
+		other++
+	}
+	r.rates[other] = 1
+	if r.run(6 * Span); r.holders[other] == r.holders[0] {
+		t.Error("one worker has both")
+	}
+}
+
 func TestByCountIgnoresLoad(t *testing.T) {
 	r := newRig(t, 1, &pb.PoolSpec{Name: "p", Shards: 400})
 	r.startAll(20, "p")

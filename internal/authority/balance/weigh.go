@@ -17,7 +17,7 @@ const (
 	// It also needs about so many picks in each span. A fleet with fewer than fewestOfFleet keeps its weights.
 	fewestPicks, fewestOfFleet = 8, 32
 	// Among more workers than this, the sample cannot show what an ordinary one has. Hundreds of blocks may each be above that mean, and
-	// moving their neighbours away would relieve nobody. So a block then needs this fraction of the whole load.
+	// moving their neighbours away would relieve nobody. So a block then needs this fraction of the whole load, and another such beside it.
 	manyWorkers, ofWhole = picksPerSpan / fewestPicks, 1.0 / 512
 	// A worker's load is clearly off, or a little off, by these fractions of the mean.
 	clearlyOff, littleOff = 0.25, 0.1
@@ -118,8 +118,15 @@ func (f *fleet) chooseHeavy() []float64 {
 	for _, p := range f.pools {
 		blocks += float64(p.Blocks)
 	}
+	busy := map[*worker]int{}
+	for _, b := range f.blocks {
+		if b.holder != nil {
+			busy[b.holder.worker]++
+		}
+	}
 	for i, b := range f.blocks {
-		heavy := b.measured.middle-f.noise(b.measured.middle) > timesOrdinary*rest/blocks
+		heavy := b.measured.middle-f.noise(b.measured.middle) > timesOrdinary*rest/blocks &&
+			(len(f.workers) <= manyWorkers || b.holder != nil && busy[b.holder.worker] > 1)
 		if b.part > 0 {
 			heavy = b.measured.middle+f.noise(b.part) > max(stillTimesOrdinary*rest/blocks, stillOfMean*f.mean())
 		}
