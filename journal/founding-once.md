@@ -56,11 +56,11 @@ rule in `census.go` and its models are unchanged: the record only makes true wha
 covers a cluster that has shrunk, where there is nobody left to wait for.
 
 It costs one small synced file at each start and each change of members. If it cannot be written, the server goes on and the status says so, because a full system disk must not stop a
-cluster. If the default folder cannot be made, as under the earlier systemd unit, the status says so only from version 5 on, since otherwise `status --wait` would fail in the middle of a rolling upgrade.
+cluster. If the default folder cannot be made, as under the earlier systemd unit, there is only a warning, since otherwise `status --wait` would fail in the middle of a rolling upgrade.
 
 We did not put the commit index in the record. It would also reveal a rollback of all data disks, but only up to its last write, and at the price of steady writes to a second disk.
 
 ## What no system can keep
 
-"An old image of a node's disk is safe to start on" holds again for the data disk, once the server has a folder for its record. With none the status is degraded. It cannot hold for images of whole machines, record included, of all the
+"An old image of a node's disk is safe to start on" holds again for the data disk, once the server has a folder for its record. With none there is a warning. We tried a degraded status from version 5 on, and took it back: `status --wait` then never ended in any script that starts its servers with no `HOME`. It cannot hold for images of whole machines, record included, of all the
 servers that were members at one time. Those machines have exactly the state that a power cut at that time would have left, after which they must go on, and they know of nobody else to ask.

@@ -126,11 +126,11 @@ func (c serverCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	record, noRecord, err := c.openRecord(c.Cluster, c.folderFlags, node.Logger)
+	record, err := c.openRecord(c.Cluster, c.folderFlags, node.Logger)
 	if err != nil {
 		return err
 	}
-	s, err := server.Start(server.Config{Record: record, NoRecord: noRecord, OutageKeys: outageKeys,
+	s, err := server.Start(server.Config{Record: record, OutageKeys: outageKeys,
 		Storage: history, Limits: replica.Limits{WindowBytes: c.shape.WindowBytes}, Dir: c.Dir, WitnessDir: c.WitnessDir, ID: c.ID, Node: node})
 	if err != nil {
 		return err

@@ -40,19 +40,18 @@ func (f recordFlag) recordFolder(cluster string, node folderFlags) (string, erro
 	return server.RecordFolder(root, cluster, node.ID, node.Dir)
 }
 
-// openRecord makes the folder. If there can be no default one, as under the deployment files of earlier releases, lacking says why.
-func (f recordFlag) openRecord(cluster string, node folderFlags, logger *slog.Logger) (_ disk.FS, lacking string, _ error) {
+// openRecord makes the folder. It returns nil if there can be no default one, as under the deployment files of earlier releases.
+func (f recordFlag) openRecord(cluster string, node folderFlags, logger *slog.Logger) (disk.FS, error) {
 	dir, err := f.recordFolder(cluster, node)
 	if err == nil {
 		err = disk.Dir(dir).MkdirAll(".")
 	}
 	switch {
 	case err == nil:
-		return disk.Dir(dir), "", nil
+		return disk.Dir(dir), nil
 	case f.RecordDir != "":
-		return nil, "", fmt.Errorf("cannot make the record's folder: %w", err)
+		return nil, fmt.Errorf("cannot make the record's folder: %w", err)
 	}
-	lacking = fmt.Sprintf("it has no folder for its record of the members, which guards against an old disk (%v): give it --record-dir", err)
-	logger.Warn(lacking)
-	return nil, lacking, nil
+	logger.Warn("there is no folder for the record of the members, so only the config's list guards against an old disk: give --record-dir", "err", err)
+	return nil, nil
 }

@@ -26,9 +26,8 @@ type Config struct {
 	Storage    storage.Options
 	// FS and Witness, if set, take the place of Dir and WitnessDir. The caller gives them to one server at a time.
 	FS, Witness disk.FS
-	// Record is the server's RecordFolder. With nil it keeps none, and NoRecord is any problem to report for that.
+	// Record is the server's RecordFolder. With nil it keeps none.
 	Record     disk.FS
-	NoRecord   string
 	Limits     replica.Limits
 	OutageKeys replica.OutageKeys
 }
@@ -112,7 +111,7 @@ func Start(c Config) (_ *Server, err error) {
 	network := c.network(self, versions)
 	undo.addFunc(network.Close)
 	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: files, Witness: witness, Record: c.Record,
-		Net: network, Clock: c.Clock, Logger: c.Logger, Storage: c.Storage, Limits: c.Limits, OutageKeys: c.OutageKeys, NoRecord: c.NoRecord})
+		Net: network, Clock: c.Clock, Logger: c.Logger, Storage: c.Storage, Limits: c.Limits, OutageKeys: c.OutageKeys})
 	if err != nil {
 		return nil, err
 	}

@@ -45,8 +45,6 @@ type Config struct {
 	Storage     storage.Options
 	Limits      Limits
 	OutageKeys  OutageKeys
-	// NoRecord is the problem that a nil Record stands for, if any.
-	NoRecord string
 
 	wrap func(storage.Host) storage.Host // lets a test come between the replica and its storage nodes
 }

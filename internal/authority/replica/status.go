@@ -12,7 +12,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/monitor"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // Members returns the cluster's members, as far as this server knows.
@@ -87,10 +86,7 @@ func (r *Replica) ownProblem(node consensus.Status, stored monitor.Stored) strin
 	if node.Leader == 0 && node.Problem != "" && r.checkVersion() != nil {
 		return node.Problem + "; its data is of an earlier version, and it refuses any node that still runs at that version, as its log then says"
 	}
-	if r.version.Load() < version.V5 { // a rolling upgrade waits for health, and the earlier deployment files give no folder for the record
-		return cmp.Or(node.Problem, stored.Problem)
-	}
-	return cmp.Or(node.Problem, stored.Problem, r.cfg.NoRecord)
+	return cmp.Or(node.Problem, stored.Problem)
 }
 
 // stored sums up the sets on this server's own disk.
