@@ -3,6 +3,7 @@ package door
 import (
 	"github.com/driftproof/driftproof/internal/door/bundler"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
 // connOutlet takes the answers to appends that came on connections.
@@ -13,34 +14,45 @@ const flushShare = 12
 
 // Deliver implements bundler.Outlet.
 func (connOutlet) Deliver(answers []bundler.Answer) {
-	deliver(answers, func(a *bundler.Answer) *wire.Outbox {
-		out := a.To.(*conn).out
+	deliver(answers, func(s bundler.Sender) *conn { return s.(*conn) }, func(a *bundler.Answer, out *wire.Outbox) {
 		out.Stage(wire.TypeCredit, a.Credit.AppendTo)
 		if a.Held > 0 {
 			out.Stage(wire.TypeHeld, func(b []byte) []byte { return wire.AppendHeld(b, a.Held) })
 		}
 		out.Stage(wire.TypeAcks, a.AppendAcks)
-		return out
 	})
 }
 
 // deliver stages each answer on its connection, and then writes them.
-func deliver(answers []bundler.Answer, stage func(*bundler.Answer) *wire.Outbox) {
-	var staged [flushShare]*wire.Outbox
-	for i := range answers {
-		if i > 0 && i%flushShare == 0 {
-			go flush(staged)
-			clear(staged[:])
+func deliver(answers []bundler.Answer, to func(bundler.Sender) *conn, stage func(*bundler.Answer, *wire.Outbox)) {
+	for len(answers) > 0 {
+		var share [flushShare]*conn
+		n := min(len(answers), flushShare)
+		for i := range n {
+			share[i] = to(answers[i].To)
+			prefetch.Of(share[i].out).Fetch()
+			prefetch.Of(&share[i].writing).Fetch()
 		}
-		staged[i%flushShare] = stage(&answers[i])
+		for _, c := range share[:n] {
+			c.out.Prefetch()
+		}
+		for i, c := range share[:n] {
+			stage(&answers[i], c.out)
+		}
+		if answers = answers[n:]; len(answers) > 0 {
+			go flush(share, n)
+		} else {
+			flush(share, n)
+		}
 	}
-	flush(staged)
 }
 
-func flush(staged [flushShare]*wire.Outbox) {
-	for _, out := range staged {
-		if out != nil {
-			out.Flush()
+func flush(share [flushShare]*conn, n int) {
+	share[0].writing.Fetch()
+	for i, c := range share[:n] {
+		if i+1 < n {
+			share[i+1].writing.Fetch()
 		}
+		c.out.Flush()
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
 const (
@@ -77,6 +78,9 @@ type conn struct {
 	// readFrom is the beat in which the frame being read began, or got its room. sendsSlowly is about the last large one.
 	readFrom    int64
 	sendsSlowly bool
+
+	// These are what a small append and its answer touch. They are filled before the first is read.
+	reading, writing prefetch.Set
 }
 
 func newConn(d *Door, raw net.Conn) *conn {

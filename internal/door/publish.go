@@ -51,7 +51,7 @@ func (d *Door) Publish(ctx context.Context, key *pb.Key, item []byte) (_ wire.St
 // publisher is the publishes of one connection.
 type publisher struct {
 	bundler.Account
-	out *wire.Outbox
+	conn *conn
 
 	mu      sync.Mutex
 	calls   map[uint32]uint64 // the ids of the unanswered ones, by tag
@@ -60,7 +60,7 @@ type publisher struct {
 
 func (c *conn) onPublish(id uint64, item []byte) {
 	if c.publisher == nil {
-		c.publisher = &publisher{out: c.out, calls: map[uint32]uint64{}}
+		c.publisher = &publisher{conn: c, calls: map[uint32]uint64{}}
 	}
 	tag := c.publisher.begin(id)
 	wire.SetTag(item, tag)
@@ -89,17 +89,16 @@ type publishOutlet struct{}
 
 // Deliver implements bundler.Outlet.
 func (publishOutlet) Deliver(answers []bundler.Answer) {
-	deliver(answers, func(a *bundler.Answer) *wire.Outbox {
+	deliver(answers, func(s bundler.Sender) *conn { return s.(*publisher).conn }, func(a *bundler.Answer, out *wire.Outbox) {
 		p := a.To.(*publisher)
 		var room [16]byte
 		credit := a.Credit.AppendTo(room[:0])
 		for _, ack := range a.Acks {
 			id := p.end(ack.Tag)
-			p.out.Stage(wire.TypeReply, func(b []byte) []byte {
+			out.Stage(wire.TypeReply, func(b []byte) []byte {
 				b = protowire.AppendVarint(protowire.AppendTag(wire.AppendID(b, id), publishedField, protowire.VarintType), uint64(ack.Status))
 				return protowire.AppendBytes(protowire.AppendTag(b, creditField, protowire.BytesType), credit)
 			})
 		}
-		return p.out
 	})
 }

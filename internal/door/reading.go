@@ -42,6 +42,9 @@ func (c *conn) serve() {
 		c.refuse(err)
 	} else {
 		c.dropAt.Store(0)
+		c.reading.Add(c, "", "frames", "frames.buf")
+		c.writing.Add(c.out)
+		socket.Footprint(c.stream, &c.reading, &c.writing)
 		if c.polled = true; c.door.poller.Take(c.raw, c.read) {
 			return
 		}

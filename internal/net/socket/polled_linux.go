@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
@@ -32,6 +33,7 @@ type polled struct {
 	state      atomic.Uint32
 	fd         int
 	onReadable Reader
+	footprint  *prefetch.Set // of a turn, or nil
 	heardAt    clock.Instant // for the loop alone
 
 	// These belong to whoever has claimed it.
@@ -50,7 +52,11 @@ func (s *socket) moveTo(p *Poller, onReadable Reader) bool {
 	defer s.out.mu.Unlock()
 	s.closing.Lock()
 	defer s.closing.Unlock()
-	moved := &polled{poller: p, onReadable: onReadable, room: wake.NewBell()}
+	moved := &polled{poller: p, onReadable: onReadable, room: wake.NewBell(), footprint: s.reading}
+	if s.writing != nil {
+		s.reading.Add(moved)
+		s.writing.Add(moved)
+	}
 	moved.state.Store(claimed)
 	var dupErr error
 	err := s.raw.Control(func(fd uintptr) { moved.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })

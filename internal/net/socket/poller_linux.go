@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
 const (
@@ -267,6 +268,12 @@ func (p *Poller) read(ready []*polled) {
 
 func takeTurns(ready []*polled) {
 	for _, s := range ready {
+		prefetch.Of(s.footprint).Fetch()
+	}
+	for i, s := range ready {
+		if i+1 < len(ready) {
+			ready[i+1].footprint.Fetch() // which this turn's system call leaves time for
+		}
 		if s.turn(true) {
 			go s.readAlone()
 		}

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
 const pollHangUp = unix.POLLRDHUP
@@ -60,6 +62,12 @@ type socket struct {
 	// polled is set once a Poller has the socket. Conn is closed then, and only knows the addresses.
 	polled  atomic.Pointer[polled]
 	closing sync.Mutex // keeps Close apart from that change
+
+	reading, writing *prefetch.Set // from Footprint, or nil
+}
+
+func (s *socket) keepFootprint(reading, writing *prefetch.Set) {
+	s.reading, s.writing = reading, writing
 }
 
 // transfer holds the arguments and results of one direction's system call, so that a call allocates nothing.

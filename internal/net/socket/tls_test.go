@@ -10,6 +10,8 @@ import (
 	"net"
 	"runtime"
 	"testing"
+
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
 func securePair(t *testing.T, near, far net.Conn) (client, server TLS) {
@@ -58,5 +60,14 @@ func TestTLSWritesWithoutWaitingAndGoesOnWhenTheSocketFills(t *testing.T) {
 	}()
 	if got, err := io.ReadAll(server); err != nil || !bytes.Equal(got, sent) {
 		t.Fatalf("read %d of %d bytes, or other ones: %v", len(got), len(sent), err)
+	}
+}
+
+// A new release of Go may rename them, which would cost only speed, and so go unnoticed.
+func TestTLSStillHasTheFieldsThatAreFetchedAhead(t *testing.T) {
+	near, far := pair(t)
+	_, server := securePair(t, near, far)
+	if missing := Footprint(server, new(prefetch.Set), new(prefetch.Set)); len(missing) > 0 {
+		t.Fatalf("crypto/tls has no %v", missing)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
 // Outbox queues frames for a connection and writes them in the background, so that a slow peer
@@ -71,6 +72,15 @@ func (o *Outbox) Stage(t Type, body func([]byte) []byte) { o.add(t, 0, body, sta
 
 // StageMore is Extend, except that the items may wait for a call of Flush.
 func (o *Outbox) StageMore(t Type, items func([]byte) []byte) { o.add(t, 0, items, stage|extend) }
+
+// Prefetch has the processor load the memory in which the next small frame will be queued.
+func (o *Outbox) Prefetch() {
+	o.mu.Lock()
+	if room := o.queue[len(o.queue):cap(o.queue)]; len(room) > 0 {
+		prefetch.Of(&room[0]).Fetch()
+	}
+	o.mu.Unlock()
+}
 
 // Flush sends what is staged. It never blocks, but writes in the caller's goroutine when the
 // connection has room: waking another thread takes longer than the write.
