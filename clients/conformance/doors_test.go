@@ -27,17 +27,56 @@ func aSilentDoorIsLeft(w *world) {
 	w.equal("the stream", d.do(command{Op: "read", Shard: "dock"}).Events, "[a a a]")
 }
 
+func aFailoverTakesNoHandshake(w *world) {
+	const size = 64 << 10
+	d := w.driver(longLease)
+	d.acquire("dock")
+	d.append("dock", "", noise(size)).succeeds()
+	d.do(command{Op: "read", Shard: "dock"})
+	active, standby := -1, -1
+	w.await("it has a standby", func() bool {
+		for door := range d.answered {
+			if n := d.answered[door].Load(); n > size/2 {
+				active = door
+			} else if n > 0 {
+				standby = door
+			}
+		}
+		return active >= 0 && standby >= 0
+	})
+	d.hangUp.Store(int64(time.Hour))
+	d.hold(everything, active)
+	d.append("dock", "", "a").succeeds()
+}
+
+func theOwnZoneIsPreferred(w *world) {
+	cluster, _ := w.processes(3)
+	for i, gateway := range cluster.Gateways {
+		d := w.driver(longLease, "DRIVER_DISCOVER=1", "DRIFTPROOF_EXPECT_CLUSTER=", "DRIFTPROOF_ADDR="+cluster.Servers[0].Door, fmt.Sprint("DRIFTPROOF_ZONE= Zone-", i))
+		shard := fmt.Sprint("dock-", i)
+		d.acquire(shard)
+		w.await("it uses its zone's gateway", func() bool { return d.appendsVia(shard, gateway.Door) })
+	}
+}
+
+func (d *driver) appendsVia(shard, door string) bool {
+	const appends = "driftproof_door_append_wait_seconds_count"
+	before := d.world.metric(door, appends)
+	d.append(shard, "", "a").succeeds()
+	return d.world.metric(door, appends) != before
+}
+
 // processes starts another cluster, whose nodes can be frozen, and slowed through their controls.
 func (w *world) processes(gateways int) (cluster *local.Cluster, controls []*fault.Control) {
 	cluster, err := local.Open(local.Config{Dir: w.TempDir(), Servers: 1, Gateways: gateways})
 	w.must(err)
 	w.Cleanup(func() { _ = cluster.Close() })
-	for _, gateway := range cluster.Gateways {
+	for i, gateway := range cluster.Gateways {
 		path := filepath.Join(w.TempDir(), "faults")
 		control, err := fault.CreateControl(path, fault.Options{})
 		w.must(err)
 		w.Cleanup(func() { _ = control.Close() })
-		gateway.Env, controls = []string{fault.Env + "=" + path}, append(controls, control)
+		gateway.Env, controls = []string{fault.Env + "=" + path, fmt.Sprint("DRIFTPROOF_ZONE=zone-", i)}, append(controls, control)
 	}
 	w.must(cluster.Start(w.ctx))
 	return cluster, controls
@@ -53,12 +92,7 @@ func aSlowDoorIsLeft(w *world) {
 	cluster, controls := w.processes(2)
 	d := w.discoverer(longLease, cluster.Gateways[0].Door)
 	d.acquire("dock")
-	appendsVia := func(gateway int) bool {
-		const appends = "driftproof_door_append_wait_seconds_count"
-		before := w.metric(cluster.Gateways[gateway].Door, appends)
-		d.append("dock", "", "a").succeeds()
-		return w.metric(cluster.Gateways[gateway].Door, appends) != before
-	}
+	appendsVia := func(gateway int) bool { return d.appendsVia("dock", cluster.Gateways[gateway].Door) }
 	slow := 0
 	w.await("it uses a gateway", func() bool { slow = 1 - slow; return appendsVia(slow) })
 	controls[slow].SetNetwork(fault.Network{Delay: 25 * time.Millisecond})

@@ -30,7 +30,8 @@ type network struct {
 	// hangUp, if not 0, is how long a new connection is ignored before it is closed.
 	hangUp atomic.Int64
 
-	dials, sent atomic.Int64 // the client's connections and bytes so far
+	dials, sent atomic.Int64   // the client's connections and bytes so far
+	answered    []atomic.Int64 // the bytes that each door has sent it
 
 	mu       sync.Mutex
 	changed  *sync.Cond
@@ -41,6 +42,7 @@ type network struct {
 
 func newNetwork(t *testing.T, doors []string) *network {
 	n := &network{held: make([]direction, len(doors)), conns: map[net.Conn]bool{}, withheld: map[direction]int{}}
+	n.answered = make([]atomic.Int64, len(doors))
 	n.changed = sync.NewCond(&n.mu)
 	t.Cleanup(n.reset)
 	for i, door := range doors {
@@ -138,6 +140,7 @@ func (n *network) carry(door int, way direction, from, to net.Conn) {
 		var lag time.Duration
 		if way == replies {
 			time.Sleep(time.Duration(n.delay.Load()))
+			n.answered[door].Add(int64(size))
 			lag = time.Duration(n.lag.Load())
 		} else {
 			n.sent.Add(int64(size))

@@ -69,6 +69,8 @@ var rules = []struct {
 	{"ARecoveryEndsLeasesAndTellsReaders", single, aRecoveryEndsLeasesAndTellsReaders},
 	{"AClusterThatIsFoundedAgainIsNotUsed", single, aClusterThatIsFoundedAgainIsNotUsed},
 	{"ASilentDoorIsLeft", driftprooftest.Options{}, aSilentDoorIsLeft},
+	{"AFailoverTakesNoHandshake", driftprooftest.Options{}, aFailoverTakesNoHandshake},
+	{"TheOwnZoneIsPreferred", single, theOwnZoneIsPreferred},
 	{"SilentGatewaysCostNoLease", single, silentGatewaysCostNoLease},
 	{"AnOutageCostsNoLease", single, anOutageCostsNoLease},
 	{"ASlowDoorIsLeft", single, aSlowDoorIsLeft},

@@ -16,6 +16,12 @@ var (
 // InTouch reports whether the door has lately heard from a leader.
 func (d *Door) InTouch() bool { return d.upstream.InTouch() }
 
+// LeaderIsLate reports whether the door has missed a few beats of a leader that it has yet to give up.
+func (d *Door) LeaderIsLate() bool {
+	_, late := d.upstream.Touch()
+	return late
+}
+
 // ReachesAServer reports whether the door has lately heard from any server.
 func (d *Door) ReachesAServer() bool {
 	return slices.ContainsFunc(d.upstream.View().Links, func(l upstream.LinkView) bool { return l.Alive })

@@ -39,7 +39,7 @@ export class Client implements AsyncDisposable {
     this.#doors = doors;
     this.#named = new Named(doors, settings);
     this.#producers = new Producers(doors);
-    if (settings.discover) keepDiscovering(doors, this.#closing.signal);
+    keepDiscovering(doors, this.#closing.signal);
   }
 
   /** Finds the cluster and checks the key. With no options and no environment, it reaches `driftproof dev`. */

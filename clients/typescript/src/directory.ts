@@ -4,8 +4,6 @@ import type { Settings } from "./settings.js";
 
 export const CLUSTER_HEADER = "driftproof-cluster";
 export const FOUNDING_HEADER = "driftproof-founding";
-const GATEWAYS_IN_A_ROUND = 3;
-const MOST_SERVERS = 5;
 
 /** What a client knows of its cluster: the id, the doors' addresses, and how to be let in. */
 export class Directory {
@@ -18,11 +16,22 @@ export class Directory {
   gateways: string[] = [];
   /** The addresses at which another cluster last answered. */
   readonly strangers = new Set<string>();
-  #servers: string[] = [];
+  servers: string[] = [];
+  zones: Record<string, string> = {};
 
   constructor(settings: Settings) {
     this.settings = settings;
     this.cluster = settings.cluster;
+  }
+
+  get addrs(): string[] {
+    return [...new Set([...this.gateways, ...this.servers, ...this.settings.addrs])];
+  }
+
+  /** The doors that clients should spread over. */
+  get listed(): readonly string[] {
+    if (this.gateways.length > 0) return this.gateways;
+    return this.settings.discover && this.servers.length > 0 ? this.servers : this.settings.addrs;
   }
 
   headers(): Record<string, string> {
@@ -36,7 +45,7 @@ export class Directory {
   /** Notes that another cluster has answered at the address, and says whether that is so of every address. */
   addStranger(addr: string): boolean {
     this.strangers.add(addr);
-    return [...this.gateways, ...this.#servers, ...this.settings.addrs].every((each) => this.strangers.has(each));
+    return this.addrs.every((each) => this.strangers.has(each));
   }
 
   learn(status: ClusterStatus): void {
@@ -44,35 +53,12 @@ export class Directory {
     const { addrs, discover } = this.settings;
     const usable = (addr: string) => addrs.includes(addr) || (discover && !this.settings.objection(addr));
     this.gateways = status.gateways.filter(usable);
-    this.#servers = serversOf(status).filter(usable);
-    for (const addr of this.#servers) names.prepare(addr);
-  }
-
-  /** Lists the servers, or what may be servers, and a few other doors. */
-  vigil(): { servers: string[]; others: string[] } {
-    const { addrs } = this.settings;
-    const servers = this.#servers.length > 0 ? shuffled(this.#servers) : shuffled(addrs).slice(0, MOST_SERVERS);
-    const others = [...new Set([...this.gateways, ...addrs])].filter((addr) => !servers.includes(addr));
-    return { servers, others: shuffled(others).slice(0, GATEWAYS_IN_A_ROUND) };
-  }
-
-  /**
-   * Lists the addresses to try after a door has failed. Gateways fail in groups, and their list is from before the
-   * failure. So after one of them come the servers, most of which are up whenever the cluster works.
-   */
-  round(leaving: string): string[] {
-    const others = (addrs: readonly string[]) => shuffled(addrs.filter((addr) => addr !== leaving));
-    const gateways = others(this.gateways).slice(0, GATEWAYS_IN_A_ROUND);
-    const rest = this.settings.addrs.filter((addr) => !this.gateways.includes(addr) && !this.#servers.includes(addr));
-    return [...gateways.slice(0, 1), ...others(this.#servers), ...gateways.slice(1), ...others(rest)];
+    this.servers = serversOf(status).filter(usable);
+    this.zones = status.doorZones;
+    for (const addr of this.servers) names.prepare(addr);
   }
 }
 
 export function serversOf(status: ClusterStatus): string[] {
   return status.members.map(({ member }) => member?.doorAddr ?? "");
-}
-
-function shuffled(addrs: readonly string[]): string[] {
-  const keyed = addrs.map((addr) => ({ addr, key: Math.random() }));
-  return keyed.sort((a, b) => a.key - b.key).map(({ addr }) => addr);
 }

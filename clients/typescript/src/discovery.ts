@@ -26,7 +26,7 @@ export async function findCluster(doors: Doors, settings: Settings): Promise<voi
       if (!doors.directory.cluster) await pause(jitter(pauseMs), signal);
     }
     doors.directory.learn(await doors.call(status, { signal }));
-    await doors.watch.preferGateway();
+    await doors.watch.improve(true);
   } finally {
     clearTimeout(timer);
   }
@@ -37,8 +37,10 @@ export function keepDiscovering(doors: Doors, signal: AbortSignal): void {
   const refresh = async () => {
     try {
       const door = await doors.watch.door(signal);
-      doors.directory.learn(await door.ask(status, { signal, outlastMs: IDENTIFY_LIMIT_MS }));
-      await doors.watch.preferGateway();
+      if (doors.directory.settings.discover) {
+        doors.directory.learn(await door.ask(status, { signal, outlastMs: IDENTIFY_LIMIT_MS }));
+      }
+      await doors.watch.improve();
     } catch {
       // The program's own calls report what is wrong.
     }

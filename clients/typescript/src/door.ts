@@ -14,6 +14,7 @@ import { ErrorSchema } from "./gen/driftproof/v1/driftproof_pb.js";
 import { onAbort, sharedController, unlessAborted } from "./waiting.js";
 
 const LEAVE_HEADER = "driftproof-leave-ms";
+const LEADER_LATE_HEADER = "driftproof-leader-late";
 
 /** Each kind of traffic has a connection of its own, so that renewals never wait behind events. */
 type Traffic = "sessions" | "appends" | "reads";
@@ -42,10 +43,17 @@ export class Door {
   readonly #connections = new Map<Traffic, Connection>();
   readonly #left = sharedController();
   #outlasting = 0;
+  #sharedUntil: number;
 
-  constructor(addr: string, directory: Directory) {
+  constructor(addr: string, directory: Directory, standby = false) {
     this.addr = addr;
     this.#directory = directory;
+    this.#sharedUntil = standby ? Infinity : 0;
+  }
+
+  /** A standby has one connection, which carries the calls of sessions too until then. */
+  separateAfter(ms: number): void {
+    this.#sharedUntil = Math.min(this.#sharedUntil, performance.now() + ms);
   }
 
   /** Is aborted when the client leaves the door. */
@@ -55,6 +63,7 @@ export class Door {
 
   #connection(traffic: Traffic): Connection {
     this.left.throwIfAborted();
+    if (traffic === "sessions" && performance.now() < this.#sharedUntil) return this.#connection("appends");
     const connection = this.#connections.get(traffic) ?? new Connection(this.addr, this.#directory.settings);
     this.#connections.set(traffic, connection);
     return connection;
@@ -110,7 +119,7 @@ export class Door {
         return headers[CLUSTER_HEADER] && this.#directory.addStranger(this.addr) ? "well" : "dead";
       }
       this.#heard(headers[LEAVE_HEADER]);
-      return headers[":status"] === 200 ? "well" : "leaderless";
+      return headers[":status"] === 200 && !headers[LEADER_LATE_HEADER] ? "well" : "leaderless";
     } catch (error) {
       this.obstacle = messageOf(error);
       return "dead";

@@ -32,6 +32,8 @@ export interface ClientOptions {
    * that to which most of `addrs` belong.
    */
   cluster?: string | undefined;
+  /** The zone whose doors it prefers. The default is $DRIFTPROOF_ZONE. With none, it prefers the nearest. */
+  zone?: string | undefined;
   /** Where the defaults come from. Give `{}` to take none from `process.env`. */
   env?: Readonly<Record<string, string | undefined>> | undefined;
   /** False keeps the client on `addrs`, as it must behind a load balancer or a tunnel. */
@@ -58,6 +60,7 @@ export class Settings {
   readonly addrs: readonly string[];
   readonly tls: boolean;
   readonly cluster: string;
+  readonly zone: string;
   readonly discover: boolean;
   readonly leaseMs: number;
   readonly worker: string;
@@ -86,6 +89,7 @@ export class Settings {
     this.#allowCleartextKey = options.allowCleartextKey ?? isOn("ALLOW_CLEARTEXT_KEY");
     const madeFor = /^dp_[A-Z2-7]{26}_([A-Za-z0-9_-]+)$/.exec(this.#key)?.[1] ?? "";
     this.cluster = options.cluster || env("EXPECT_CLUSTER") || madeFor;
+    this.zone = (options.zone || env("ZONE")).trim().toLowerCase();
     this.discover = options.discover ?? true;
     this.leaseMs = checkInteger("leaseMs", options.leaseMs ?? 10_000, 1000, 3_600_000);
     this.worker = options.worker ?? `${hostname()}:${process.pid}`;
@@ -95,6 +99,9 @@ export class Settings {
     this.clock = options.clock ?? sleepAwareClock();
 
     checkName(this.worker);
+    if (!/^([a-z0-9][a-z0-9._-]{0,62})?$/.test(this.zone)) {
+      throw invalid(`${JSON.stringify(this.zone)} is not a zone's name, such as eu-west-1a`);
+    }
     if (!/^[!-~]*$/.test(this.#key + this.cluster)) {
       throw invalid("the key or the cluster id holds a space, or a character that is not printable ASCII");
     }

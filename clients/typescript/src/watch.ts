@@ -1,9 +1,15 @@
+import { Backoff, FIRST_BACKOFF_MS, LONGEST_BACKOFF_MS } from "./backoff.js";
 import type { Directory } from "./directory.js";
 import { Door, type Health } from "./door.js";
 import { closed } from "./errors.js";
-import { Gate } from "./gate.js";
+import { Ranking, Tier } from "./ranking.js";
 import { Condition, jitter, onAbort, pause, sharedController, unlessAborted, within } from "./waiting.js";
 
+const OVERDUE_AFTER_MS = 150;
+const PROBE_TIMEOUT_MS = 200;
+// The standby must answer so many times sooner, twice, this far apart.
+const QUICKER = 4;
+const RECHECK_AFTER_MS = 100;
 const LEAST_PATIENCE_MS = 500;
 const MOST_PATIENCE_MS = 4500;
 // Only quicker answers wear it down, and never time alone.
@@ -16,10 +22,12 @@ const LONGEST_LEADER_PAUSE_MS = 4000;
 const WARN_AFTER_MS = 5000;
 // Within the limit on a handshake, TCP repeats its first packet at least this often.
 const LONGEST_SYN_GAP_MS = 4000;
-const SHORTEST_PACE_MS = 500;
+// After a move, clients spread their further handshakes over this time.
+const LEISURE_MS = 5000;
 
 export type Kind = "renewals" | "sessions" | "appends" | `appends to set ${number}` | "reads";
-type Job = "examine" | "search" | "vigil" | "leave slow" | "to a gateway";
+type Job = "examine" | "search" | "race" | "compare" | "leave slow" | "move" | "standby";
+type Work = (stay: Stay, signal: AbortSignal) => Promise<void>;
 
 /** What is known of the present door. */
 class Stay {
@@ -27,6 +35,8 @@ class Stay {
   health: Health = "well";
   silent = false;
   cutOff = false;
+  /** Those of the standby, in a row. */
+  wins = 0;
   /** How many calls are late. */
   overdue = 0;
   /** Is aborted if a call has failed since the last probe. */
@@ -51,17 +61,19 @@ class Stay {
 /**
  * Keeps the client at a door that works.
  *
- * A late answer causes no resend and no dial, only a probe of the present door. The client looks for another if the
- * probe goes unanswered, if the door has no leader, or if it is stuck. It moves only once another door has answered,
- * and only the move makes it send its requests again. journal/doors-in-other-languages.md has the reasons.
+ * A late answer causes no resend and no dial, only a probe of the present door. If that fails, the standby is probed,
+ * and the client moves once the standby has done better twice. Only if it does not does the client dial other doors.
+ * Only a move makes it send its requests again. journal/standby-connections.md has the reasons.
  */
 export class Watch {
   obstacle = "none has answered";
   readonly #directory: Directory;
   readonly #leaseMs: number;
-  readonly #gate = new Gate();
+  readonly #ranking: Ranking;
+  readonly #backoff = new Backoff();
   readonly #moved = new Condition();
   #stay: Stay;
+  #standby: Door | undefined;
   #slownessMs = 0;
   #slowAt = 0;
   #closed = false;
@@ -69,6 +81,7 @@ export class Watch {
   constructor(directory: Directory) {
     const { addrs, leaseMs } = directory.settings;
     this.#directory = directory;
+    this.#ranking = new Ranking(directory);
     this.#leaseMs = leaseMs;
     this.#stay = new Stay(new Door(addrs[Math.floor(Math.random() * addrs.length)] ?? "", directory));
   }
@@ -81,13 +94,24 @@ export class Watch {
   }
 
   adopt(door: Door): void {
-    const left = this.#stay;
-    this.#stay = new Stay(door);
+    const [left, stay] = [this.#stay, new Stay(door)];
+    this.#stay = stay;
+    if (door === this.#standby) this.#standby = undefined;
+    door.separateAfter(Math.random() * Math.min(LEISURE_MS, this.#leaseMs / 3));
     this.#end(left);
+    const replace = () => this.#standby ?? this.#start(stay, "standby", this.#keepStandby);
+    setTimeout(replace, Math.random() * LEISURE_MS).unref();
+  }
+
+  #failOver(stay: Stay, door: Door | undefined): void {
+    if (!door || !this.#at(stay.door)) return;
+    this.#ranking.eject(stay.door.addr, stay.stuck.size > 0); // no probe shows whether it is still stuck
+    this.adopt(door);
   }
 
   close(): void {
     this.#closed = true;
+    this.#standby?.leave();
     this.#end(this.#stay);
   }
 
@@ -101,7 +125,7 @@ export class Watch {
     return door === this.#stay.door && !this.#closed ? this.#stay : undefined;
   }
 
-  /** The time after which an answer is late. It grows with the slowest recent answer. */
+  /** The time after which silence is worth a handshake. It grows with the slowest recent answer. */
   get patienceMs(): number {
     return Math.min(LEAST_PATIENCE_MS + 3 * this.#slownessMs, MOST_PATIENCE_MS, this.#leaseMs / 4);
   }
@@ -116,13 +140,14 @@ export class Watch {
   /** Begins the wait for an answer, which the service may hold back for `waitMs`. Call the result once when it ends. */
   expect(door: Door, waitMs = 0): (answered: boolean) => void {
     const began = performance.now();
+    const overdueAfterMs = Math.min(OVERDUE_AFTER_MS + this.#slownessMs, this.patienceMs);
     let late: Stay | undefined;
     const timer = setTimeout(() => {
       late = this.#at(door);
       if (!late) return;
       late.overdue++;
       this.#start(late, "examine", this.#examine);
-    }, waitMs + this.patienceMs);
+    }, waitMs + overdueAfterMs);
     return (answered) => {
       clearTimeout(timer);
       if (late) late.overdue--;
@@ -159,55 +184,69 @@ export class Watch {
     this.#reconsider(stay);
   }
 
-  async preferGateway(): Promise<void> {
+  /** Moves to the best door, and keeps the next best as the standby. It waits for neither for long. */
+  async improve(first = false): Promise<void> {
     const stay = this.#stay;
-    const { gateways } = this.#directory;
-    if (gateways.length === 0 || gateways.includes(stay.door.addr)) return;
-    this.#start(stay, "to a gateway", this.#tryAnother);
-    await pause(this.patienceMs, stay.door.left);
+    if (first) {
+      this.#ranking.settleFor(stay.door.addr);
+    } else if (this.#slownessMs > PROBE_TIMEOUT_MS) {
+      stay.failure.abort(); // a door that has slowed little by little never makes an answer overdue
+      this.#start(stay, "examine", this.#examine);
+    }
+    await within(2 * this.patienceMs, this.#run(stay, "move", this.#moveToBest));
+    this.#start(this.#stay, "standby", this.#keepStandby);
   }
 
   /** Runs at most one job of each kind, until the door is left. */
-  #start(stay: Stay, job: Job, work: (stay: Stay, signal: AbortSignal) => Promise<void>): void {
+  #start(stay: Stay, job: Job, work: Work): void {
+    void this.#run(stay, job, work);
+  }
+
+  async #run(stay: Stay, job: Job, work: Work): Promise<void> {
     if (!this.#at(stay.door) || stay.jobs.has(job)) return;
     const controller = sharedController();
     stay.jobs.set(job, controller);
-    const run = async () => {
-      try {
-        await work.call(this, stay, controller.signal);
-      } catch (error) {
-        if (!controller.signal.aborted) throw error;
-      } finally {
-        if (stay.jobs.get(job) === controller) stay.jobs.delete(job);
-      }
-    };
-    void run();
+    try {
+      await work.call(this, stay, controller.signal);
+    } catch (error) {
+      if (!controller.signal.aborted) throw error;
+    } finally {
+      if (stay.jobs.get(job) === controller) stay.jobs.delete(job);
+    }
   }
 
   async #examine(stay: Stay, signal: AbortSignal): Promise<void> {
+    const began = performance.now();
     let leaderlessAt: number | undefined;
     while (!signal.aborted && (stay.overdue > 0 || stay.failure.signal.aborted || stay.health === "leaderless")) {
       if (stay.health === "dead") return;
       stay.health = await this.#probe(stay);
+      if (stay.health === "dead") this.#failOver(stay, this.#standby);
       signal.throwIfAborted();
       stay.silent = false;
       stay.failure = new AbortController();
       if (stay.health === "leaderless") {
         leaderlessAt ??= performance.now();
+        this.#start(stay, "compare", this.#compare);
       } else if (stay.health === "dead") {
         stay.door.leave();
-        if (!stay.jobs.has("search")) this.#gate.lost();
       } else if (leaderlessAt !== undefined) {
         // The outage explains what has failed so far.
         leaderlessAt = undefined;
         stay.failing.clear();
         stay.stuck.clear();
       }
+      if (stay.health === "well") {
+        stay.wins = 0;
+        stay.stop("compare");
+      }
       // An election is sat out.
-      stay.cutOff = leaderlessAt !== undefined && performance.now() - leaderlessAt >= LEAST_PATIENCE_MS / 2;
+      stay.cutOff = leaderlessAt !== undefined && performance.now() - leaderlessAt >= LEAST_PATIENCE_MS;
       this.#reconsider(stay);
-      const pauseMs = Math.min(this.patienceMs, stay.health === "leaderless" ? LONGEST_ROUND_PAUSE_MS : Infinity);
-      await pause(pauseMs, signal, stay.failure.signal);
+      const early = performance.now() - began < LONGEST_ROUND_PAUSE_MS;
+      const pauseMs = early ? PROBE_TIMEOUT_MS + this.#slownessMs : this.patienceMs;
+      const mostMs = stay.health === "leaderless" ? LONGEST_ROUND_PAUSE_MS : Infinity;
+      await pause(Math.min(pauseMs, mostMs), signal, stay.failure.signal);
     }
   }
 
@@ -215,28 +254,66 @@ export class Watch {
   async #probe(stay: Stay): Promise<Health> {
     const { door } = stay;
     const began = performance.now();
+    door.separateAfter(0); // or it might wait behind events
     const probe = door.probe();
+    this.#start(stay, "race", this.#race);
     for (let answers = door.answers; !(await within(this.patienceMs, probe)); answers = door.answers) {
       stay.silent = door.answers === answers;
       this.#reconsider(stay);
     }
+    stay.stop("race");
     const health = await probe;
     if (health !== "dead") this.#noteDelay(began);
     return health;
   }
 
-  #reconsider(stay: Stay): void {
-    const failed = stay.lost || stay.cutOff;
-    if (failed || stay.stuck.size > 0) this.#start(stay, "search", this.#search);
-    else stay.stop("search");
-    if (failed || stay.stuck.has("renewals")) this.#start(stay, "vigil", this.#keepVigil);
-    else stay.stop("vigil");
+  /** Returns how long the standby takes to pass a probe, which is for ever if it fails. */
+  async #timeStandby(signal: AbortSignal): Promise<number> {
+    signal.throwIfAborted();
+    const [standby, began] = [this.#standby, performance.now()];
+    const health = await standby?.probe();
+    if (standby && health === "dead") this.#discard(standby);
+    signal.throwIfAborted();
+    return health === "well" && standby === this.#standby ? performance.now() - began : Infinity;
   }
 
-  /** Starts one attempt after another, as the gate allows. An earlier one that is slow can still win. */
+  /** Compares the standby with a door that has yet to answer a probe. */
+  async #race(stay: Stay, signal: AbortSignal): Promise<void> {
+    const began = performance.now();
+    for (let wins = 0, pauseMs = PROBE_TIMEOUT_MS; wins < 2; ) {
+      await pause(pauseMs, signal);
+      const tookMs = await this.#timeStandby(signal);
+      wins = QUICKER * tookMs <= performance.now() - began ? wins + 1 : 0;
+      // After a slow answer an outage may just have ended, for both doors.
+      pauseMs = Math.min(RECHECK_AFTER_MS + tookMs, LONGEST_ROUND_PAUSE_MS);
+    }
+    this.#failOver(stay, this.#standby);
+  }
+
+  /** Compares the standby with a door that has just said that it has no leader. */
+  async #compare(stay: Stay, signal: AbortSignal): Promise<void> {
+    stay.wins = (await this.#timeStandby(signal)) < Infinity ? stay.wins + 1 : 0;
+    if (stay.wins >= 2) this.#failOver(stay, this.#standby);
+    else if (stay.wins > 0) setTimeout(() => stay.failure.abort(), RECHECK_AFTER_MS).unref();
+  }
+
+  #reconsider(stay: Stay): void {
+    if (stay.lost || stay.cutOff || stay.stuck.size > 0) this.#start(stay, "search", this.#search);
+    else stay.stop("search");
+  }
+
+  /** Starts one attempt after another, as the backoff allows. An earlier one that is slow can still win. */
   async #search(stay: Stay, signal: AbortSignal): Promise<void> {
-    const leaving = stay.door;
-    const trying = new Set<string>();
+    const [leaving, began, leaseMs] = [stay.door, performance.now(), this.#leaseMs];
+    const latest = new Map<string, { door: Door; dialledAt: number }>();
+    const hurried = () =>
+      (stay.lost || stay.cutOff || stay.stuck.has("renewals")) && performance.now() - began >= leaseMs / 6;
+    const underWay = (addr: string) => {
+      const attempt = latest.get(addr);
+      if (!attempt || attempt.door.left.aborted) return false;
+      const ageMs = performance.now() - attempt.dialledAt;
+      return attempt.door.answers > 0 || leaseMs / 2 >= Math.min(LONGEST_SYN_GAP_MS, ageMs);
+    };
     const warning = setTimeout(() => {
       const details = { why: this.obstacle };
       this.#directory.settings.logger.warn("driftproof: no door answers, and the client keeps trying", details);
@@ -244,86 +321,98 @@ export class Watch {
     onAbort(signal, () => clearTimeout(warning));
     this.obstacle = `${leaving.addr}: ${leaving.obstacle}`;
     for (let pauseMs = 50; !signal.aborted; ) {
-      const addrs = this.#directory.round(leaving.addr);
+      const addrs = this.#ranking.round(leaving.addr, hurried());
       // Its own address may be a load balancer's, or its node may have restarted.
       if (stay.lost || addrs.length === 0) addrs.push(leaving.addr);
+      // Service time runs again as soon as an outage ends, so a round must then fit into half a lease.
+      const paceMs = () => (hurried() ? Math.max(leaseMs / 2 / addrs.length, FIRST_BACKOFF_MS) : LONGEST_BACKOFF_MS);
       for (const addr of addrs) {
-        if (trying.has(addr)) continue;
-        const entered = await this.#gate.enter(signal);
-        trying.add(addr);
-        void this.#attempt(stay, addr, entered, false, signal).then(() => trying.delete(addr));
+        if (underWay(addr)) continue;
+        const dialledAt = await this.#backoff.wait(paceMs, signal);
+        const door = new Door(addr, this.#directory);
+        latest.set(addr, { door, dialledAt });
+        void this.#attempt(stay, door, dialledAt, signal);
       }
       await pause(jitter(pauseMs), signal);
-      pauseMs = Math.min(2 * pauseMs, LONGEST_ROUND_PAUSE_MS, this.#leaseMs / 6);
+      pauseMs = Math.min(2 * pauseMs, LONGEST_ROUND_PAUSE_MS, leaseMs / 6);
     }
   }
 
-  /**
-   * Tries each server, and one other door, once in half a lease, whatever the gate says.
-   *
-   * This client renews over its connection alone, and service time runs again as soon as an outage ends. The gate may
-   * then stay shut for longer than a session has left. Only an attempt that has ended is followed by another.
-   */
-  async #keepVigil(stay: Stay, signal: AbortSignal): Promise<void> {
-    const paceMs = Math.max(this.#leaseMs / 2, SHORTEST_PACE_MS);
-    const limitMs = paceMs >= LONGEST_SYN_GAP_MS ? HANDSHAKE_LIMIT_MS : paceMs;
-    const stand = async (addr: string, firstMs: number, everyMs: number) => {
-      await pause(firstMs, signal);
-      while (!signal.aborted) {
-        const began = performance.now();
-        if (addr !== stay.door.addr || stay.lost) await this.#attempt(stay, addr, began, false, signal, limitMs);
-        await pause(began + everyMs * (1 - Math.random() / 8) - performance.now(), signal);
-      }
-    };
-    await pause(this.#leaseMs / 6, signal); // no session is at stake yet, and most often the search finds a door
-    const { servers, others } = this.#directory.vigil();
-    const stepMs = paceMs / (servers.length + 2);
-    await Promise.all([
-      ...servers.map((addr, i) => stand(addr, (i + 1 + Math.random()) * stepMs, paceMs)),
-      ...others.map((addr, i) => stand(addr, (i + 1) * paceMs - Math.random() * stepMs, others.length * paceMs)),
-    ]);
-  }
-
-  /** Dials a door, and moves there if it is better. One that has no leader is asked again on the same connection. */
-  async #attempt(
-    stay: Stay,
-    addr: string,
-    entered: number,
-    byChoice: boolean,
-    signal: AbortSignal,
-    limitMs = HANDSHAKE_LIMIT_MS,
-  ): Promise<void> {
-    const door = new Door(addr, this.#directory);
+  /** Moves to a door if it is better. One that has no leader is asked again on the same connection. */
+  async #attempt(stay: Stay, door: Door, dialledAt: number, signal: AbortSignal): Promise<void> {
+    this.#ranking.eject(door.addr); // so that the next round tries others
     const stopListening = onAbort(signal, () => door.leave());
     let health: Health;
     for (let pauseMs = LEAST_PATIENCE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_LEADER_PAUSE_MS)) {
-      const probe = door.probe();
-      health = (await within(limitMs, probe)) ? await probe : "dead";
-      if (health !== "leaderless" || byChoice || stay.lost) break;
+      health = await greet(door);
+      if (health !== "leaderless" || stay.lost) break;
       await pause(jitter(Math.min(pauseMs, this.#leaseMs / 2)), signal);
     }
     stopListening();
     if (signal.aborted) return;
-    if (byChoice ? health === "well" && door.leaveWithinMs === 0 : health !== "dead") {
-      this.#gate.welcomed(entered);
-      this.adopt(door);
-      return;
-    }
+    this.#backoff.ended(dialledAt);
     if (health === "dead") {
-      this.obstacle = `${addr}: ${door.obstacle}`;
-      this.#gate.refused(entered);
+      this.obstacle = `${door.addr}: ${door.obstacle}`;
+      door.leave();
+    } else {
+      this.#failOver(stay, door);
     }
-    door.leave();
   }
 
-  async #tryAnother(stay: Stay, signal: AbortSignal): Promise<void> {
-    const [addr] = this.#directory.round(stay.door.addr);
-    if (addr) await this.#attempt(stay, addr, await this.#gate.enter(signal), true, signal);
+  #discard(door: Door): void {
+    if (door === this.#stay.door) return;
+    this.#ranking.eject(door.addr);
+    door.leave();
+    if (door === this.#standby) this.#standby = undefined;
+  }
+
+  /** Makes a door the standby if it answers, and says whether it is fit to be moved to by choice. */
+  async #makeStandby(addr: string, signal: AbortSignal): Promise<boolean> {
+    signal.throwIfAborted();
+    const kept = this.#standby?.addr === addr ? this.#standby : undefined;
+    const door = kept ?? new Door(addr, this.#directory, true);
+    const stopListening = onAbort(signal, () => kept ?? door.leave());
+    const health = await greet(door);
+    stopListening();
+    signal.throwIfAborted();
+    if (health === "dead") {
+      this.#discard(door);
+      return false;
+    }
+    if (this.#standby !== door) this.#standby?.leave();
+    this.#standby = door;
+    if (door.leaveWithinMs > 0) this.#ranking.eject(addr, true);
+    return health === "well" && door.leaveWithinMs === 0;
+  }
+
+  /** The probe also keeps both ends from closing an idle connection. */
+  async #keepStandby(stay: Stay, signal: AbortSignal): Promise<void> {
+    for (let tries = 0; tries < 2 && !stay.jobs.has("search"); tries++) {
+      const others = this.#ranking.tiers().filter(({ addr, tier }) => addr !== stay.door.addr && tier < Tier.unknown);
+      const choice =
+        others.find(({ addr, tier }) => addr === this.#standby?.addr && tier === others[0]?.tier) ?? others[0];
+      if (!choice || (await this.#makeStandby(choice.addr, signal)) || this.#standby) return;
+    }
+  }
+
+  async #moveToBest({ door, jobs }: Stay, signal: AbortSignal): Promise<void> {
+    await this.#ranking.measure(door.addr);
+    const slow = door.leaveWithinMs > 0;
+    const best = this.#ranking.tiers(door.addr).find(({ addr }) => !slow || addr !== door.addr);
+    if (!best || best.addr === door.addr || best.tier >= Tier.unlisted || jobs.has("search")) return;
+    if (!(await this.#makeStandby(best.addr, signal)) || !this.#standby || signal.aborted) return;
+    if (slow) this.#ranking.eject(door.addr, true);
+    this.adopt(this.#standby);
   }
 
   /** The leader has found the door much slower than the others. Its clients spread their moves as it asks. */
   async #leaveSlow(stay: Stay, signal: AbortSignal): Promise<void> {
     await pause(Math.random() * stay.door.leaveWithinMs, signal);
-    if (stay.door.leaveWithinMs > 0) await this.#tryAnother(stay, signal);
+    if (stay.door.leaveWithinMs > 0) this.#start(stay, "move", this.#moveToBest);
   }
+}
+
+async function greet(door: Door): Promise<Health> {
+  const probe = door.probe();
+  return (await within(HANDSHAKE_LIMIT_MS, probe)) ? await probe : "dead";
 }

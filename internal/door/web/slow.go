@@ -8,11 +8,14 @@ import (
 )
 
 // askingToLeave marks the responses of a door that is much slower than the others. The header gives the
-// time over which its clients should spread their moves.
+// time over which its clients should spread their moves. Probes also hear if the door is about to lose its leader.
 func askingToLeave(d *door.Door, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if ms := d.LeaveWithinMs(); ms > 0 {
 			w.Header().Set("Driftproof-Leave-Ms", strconv.FormatUint(uint64(ms), 10))
+		}
+		if (r.URL.Path == "/readyz" || r.URL.Path == healthCheckPath) && d.LeaderIsLate() {
+			w.Header().Set("Driftproof-Leader-Late", "1")
 		}
 		next.ServeHTTP(w, r)
 	})

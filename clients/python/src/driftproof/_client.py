@@ -38,6 +38,7 @@ class Client:
             has the key. Turn it on for a network that is encrypted in another way. See journal/client-trust.md.
         cluster: The id that the cluster must have, by default $DRIFTPROOF_EXPECT_CLUSTER, or else the one that
             the key was made for, or else that of the cluster to which most of `addrs` belong.
+        zone: The zone whose doors it prefers, by default $DRIFTPROOF_ZONE. With none, it prefers the nearest.
         use_env: False takes no default from the environment.
         discover: False keeps the client on `addrs`, as it must behind a load balancer or a tunnel.
         lease: The seconds for which a session lasts without a renewal, from 1 to 3600.
@@ -58,6 +59,7 @@ class Client:
         tls: bool = False,
         allow_cleartext_key: bool = False,
         cluster: str | None = None,
+        zone: str | None = None,
         use_env: bool = True,
         discover: bool = True,
         lease: float = 10,
@@ -71,7 +73,8 @@ class Client:
         identity = Identity(identity_dir or (os.environ.get("DRIFTPROOF_IDENTITY_DIR") if use_env else None))
         self._settings = SessionSettings(lease, worker or f"{socket.gethostname()}:{os.getpid()}", clock, identity)
         check_name(self._settings.worker)
-        access = Access.resolve(os.environ if use_env else {}, addrs, key, ca_file, tls, allow_cleartext_key, cluster)
+        env = dict(os.environ) if use_env else {}
+        access = Access.resolve(env, addrs, key, ca_file, tls, allow_cleartext_key, cluster, zone)
         self._all_doors, self._connect_timeout = Doors(access, discover, lease), connect_timeout
         self._connected, self._closing = False, asyncio.Event()
         self._named = Named(self._all_doors, self._settings)

@@ -1,20 +1,12 @@
 """What a client knows of its cluster: the id, the doors' addresses, and how to be let in."""
 
 import contextlib
-import random
 from collections.abc import Iterable
 
 from ._errors import InvalidError
 from ._names import Names
 from ._settings import Access
 from .v1 import driftproof_pb2 as pb
-
-_GATEWAYS_IN_A_ROUND, _MOST_SERVERS = 3, 5
-
-
-def _shuffled(addrs: Iterable[str]) -> list[str]:
-    listed = list(addrs)
-    return random.sample(listed, len(listed))
 
 
 class Directory:
@@ -26,7 +18,8 @@ class Directory:
         self.gateways: set[str] = set()
         self.strangers: set[str] = set()  # the addresses at which another cluster last answered
         self.names = Names()
-        self._servers: set[str] = set()
+        self.servers: set[str] = set()
+        self.zones: dict[str, str] = {}
         self._ca = access.read_ca()
 
     @property
@@ -37,7 +30,12 @@ class Directory:
 
     @property
     def addrs(self) -> set[str]:
-        return {*self.gateways, *self._servers, *self.access.addrs}
+        return {*self.gateways, *self.servers, *self.access.addrs}
+
+    @property
+    def listed(self) -> set[str]:
+        """The doors that clients should spread over."""
+        return self.gateways or (self.discover and self.servers) or set(self.access.addrs)
 
     def read_ca(self) -> bytes | None:
         with contextlib.suppress(InvalidError):  # the file may be half written
@@ -49,21 +47,7 @@ class Directory:
             return {a for a in addrs if a in self.access.addrs or (self.discover and not self.access.objection(a))}
 
         self.version = max(self.version, status.cluster_version)
-        self.gateways, self._servers = usable(status.gateways), usable(m.member.door_addr for m in status.members)
-        for addr in self._servers:
+        self.gateways, self.servers = usable(status.gateways), usable(m.member.door_addr for m in status.members)
+        self.zones = dict(status.door_zones)
+        for addr in self.servers:
             self.names.prepare(addr)
-
-    def vigil(self) -> tuple[list[str], list[str]]:
-        """List the servers, or what may be servers, and a few other doors."""
-        servers = _shuffled(self._servers) or _shuffled(self.access.addrs)[:_MOST_SERVERS]
-        return servers, _shuffled(self.addrs - set(servers))[:_GATEWAYS_IN_A_ROUND]
-
-    def round(self, leaving: str) -> list[str]:
-        """List the addresses to try after a door has failed.
-
-        Gateways fail in groups, and their list is from before the failure. So after one of them come the servers,
-        most of which are up whenever the cluster works.
-        """
-        gateways = _shuffled(self.gateways - {leaving})[:_GATEWAYS_IN_A_ROUND]
-        rest = self.addrs - self.gateways - self._servers
-        return gateways[:1] + _shuffled(self._servers - {leaving}) + gateways[1:] + _shuffled(rest - {leaving})

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import enum
+import math
 from collections.abc import AsyncIterator, Iterator
 from typing import Any
 
@@ -13,7 +14,7 @@ from google.protobuf.unknown_fields import UnknownFieldSet
 
 from ._directory import Directory
 from ._errors import DriftproofError, InvalidError, WrongClusterError, exception_for
-from ._tasks import Tasks
+from ._tasks import Tasks, now
 from .v1 import driftproof_pb2 as pb
 
 SERVICE = "/driftproof.v1.Driftproof/"
@@ -24,7 +25,7 @@ _OPTIONS = [
     ("grpc.use_local_subchannel_pool", 1),  # or the two channels of a door would share one connection
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),
-    ("grpc.initial_reconnect_backoff_ms", 20_000),  # the client dials again by itself, through its gate
+    ("grpc.initial_reconnect_backoff_ms", 20_000),  # the client dials again by itself, with its own backoff
     # Calls have no timeout, so these end a connection that carries no byte for 10 s. A slow one is kept.
     ("grpc.keepalive_time_ms", 5000),
     ("grpc.keepalive_timeout_ms", 5000),
@@ -75,17 +76,23 @@ def _refusal(error: Any) -> DriftproofError | PostponedError | None:
 class Door:
     """A door has two connections, so that renewals never wait behind events. Each is made at its first call."""
 
-    def __init__(self, addr: str, directory: Directory, closing: Tasks) -> None:
+    def __init__(self, addr: str, directory: Directory, closing: Tasks, standby: bool) -> None:
         self.addr, self.obstacle = addr, "it has not answered"
         self.answers = 0
         self.leave_within = 0.0  # seconds, if its latest answer asked its clients to go elsewhere
+        self._leader_is_late = False
         self.left = asyncio.Event()
         self._directory, self._closing = directory, closing
         self._calls: dict[Any, bool] = {}  # those under way, and whether each may finish after the door is left
         self._channels: dict[bool, Any] = {}  # by whether it is for events
+        self._shared_until = math.inf if standby else -math.inf
+
+    def separate_after(self, seconds: float) -> None:
+        """A standby has one connection, which carries all calls until then."""
+        self._shared_until = min(self._shared_until, now() + seconds)
 
     async def _channel(self, bulk: bool) -> Any:
-        directory = self._directory
+        directory, bulk = self._directory, bulk or now() < self._shared_until
         target = "" if bulk in self._channels else await directory.names.target(self.addr)
         self._check_open()
         if bulk not in self._channels:
@@ -110,6 +117,7 @@ class Door:
             self._forget(call)
         self.answers += 1
         self.leave_within = int(headers.get("driftproof-leave-ms", 0)) / 1000
+        self._leader_is_late = "driftproof-leader-late" in headers
         self._directory.strangers.discard(self.addr)
         if headers.get("driftproof-cluster") == self._directory.cluster:
             self._directory.founding = headers.get("driftproof-founding", self._directory.founding)
@@ -118,11 +126,12 @@ class Door:
     async def probe(self) -> Health:
         """The door answers this by itself, so it tells a door that has failed from a service that is slow."""
         try:
-            return Health.WELL if await self.ask(_HEALTH_CHECK, b"") == _SERVING else Health.LEADERLESS
+            serving = await self.ask(_HEALTH_CHECK, b"") == _SERVING
         except NoAnswerError:
             return Health.DEAD
         except DriftproofError:
             return Health.WELL  # no door is better, and the program's own calls report the refusal
+        return Health.WELL if serving and not self._leader_is_late else Health.LEADERLESS
 
     async def probe_wide(self) -> None:
         """Return once the connection for events has carried a large request, which the door answers by itself."""

@@ -93,6 +93,7 @@ class Doors:
                     await asyncio.sleep(random.uniform(pause / 2, pause))
                     pause = min(2 * pause, _LONGEST_IDENTIFY_PAUSE)
                 await self._learn()
+                await self.watch.improve(first=True)
         except TimeoutError:
             raise UnavailableError(f"no door answered within {patience:g} s: {self.watch.obstacle}") from None
         self._tasks.start(self._keep_learning())
@@ -147,13 +148,14 @@ class Doors:
 
     async def _learn(self) -> None:
         self._directory.learn(await self.call("Status", _DOORS, pb.ClusterStatus))
-        await self.watch.prefer_gateway()
 
     async def _keep_learning(self) -> None:
-        while self._directory.discover:
+        while True:
             await asyncio.sleep(_DISCOVER_EVERY * random.uniform(0.5, 1))
             with contextlib.suppress(DriftproofError):  # the program's own calls will report it
-                await self._learn()
+                if self._directory.discover:
+                    await self._learn()
+                await self.watch.improve()
 
     async def close(self) -> None:
         self._tasks.cancel()

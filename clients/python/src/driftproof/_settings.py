@@ -77,6 +77,7 @@ class Access:
     tls: bool
     allow_cleartext_key: bool
     cluster: str
+    zone: str
 
     @classmethod
     def resolve(
@@ -88,6 +89,7 @@ class Access:
         tls: bool,
         allow_cleartext_key: bool,
         cluster: str | None,
+        zone: str | None,
     ) -> Self:
         addrs = addrs or env.get("DRIFTPROOF_ADDR") or "127.0.0.1:7400"
         if not key and (key_file := env.get("DRIFTPROOF_KEY_FILE")):
@@ -104,7 +106,10 @@ class Access:
             tls or bool(ca_file) or _switch(env, "DRIFTPROOF_TLS"),
             allow_cleartext_key or _switch(env, "DRIFTPROOF_ALLOW_CLEARTEXT_KEY"),
             cluster or env.get("DRIFTPROOF_EXPECT_CLUSTER") or (made_for[1] if made_for else ""),
+            (zone or env.get("DRIFTPROOF_ZONE", "")).strip().lower(),
         )
+        if not re.fullmatch("([a-z0-9][a-z0-9._-]{0,62})?", access.zone):
+            raise InvalidError(f"{access.zone!r} is not a zone's name, such as eu-west-1a")
         if not re.fullmatch("[!-~]*", access.key + access.cluster):
             raise InvalidError("the key or the cluster id holds a space, or a character that is not printable ASCII")
         for addr in access.addrs:

@@ -1,22 +1,26 @@
 """Keeps the client at a door that works.
 
-A late answer causes no resend and no dial, only a probe of the present door. The client looks for another if the
-probe goes unanswered, if the door has no leader, or if it is stuck. It moves only once another door has answered,
-and only the move makes it send its requests again. journal/doors-in-other-languages.md has the reasons.
+A late answer causes no resend and no dial, only a probe of the present door. If that fails, the standby is probed, and
+the client moves once the standby has done better twice. Only if it does not does the client dial other doors. Only a
+move makes it send its requests again. journal/standby-connections.md has the reasons.
 """
 
 import asyncio
 import contextlib
+import math
 import random
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
+from ._backoff import FIRST_BACKOFF, LONGEST_BACKOFF, Backoff
 from ._directory import Directory
 from ._door import Door, Health
 from ._errors import ClosedError
-from ._gate import Gate
+from ._ranking import Ranking
 from ._tasks import Signal, Tasks, log, now, wait_up_to
 
+_OVERDUE_AFTER, _PROBE_TIMEOUT = 0.15, 0.2
+_QUICKER, _RECHECK_AFTER = 4, 0.1  # the standby must answer so many times sooner, twice, this far apart
 _LEAST_PATIENCE, _MOST_PATIENCE = 0.5, 4.5
 _SLOWNESS_HALF_LIFE = 2.0  # only quicker answers wear it down, and never time alone
 _STUCK_AFTER = 2.0  # besides the patience, for a kind of call that keeps failing
@@ -24,17 +28,18 @@ _HANDSHAKE_LIMIT = 10.0
 _LONGEST_ROUND_PAUSE, _LONGEST_LEADER_PAUSE = 1.0, 4.0
 _WARN_AFTER = 5.0
 _LONGEST_SYN_GAP = 4.0  # within the limit on a handshake, TCP repeats its first packet at least this often
-_SHORTEST_PACE = 0.5
+_LEISURE = 5.0  # after a move, clients spread their further handshakes over this time
 
 
 class Watch:
     def __init__(self, directory: Directory, lease: float) -> None:
         self.obstacle = "none has answered"
-        self._directory, self._lease, self._gate = directory, lease, Gate()
+        self._directory, self._lease, self._ranking, self._backoff = directory, lease, Ranking(directory), Backoff()
         self._tasks, self._closing, self._closed = Tasks(), Tasks(), False
         self._changed, self._failure = Signal(), Signal()
         self._slowness = self._slow_at = 0.0
         self._door: Door | None = None
+        self._standby: Door | None = None
         self._running: dict[str, asyncio.Task[None]] = {}  # at most one of each kind, until the door is left
         self._reset()
 
@@ -44,20 +49,29 @@ class Watch:
         self._running.clear()
         self._health = Health.WELL  # as of the last probe
         self._silent = self._cut_off = False
+        self._wins = 0  # of the standby, in a row
         self._overdue, self._unexplained = 0, False  # calls that are late; a call has failed since the last probe
         self._failing: dict[str, float] = {}  # the kinds of call whose last try failed, and since when
         self._stuck: set[str] = set()
 
-    def open(self, addr: str) -> Door:
-        return Door(addr, self._directory, self._closing)
+    def open(self, addr: str, standby: bool = False) -> Door:
+        return Door(addr, self._directory, self._closing, standby)
 
     def adopt(self, door: Door) -> None:
-        if self._door:
-            log.debug("moved from the door %s to %s", self._door.addr, door.addr)
-            self._door.leave()
-        self._door = door
+        old, self._door = self._door, door
         self._reset()
+        if door is self._standby:
+            self._standby = None
+        door.separate_after(random.uniform(0, min(_LEISURE, self._lease / 3)))
+        if old:
+            log.debug("moved from the door %s to %s", old.addr, door.addr)
+            old.leave()
+            self._start("standby", self._keep_standby_later, door)
         self._changed.fire()
+
+    def _fail_over(self, leaving: Door, door: Door) -> None:
+        self._ranking.eject(leaving.addr, for_long=bool(self._stuck))  # no probe shows whether it is still stuck
+        self.adopt(door)
 
     async def door(self) -> Door:
         """Return the door to call. If it is dead, that waits for another."""
@@ -70,7 +84,7 @@ class Watch:
 
     @property
     def patience(self) -> float:
-        """The seconds after which an answer is late. They grow with the slowest recent answer."""
+        """The seconds after which silence is worth a handshake. They grow with the slowest recent answer."""
         return min(_LEAST_PATIENCE + 3 * self._slowness, _MOST_PATIENCE, self._lease / 4)
 
     def _note_delay(self, seconds: float) -> None:
@@ -80,7 +94,7 @@ class Watch:
     @contextlib.contextmanager
     def expecting(self, door: Door, wait: float = 0) -> Iterator[None]:
         """Surround the wait for an answer, which the service was asked to hold back for up to `wait` seconds."""
-        began, late = now(), False
+        began, late, overdue_after = now(), False, min(_OVERDUE_AFTER + self._slowness, self.patience)
 
         def on_time_out() -> None:
             nonlocal late
@@ -88,7 +102,7 @@ class Watch:
                 self._overdue += 1
                 self._start("examine", self._examine, door)
 
-        timer = asyncio.get_running_loop().call_later(wait + self.patience, on_time_out)
+        timer = asyncio.get_running_loop().call_later(wait + overdue_after, on_time_out)
         try:
             yield
             if door is self._door and not wait:
@@ -130,31 +144,39 @@ class Watch:
 
     async def _examine(self, door: Door) -> None:
         leaderless_at: float | None = None
+        began = now()
         while self._overdue or self._unexplained or self._health is Health.LEADERLESS:
             health = await self._probe(door)
+            if health is Health.DEAD and self._standby:
+                self._fail_over(door, self._standby)
+            if door is not self._door:
+                return
             if health is Health.LEADERLESS:
                 leaderless_at = leaderless_at or now()
+                self._start("compare", self._compare, door)
             elif health is Health.DEAD:
-                door.leave()  # or gRPC would keep dialling it, past the gate
-                if "search" not in self._running:
-                    self._gate.lost()
+                door.leave()  # or gRPC would keep dialling it, past the backoff
             elif leaderless_at:  # the outage explains what has failed so far
                 leaderless_at = None
                 self._failing.clear()
                 self._stuck.clear()
+            if health is Health.WELL:
+                self._wins = 0
+                self._stop("compare")
             # An election is sat out.
-            self._cut_off = leaderless_at is not None and now() - leaderless_at >= _LEAST_PATIENCE / 2
+            self._cut_off = leaderless_at is not None and now() - leaderless_at >= _LEAST_PATIENCE
             self._health, self._silent, self._unexplained = health, False, False
             self._reconsider(door)
             if health is Health.DEAD:
                 return
-            await wait_up_to(
-                min(self.patience, _LONGEST_ROUND_PAUSE) if leaderless_at else self.patience, self._failure
-            )
+            pause = _PROBE_TIMEOUT + self._slowness if now() - began < _LONGEST_ROUND_PAUSE else self.patience
+            await wait_up_to(min(pause, _LONGEST_ROUND_PAUSE) if leaderless_at else pause, self._failure)
 
     async def _probe(self, door: Door) -> Health:
         """While the probe is unanswered, the door counts as silent whenever it answers nothing else either."""
+        door.separate_after(0)  # or it might wait behind events
         began, probe = now(), asyncio.create_task(door.probe())
+        race = self._tasks.start(self._race(door))
         try:
             while True:
                 answers = door.answers
@@ -165,131 +187,196 @@ class Watch:
                 self._reconsider(door)
         finally:
             probe.cancel()
+            race.cancel()
         if probe.result() is not Health.DEAD:
             self._note_delay(now() - began)
         return probe.result()
+
+    async def _time_standby(self) -> float:
+        """Return how long the standby takes to pass a probe, which is for ever if it fails."""
+        standby, began = self._standby, now()
+        health = await standby.probe() if standby else Health.DEAD
+        if health is Health.DEAD and standby:
+            self._discard(standby)
+        return now() - began if health is Health.WELL and standby is self._standby else math.inf
+
+    async def _race(self, door: Door) -> None:
+        """Compare the standby with a door that has yet to answer a probe."""
+        began, wins, pause = now(), 0, _PROBE_TIMEOUT
+        while wins < 2:
+            await asyncio.sleep(pause)
+            took = await self._time_standby()
+            wins = wins + 1 if _QUICKER * took <= now() - began else 0
+            # After a slow answer an outage may just have ended, for both doors.
+            pause = min(_RECHECK_AFTER + took, _LONGEST_ROUND_PAUSE)
+        assert self._standby
+        self._fail_over(door, self._standby)
+
+    async def _compare(self, door: Door) -> None:
+        """Compare the standby with a door that has just said that it has no leader."""
+        self._wins = self._wins + 1 if await self._time_standby() < math.inf else 0
+        if self._wins >= 2 and self._standby:
+            self._fail_over(door, self._standby)
+        elif self._wins:
+            asyncio.get_running_loop().call_later(_RECHECK_AFTER, self._failure.fire)
 
     @property
     def _lost(self) -> bool:
         return self._silent or self._health is Health.DEAD
 
-    @property
-    def _urgent(self) -> bool:
-        """Whether the present door renews no session."""
-        return self._lost or self._cut_off or "Renew" in self._stuck
-
     def _reconsider(self, door: Door) -> None:
-        if self._urgent:
-            self._start("vigil", self._keep_vigil, door)
-        elif vigil := self._running.pop("vigil", None):
-            vigil.cancel()
         if self._lost or self._cut_off or self._stuck:
             self._start("search", self._search, door)
-        elif search := self._running.pop("search", None):
-            search.cancel()
+        else:
+            self._stop("search")
+
+    def _stop(self, kind: str) -> None:
+        if task := self._running.pop(kind, None):
+            task.cancel()
 
     async def _search(self, leaving: Door) -> None:
-        """Start one attempt after another, as the gate allows. An earlier one that is slow can still win."""
+        """Start one attempt after another, as the backoff allows. An earlier one that is slow can still win."""
         self.obstacle = f"{leaving.addr}: {leaving.obstacle}"
-        attempts: dict[str, asyncio.Task[None]] = {}
+        attempts, began, pause = Tasks(), now(), 0.05
+        latest: dict[str, tuple[Door, float]] = {}
+        addrs: list[str] = []
+
+        def hurried() -> bool:
+            return (self._lost or self._cut_off or "Renew" in self._stuck) and now() - began >= self._lease / 6
+
+        def pace() -> float:
+            """Service time runs again as soon as an outage ends, so a round must then fit into half a lease."""
+            return max(self._lease / 2 / len(addrs), FIRST_BACKOFF) if hurried() else LONGEST_BACKOFF
+
+        def under_way(door: Door, since: float) -> bool:
+            keeps_pace = door.answers or self._lease / 2 >= min(_LONGEST_SYN_GAP, now() - since)
+            return bool(keeps_pace) and not door.left.is_set()
+
         warning = asyncio.get_running_loop().call_later(_WARN_AFTER, self._warn)
-        pause = 0.05
         try:
             while True:
-                addrs = self._directory.round(leaving.addr)
+                addrs = self._ranking.round(leaving.addr, hurried())
                 if self._lost or not addrs:  # it may be a load balancer's, or its node may have restarted
                     addrs.append(leaving.addr)
                 for addr in addrs:
-                    if addr not in attempts or attempts[addr].done():
-                        entered = await self._gate.enter()
-                        attempts[addr] = self._tasks.start(self._attempt(leaving, addr, entered, by_choice=False))
+                    if addr not in latest or not under_way(*latest[addr]):
+                        dialled_at = await self._backoff.wait(pace)
+                        latest[addr] = self.open(addr), dialled_at
+                        attempts.start(self._attempt(leaving, *latest[addr]))
                 await asyncio.sleep(random.uniform(pause / 2, pause))
                 pause = min(2 * pause, _LONGEST_ROUND_PAUSE, self._lease / 6)
         finally:
             warning.cancel()
-            for attempt in attempts.values():
-                attempt.cancel()
-
-    async def _keep_vigil(self, leaving: Door) -> None:
-        """Try each server, and one other door, once in half a lease, whatever the gate says.
-
-        This client renews over its connection alone, and service time runs again as soon as an outage ends. The gate
-        may then stay shut for longer than a session has left. Only an attempt that has ended is followed by another.
-        """
-        pace = max(self._lease / 2, _SHORTEST_PACE)
-        limit = _HANDSHAKE_LIMIT if pace >= _LONGEST_SYN_GAP else pace
-
-        async def stand(addr: str, wait: float, every: float) -> None:
-            while True:
-                await asyncio.sleep(wait)
-                began = now()
-                if addr != leaving.addr or self._lost:
-                    await self._attempt(leaving, addr, began, by_choice=False, limit=limit)
-                wait = began + every * random.uniform(0.875, 1) - now()
-
-        await asyncio.sleep(self._lease / 6)  # no session is at stake yet, and most often the search finds a door
-        servers, others = self._directory.vigil()
-        step, stands = pace / (len(servers) + 2), Tasks()
-        try:
-            for i, addr in enumerate(servers):
-                stands.start(stand(addr, (i + 1 + random.random()) * step, pace))
-            for i, addr in enumerate(others):
-                stands.start(stand(addr, (i + 1) * pace - random.random() * step, len(others) * pace))
-            await stands.wait()
-        finally:
-            stands.cancel()
+            attempts.cancel()
+            await attempts.wait()
 
     def _warn(self) -> None:
         log.warning("no door answers, and the client keeps trying: %s", self.obstacle)
 
-    async def _attempt(
-        self, leaving: Door, addr: str, entered: float, by_choice: bool, limit: float = _HANDSHAKE_LIMIT
-    ) -> None:
-        """Dial a door, and move there if it is better. One that has no leader is asked again on the same connection."""
-        door, pause = self.open(addr), _LEAST_PATIENCE
+    async def _attempt(self, leaving: Door, door: Door, dialled_at: float) -> None:
+        """Move to a door if it is better. One that has no leader is asked again on the same connection."""
+        pause = _LEAST_PATIENCE
+        self._ranking.eject(door.addr)  # so that the next round tries others
         try:
-            while True:
-                async with asyncio.timeout(limit):
-                    health = await door.probe()
-                if health is not Health.LEADERLESS or by_choice or self._lost:
-                    break
+            while (health := await self._greet(door)) is Health.LEADERLESS and not self._lost:
                 await asyncio.sleep(random.uniform(pause / 2, pause))
                 pause = min(2 * pause, _LONGEST_LEADER_PAUSE, self._lease / 2)
+            self._backoff.ended(dialled_at)
             if health is Health.DEAD:
-                self.obstacle = f"{addr}: {door.obstacle}"
-                self._gate.refused(entered)
-            elif leaving is self._door and (not by_choice or (health is Health.WELL and not door.leave_within)):
-                self._gate.welcomed(entered)
-                self.adopt(door)
-        except TimeoutError:
-            self.obstacle = f"{addr}: no answer within {limit:g} s"
+                self.obstacle = f"{door.addr}: {door.obstacle}"
+            elif leaving is self._door:
+                self._fail_over(leaving, door)
         finally:
             if door is not self._door:
                 door.leave()
 
-    async def _try_another(self, leaving: Door) -> None:
-        if addrs := self._directory.round(leaving.addr):
-            await self._attempt(leaving, addrs[0], await self._gate.enter(), by_choice=True)
+    async def _greet(self, door: Door) -> Health:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_HANDSHAKE_LIMIT):
+                return await door.probe()
+        door.obstacle = f"no answer within {_HANDSHAKE_LIMIT:g} s"
+        return Health.DEAD
+
+    def _discard(self, door: Door) -> None:
+        if door is not self._door:
+            self._ranking.eject(door.addr)
+            door.leave()
+        if door is self._standby:
+            self._standby = None
+
+    async def _make_standby(self, addr: str) -> bool:
+        """Make a door the standby if it answers, and say whether it is fit to be moved to by choice."""
+        door = self._standby if self._standby and self._standby.addr == addr else self.open(addr, standby=True)
+        try:
+            health = await self._greet(door)
+        except asyncio.CancelledError:
+            if door not in (self._standby, self._door):
+                door.leave()
+            raise
+        if health is Health.DEAD:
+            self._discard(door)
+            return False
+        if self._standby and self._standby is not door:
+            self._standby.leave()
+        self._standby = door
+        if door.leave_within:
+            self._ranking.eject(addr, for_long=True)
+        return health is Health.WELL and not door.leave_within
+
+    async def _keep_standby(self, door: Door) -> None:
+        """The probe also keeps the standby's door from closing an idle connection."""
+        for _ in range(2):
+            tiers = {a: tier for a, tier in self._ranking.tiers().items() if a != door.addr and not tier.unknown}
+            if not tiers or "search" in self._running:
+                return
+            addr = next(iter(tiers))
+            if self._standby and tiers.get(self._standby.addr) == tiers[addr]:
+                addr = self._standby.addr
+            if await self._make_standby(addr) or self._standby:
+                return
+
+    async def _keep_standby_later(self, door: Door) -> None:
+        await asyncio.sleep(random.uniform(0, _LEISURE))
+        await self._keep_standby(door)
+
+    async def _move_to_best(self, door: Door) -> None:
+        await self._ranking.measure(door.addr)
+        tiers = self._ranking.tiers(door.addr)
+        if door.leave_within:
+            tiers.pop(door.addr, None)
+        best = next((addr for addr, tier in tiers.items() if not tier.unlisted), door.addr)
+        if best != door.addr and "search" not in self._running and await self._make_standby(best):
+            assert self._standby
+            if door.leave_within:
+                self._ranking.eject(door.addr, for_long=True)
+            self.adopt(self._standby)
 
     async def _leave_slow(self, door: Door) -> None:
         """The leader has found the door much slower than the others. Its clients spread their moves as it asks."""
         await asyncio.sleep(random.uniform(0, door.leave_within))
         if door.leave_within:
-            await self._try_another(door)
+            self._start("move", self._move_to_best, door)
 
-    async def prefer_gateway(self) -> None:
-        door, gateways = await self.door(), self._directory.gateways
-        if gateways and door.addr not in gateways:
-            self._start("to a gateway", self._try_another, door)
-            await wait_up_to(self.patience, door.left)
+    async def improve(self, first: bool = False) -> None:
+        """Move to the best door, and keep the next best as the standby. It waits for neither for long."""
+        door = await self.door()
+        if first:
+            self._ranking.settle_for(door.addr)
+        elif self._slowness > _PROBE_TIMEOUT:  # a door that has slowed little by little never makes an answer overdue
+            self._unexplained = True
+            self._start("examine", self._examine, door)
+        self._start("move", self._move_to_best, door)
+        await asyncio.wait([self._running["move"]], timeout=2 * self.patience)
+        self._stop("standby")
+        self._start("standby", self._keep_standby, self._door or door)
 
     async def close(self) -> None:
         self._closed = True
         self._changed.fire()
         self._tasks.cancel()
         await self._tasks.wait()
-        if self._door:
-            self._door.leave()
-            self._door = None
+        for door in filter(None, (self._door, self._standby)):
+            door.leave()
+        self._door = self._standby = None
         await asyncio.sleep(0)  # lets the calls end, which closes their connections
         await self._closing.wait()
