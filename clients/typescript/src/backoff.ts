@@ -14,7 +14,7 @@ export class Backoff {
 
   /** Waits until a dial may start, and returns the time. */
   async wait(mostMs: () => number, signal: AbortSignal): Promise<number> {
-    if (performance.now() - this.#dialledAt > 2 * this.#pauseMs + 2000) this.#pauseMs = 0;
+    if (this.#calm) this.#pauseMs = 0;
     const share = 1 - Math.random() / 4;
     for (;;) {
       signal.throwIfAborted();
@@ -26,6 +26,17 @@ export class Backoff {
     this.#takenBack = new AbortController();
     this.#dialledAt = performance.now();
     return this.#dialledAt;
+  }
+
+  get #calm(): boolean {
+    return performance.now() - this.#dialledAt > 2 * this.#pauseMs + 2000;
+  }
+
+  /** The connection has ended. All of that door's clients may dial now, so the next door gets longer to answer. */
+  lost(): void {
+    if (!this.#calm && this.#pauseMs >= 2 * FIRST_BACKOFF_MS) return;
+    [this.#pauseMs, this.#dialledAt] = [2 * FIRST_BACKOFF_MS, performance.now()];
+    this.#takenBack.abort();
   }
 
   /** Takes back the latest dial if it was answered or refused at once. Such a door has time to spare. */

@@ -26,7 +26,7 @@ const LONGEST_SYN_GAP_MS = 4000;
 const LEISURE_MS = 5000;
 
 export type Kind = "renewals" | "sessions" | "appends" | `appends to set ${number}` | "reads";
-type Job = "examine" | "search" | "race" | "compare" | "leave slow" | "move" | "standby";
+type Job = "examine" | "search" | "race" | "compare" | "take over" | "leave slow" | "move" | "standby";
 type Work = (stay: Stay, signal: AbortSignal) => Promise<void>;
 
 /** What is known of the present door. */
@@ -221,7 +221,6 @@ export class Watch {
     while (!signal.aborted && (stay.overdue > 0 || stay.failure.signal.aborted || stay.health === "leaderless")) {
       if (stay.health === "dead") return;
       stay.health = await this.#probe(stay);
-      if (stay.health === "dead") this.#failOver(stay, this.#standby);
       signal.throwIfAborted();
       stay.silent = false;
       stay.failure = new AbortController();
@@ -230,6 +229,8 @@ export class Watch {
         this.#start(stay, "compare", this.#compare);
       } else if (stay.health === "dead") {
         stay.door.leave();
+        this.#backoff.lost();
+        await within(PROBE_TIMEOUT_MS + this.#slownessMs, this.#run(stay, "take over", this.#takeOver));
       } else if (leaderlessAt !== undefined) {
         // The outage explains what has failed so far.
         leaderlessAt = undefined;
@@ -288,6 +289,13 @@ export class Watch {
       pauseMs = Math.min(RECHECK_AFTER_MS + tookMs, LONGEST_ROUND_PAUSE_MS);
     }
     this.#failOver(stay, this.#standby);
+  }
+
+  /** Any standby that answers is better than a door that is dead. */
+  async #takeOver(stay: Stay): Promise<void> {
+    const standby = this.#standby;
+    if (standby && (await standby.probe()) === "dead") this.#discard(standby);
+    else this.#failOver(stay, standby);
   }
 
   /** Compares the standby with a door that has just said that it has no leader. */

@@ -18,7 +18,7 @@ class Backoff:
 
     async def wait(self, most: Callable[[], float]) -> float:
         """Wait until a dial may start, and return the time."""
-        if now() - self._dialled_at > 2 * self._pause + 2:
+        if self._calm:
             self._pause = 0
         share = random.uniform(0.75, 1)
         while not self._due and (early := self._dialled_at + min(share * self._pause, most()) - now()) > 0:
@@ -26,6 +26,15 @@ class Backoff:
         self._pause = min(max(3 * self._pause, FIRST_BACKOFF), LONGEST_BACKOFF)
         self._dialled_at, self._due = now(), False
         return self._dialled_at
+
+    @property
+    def _calm(self) -> bool:
+        return now() - self._dialled_at > 2 * self._pause + 2
+
+    def lost(self) -> None:
+        """The connection has ended. All of that door's clients may dial now, so the next door gets longer to answer."""
+        if self._calm or self._pause < 2 * FIRST_BACKOFF:
+            self._pause, self._dialled_at, self._due = 2 * FIRST_BACKOFF, now(), True
 
     def ended(self, dialled_at: float) -> None:
         """Take back the latest dial if it was answered or refused at once. Such a door has time to spare."""

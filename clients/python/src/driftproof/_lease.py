@@ -6,11 +6,12 @@ import contextlib
 import itertools
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from time import monotonic
 from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
 
 from ._errors import AppendError, DriftproofError, InvalidError, NotStoredError, OutcomeUnknownError, ReleasedError
 from ._outbox import EVENT_COST, Outbox
-from ._subjects import Data, check_events
+from ._subjects import MAX_EVENT_BYTES, Data, check_events
 from ._tasks import Signal, Unwithdrawn
 from .v1 import driftproof_pb2 as pb
 
@@ -120,6 +121,18 @@ class Lease:
         while the lease is suspended or 4 MiB are unanswered. If it raises or is cancelled, nothing was sent.
         With no events, it saves the cursor alone. An event is bytes, or a Message if it has a subject.
         """
+        if (
+            monotonic() < self._session.slice.end  # so the session was held a moment ago, and sending asks again
+            and len(events) == 1
+            and type(event := events[0]) is bytes
+            and len(event) <= MAX_EVENT_BYTES
+            and type(cursor) is bytes
+            and (0 < len(cursor) <= MAX_CURSOR_BYTES if self._cursors else not cursor)
+            and not (self._waiting or self._refusal)
+            and self._pipeline.window.has_room(self._outbox)
+        ):  # the usual call in a burst, at half the cost
+            self._cursors += bool(cursor)
+            return self._pipeline.add(self._outbox, events, None, cursor, len(event) + EVENT_COST)
         size = self._check(events, cursor)
         if not self._may_add():
             await self._wait_to_send(cursor)

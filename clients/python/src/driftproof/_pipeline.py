@@ -11,7 +11,7 @@ from ._errors import DriftproofError, LostError, exception_for
 from ._outbox import Batch, Outbox
 from ._path import Path
 from ._subjects import Data
-from ._tasks import Signal, now, wait_up_to
+from ._tasks import Signal, Slice, now, wait_up_to
 from ._term import Term
 from ._window import Window
 from .v1 import driftproof_pb2 as pb
@@ -19,6 +19,7 @@ from .v1 import driftproof_pb2 as pb
 # A request takes batches until it has this much. One more of the largest size keeps it within the door's 7 MiB.
 _REQUEST_BYTES, _REQUEST_BATCHES = 512 << 10, 2048
 _REQUESTS_IN_FLIGHT = 4
+_LINGER, _FEW_BATCHES = 0.02, 64
 _IDLE = 30.0  # the door would end the stream after a minute
 _STOPPED_SET_PAUSE = 0.5
 
@@ -39,12 +40,13 @@ class Pipeline:
         self,
         doors: Doors,
         term: Term,
+        turn: Slice,
         path: Path,
         storage_set: int,
         failed: Callable[[Outbox, DriftproofError], None],
         moved: Callable[[Outbox, int], None],
     ) -> None:
-        self.writable, self.window, self.path = Signal(), Window(), path
+        self.writable, self.window, self.path, self._turn = Signal(), Window(), path, turn
         self._watch, self._term, self._failed, self._moved = doors.watch, term, failed, moved
         self._set, self._kind = storage_set, f"appends to set {storage_set}"
         self._active: set[Outbox] = set()  # those with appends pending
@@ -129,9 +131,20 @@ class Pipeline:
             raise NoAnswerError("the door pushes appends back")
 
     async def _write(self, stream: AppendStream, session: pb.Session) -> None:
+        gathering_since, turn = 0.0, self._turn
         while not self._stalled:
+            if not self._ready:
+                gathering_since = 0
             if not self._ready or len(self._flights) >= _REQUESTS_IN_FLIGHT or not self._term.remaining():
                 await self._sendable.wait()
+                continue
+            # A batch costs more than an event. So while the program sends as fast as it can, events gather.
+            gathering_since, used_up = gathering_since or now(), turn.used_up
+            if len(self._ready) > _FEW_BATCHES and now() - gathering_since < _LINGER:
+                for _ in range(2):
+                    await asyncio.sleep(0)
+                if turn.used_up == used_up:
+                    gathering_since -= _LINGER
                 continue
             request = pb.AppendManyRequest(session=session)
             self._flights.append(self._take(request))

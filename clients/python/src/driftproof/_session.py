@@ -151,7 +151,7 @@ class Session:
     def pipeline_for(self, storage_set: int) -> Pipeline:
         if not (pipeline := self._pipelines.get(storage_set)):
             path = Path(self._settings.lease)
-            pipeline = Pipeline(self._doors, self.term, path, storage_set, self._append_failed, self._moved)
+            pipeline = Pipeline(self._doors, self.term, self.slice, path, storage_set, self._append_failed, self._moved)
             self._pipelines[storage_set] = pipeline
             self._start(pipeline.run(self._id))
         return pipeline

@@ -96,15 +96,17 @@ class Slice:
     """A loop whose awaits never have to wait keeps the event loop to itself, and then no session is renewed."""
 
     def __init__(self) -> None:
-        self._end: float | None = None
+        self.end = 0.0  # of the present slice, or 0 if none has begun in this turn
+        self.used_up = 0  # how often a caller has been told to give way
 
     def is_over(self) -> bool:
         """Say whether the caller should give the event loop a turn."""
         now = time.monotonic()
-        if self._end is None:
-            self._end = now + _SLICE
+        if not self.end:
+            self.end = now + _SLICE
             asyncio.get_running_loop().call_soon(self._reset)
-        return now >= self._end
+        self.used_up += now >= self.end
+        return now >= self.end
 
     def _reset(self) -> None:
-        self._end = None
+        self.end = 0.0

@@ -147,15 +147,13 @@ class Watch:
         began = now()
         while self._overdue or self._unexplained or self._health is Health.LEADERLESS:
             health = await self._probe(door)
-            if health is Health.DEAD and self._standby:
-                self._fail_over(door, self._standby)
-            if door is not self._door:
-                return
             if health is Health.LEADERLESS:
                 leaderless_at = leaderless_at or now()
                 self._start("compare", self._compare, door)
             elif health is Health.DEAD:
                 door.leave()  # or gRPC would keep dialling it, past the backoff
+                self._backoff.lost()
+                self._start("take over", self._take_over, door)
             elif leaderless_at:  # the outage explains what has failed so far
                 leaderless_at = None
                 self._failing.clear()
@@ -212,6 +210,14 @@ class Watch:
         assert self._standby
         self._fail_over(door, self._standby)
 
+    async def _take_over(self, door: Door) -> None:
+        """Any standby that answers is better than a door that is dead."""
+        if standby := self._standby:
+            if await standby.probe() is Health.DEAD:
+                self._discard(standby)
+            else:
+                self._fail_over(door, standby)
+
     async def _compare(self, door: Door) -> None:
         """Compare the standby with a door that has just said that it has no leader."""
         self._wins = self._wins + 1 if await self._time_standby() < math.inf else 0
@@ -254,6 +260,8 @@ class Watch:
 
         warning = asyncio.get_running_loop().call_later(_WARN_AFTER, self._warn)
         try:
+            if standby := self._running.get("take over"):
+                await asyncio.wait([standby], timeout=_PROBE_TIMEOUT + self._slowness)
             while True:
                 addrs = self._ranking.round(leaving.addr, hurried())
                 if self._lost or not addrs:  # it may be a load balancer's, or its node may have restarted
