@@ -37,3 +37,7 @@ In an overload, each Go client sends one more datagram in 30 s. If only the serv
 
 `TestADoorIsLateOnlyIfAnotherIsMuchQuicker` in `internal/client/holder`. The expected failure
 `overload/client-stays-at-a-door-that-is-slow-only-towards-it` shows what is left, and passes with `UDP=1`.
+
+## Since then
+
+The third way was built, for all clients, and [replaced the races](../standby-connections.md). `TestADoorThatSlowsLittleByLittleIsLeftUnlessAllDo` in `internal/client/driver` has taken the place of both tests.
