@@ -48,11 +48,8 @@ func deliver(answers []bundler.Answer, to func(bundler.Sender) *conn, stage func
 }
 
 func flush(share [flushShare]*conn, n int) {
-	share[0].writing.Fetch()
-	for i, c := range share[:n] {
-		if i+1 < n {
-			share[i+1].writing.Fetch()
-		}
+	for _, c := range share[:n] {
+		c.writing.Fetch()
 		c.out.Flush()
 	}
 }

@@ -270,10 +270,8 @@ func takeTurns(ready []*polled) {
 	for _, s := range ready {
 		prefetch.Of(s.footprint).Fetch()
 	}
-	for i, s := range ready {
-		if i+1 < len(ready) {
-			ready[i+1].footprint.Fetch() // which this turn's system call leaves time for
-		}
+	for _, s := range ready {
+		s.footprint.Fetch()
 		if s.turn(true) {
 			go s.readAlone()
 		}

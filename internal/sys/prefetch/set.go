@@ -56,7 +56,7 @@ func (s *Set) add(span Span) {
 	}
 }
 
-// Fetch does not wait for the memory. It does nothing for nil.
+// Fetch loads all of the objects together. It does nothing for nil.
 func (s *Set) Fetch() {
 	if s != nil {
 		for _, span := range s.spans[:s.n] {
