@@ -204,7 +204,7 @@ func (p *planner) reconnect(s State, now clock.Instant) Step {
 	if p.rounds > 1 {
 		gap = min(laterGap, p.pace)
 	}
-	gap -= p.part(gap / 4)
+	gap -= time.Duration(p.rand.Int64N(int64(gap / 4)))
 	p.nextDial = now.Add(gap)
 	step := Step{Wait: gap, Urgent: true}
 	if len(p.round) > 0 {
