@@ -80,6 +80,9 @@ The last column marks each entry whose design has been replaced since.
 | [history-store](history-store.md) | Sorted runs, and the stores that were tried instead | In part, by [storage-node](storage-node.md): the tail, and sealing on every server |
 | [abandoned-runs](abandoned-runs.md) | Runs whose log entries were lost, as after a vouch | [epochs-in-storage](epochs-in-storage.md) |
 | [deletion-gate](deletion-gate.md) | Every place that deletes events, the fact that allows it, and the losses that the list found | |
+| [merging-once](merging-once.md) | What sorting, checking and merging must cost: a quick codec, checks by sum, and one merge for a long history | |
+| [pacing-background-work](pacing-background-work.md) | How sorts, copies and merges give way to appends, on the cores and on the disk | |
+| [subject-index](subject-index.md) | Finding one parcel in each run with two small reads, and no memory | |
 | [upkeep](upkeep.md) | The least that merging, reclaiming, retention and erasure can cost, and making each cost what it touches | |
 | [hard-links](hard-links.md) | Reusing files that have another hard link | |
 | [full-disks](full-disks.md) | Getting out of a full disk | |

@@ -145,7 +145,7 @@ func BenchmarkHistory(b *testing.B) {
 	b.ReportMetric(float64(waits[1980].Microseconds()), "last10-p99-µs")
 
 	if *benchSubjects {
-		benchLookups(b, n)
+		benchLookups(b, n.remote.Set(0), n.latest())
 	}
 	if benchMerge(b, n); windows > 3 {
 		return // reading it all would take long
@@ -164,15 +164,15 @@ func BenchmarkHistory(b *testing.B) {
 }
 
 // benchLookups times feeds of one parcel from the start.
-func benchLookups(b *testing.B, n *node) {
+func benchLookups(b *testing.B, h History, at At) {
 	const lookups = 1000
 	var waits []time.Duration
-	at, sink := n.latest(), new(countingSink)
+	sink := new(countingSink)
 	for i := range lookups {
 		began, q := time.Now(), PageQuery{Goal: at.Index, Subject: parcel(i), Fresh: true}
 		for ; q.From.GetAfter() < at.Index; q.Fresh = false {
 			var err error
-			q.From, err = n.remote.Set(0).Page(b.Context(), at, q, sink)
+			q.From, err = h.Page(b.Context(), at, q, sink)
 			must(b, err)
 		}
 		waits = append(waits, time.Since(began))

@@ -19,7 +19,7 @@ the runs that keep the least first.
 
 No run is deleted without the mark, because an older backup that is still being taken would then be listed without its
 runs. So a bucket that is over its quota by more than those states still needs room for one empty object, and the error
-says so.
+says so. [A later fix](bucket-that-takes-no-upload-cannot-be-pruned.md) frees the earlier chains too.
 
 ## Cost
 

@@ -15,7 +15,10 @@ Doors slow down by the backlog that a majority of the set has. A node that lags 
 
 ## Fix
 
-**It is still open.** If runs arrive faster than a node can merge them, their number is bounded only if fewer arrive or the node refuses some. Both were
+A merge left 512 MiB free whatever its size, though these runs had a few hundred bytes. It now leaves 16 times its own size, up to 512 MiB. A disk that lacks
+that has room for at most 17 more such groups, so the lack of room bounds the pile by itself.
+
+**For a node that is only too slow, it is still open.** If runs arrive faster than a node can merge them, their number is bounded only if fewer arrive or the node refuses some. Both were
 worked through on paper, and each breaks a stronger promise.
 
 - **Let that node set the pace.** One slow or nearly full disk would then slow all of the set's appends, and stop them if it cannot merge at all.
@@ -29,4 +32,4 @@ None.
 
 ## Test
 
-The expected failure `record/node-that-cannot-merge-piles-up-runs`.
+`TestSmallRunsAreMergedOnADiskWithLittleRoom` in `internal/storage`. In the trial above, each node now has 10 runs.

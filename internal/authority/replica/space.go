@@ -57,7 +57,7 @@ func (r *Replica) watchSpace() {
 		}
 	})
 	r.tasks.Go(func() {
-		ballast := monitor.Ballast{FS: r.cfg.FS}
+		ballast := monitor.Ballast{FS: r.cfg.FS, LogStuck: func() bool { return r.node.Status().StuckFor > 0 }}
 		clock.Every(r.ctx, r.cfg.Clock, monitor.BallastEvery, func() {
 			if err := errors.Join(r.node.SpareSpace(r.lacking()), ballast.Adjust()); err != nil && r.ctx.Err() == nil {
 				r.cfg.Logger.Warn("cannot manage the disk's spare space", "error", err)

@@ -28,3 +28,21 @@ type measuredDisk struct {
 }
 
 func (d *measuredDisk) Free() (uint64, error) { return d.free, nil }
+
+func TestTheLogsBallastGoesOnlyWhileTheLogNeedsRoom(t *testing.T) {
+	fs, stuck := &measuredDisk{FS: disk.Dir(t.TempDir())}, false
+	b := Ballast{FS: fs, LogStuck: func() bool { return stuck }}
+	for _, step := range []struct {
+		free  uint64
+		stuck bool
+		given int
+	}{{2 * Reserve, false, 0}, {Reserve, true, 0}, {0, false, 0}, {0, true, 1}, {logPiece, true, 1}, {0, true, 2}, {2 * Reserve, false, 0}} {
+		fs.free, stuck = step.free, step.stuck
+		if err := b.Adjust(); err != nil {
+			t.Fatal(err)
+		}
+		if data, _ := disk.ReadFile(fs, "spare/ballast-log"); len(data) != logBallastBytes-step.given*logPiece {
+			t.Errorf("after %+v it has %d bytes", step, len(data))
+		}
+	}
+}

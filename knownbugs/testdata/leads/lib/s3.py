@@ -15,9 +15,6 @@ class S3(http.server.ThreadingHTTPServer):
     def size(self):
         return sum(map(len, list(self.objects.values())))
 
-    def refuse_uploads(self):
-        self.fault = lambda verb, _: verb in ("PUT", "POST") and (400, "XMinioAdminBucketQuotaExceeded")
-
     def handle_error(self, *_):
         pass
 
