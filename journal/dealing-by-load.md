@@ -77,6 +77,13 @@ Asking for a 512th of the whole load left 21 heavy blocks, and 883 and 98 moves 
 One span's measuring and planning took 42 to 125 ms on a busy machine, or 1 to 3% of a core. It reads the state in 420 steps, of 17 to 23 µs at the median and 77 to 118 at p99.
 Half of it is listing the members and matching their labels, which an index in the state could save.
 
+In `harborline` over TLS on 32 cores, three runs of 20 s each way, in turn, show no difference beyond their noise. No shard moved.
+
+| | The leader's µs for an event | p99, ms | Steal, % |
+| --- | --- | --- | --- |
+| With no measuring or planning | 5.93, 4.41, 5.11 | 139, 43, 33 | 0.26, 0.07, 0.04 |
+| With them | 4.46, 4.58, 5.04 | 51, 32, 31 | 0.13, 0.06, 0.02 |
+
 ## A fault that this uncovered
 
 With other shards at other workers, a test of failing shards failed. A shard that was on trial at a second worker went back to the least loaded after its next failure, and

@@ -46,7 +46,7 @@ func (h *host) startCluster(ctx context.Context) error {
 		if ready, err := h.addSets(ctx, status.Sets); !ready {
 			return "the sets are being added", false, err
 		}
-		err = h.client.Admin().PutPool(ctx, driftproof.Pool{Name: source.Pool, Shards: h.scenario.Fleet.Shards, Partitions: h.scenario.Fleet.Partitions})
+		err = h.client.Admin().PutPool(ctx, driftproof.Pool{Name: source.Pool, Shards: h.scenario.Fleet.Shards, Partitions: h.scenario.Fleet.Partitions, ByCount: h.scenario.Fleet.ByCount})
 		if age := h.scenario.History.Retention.Duration; age > 0 && err == nil {
 			rule := driftproof.Retention{IsPrefix: true, MaxAge: age}
 			if h.scenario.Expires() {

@@ -89,6 +89,7 @@ type Fleet struct {
 	Workers         int      `toml:"workers"`
 	ShareConnection bool     `toml:"share_connection"`
 	IdentityDir     bool     `toml:"identity_dir"`
+	ByCount         bool     `toml:"by_count"`
 	Shards          int      `toml:"shards"`
 	Lease           Duration `toml:"lease"`
 	ClockOffset     Duration `toml:"clock_offset"`
