@@ -58,6 +58,8 @@ func (d *Driver) mindDoors() {
 func (d *Driver) need() dial.Need {
 	c := d.Core
 	switch works := d.connection.conn != nil && (c.Door() == holder.DoorWell || d.doors.standby != nil && c.Standby() == holder.DoorWell); {
+	case c.SharesAnOverload():
+		return dial.NeedNothing
 	case works && d.wantsStandby():
 		return dial.NeedStandby
 	case works:
@@ -153,7 +155,7 @@ func (d *Driver) promote() {
 	d.connection.conn, d.connection.addr = next, next.Addr
 	d.doors.standby, d.doors.onTrial, d.doors.replan = old, false, true
 	d.cfg.Finder.Adopt(next)
-	d.Core.Place(next.Welcome().GetSlotSets())
+	d.heed(next.Welcome())
 	d.Core.Swapped(probe)
 }
 
@@ -165,9 +167,14 @@ func (d *Driver) welcomed(conn *dial.Conn, body []byte) error {
 	}
 	d.cfg.Finder.Learn(conn, w, active)
 	if d.doors.replan = true; active {
-		d.Core.Place(w.GetSlotSets())
+		d.heed(w)
 	}
 	return nil
+}
+
+func (d *Driver) heed(w *pb.Welcome) {
+	d.Core.Place(w.GetSlotSets())
+	d.Core.InCrowd(time.Duration(w.GetSpreadMs())*time.Millisecond > wire.MinSpread)
 }
 
 // lose gives up either connection for having failed.

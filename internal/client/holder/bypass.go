@@ -65,7 +65,9 @@ func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response
 		}
 		b := &s.validity.bypass
 		b.connectedAt, b.answeredAt = c.now.Add(-s.bypassedFor()), c.now
-		s.noteAnswerTo(b.copiedAt)
+		if s.noteAnswerTo(b.copiedAt); c.Door() != DoorWell && b.tries <= vainCopies {
+			c.answeredElsewhere(b.copiedAt)
+		}
 		s.confirm(copied[i], response.GetUpdate())
 	case err.GetCode() != pb.Code_CODE_UNAVAILABLE && isFinal(err):
 		s.end(err)

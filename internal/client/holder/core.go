@@ -101,6 +101,7 @@ type Core struct {
 	settling settling
 	watch    watch
 	delay    delay
+	overload overload
 	failover failover
 	// sendDetour is nil until the host gives one.
 	sendDetour func(*pb.RenewRequest)

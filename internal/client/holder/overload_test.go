@@ -4,36 +4,88 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// serveLate answers renewals after one time and their copies after another, and returns how many copies there were.
-func (h *bypassHarness) serveLate(d, onConnection, byDatagram time.Duration) (copies int) {
-	const step = 50 * time.Millisecond
-	due := map[clock.Instant][]func(){}
-	for end := h.boot.Add(d); h.boot < end; h.pass(step) {
-		for _, arrive := range due[h.boot] {
-			arrive()
-		}
-		for _, r := range takeAll(h.harness, (*pb.Request).GetRenew) {
-			at := h.boot.Add(onConnection)
-			due[at] = append(due[at], func() { h.reply(r, testHold) })
-		}
-		for _, r := range h.datagrams {
-			at := h.boot.Add(byDatagram)
-			due[at] = append(due[at], func() { h.answer(r) })
-		}
-		copies, h.datagrams = copies+len(h.datagrams), nil
-		h.core.Probed(true)
-	}
-	return copies
+// overloadedCrowd returns a client in a crowd whose last append took a second.
+func overloadedCrowd(t *testing.T) (*pathHarness, *Lease) {
+	h, l := withPath(t)
+	h.core.InCrowd(true)
+	sent := h.sendOnPath(l)
+	h.passAnswering(time.Second, func() { h.tell(sent) })
+	h.tell(nil, sent...)
+	h.pathProbes, h.asked = 0, nil
+	return h, l
 }
 
-func TestARenewalThatIsAsLateAsUsualIsNotCopied(t *testing.T) {
-	const late = 2200 * time.Millisecond
-	h := newBypassHarness(t)
-	h.serveLate(testLease, late, late/4)
-	copies := h.serveLate(6*testLease, late, late/4)
-	h.want("there is hardly a copy, and no suspension", copies <= 2 && h.count(Suspended) == 0, copies)
+func (h *pathHarness) sendOnPath(l *Lease) []wire.Ack {
+	h.send(l, 1)
+	return h.datagrams()
+}
+
+func TestASlowPathIsNeitherProbedNorLeftForBeingAsSlowAgain(t *testing.T) {
+	h, l := overloadedCrowd(t)
+	h.sendOnPath(l)
+	h.passAnswering(3*time.Second, func() {})
+	h.want("one probe, and no other path", h.pathProbes == 1 && len(h.asked) == 0 && h.closes == 0, h.pathProbes, h.asked)
+}
+
+func TestAFullDoorsLossesDoNotSendACrowdToItsConnections(t *testing.T) {
+	h, l := overloadedCrowd(t)
+	h.sendOnPath(l)
+	for range 5 {
+		h.tell(nil)
+		h.pass(2 * overtakenFor)
+		h.want("it goes on the path again", len(h.datagrams()) == 1 && len(h.copies()) == 0)
+	}
+}
+
+func TestAnOverloadedCrowdDialsOnlyForADoorThatIsQuickOrOneThatIsGone(t *testing.T) {
+	h, _ := overloadedCrowd(t)
+	h.want("at first", h.core.SharesAnOverload())
+	h.core.InCrowd(false)
+	h.want("a few clients may", !h.core.SharesAnOverload())
+
+	for _, took := range []time.Duration{time.Millisecond, time.Second} {
+		h, l := overloadedCrowd(t)
+		for h.sendOnPath(l); len(h.asked) == 0; {
+			h.pass(time.Millisecond)
+		}
+		h.pass(took)
+		h.core.PathOpened(false)
+		h.want("after another door's answer", h.core.SharesAnOverload() == (took == time.Second), took)
+		h.pass(longestSilence)
+		h.want("after a long silence", !h.core.SharesAnOverload())
+	}
+}
+
+func TestACrowdLeavesADeadDoorWithItsNextAppends(t *testing.T) {
+	h, l := withPath(t)
+	h.core.InCrowd(true)
+	h.core.Disconnected()
+	h.pass(time.Second)
+	h.want("an idle client waits", len(h.asked) == 0, h.asked)
+	h.sendOnPath(l)
+	h.pass(0)
+	h.want("a busy one does not", len(h.asked) == 1, h.asked)
+}
+
+func TestACrowdRenewsNoMoreOftenWhenAnswersStop(t *testing.T) {
+	h, _ := withPath(t)
+	h.core.InCrowd(true)
+	h.pass(testLease)
+	renewals := len(takeAll(h.harness, (*pb.Request).GetRenew))
+	h.want("three or four in a lease time", renewals == 3 || renewals == 4, renewals)
+	h.want("and it makes no haste to dial", h.core.Expiring() == 0)
+}
+
+func TestABacklogIsNotBegunOnThePath(t *testing.T) {
+	h, l := overloadedCrowd(t)
+	first := h.sendOnPath(l)
+	h.pass(time.Millisecond)
+	const backlog = pathWindow / 32
+	h.want("it gathers", len(h.send(l, backlog))+len(h.datagrams()) == 0)
+	h.tell(nil, first...)
+	h.want("each goes once", len(h.copies()) == backlog && len(h.datagrams()) == 0)
 }

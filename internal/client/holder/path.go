@@ -99,6 +99,7 @@ func (c *Core) wayFor(l *Lease, f *flow) way {
 	if size <= datagram.MaxAppends && (onPath || l.inFlight == 0) && c.now >= p.busyUntil && c.usePath() {
 		room := int(p.limit) - bits.OnesCount32(uint32(p.inFlight))
 		switch {
+		case f.pending > pathWindow && c.connected && !p.rerouted: // a backlog goes in few packets, and is not begun here
 		case room > 0 && p.bytes+size <= pathWindow:
 			return byPath
 		case !p.own || !c.connected, p.limit < wire.LastWindowSlot && f.pending < pathWindow:

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/datagram"
@@ -13,7 +14,7 @@ import (
 const (
 	// pathIdle is well short of the time after which a door forgets a path.
 	pathIdle = datagram.PathLifetime / 2
-	// The first tries are firstReopen apart, since each may go to another door. Later ones double that.
+	// The first tries are firstReopen or four delays apart, since each may go to another door. Later ones double that.
 	quickTries                 = 3
 	firstReopen, longestReopen = 100 * time.Millisecond, time.Minute
 	// A path that has failed is not asked for again for this long, which doubles if they keep failing.
@@ -61,7 +62,9 @@ func (c *Core) tryOpening() {
 	p, o := &c.path, &c.path.opening
 	own := c.connected && c.Door() == DoorWell && (!p.own || !p.loss.silent())
 	works := p.open && !p.loss.silent()
-	if !c.wantsPath() || works && (own && p.own || !own && p.rerouted) {
+	idle := !slices.ContainsFunc(c.window.flows, func(f *flow) bool { return f.pending > 0 })
+	// A crowd leaves a door one by one, each client with its next append.
+	if !c.wantsPath() || !own && idle && c.overload.inCrowd || works && (own && p.own || !own && p.rerouted) {
 		o.tries = 0
 		return
 	}
@@ -70,7 +73,10 @@ func (c *Core) tryOpening() {
 	}
 	due := o.shunUntil
 	if o.tries > 0 {
-		due = max(due, o.triedAt.Add(min(firstReopen<<min(max(o.tries-quickTries, 0), 16), longestReopen)))
+		due = max(due, o.triedAt.Add(min(max(firstReopen, 4*c.delay.is)<<min(max(o.tries-quickTries, 0), 16), longestReopen)))
+	}
+	if !own && c.overloaded() && c.Door() == DoorWell {
+		due = max(due, c.now.Add(c.delay.is))
 	}
 	if c.now >= due {
 		p.host.OpenPath(own, o.tries)
@@ -82,6 +88,9 @@ func (c *Core) tryOpening() {
 // PathOpened says that a new path has replaced the last. Whatever that one left unanswered is sent again.
 func (c *Core) PathOpened(own bool) {
 	p, unanswered := &c.path, c.path.inFlight
+	if c.overload.datagramsPass = true; !own && p.opening.tries == 1 {
+		c.answeredElsewhere(p.opening.triedAt)
+	}
 	p.open, p.own, p.limit, p.opening.tries, p.opening.proven = true, own, wire.LastWindowSlot, 0, true
 	p.rerouted, p.loss.unanswered, p.loss.debt, p.loss.roundTrip = !own, 0, 0, c.now.Sub(p.opening.triedAt)
 	if !own && c.Door() != DoorWell && c.window.inFlight <= pathWindow {

@@ -78,7 +78,9 @@ func (s *Session) renew() {
 		return // Connected renews
 	}
 	retry := min(s.duration/6, longestRenewalRetry)
-	if !s.isBehindOwnAppends() {
+	if c.reliesOnDatagrams() && !s.isBehindOwnAppends() {
+		retry = s.duration / 3 // its copies are tries enough
+	} else if !s.isBehindOwnAppends() {
 		retry = min(c.stretch(retry), s.duration/3)
 	}
 	c.set(&v.renewal, c.now.Add(c.jitter(retry)))

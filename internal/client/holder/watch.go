@@ -77,7 +77,7 @@ func (c *Core) Door() Door { return c.watch.verdict }
 // Expiring returns the lease time of a session that is about to run out or is suspended, or 0 if there is none. The host
 // should then reach a door well within that time of its coming back.
 func (c *Core) Expiring() time.Duration {
-	if c.now < c.watch.expiresAt || len(c.bySecret) == 0 {
+	if c.now < c.watch.expiresAt || len(c.bySecret) == 0 || c.reliesOnDatagrams() {
 		return 0
 	}
 	return c.watch.lease
@@ -224,7 +224,7 @@ func (c *Core) checkDoor() {
 
 	slack := 3 * c.delay.is
 	stuck := stuckAfter + slack
-	if w.lease > 0 && !w.hurried && reached(w.expiresAt) {
+	if w.lease > 0 && !w.hurried && !c.overloaded() && reached(w.expiresAt) {
 		slack, stuck = min(slack, max(w.lease/8-probeTimeout, 0)), stuckAfter
 	}
 	// Probes are packets too, and a door that is slow for want of CPU must not get more of them than appends.
@@ -253,6 +253,8 @@ func (c *Core) probeEvery(slack time.Duration) time.Duration {
 	switch {
 	case c.failover.wins > 0:
 		return recheckAfter
+	case c.overloaded():
+		return probeEveryInOutage + slack
 	case c.now.Sub(c.watch.overdueSince) > 2*outageAfter:
 		return min(probeEveryInOutage+slack, longestDelay)
 	}
@@ -263,7 +265,9 @@ func (c *Core) overdueAfter() time.Duration { return overdueAfter + c.delay.is }
 
 // callOverdueAfter does not let a client get used to late renewals, or it would never probe a door that has slowed little by little.
 func (c *Core) callOverdueAfter(call *Call) time.Duration {
-	if call.request.GetRenew() != nil {
+	if c.overloaded() && c.DoorIsSlow() {
+		return call.wait + c.stretch(overdueAfter)
+	} else if call.request.GetRenew() != nil {
 		return min(c.overdueAfter(), overdueAfter+probeTimeout)
 	}
 	return call.wait + c.overdueAfter()
