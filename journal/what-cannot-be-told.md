@@ -1,8 +1,11 @@
-# Five cases that became assumptions
+# Five cases that cannot be told from ordinary use
 
 Each of these was once listed as a wrong result. For each there are two runs in which the program has the same inputs, and of which one is ordinary use. So no
 check can treat them differently, and the only choice is to allow both or refuse both. That much is proved here. Allowing both is a judgement, and each
 section says what refusing would cost. Where refusing was cheap, we [did](bugs/history-that-version-3-gave-up-returns.md) [refuse](bugs/new-share-beside-first-release-positions-leaves-gaps.md).
+
+A second reader agreed that the bundles and the source are unavoidable. The other three could be refused, at the price of breaking what the released manual allows,
+so they stay among the known issues.
 
 ## A founder that is given only itself
 
