@@ -40,6 +40,21 @@ a server elsewhere won, as it must if the last entry reached only that one.
 Doors rank servers, and servers rank storage nodes, by one figure: the same zone, another one nearby, and steps at 10, 40 and 130 ms. Comparing the raw round
 trips would send all reads to whichever machine of one zone was a few microseconds nearer. Being well still comes before being near.
 
+## Bytes between zones
+
+We counted them by kind of connection, in `three-zones` at 100,000 events/s on a busy machine. An event of 200 bytes is about 97 in a compressed bundle.
+
+| What crosses | Bytes for an event | |
+| --- | --- | --- |
+| The log, to two followers | 180 to 200 | The floor |
+| Bundles, from two of the three gateways | 50 to 70 | The floor |
+| Pages of the consumer group | 0 to 90 | Only while the zone's own server lags, as it often did on that machine |
+| Runs, which one node sorted and two copied | 115 | |
+
+Copied runs alone would break the target of 330, and a short run hides them, since they follow a whole window later. So each named zone now sorts for itself. A fault in sorting
+would then give the same wrong run everywhere, so each also checks its own. By [the figures for one node](storage-node.md), the set spends 7.5 µs on an event where it spent 2.5.
+A zone that has not begun a window after 2 s takes turns with the others again, so the most that a set can seal stays about the same. Merged runs are still copied.
+
 ## Catching up
 
 A node fetched each missing bundle by a call of its own, eight at a time, which is 100 a second at 80 ms. A door makes several hundred.

@@ -23,6 +23,7 @@ const (
 // Distance is the round trip to a node at its best. A delay that was always there is distance, and one that came later is a fault.
 type Distance struct {
 	last, beforeLast time.Duration
+	trips            int
 	// These are the least trips of the period that began at since, and of the one before. Zero stands for none.
 	least, earlier time.Duration
 	since          time.Duration
@@ -36,6 +37,7 @@ func (d *Distance) Note(trip, now time.Duration) {
 	if now-d.since >= distanceMemory {
 		d.least, d.earlier, d.since = 0, d.least, now
 	}
+	d.trips++
 	a, b := d.last, d.beforeLast
 	if d.last, d.beforeLast = trip, a; b != 0 { // a clock that stood still for a moment shortens one trip, but not the median of three
 		trip = max(min(a, b), min(max(a, b), trip))
@@ -55,8 +57,10 @@ func Delay(trip, distance time.Duration) time.Duration {
 func Farther(distance, than time.Duration) bool { return distance > bound(than, workMargin) }
 
 // Steps returns how many times a distance is Farther, counting from none: once over 10 ms, and again over 40 and 130.
-func Steps(distance time.Duration) (steps int) {
-	for from := time.Duration(0); Farther(distance, from); from = bound(from, workMargin) {
+// A few handshakes on a busy machine prove no distance, so it is 0 at first.
+func (d *Distance) Steps() (steps int) {
+	const enoughTrips = 10
+	for from := time.Duration(0); d.trips >= enoughTrips && Farther(d.RoundTrip(), from); from = bound(from, workMargin) {
 		steps++
 	}
 	return steps

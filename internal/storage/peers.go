@@ -106,6 +106,9 @@ func (s *set) list(ctx context.Context, req *pb.ListRuns) *pb.RunList {
 
 func (s *set) listNow(req *pb.ListRuns) *pb.RunList {
 	list := &pb.RunList{ErasedDisks: s.layout.Load().state.GetErasure().GetDisks(), Epoch: s.follower.epochs.ID()}
+	if s.cfg.Net != nil {
+		list.Zone = s.cfg.Net.Zone()
+	}
 	runs := s.runs()
 	if req.GetUnjudged() {
 		runs = s.catalog.Runs()
@@ -141,7 +144,8 @@ func (s *set) ask(ctx context.Context, peer *pb.Member, req *pb.ListRuns) (view 
 	if err != nil {
 		return view, nil, fmt.Errorf("node %d: %v", peer.GetId(), err) //nolint:errorlint // a peer's refusal is a problem here
 	}
-	view = plan.Peer{ID: peer.GetId(), Able: list.GetAble(), After: req.GetAfter(), Sorting: list.GetSorting()}
+	view = plan.Peer{ID: peer.GetId(), Able: list.GetAble(), After: req.GetAfter(), Sorting: list.GetSorting(),
+		Apart: s.cfg.Net.IsElsewhere(list.GetZone())}
 	for _, file := range list.GetFiles() {
 		r, ok := catalog.ParseFile(file)
 		if n := len(view.Runs); !ok || n > 0 && view.Runs[n-1].Through > r.After {
@@ -246,8 +250,13 @@ func (pw *peerWatcher) peersInOrder() (_ []*pb.Member, up int) {
 			rest = append(rest, peer)
 		}
 	}
-	slices.SortStableFunc(first, func(a, b *pb.Member) int {
-		return pw.set.cfg.Net.Remoteness(a.GetId(), "") - pw.set.cfg.Net.Remoteness(b.GetId(), "")
-	})
+	remoteness := func(m *pb.Member) int {
+		far := 2 * pw.set.cfg.Net.Remoteness(m.GetId(), "")
+		if slices.ContainsFunc(views, func(v plan.Peer) bool { return v.ID == m.GetId() && v.Apart }) {
+			far++
+		}
+		return far
+	}
+	slices.SortStableFunc(first, func(a, b *pb.Member) int { return remoteness(a) - remoteness(b) })
 	return append(first, rest...), len(first)
 }

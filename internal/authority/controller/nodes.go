@@ -228,7 +228,9 @@ func (ns *Nodes) learnSpeed(n *Node) {
 		defer n.speed.asking.Store(false)
 		ctx, cancel := clock.WithTimeout(n.ctx, ns.cfg.Clock, reportTimeout)
 		defer cancel()
+		asked := ns.cfg.Clock.Now()
 		if report, err := n.Report(ctx); err == nil {
+			ns.cfg.Net.NoteTrip(n.id, ns.cfg.Clock.Now().Sub(asked))
 			n.speed.said.Store(report.GetSlow())
 			n.speed.remoteness.Store(int32(ns.cfg.Net.Remoteness(n.id, report.GetZone())))
 		}

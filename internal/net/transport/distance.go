@@ -37,8 +37,11 @@ func (n *Network) Distance(id uint64) time.Duration {
 // Remoteness orders the nodes that could do the same work, given the zone that each has named. It is 0 for all of a
 // cluster in one place, 1 in another zone nearby, and grows each time that the distance is health.Farther again, up to MostRemote.
 func (n *Network) Remoteness(id uint64, zone string) int {
-	steps := health.Steps(n.Distance(id))
-	if steps > 0 || zone != "" && n.Zone() != "" && zone != n.Zone() {
+	n.distances.mu.Lock()
+	d := n.distances.to[id]
+	n.distances.mu.Unlock()
+	steps := d.Steps()
+	if steps > 0 || n.IsElsewhere(zone) {
 		steps++
 	}
 	return min(steps, MostRemote)
@@ -46,3 +49,8 @@ func (n *Network) Remoteness(id uint64, zone string) int {
 
 // MostRemote is reached at a round trip of 130 ms.
 const MostRemote = 4
+
+// IsElsewhere reports whether a zone is known not to be this node's.
+func (n *Network) IsElsewhere(zone string) bool {
+	return zone != "" && n.Zone() != "" && zone != n.Zone()
+}

@@ -75,6 +75,8 @@ type Peer struct {
 	Runs  catalog.Runs
 	// Sorting has the cuts of the windows that it is sorting.
 	Sorting []uint64
+	// Apart says that it is in another zone.
+	Apart bool
 }
 
 // Kind is a kind of work.
@@ -232,6 +234,7 @@ func (p *planner) seal() {
 func (p *planner) disputed(w Window, own catalog.Run) (disputed bool) {
 	doubted := !slices.Contains(p.Checked, run.Info{Extent: w.Extent}) && // as a Sort leaves it
 		!slices.ContainsFunc(p.offersOf[w.Extent], func(o Task) bool { return o.Run.Info == own.Info })
+	doubted = doubted || slices.ContainsFunc(p.Peers, isApart) // or else each zone would only have sorted it
 	for _, o := range p.offersOf[w.Extent] {
 		switch {
 		case own.Extent != w.Extent || o.Run.Info == own.Info:
@@ -254,7 +257,8 @@ func (p *planner) obtain(w Window, number uint64) {
 	if p.standsAside(w) {
 		return
 	}
-	before := Before(p.Self, Turns(p.Members, p.Joining, p.Spared, number), p.Peers)
+	peers := p.sharers(w)
+	before := Before(p.Self, Turns(p.Members, p.Joining, p.Spared, number), peers)
 	late := w.Waited >= time.Duration(before)*stepIn
 	// The cuts of a log of version 1 may differ between nodes, so each sorts those windows by itself.
 	alone, offered := w.Digest == 0, false
@@ -262,7 +266,8 @@ func (p *planner) obtain(w Window, number uint64) {
 		if alone {
 			break
 		}
-		if o.Kind = Check; slices.Contains(p.Wrong, o.Run.Info) || slices.Contains(p.Resting, o) {
+		if o.Kind = Check; slices.Contains(p.Wrong, o.Run.Info) || slices.Contains(p.Resting, o) ||
+			!slices.ContainsFunc(peers, func(peer Peer) bool { return peer.ID == o.From }) {
 			continue
 		}
 		// A change needs a majority of the old nodes and one of the new. The rest copy the run once it is sealed.
@@ -270,7 +275,7 @@ func (p *planner) obtain(w Window, number uint64) {
 			return
 		}
 	}
-	taken := slices.ContainsFunc(p.Peers, func(peer Peer) bool { return peer.Able && slices.Contains(peer.Sorting, w.Through) })
+	taken := anySorts(peers, w)
 	if alone || !offered && !taken && late {
 		p.start(Task{Kind: Sort, Run: catalog.Run{Info: run.Info{Extent: w.Extent}}})
 	}
@@ -368,10 +373,13 @@ func (p *planner) offersFor(after, through uint64) (offers []Task) {
 	return offers
 }
 
-// cost spreads copies over the peers, spares the leader, and takes from a peer that does not keep up only what no other has.
+// cost spreads copies over the near peers, spares the leader, and takes from a peer that does not keep up only what no other has.
 func (p *planner) cost(t Task) (n int64) {
 	if slices.ContainsFunc(p.Peers, func(peer Peer) bool { return peer.ID == t.From && !peer.Able }) {
 		n = 4 * maxCopying
+	}
+	if slices.ContainsFunc(p.Peers, func(peer Peer) bool { return peer.ID == t.From && peer.Apart }) {
+		n += 3 * maxCopying
 	}
 	if t.From == p.Spared {
 		n++

@@ -21,6 +21,7 @@ type world struct {
 	now     int // in tenths of a second
 	sorts   int
 	trace   []Task
+	apart   bool // each node has a zone of its own
 }
 
 type model struct {
@@ -74,7 +75,7 @@ func (w *world) look(n *model) {
 	n.Peers = nil
 	for _, other := range w.nodes {
 		if other != n && !other.down {
-			peer := Peer{ID: other.Self, Able: !other.slow, Runs: slices.Clone(other.Runs)}
+			peer := Peer{ID: other.Self, Able: !other.slow, Apart: w.apart, Runs: slices.Clone(other.Runs)}
 			for _, t := range other.Busy {
 				if t.Kind == Sort {
 					peer.Sorting = append(peer.Sorting, t.Run.Through)
@@ -88,10 +89,13 @@ func (w *world) look(n *model) {
 func (w *world) finish(n *model, fail bool) {
 	t := n.Busy[0]
 	n.Busy = n.Busy[1:]
-	if t.Kind == Copy && t.Run.Through > w.sealedIndex() || t.Kind == Abandon || t.Kind == Recheck {
+	if t.Kind == Copy && t.Run.Through > w.sealedIndex() || t.Kind == Abandon || t.Kind == Recheck && !w.apart {
 		w.Fatalf("node %d does %+v with %d sealed", n.Self, t, w.sealedIndex())
 	}
-	if t.Kind == Sort {
+	if t.Kind == Recheck {
+		n.Checked = append(n.Checked, t.Run.Info)
+		return
+	} else if t.Kind == Sort {
 		w.sorts++
 	} else if from := w.nodes[t.From-1]; from.down || !slices.Contains(from.Runs, t.Run) {
 		return
@@ -223,5 +227,37 @@ func TestARunFromBeforeARestartIsCheckedBeforeItCountsTowardASeal(t *testing.T) 
 	n.Busy, n.Checked = nil, []run.Info{own.Info}
 	if p := w.decide(n); p.Sealable.Index != own.Through {
 		t.Errorf("after the check, the plan is %+v", p)
+	}
+}
+
+func TestEachZoneSortsForItselfUntilItFallsBehind(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.apart = true
+	for range 20 {
+		w.cut()
+		w.calm()
+	}
+	if w.sorts != 60 || slices.ContainsFunc(w.trace, func(t Task) bool { return t.From != 0 }) {
+		t.Errorf("the nodes sorted %d times for 20 windows: %+v", w.sorts, w.trace)
+	}
+	w.sorts = 0
+	for range 60 {
+		w.cut()
+	}
+	if w.calm(); w.sorts > 120 {
+		t.Errorf("the nodes sorted %d times for a backlog of 60 windows", w.sorts)
+	}
+}
+
+func TestARunThatEveryZoneHasSortedIsStillChecked(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.apart = true
+	w.cut()
+	for _, n := range w.nodes {
+		n.Runs, n.Checked = catalog.Runs{{Info: run.Info{Extent: w.windows[0], Events: 1}}}, []run.Info{{Extent: w.windows[0]}}
+	}
+	w.look(w.nodes[0])
+	if p := w.decide(w.nodes[0]); p.Sealable.Index != 0 || len(p.Start) != 1 || p.Start[0].Kind != Recheck {
+		t.Errorf("the plan is %+v", p)
 	}
 }

@@ -154,3 +154,23 @@ func TestAFarStorageNodeCatchesUpInAFewRoundTrips(t *testing.T) {
 		w.assert(w.now()-back < 8*time.Second && len(w.cluster.status.Slow) == 0, "it took %v, and %v are slow", w.now()-back, w.cluster.status.Slow)
 	})
 }
+
+// A stale read needs no barrier, so it takes a round trip only if it goes to a server elsewhere.
+func TestAGatewayReadsFromTheNearestServer(t *testing.T) {
+	const roundTrip = 80 * time.Millisecond
+	tellWith(t, func(s *setup) { s.RoundTrip = roundTrip }, func(w *world, d dice) {
+		gateway := w.cluster.nodes[w.setup.Servers]
+		w.locked(func() { w.observer.host.zone = gateway.zone })
+		c := w.cluster.connectTo(gateway)
+		w.probe(d, c)
+		w.sleep(5 * time.Second)
+		for range 10 {
+			began, events := w.now(), 0
+			for _, err := range c.Read(context.Background(), probeShard, driftproof.ReadOptions{Stale: true}) {
+				w.must(err, "reading")
+				events++
+			}
+			w.assert(events > 0 && w.now()-began < roundTrip, "a read of %d events took %v", events, w.now()-began)
+		}
+	})
+}
