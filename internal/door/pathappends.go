@@ -46,8 +46,9 @@ func (p *path) hold(slots wire.WindowSlots) {
 	}
 }
 
+// release can come more often than hold, since a request may have two appends in one slot. That costs another copy at most.
 func (p *path) release(slot wire.WindowSlot) {
-	if p.copies[slot]--; p.copies[slot] == 0 {
+	if p.copies[slot] = max(p.copies[slot], 1) - 1; p.copies[slot] == 0 {
 		p.held &^= slot.Bit()
 	}
 }

@@ -121,6 +121,21 @@ func TestADoorSendsNoMoreThanItGot(t *testing.T) {
 	}
 }
 
+// A client can free a slot and use it again before the packet has left.
+func TestASlotThatIsUsedTwiceInAMomentIsNotHeldForEver(t *testing.T) {
+	r, _ := newPathRig(t)
+	item := wire.AppendEvent(wire.AppendTagged(nil, wire.WindowSlot(3).Tag(), &wire.Append{Secret: 1, Token: 1, Seq: 1, Count: 1, Size: 1}), nil)
+	for _, uses := range []int{2, 1} {
+		var a datagram.Appends
+		for range uses {
+			a.Add(item, 3)
+		}
+		r.arrive(r.link.SealAppends(&a), 1)
+		r.servers[0].Store(<-r.servers[0].Bundles)
+		r.expectReply(1, 0)
+	}
+}
+
 func TestAnUnusedPathIsForgotten(t *testing.T) {
 	r, _ := newPathRig(t)
 	if r.door.expirePaths(int64(datagram.PathLifetime / beat)); r.door.paths.count() != 1 {
