@@ -202,8 +202,9 @@ func (s *Sender) receive(r *route, packet []byte) {
 	if err != nil {
 		return
 	}
-	if response.GetPass() != nil {
-		s.SetPass(response.GetPass())
+	if given := response.GetPass(); given != nil {
+		given.Permit = nil // events are trusted only to a pass that came over TLS
+		s.SetPass(given)
 	}
 	s.config.Answered(about, response)
 }

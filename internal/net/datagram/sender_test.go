@@ -51,3 +51,16 @@ func TestDoorsThatRefusedAreTriedAgainOnceTheOthersHaveFailed(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise whoever knows an earlier secret could choose the pass that the client's events are sealed with.
+func TestNoPermitIsTakenFromADatagram(t *testing.T) {
+	door := newDoor(NewSecret())
+	s := NewSender(Config{Answered: func(Renewal, *pb.Response) {}})
+	s.pass = issue(door)
+	forged, _ := newDoor(NewSecret()).Refresh(confirmation(0), keyID, &permit, 0)
+	request := must(door.Open(s.pass.sealRequest(renewal)))
+	request.room = MaxSize
+	if s.receive(&route{}, request.Reply(forged)); s.previous == nil || s.permitted != nil {
+		t.Error("the client took the permit, or not the pass")
+	}
+}
