@@ -54,7 +54,7 @@ func (h pathHost) OpenPath(own bool, try int) {
 		if p.asked == nil {
 			p.asked = map[string]*datagram.Link{}
 		}
-		p.asked[addr] = link
+		p.asked[addr], link.AskedAt = link, h.cfg.Clock.Now()
 	}
 }
 
@@ -74,7 +74,10 @@ func (h pathHost) PathOpened(link *datagram.Link) {
 	h.Lock()
 	defer h.Unlock()
 	if p := &h.paths; p.asked[link.Addr] == link {
-		delete(p.asked, link.Addr)
+		if delete(p.asked, link.Addr); !h.Core.TakesPath(h.cfg.Clock.Now().Sub(link.AskedAt)) {
+			link.Close()
+			return
+		}
 		p.close()
 		p.link = link
 		h.Core.PathOpened(link.Addr == h.Door())

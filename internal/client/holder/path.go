@@ -102,7 +102,7 @@ func (c *Core) wayFor(l *Lease, f *flow) way {
 		case f.pending > pathWindow && c.connected && !p.rerouted: // a backlog goes in few packets, and is not begun here
 		case room > 0 && p.bytes+size <= pathWindow:
 			return byPath
-		case !p.own || !c.connected, p.limit < wire.LastWindowSlot && f.pending < pathWindow:
+		case !p.own && !c.doorTakesNoDatagrams() || !c.connected, p.limit < wire.LastWindowSlot && f.pending < pathWindow:
 			p.crowdedOut, p.stranded = true, p.stranded || f.pending > 4*pathWindow
 			return noWay
 		}
@@ -146,7 +146,9 @@ func (c *Core) transmit(at batchID, by way) {
 func (c *Core) freeSlot(b *batch) {
 	p := &c.path
 	p.inFlight, p.loss.missing, p.bytes = p.inFlight&^b.slot.Bit(), p.loss.missing&^b.slot.Bit(), p.bytes-len(b.item)
-	if b.slot = 0; p.inFlight == 0 {
+	if b.slot = 0; p.inFlight == 0 && p.crowdedOut {
+		c.set(&p.loss.timer, c.now) // no reply may come to send what waits for room
+	} else if p.inFlight == 0 {
 		c.stop(&p.loss.timer)
 	}
 }

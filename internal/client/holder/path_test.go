@@ -202,3 +202,50 @@ func TestAnswersOnThePathDoNotHideAStalledConnection(t *testing.T) {
 	}
 	h.want("a silent door", h.core.Door() == DoorSilent)
 }
+
+func TestAnAppendThatNeverPassesLeavesThePathThoughOthersDo(t *testing.T) {
+	h, l := withPath(t)
+	other := h.acquire("b")
+	h.send(l, 1)
+	for range mostLosses {
+		h.want("a copy on the path", len(h.datagrams()) == 1)
+		for range 100 {
+			h.send(other, 1)
+			h.tell(nil, h.datagrams()...)
+		}
+		h.pass(overtakenFor)
+	}
+	h.want("a copy on the connection", len(h.copies()) == 1)
+}
+
+func TestALeaseThatWaitsForRoomGetsItThoughNoReplyComes(t *testing.T) {
+	h, l := withPath(t)
+	other := h.acquire("b")
+	h.core.path.limit = 1
+	h.send(l, 1)
+	h.send(other, 1)
+	h.want("only the first", len(h.datagrams()) == 1)
+	h.want("an append", l.Append(0, nil, [][]byte{make([]byte, datagram.MaxAppends)}) == nil)
+	h.ack(wire.Stored, h.copies()...)
+	h.pass(0)
+	sent := append(h.copies(), h.datagrams()...)
+	h.want("the other lease's", len(sent) == 1 && sent[0].Shard == other.ID, sent)
+}
+
+func TestABusyClientUsesItsConnectionThoughItsDoorTakesNoDatagrams(t *testing.T) {
+	h, l := newPathHarness(t)
+	h.core.PathOpened(false)
+	h.pass(time.Second)
+	h.want("all on the connection", len(h.send(l, 100)) == 100)
+}
+
+func TestAWornPathIsReplacedAtAnyDoor(t *testing.T) {
+	for _, own := range []bool{true, false} {
+		h, l := newPathHarness(t)
+		h.core.PathOpened(own)
+		h.send(l, 1)
+		h.core.PathWorn()
+		h.pass(0)
+		h.want("the append on the connection, and a request", h.closes == 1 && len(h.copies()) == 1 && len(h.asked) == 1, own)
+	}
+}

@@ -23,6 +23,8 @@ const (
 	failureDebt, mostDebt = 8, 5 * failureDebt / 2
 	// A path whose door is not heard at all is closed after so many probes.
 	mostProbes = 25
+	// So is one that loses one append this often, as when the MTU has shrunk and only smaller ones pass.
+	mostLosses = 8
 )
 
 type loss struct {
@@ -96,10 +98,18 @@ func (c *Core) watchPath() {
 
 func (c *Core) checkPath() {
 	p, s := &c.path, &c.path.loss
+	if p.inFlight == 0 { // see freeSlot
+		p.crowdedOut = false
+		c.sendWaiting()
+		return
+	}
 	var lost wire.WindowSlots
+	var losses uint8
 	for slots := s.missing; slots != 0; slots &= slots - 1 {
 		if c.now >= c.lostAt(slots) {
-			lost |= slots & -slots
+			b := c.batchIn(slots)
+			b.losses++
+			lost, losses = lost|b.slot.Bit(), max(losses, b.losses)
 		}
 	}
 	if lost != 0 {
@@ -109,7 +119,7 @@ func (c *Core) checkPath() {
 	} else if c.now >= s.probeAt {
 		c.probePath()
 	}
-	if s.debt > mostDebt || s.unanswered > mostProbes {
+	if s.debt > mostDebt || s.unanswered > mostProbes || losses >= mostLosses {
 		c.failPath()
 		return
 	}

@@ -47,13 +47,13 @@ func (c *Core) usePath() bool {
 
 func (c *Core) wantsPath() bool {
 	p := &c.path
-	return p.host != nil && (c.now.Sub(p.usedAt) <= pathIdle || p.inFlight != 0) && c.now >= p.busyUntil
+	return p.host != nil && c.aborted == nil && (c.now.Sub(p.usedAt) <= pathIdle || p.inFlight != 0) && c.now >= p.busyUntil
 }
 
 // reviewPath follows whatever may call for another path. It acts through a timer, since a connection that has
 // just ended may be replaced in the same moment.
 func (c *Core) reviewPath() {
-	if c.wantsPath() && c.aborted == nil {
+	if c.wantsPath() {
 		c.set(&c.path.opening.timer, c.now)
 	}
 }
@@ -102,10 +102,19 @@ func (c *Core) PathOpened(own bool) {
 
 // PathWorn has the path replaced.
 func (c *Core) PathWorn() {
-	if c.path.own {
-		c.path.own = false
-		c.reviewPath()
-	}
+	c.closePath()
+	c.sendAgain(c.path.inFlight)
+	c.reviewPath()
+}
+
+// TakesPath reports whether a path that took so long to open should replace the present one. A door that was left must be prompt again.
+func (c *Core) TakesPath(took time.Duration) bool {
+	return !c.Rerouted() || c.path.loss.silent() || took < c.stretch(probeTimeout)
+}
+
+// doorTakesNoDatagrams reports whether the connection's door is well, and yet opens no path.
+func (c *Core) doorTakesNoDatagrams() bool {
+	return c.path.opening.own && c.path.opening.tries > quickTries && c.Door() == DoorWell
 }
 
 func (c *Core) failPath() {

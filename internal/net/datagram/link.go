@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (
@@ -31,6 +32,7 @@ type Link struct {
 	opened bool             // for the reader alone
 
 	Addr    string
+	AskedAt clock.Instant // for the owner to set
 	offer   offer
 	repeats int
 	backlog chan []byte
