@@ -15,6 +15,8 @@ const (
 	barAfterBeats = int64(3 * time.Second / beat)
 	// tellBarsBeats is how often storage nodes are told of the bars though nothing has changed, since one may have lost its disk.
 	tellBarsBeats = int64(5 * time.Second / beat)
+	// newSecretBeats after a bar, the node's links have closed, and so it cannot hear of the next secret for passes.
+	newSecretBeats = int64(time.Second / beat)
 )
 
 // bars keeps out the nodes that have left the cluster. It belongs to one goroutine.
@@ -24,12 +26,16 @@ type bars struct {
 	listedAt map[uint64]int64
 	told     []uint64
 	toldAt   int64
+	applied  []uint64
+	// newSecretAt is when to replace the secret of passes, or 0.
+	newSecretAt int64
 }
 
 // keepBars applies the bars that the server knows of, before it admits anyone, and then keeps them up to date.
 func (r *Replica) keepBars() {
 	b := &bars{Replica: r, listedAt: map[uint64]int64{}, toldAt: -tellBarsBeats}
 	b.update()
+	b.newSecretAt = 0 // nobody knows this one yet
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, beat, b.update) })
 }
 
@@ -62,7 +68,7 @@ func (b *bars) update() {
 	}
 	// A node that this server lists is admitted in any case: a recovery may have lost its removal.
 	barred = slices.DeleteFunc(barred, func(id uint64) bool { return listed[id] != nil })
-	b.cfg.Net.Bar(barred)
+	b.apply(barred, now)
 	if leads && (!slices.Equal(barred, b.told) || len(barred) > 0 && now >= b.toldAt+tellBarsBeats) {
 		b.told, b.toldAt = barred, now
 		for _, n := range listed {
@@ -70,6 +76,18 @@ func (b *bars) update() {
 				b.tasks.Go(func() { b.cfg.Net.TellBars(b.ctx, n) })
 			}
 		}
+	}
+}
+
+// apply also replaces the secret of passes, with which a barred node could pose as a door to clients' datagrams.
+func (b *bars) apply(barred []uint64, now int64) {
+	b.cfg.Net.Bar(barred)
+	if !slices.Equal(barred, b.applied) {
+		b.applied, b.newSecretAt = barred, now+newSecretBeats
+	} else if b.newSecretAt != 0 && now >= b.newSecretAt {
+		b.newSecretAt = 0
+		b.passes.replace()
+		b.announce()
 	}
 }
 

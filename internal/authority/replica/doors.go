@@ -145,7 +145,7 @@ func (r *Replica) announce() {
 	s := r.raft.Load()
 	t := &pb.Topology{Term: s.Term, Leading: s.Leading && r.checkVersion() == nil, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.diskFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(), Zones: r.doors.zonesLocked(s.Members),
-		PassSecret: r.passes.own, KeptPassSecrets: r.passes.all(), Version: r.clusterVersion(), Epochs: r.doors.reached.Load().chain()}
+		PassSecret: r.passes.current(), KeptPassSecrets: r.passes.all(), Version: r.clusterVersion(), Epochs: r.doors.reached.Load().chain()}
 	if t.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
 		if !slices.ContainsFunc(t.Gateways, func(addr string) bool { return !slices.Contains(t.SlowDoors, addr) }) {

@@ -27,10 +27,10 @@ const passesFile, passesHead = "passes", "driftproof pass secrets 1"
 type passSecrets struct {
 	fs      disk.FS
 	logger  *slog.Logger
-	own     []byte // new at each start
 	changed wake.Bell
 
 	mu   sync.Mutex
+	own  []byte   // new at each start, and after a node has been barred
 	kept [][]byte // the most recently heard last
 }
 
@@ -38,6 +38,20 @@ func (p *passSecrets) all() [][]byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.Clone(p.kept)
+}
+
+func (p *passSecrets) current() []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.own
+}
+
+func (p *passSecrets) replace() {
+	secret := datagram.NewSecret()
+	p.keep(secret)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.own = secret
 }
 
 // KeepPassSecret implements door.Voter.

@@ -28,3 +28,13 @@ func TestASecretOfPassesIsSavedOnceTheDiskHasRoom(t *testing.T) {
 		return bytes.Contains(text, p.own)
 	})
 }
+
+// A barred node knows the old one, and could pose as a door to the clients whose passes come from it.
+func TestANewPassSecretFollowsABar(t *testing.T) {
+	r := startAlone(t)
+	known := r.passes.all()
+	if err := r.revokeCertificate(99); err != nil {
+		t.Fatal(err)
+	}
+	r.until("there is a new secret", func() bool { return len(r.passes.all()) > len(known) })
+}
