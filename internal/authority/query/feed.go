@@ -49,6 +49,7 @@ func (a Call) sendFeedPage(id uint64, req *pb.FeedRequest) (*pb.FeedResponse, er
 	if err != nil {
 		return nil, err
 	}
+	a.ofGroup = req.GetGroup()
 	if req.GetPart() >= max(req.GetParts(), 1) {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "the feed has no part %d of %d: parts count from 0", req.GetPart(), req.GetParts())
 	}

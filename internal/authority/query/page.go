@@ -34,17 +34,22 @@ const (
 func TurnsAtOnce(cores int) int { return max(cores/2, 1) }
 
 // flow is what gets an even share of the time for reading. A caller's feeds, reads and other queries
-// each have their own, so that it cannot starve itself either.
+// each have their own, so that it cannot starve itself either. A consumer group has one for all its shares, or
+// one that catches up would leave other readers almost nothing.
 type flow struct {
 	door   *wire.Outbox
 	caller uint64
 	kind   protowire.Number // of the response, or 0 for any but a page
-	atDoor any              // stands in for the rest in work of the server's own door
+	group  string           // stands in for the rest
+	atDoor any              // likewise, in work of the server's own door
 }
 
 // InTurn runs work that costs processor time on a reader's behalf.
 func (a Call) InTurn(kind protowire.Number, work func(context.Context) error) error {
 	f := flow{door: a.door, caller: a.caller, kind: kind}
+	if a.ofGroup != "" {
+		f = flow{group: a.ofGroup}
+	}
 	if a.admitting == nil {
 		return a.reading.Do(a.ctx, f, work)
 	}

@@ -98,6 +98,7 @@ type Call struct {
 	key, caller uint64
 	door        *wire.Outbox
 	push        *Push
+	ofGroup     string // set once the key has been found good for it
 	pageBytes   int
 	packed      bool // a page of the feed is to be compressed
 	refs        bool // and may leave its payloads on the storage nodes
