@@ -17,7 +17,7 @@ import (
 // events once, and writes once to each door. It does only the plain case, and hands any other back to the push's own goroutine.
 const (
 	// Passes begin at least this far apart, and rest for as long as they took.
-	passGap = 3 * time.Millisecond
+	passGap = 2 * time.Millisecond
 	// A connection gets so many bytes in a pass. Past that, its pushes take turns like other reads.
 	passBytes = 4 << 20
 	// So many streams are looked up under one hold of the state machine.
