@@ -32,6 +32,34 @@ It gives any other case back to the push's own goroutine: a set on other nodes, 
 **Feeds** are pushed only while they are behind. A page that says "caught up" promises a barrier after the request, and a feed that keeps up asks at most
 333 times a second, whatever its shares. Pushed pages are early pages, which the client has confirmed before it yields them.
 
+## Results
+
+By themselves, pushes took `harborline-shared` from 28.5 to 21.2 µs of the servers' CPU for an event, and its readers' process from 3.4 to 2.2. The followers' median lag
+rose from 6.5 to 8.5 ms, with passes 3 ms apart. At 2 ms it is 8.1.
+
+These are single runs on a shared machine, with three sites 80 ms apart, real TCP with Linux's default buffers, and readers in a follower's site.
+
+| One shard's rate, and the readers' door | A follow | A group |
+| --- | --- | --- |
+| 50,000/s, any door | keeps up, 0.1 s behind | keeps up, 0.8 s |
+| 200,000/s, any door, before the next two changes | 125,000/s | 204,000/s, 3.5 s behind |
+| 200,000/s, a door in their own site | keeps up, 0.1 s | keeps up, 0.6 s |
+| 200,000/s, a door in the third site, two runs | keeps up, 0.2 and 0.3 s | 187,000 and 206,000/s, 3.0 and 1.4 s |
+
+- **A far reader's large pages are compressed.** The limit of 125,000/s matched what a send buffer of 4 MiB carries in a round trip. We first compressed all pages over 32 KiB. But a reader
+  that begins during an overload looks far too, and twenty followers of a hot shard would then each have had their pages compressed. Now only pages of 512 KiB are.
+- **A far feed joins more pages,** one for each 5 ms of its round trip, since each yield costs a confirmation and a save.
+
+## Readers that are behind
+
+- **One feed** cost its server 1.65 µs an event on one goroutine, so at 500,000/s it could hardly catch up. Of that, 0.58 was compression, which now runs on the readers' free slots, and 0.32 went on
+  looking up names to match the prefix, which a whole pool does not need. A feed that began 10 s late at 500,000/s then read 800,000 to 1,020,000 events a second, and had caught up 12 s later.
+  We did not run `zone-returns` again.
+- **Followers after a stall.** A server kept 32 MiB of unpacked bundles, a quarter of a second. Followers that were further behind each unpacked every bundle for themselves, for 2.3 µs an event
+  against 0.7, and stayed seconds behind. They now get room as shares do, up to 256 MiB.
+- **Short reads beside a group.** Each connection had an equal share of the readers' time, so 32 consumers that caught up left a thirty-third to a connection with 500 reads a second. A group
+  now counts as one reader. On three cores of a busy machine, the reads' p99 fell from 7.2 to 0.46 s, and the group's speed from 179,000 to 90,000 events/s, in one run each.
+
 ## A group's pages at a distance
 
 The service sized a share's page by how soon the holder came back, round trips and all. With a lease of 1 s at 80 ms those were over a third of the lease, and pages shrank to one event.

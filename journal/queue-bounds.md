@@ -98,7 +98,7 @@ connections that are within the share B, so that one client's flood does not shu
 | What one connection's followers get in a pass | 4 MiB | the rest take turns like other reads |
 | Early pages that a server remembers, to confirm them | 64 MiB, each for 3 s | the client asks for the page again |
 | The verdicts of a set's sealed windows, for a node that may have only their bundles | 1,024 windows, 524,288 verdicts or 64 MiB of their lists | later windows are not kept |
-| Recent events that a node keeps unpacked for readers | 32 MiB, and 32 more for each further share of the widest feed, up to 128 for each core and 768 in all. Above 32 MiB, each is kept only while it is used every second | they are unpacked again |
+| Recent events that a node keeps unpacked for readers | 32 MiB, and 32 more for each further share of the widest feed, or 256 while followers are behind, up to 128 for each core and 768 in all. Above 32 MiB, each is kept only while it is used every second | they are unpacked again |
 | A set's events that are not yet in checked runs | 6 GiB uncompressed, where each event counts as 32 bytes more than its size, and refused bundles count too. 128 MiB for what the servers keep in memory about them | its appends are unavailable |
 | Unfinished handshakes from other nodes | 1,024, each for 5 s | further ones wait |
 | Servers whose incarnation is remembered | 1,024 | the one that left longest ago is forgotten |

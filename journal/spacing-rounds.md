@@ -33,7 +33,44 @@ The connection's own goroutine gets the rest, and all that must be read from the
 **Barriers.** A follower's barrier took six messages and two round trips. With three voters, the leader and the asker are a majority, so the request now names
 its term and is answered at once. A far follower also begins a barrier at each tick, where it used to wait for the one under way.
 
+**Snapshots.** All followers wrote theirs at the same index and at full speed. Each server now begins only in its own turn of 500 ms of service time,
+offers its core between pieces, and [paces](pacing-background-work.md) its writes. So does the leader's copy. We did not time this by itself.
+
+## What each change gained
+
+`harborline-shared` with TLS on ext4, on a 32-core VM that ran nothing else. Each row is one run of 9 s, with steal under 0.2%.
+
+| | Servers, µs an event | p50 ms | p99 ms |
+| --- | --- | --- | --- |
+| 038032ff | 30.2 | 3.65 | 13.8 |
+| Sending without a change of goroutine, and paced background work | 28.5 | 3.85 | 11.5 |
+| That, and spaced rounds | 27.0 | 4.06 | 9.8 |
+| That, and [pushed pages](pushing-pages.md), without spacing | 21.2 | 3.57 | 9.7 |
+| Spacing and pushes, with entries sent by the connections' goroutines | 18.6 | 3.95 | 9.4 |
+| All, with 8 threads in a server | 18.1 | 3.81 | 8.7 |
+
+Spacing gains less while readers poll, since their barriers make rounds of their own. On another VM, with all changes and runs of 11 s:
+
+| | Servers, µs an event | p50 ms | p99 ms | Followers' lag, p99 ms |
+| --- | --- | --- | --- | --- |
+| 038032ff | 26.6 | 3.34 | 8.35 | 21.8 |
+| Now, but with followers served every 3 ms | **16.2** | 3.86 | 9.12 | 21.7 |
+| The same, while the host took 9% of the cores | 20.1 | 5.92 | 21.2 | 108 |
+| 10 threads, and bundles 1 ms apart | 18.1 | 4.10 | 8.67 | 21.1 |
+| 10 threads, `GOGC=300`, and followers served every 2 ms | 16.6 | 3.89 | 8.99 | 17.0 |
+
+**The aims were half the CPU and a p99 that is 1.5 times lower, and both are missed.** The CPU is 0.61 of the release's on both machines. The p99 was 1.5 times lower on one
+and no lower on the other, and the median pays half a gap. We did not find what holds the p99 near 7 ms even in the best seconds.
+
+What is left is flat. In a profile on 16 shared cores, of 15.2 µs: sorting, checking and copying 4.2, the door 2.9, Raft and the log 2.3, readers 2.2, apply, renewals and the index 1.9,
+Go's scheduler 1.2, and the collector 0.2.
+
 ## What failed
 
+- **Bundles 1 ms apart at the doors,** and not 500 µs, saved nothing that three runs could show.
+- **A larger heap** gained neither CPU nor p99.
+- **Ten threads in a server** changed nothing here. In one pair of runs of `harborline`, whose cores are nearly full, the p99 fell from 45 to 33 ms and the followers' lag from 64 to 34.
+  It is not the default, since readers would get 5 cores of 32, and [twelve threads slowed `triple`](tail-latency.md). Set `GOMAXPROCS` where servers share a machine.
+- **Checking a renewal's fields in its coded form** took 0.34 µs and not 1.0. That is 1% of the servers' CPU for a second way to decide what a version knows, so it was left out.
 - The first version held rounds on a clock that had stopped, until a follower's nudge lent it time. `TestFailoverGaps` found a gap of 139 ms. The spacing now ends
   when the clock gives the same reading twice.
