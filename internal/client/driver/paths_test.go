@@ -16,6 +16,7 @@ import (
 type ports struct {
 	datagram.Issuer
 	slow    atomic.Value // the address whose answers are late
+	blocked atomic.Bool
 	sockets atomic.Int32
 }
 
@@ -45,6 +46,8 @@ func (p *ports) serve(conn net.Conn, addr string) {
 		n, err := conn.Read(packet)
 		if err != nil {
 			return
+		} else if p.blocked.Load() {
+			continue
 		}
 		var reply []byte
 		if o, err := p.Opening(packet[:n]); err == nil && path == (datagram.Path{}) {
@@ -92,4 +95,19 @@ func TestDatagramsDoNotReturnToADoorThatOnlyTheyReachSlowly(t *testing.T) {
 		}
 		c.want(c.until(func() bool { return !c.client.Core.Rerouted() }) == 0, "they stayed away once it was quick")
 	})
+}
+
+func TestAnOverloadedCrowdLeavesADoorThatAnswersOnlyProbesThoughNoDatagramFindsAnother(t *testing.T) {
+	for _, is := range []condition{cutOff, stuck} {
+		repeat(t, 3, 3, 1, func(c *cluster) {
+			c.spread = 2 * wire.MinSpread
+			c.startWithDatagrams().blocked.Store(true)
+			c.change(func(d *door) { d.lag = 300 * time.Millisecond }, c.all()...)
+			c.append()
+			c.change(func(d *door) { d.lag = 0 }, c.all()...)
+			c.set(is, c.door())
+			took := c.append()
+			c.want(took < 20*time.Second, "the append took %v", took)
+		})
+	}
 }

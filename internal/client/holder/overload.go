@@ -34,8 +34,10 @@ func (c *Core) overloaded() bool {
 }
 
 // SharesAnOverload reports whether other doors are likely to be as slow as the client's, so that it should dial none.
+// Datagrams may have stopped passing, so a door that answers only probes is left in the end without their word.
 func (c *Core) SharesAnOverload() bool {
-	return c.overloaded() && c.now.Sub(c.overload.quickerAt) > longestSilence
+	cutOff := c.Door() == DoorCutOff && c.now.Sub(c.watch.progressAt) >= longestSilence
+	return c.overloaded() && !cutOff && c.now.Sub(c.overload.quickerAt) > longestSilence
 }
 
 // answeredElsewhere takes the answer to a datagram that went to another door than the connection's.
