@@ -64,4 +64,10 @@ We tried to think of one rest for all causes. A few handovers for slowness would
 - **Raft's own timers,** which replace a silent leader, and their tolerance for stalls.
 - **The measurements:** the commit's standstill, a door's blocked sets, and the watch on bulk connections.
 
-So there are fewer rules, but no fewer lines. The change deleted 658 and added 943, of which distance and the leader's home are new.
+So there are fewer rules, but no fewer lines. The change deleted 658 and added 943, of which distance and the leader's home are new. The files that it touched
+had 104 named constants before, and have 104 now.
+
+## In the simulation
+
+With 80 ms between zones, no slow leader stayed in the 24 of the first 400 seeds that have a slow node. Four had before. Once groups' pages had been fixed too, 137 of 138 seeds passed,
+where 108 of 400 had failed. In seed 109 a worker with appends of 5 MiB got no answer for 75 s in a healthy cluster. We did not find why.

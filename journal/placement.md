@@ -67,3 +67,17 @@ A node fetched each missing bundle by a call of its own, eight at a time, which 
 
 After 15 s away at 3,000 events/s and 80 ms, the node was still copying after 60 s. It is now whole in 3 s. Runs and snapshots have 4 MiB on their way for each step of distance,
 where they had 4 MiB in all. We did not time that by itself.
+
+## The scenarios
+
+One run each over TLS on 32 cores, with steal of 0.3 to 1.6%. They are from before clients preferred their zone, pages were pushed and zones sorted for themselves.
+We could not repeat them on a quiet machine afterwards, so none is shown to keep its bounds.
+
+| Scenario | Kept | Missed, with the bound |
+| --- | --- | --- |
+| `slow-nodes` | Two elections, and a lasting p99 of 1.96 times the calm one | A longest wait of 1,335 ms (300) |
+| `three-zones` | No election, and the group's lag | A p50 of 22 ms (8), a p99 of 123 (20), and 676 bytes between zones (330) |
+| `region-dies`, cut to 48 s | One election, with a gap of 475 ms, and no healthy lease lost | A healthy p50 of 193 ms (135) and longest wait of 11 s (2), takeovers of 17.5 s (13.5), and a group 5 s behind (1). The hot stream's reader never caught up |
+
+With those three changes, smaller runs on a busy machine gave 271 to 327 bytes between zones. `region-dies` at a twentieth of its rate then kept every promise, with a longest healthy wait of 2.9 s.
+`slow-nodes` at a tenth had a longest wait of 675 ms. Its worst seconds were the first two of the slow gateway, whose clients spread their leaving over about that long.
