@@ -60,6 +60,9 @@ A record takes 40 bytes and a map's entry. Opening a snapshot copies the table, 
 The guess had been that a window of 8 adds an eighth of a round trip. But answers come in bunches, so the window fills in the first half of a round trip, and the other half's events wait
 for it. Now the next publish waits for one more event for each four that are on their way, up to 64. That needs no timer.
 
+The first rule missed the target of 1.5 times the appends' p99, at 1.55 to 1.67 times. **The new one has not been timed on a quiet machine.** At a fifth of the load, on a machine whose load average was 150,
+its p99 was 1.06, 1.53 and 1.22 times that of appends, with the same CPU at the servers. Those waits are mostly the machine's.
+
 ## Handing a parcel over
 
 A publish from inside `ReadInbox` would be repeated after a takeover, and its number would have to be kept in the cursor. The example appends the notice to a shard of its own block, and publishes that
@@ -67,6 +70,9 @@ stream under its own numbers. This needs no fence: a paused holder that wakes se
 
 ## What the tests found
 
+- **Still open:** seed 2256 of the simulation fails in about half of its runs, because the cluster stays degraded with some 280 runs waiting to be merged. It has windows of 4 KiB, merges two runs at a time, and
+  syncs in 20 ms. It passed 4 of 4 runs without the producers, and failed 3 of 4 without subjects. So the producers' extra log entries seem to be more than such a node can merge. No event was lost or repeated
+  before the run stopped. The five fixed seeds with the nearest setups passed all of 86 runs.
 - `pool shrink` took an inbox, and would have left its subjects without partitions.
 - The simulation found at once that opening a forgotten producer gave an error that did not match `ErrForgotten`.
 - An inbox's metrics were shown to keys of other prefixes, since the filter went by the label `pool`. Reading that filter found it.

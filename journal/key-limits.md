@@ -20,6 +20,9 @@ A batch is taken whole on debt, or one that is larger than the allowance could n
 The meter is found by the key's binding, which comes with every append, also in a datagram to a door that has never seen the key. The leader's topology has the limits, so a change holds at once on open
 connections. An append of a key with no limit pays one atomic addition.
 
+`bench/inbox -ways append,beside` has a tenant flood beside other workers. With a limit of 10 MB/s it stored 6 to 9 MB/s of payloads, and with none 129. **Its effect on the others' p99 is not yet measured.** On an
+overloaded machine that was 0.75 to 1.25 times their p99 alone, but a tenant with no limit looked no worse there. In all three clients, a lease of 2 s outlived appends that the limit held back for 3 to 5 s each.
+
 ## New streams
 
 A rate would only put off the day: streams are never deleted. So the limit is a total, which apply counts. The default of 10 million is twice the 5 million shards that Harborline expects. With the longest
