@@ -60,8 +60,12 @@ A set with a long history thus spends about 4.3 µs on these where it spent 9.6.
 The lab's steady scenario reads every event from each server with five shares. A block holds many streams, so that decodes each 15 times, and took a fifth of the servers' CPU in a scaled-down run. We gave the shares a cache of 64 MiB of decompressed blocks,
 and expected them to fall into step. It saved only about a quarter of the decompressing, so we took it out. A consumer group splits a pool by ranges of ids, and has no such cost.
 
+To reach the single merge, the simulation first made no group count as small. One flooded run of 85 then stayed "behind with merging", at about 260 runs. Its nodes had merged different stretches in different ways, so a group was
+often due on one node while the node whose turn it was saw no need, and waited 10 s. With groups of two the status allows 16 runs of slack, which that run filled in seconds. A real set's slack is five minutes. The simulation now lowers only the size from which windows are saved up.
+
 ## What is left
 
+- Runs of the first level that follow unmerged ones are not counted off until those have been merged.
 - The sort is at 1.5 times its roofline, partly for the zstd that the merge no longer does.
 - An event's head takes about 14 bytes in MinLZ. Packing the heads by column might save 6.
 - Each node rewrites an expiring run for itself.
