@@ -62,6 +62,9 @@ Spacing gains less while readers poll, since their barriers make rounds of their
 **The aims were half the CPU and a p99 that is 1.5 times lower, and both are missed.** The CPU is 0.61 of the release's on both machines. The p99 was 1.5 times lower on one
 and no lower on the other, and the median pays half a gap. We did not find what holds the p99 near 7 ms even in the best seconds.
 
+**A lone append** was timed on three cores with data in memory, through each door, back to back and 3 ms apart, with two clusters taking turns. Spacing and sending changed its
+median by between -5% and +6%. But the whole program, with appends as datagrams and all else since 038032ff, was 20 to 110 µs slower than that release, on 300 to 600. We did not find which change costs that.
+
 What is left is flat. In a profile on 16 shared cores, of 15.2 µs: sorting, checking and copying 4.2, the door 2.9, Raft and the log 2.3, readers 2.2, apply, renewals and the index 1.9,
 Go's scheduler 1.2, and the collector 0.2.
 
