@@ -99,7 +99,7 @@ func (d *randomDoor) step() {
 }
 
 func TestEveryAppendIsStoredOnceTheTroubleEnds(t *testing.T) {
-	for seed := range uint64(2000) {
+	for seed := range uint64(6000) {
 		h, l := withPath(t)
 		d := &randomDoor{pathHarness: h, Rand: rand.New(rand.NewPCG(seed, 0)), trouble: []float64{1, 0.1, 1}[seed%3], next: map[wire.ShardID]wire.Seq{}}
 		h.core.InCrowd(seed%2 == 0)
