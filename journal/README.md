@@ -139,7 +139,8 @@ The last column marks each entry whose design has been replaced since.
 | [delay-creates-no-work](delay-creates-no-work.md) | Keeping late answers from causing more dials, probes and renewals | |
 | [credit](credit.md) | Slowing clients with credit for each storage set, in place of refusing their appends | In part, by [one-credit](one-credit.md) |
 | [one-credit](one-credit.md) | The door's queue as a pure core, one credit, and a window that follows bandwidth times delay | |
-| [pacing-clients](pacing-clients.md) | Spacing the packets of a crowd of clients, when the network or a door cannot carry them | |
+| [pacing-clients](pacing-clients.md) | Spacing the packets of a crowd of clients, when the network or a door cannot carry them | The rule, by [draining-a-backlog](draining-a-backlog.md) |
+| [draining-a-backlog](draining-a-backlog.md) | Pacing that ends with its cause, and a crowd that stays at a door which is only full | |
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
 | [placement](placement.md) | Zones' names, checked placement, the leader's home, and catching up at a distance | |
 | [one-judge](one-judge.md) | Telling distance from illness, how soon a verdict comes, and one rest between moves of the lead | |

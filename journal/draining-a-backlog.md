@@ -53,3 +53,22 @@ All are single runs with TLS on 32 cores. These were shortened, and compare only
 | The same: the p99 of the three seconds after that | 1,740, 330, 137 | 277, 79, 28 |
 | `doors-short`: p99 and longest wait | 2,085 and 5,788 | 1,561 and 4,276 |
 | `surge`: requests for paths, at most, in a second | 45,000. It fell to 124,000 events/s, and lost 95 healthy leases | 7,000. We ended the run before its report |
+
+With all the changes, the whole scenarios ran once each at f81a0459, with the counters.
+
+| Scenario | Steal | Result |
+| --- | --- | --- |
+| `overload` | 0.2% | Passed. It confirmed 137% of its earlier peak, and recovered in 13 s. The last 7 s of that ran at a quarter of the rate, probably for the hottest shards alone |
+| `surge` | **36%** | Every event was confirmed, and no lease was lost. But it had two elections, nearly stopped for 25 s, and **had not recovered 40 s after the surge,** against a bound of 20 |
+| `doors-short` | 2% | The backlog was gone 6 s after the kill, and no lease was lost. But **10,250 events were never confirmed** |
+
+A review then found three ways for a client on a path to be stuck for good, one of them in these rules, and 6fa1656c mends them. We do not know that one of them was the cause. A run at a quarter of the size then confirmed everything.
+`TestNoAppendIsLeftWaitingOnceTheDoorIsWell` passed 30,000 seeds both before and after those fixes, so it does not reach them.
+
+## Left
+
+- `doors-short` and `surge` must run again on a quiet host. `backlog` and `gateways-lost` have not run at all.
+- While clients moved back to the gateways that had returned, `doors-short` had a p99 of 250 to 800 ms for 11 s.
+- The expected failure `lost-gateway-starts-an-overload-that-feeds-itself` still fails. Its seven nodes keep their one core 98% busy in the calm. With only the first two changes the rate fell to nothing for good, and now it is back after 35 s.
+  What remains is that starved doors say that they have no leader. Their clients then send 7,000 copies of renewals a second, as in a real outage. Sending fewer would risk the leases behind a door that is really cut off.
+- Clients without UDP get none of the rules for a crowd.
