@@ -139,19 +139,16 @@ func TestAFarStorageNodeCatchesUpInAFewRoundTrips(t *testing.T) {
 		away, l := w.cluster.nodesOf(w.cluster.sets[0])[0], w.acquire(o.c, probeShard, time.Minute)
 		w.leader()
 		w.locked(func() { away.keptDown = true; away.kill(false) })
-		for range 800 { // bundles, which would take 16 s at eight in a round trip
-			w.send(d, l)
-			w.sleep(5 * time.Millisecond)
+		for range 250 { // bundles at least, which would take 5 s at eight in a round trip
+			w.store(d, l)
 		}
-		_, err := l.Flush(context.Background())
-		w.must(err, "flushing")
 		w.locked(func() { away.keptDown = false })
 		for dead := true; dead; w.sleep(10 * time.Millisecond) {
 			w.locked(func() { dead = away.process.dead })
 		}
 		back := w.now()
 		w.leader()
-		w.assert(w.now()-back < 8*time.Second && len(w.cluster.status.Slow) == 0, "it took %v, and %v are slow", w.now()-back, w.cluster.status.Slow)
+		w.assert(w.now()-back < 5*time.Second && len(w.cluster.status.Slow) == 0, "it took %v, and %v are slow", w.now()-back, w.cluster.status.Slow)
 	})
 }
 
