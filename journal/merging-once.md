@@ -54,6 +54,7 @@ So a run of over 4 GiB goes to a repository whole, which already copes with runs
 | Bytes until the merge, and after it | 75, 74 | 97, 74 | |
 
 A set with a long history thus spends about 4.3 µs on these where it spent 9.6. Of that, merging once gives about 2.6 µs, the sums 1.2, and the codec with the copied blocks 1.5. The merge of 256 windows has run only scaled down.
+These figures leave out copying the larger unmerged runs to two peers, which an earlier trial put at 0.3 µs more. `harborline-shared` at 200,000 events/s had 95.6 bytes an event on disk.
 
 ## What did not help
 

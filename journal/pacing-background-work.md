@@ -50,3 +50,4 @@ One `priority.Pacer` does both, and travels in the job's context. It stops givin
 - Work that a reader waits for always is.
 
 The price is that an erasure or the rebuilding of a node, which the disk bounds, can take up to four times as long, even in an idle cluster. We did not time those.
+Nor have we yet timed what pacing alone gains for the p99 of a whole scenario.
