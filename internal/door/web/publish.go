@@ -19,11 +19,21 @@ const firstPublishPause, lastPublishPause = 25 * time.Millisecond, 2 * time.Seco
 func (s service) Publish(ctx context.Context, req *pb.PublishRequest) (*pb.PublishResponse, error) {
 	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout)
 	defer cancel()
-	resp, err := s.publish(ctx, req)
+	resp, err := publisher{s.door, s.clock, s.inboxes}.publish(ctx, req)
 	return resp, connectError(err)
 }
 
-func (s service) publish(ctx context.Context, req *pb.PublishRequest) (*pb.PublishResponse, error) {
+// publisher is the part of the service that publishes.
+type publisher struct {
+	door interface {
+		Call(context.Context, *pb.Key, *pb.Request) (*pb.Response, error)
+		Publish(ctx context.Context, key *pb.Key, item []byte) (wire.Status, error)
+	}
+	clock   clock.Clock
+	inboxes *inboxCache
+}
+
+func (s publisher) publish(ctx context.Context, req *pb.PublishRequest) (*pb.PublishResponse, error) {
 	name, from := req.GetInbox(), numbered{req.GetProducer(), req.GetNumber()}
 	messages, err := wire.Messages(req.GetEvents(), req.GetSubjects())
 	if err != nil {
@@ -51,12 +61,12 @@ type numbered struct {
 }
 
 // findProducer returns a producer's next number. For an empty id it issues one.
-func (s service) findProducer(ctx context.Context, name, id string) (numbered, error) {
+func (s publisher) findProducer(ctx context.Context, name, id string) (numbered, error) {
 	found, err := s.findInbox(ctx, name, id)
 	return numbered{cmp.Or(id, inbox.IssueID(found.GetBirth(), rand.Uint64())), found.GetNext()}, err
 }
 
-func (s service) findInbox(ctx context.Context, name, producer string) (*pb.Inbox, error) {
+func (s publisher) findInbox(ctx context.Context, name, producer string) (*pb.Inbox, error) {
 	resp, err := s.door.Call(ctx, keyOf(ctx), &pb.Request{Body: &pb.Request_FindInbox{FindInbox: &pb.FindInboxRequest{Inbox: name, Producer: producer}}})
 	if err == nil {
 		s.inboxes.note(name, keyOf(ctx), resp.GetInbox())
@@ -65,25 +75,33 @@ func (s service) findInbox(ctx context.Context, name, producer string) (*pb.Inbo
 }
 
 // publishAsDoor lends the call a producer, since the door itself sends a bundle again after a failover.
-func (s service) publishAsDoor(ctx context.Context, name string, messages []wire.Message) (err error) {
-	from, used := s.inboxes.takeIdle(name)
-	if used {
-		_, err = s.publishAs(ctx, name, from, messages)
+func (s publisher) publishAsDoor(ctx context.Context, name string, messages []wire.Message) error {
+	from, err := s.lend(ctx, name)
+	if err != nil {
+		return err
 	}
-	// An idle producer may have been forgotten, or be of a deleted inbox or a history that a recovery has lost.
-	if code := pb.CodeOf(err); !used || code == pb.Code_CODE_FORGOTTEN || code == pb.Code_CODE_CONFLICT || code == pb.Code_CODE_INVALID {
-		if from, err = s.findProducer(ctx, name, ""); err == nil {
-			_, err = s.publishAs(ctx, name, from, messages)
-		}
-	}
+	// A refusal may be that of a later copy, so the call keeps its producer once anything has been sent.
+	_, err = s.publishAs(ctx, name, from, messages)
 	if err == nil {
 		s.inboxes.putIdle(name, numbered{from.id, from.number + uint64(len(messages))})
+	} else if code := pb.CodeOf(err); code == pb.Code_CODE_FORGOTTEN || code == pb.Code_CODE_CONFLICT {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the inbox can no longer tell whether this publish was stored")
 	}
 	return err
 }
 
+// lend returns an idle producer, or else a new one. An idle one may have been forgotten, or be of a history that a recovery has lost.
+func (s publisher) lend(ctx context.Context, name string) (numbered, error) {
+	if idle, ok := s.inboxes.takeIdle(name); ok {
+		if now, err := s.findProducer(ctx, name, idle.id); err == nil && now == idle {
+			return idle, nil
+		}
+	}
+	return s.findProducer(ctx, name, "")
+}
+
 // publishAs stores those of the messages that the inbox lacks, and returns how many it had.
-func (s service) publishAs(ctx context.Context, name string, from numbered, messages []wire.Message) (repeated int, err error) {
+func (s publisher) publishAs(ctx context.Context, name string, from numbered, messages []wire.Message) (repeated int, err error) {
 	id, err := inbox.ParseID(from.id)
 	if err != nil {
 		return 0, err
