@@ -48,7 +48,6 @@ func (r *Replica) fillBatch(entries []consensus.Entry) (n int) {
 	for n < len(entries) && r.batch.Add(entries[n].Index, entries[n].Data, !r.proposed(entries[n])) {
 		n++
 	}
-	r.sample.Prepare(n)
 	return n
 }
 
@@ -58,6 +57,7 @@ func (r *Replica) proposed(e consensus.Entry) bool { return e.Term == r.leader.l
 func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool) {
 	r.mu.Lock()
 	r.machine.NoteTerm(entries[0].Index, entries[0].Term) // a term begins with an entry that is a batch by itself
+	r.sample.Prepare(len(entries))
 	outcomes, err := r.batch.Apply(r.noteStored)
 	if err != nil {
 		r.mu.Unlock()
