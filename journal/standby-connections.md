@@ -36,6 +36,29 @@ door with a leader. A client with no door that works dials in rounds. Each hands
 
 A client whose appends go as datagrams keeps no standby, unless its door is slow to answer probes.
 
+**Python and TypeScript** have the same three rules. Their standby is one connection, which after a move carries renewals too for up to 5 s, so that the second is dialled at leisure.
+Node cannot ask the kernel for a round trip, so it takes the least of three timings.
+
+## Figures
+
+| 5,000 idle standbys at one gateway, with TLS, on a busy machine | Each |
+| --- | --- |
+| Resident memory, without the kernel's | 18 KiB |
+| The gateway's CPU for the first handshake | 1.1 ms |
+| Its CPU while idle, without the kernel's keep-alive packets, which go every 15 s | Under 1 µs a second |
+
+With three servers 30 ms apart and no zone names, a default client beside the leader waited 1.19 round trips at the median, and one beside a follower 2.34. Both equal a client that is kept at that door.
+
+`bench/languages` has four gateways, and workers with a dozen events a second. These are the longest waits in ms, from one run each.
+
+| A gateway is | TypeScript: 40 workers, two cores of their own | Python | TypeScript: 240 workers, at a load average near 180 | Python |
+| --- | --- | --- | --- | --- |
+| well | 44 | 17 | 150 | 923 |
+| killed | 56 | 52 | 679 | 1,689 |
+| cut off from its clients | 504 | 580 | 1,177 | 2,343 |
+| paused | 520 | 724 | 3,034 | 2,760 |
+| cut off from the leader | 542 | 979 | 3,009 | 980 |
+
 ## What failed
 
 - **Counting a prompt handshake as the first win** saved 100 ms. But when all doors woke from a pause within 80 ms, clients whose dial fell in that gap moved.
@@ -44,6 +67,7 @@ A client whose appends go as datagrams keeps no standby, unless its door is slow
 - **A client never came back to its site** if the doors there had been unlisted. Their round trips were forgotten, and the far doors were the nearest known. A door that has not been timed now counts as near, and
   a dial is given up before its handshake if the door turns out to be far.
 - **A connection that had waited out a partition** made its door count as far for good. The least round trip is kept.
+- **Moving to the standby unasked when a door died** cost Python and TypeScript two more dials if the standby was dead too. They now probe it first.
 
 ## What stays
 
