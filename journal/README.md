@@ -154,6 +154,7 @@ The last column marks each entry whose design has been replaced since.
 | [connections](connections.md) | A goroutine for each connection, or an event loop | By [packets](packets.md) |
 | [append-datagrams](append-datagrams.md) | Small appends as sealed datagrams, and how their loss is found | |
 | [packets](packets.md) | The cost of a packet, with a process for each worker | |
+| [cold-connections](cold-connections.md) | Cache misses on the TLS path, and what Python and TypeScript workers cost | |
 | [rounds](rounds.md) | The cost of each bundle, and making bundles larger under load | In part, by [events-in-the-log](events-in-the-log.md): the spacing of bundles |
 | [riding-under-load](riding-under-load.md) | Whether a heavy load's events should travel in the Raft log | By [events-in-the-log](events-in-the-log.md) |
 | [events-in-the-log](events-in-the-log.md) | Keeping the events of the servers' own set in the Raft log, so that an append takes one sync | |

@@ -41,6 +41,19 @@ Node cannot ask the kernel for a round trip, so it takes the least of three timi
 
 ## Figures
 
+**`doors-fail` with UDP blocked missed its aim of 2 s.** These are three runs of 43 s with TLS, on 32 cores, with steal of 0.35% at most. No event or healthy lease was lost, and 0 to 25 sessions were suspended.
+
+| ms | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| The worst second's p99, before any fault | 866 | 499 | 534 |
+| After the kill | 2,105 | 1,028 | 1,318 |
+| After the partition, 15 s later | 5,226 | 4,554 | 4,276 |
+| After the pause, 15 s after that | 1,093 | 1,114 | 1,011 |
+| The longest wait, which [was 4,475 to 4,896](measuring.md) at 038032ff | 9,542 | 8,106 | 6,664 |
+
+Without datagrams this load fills the machine before any fault. The pause shows what a standby gives even so. We put the partition's waits down to clients that had none: once the killed door was back, its
+clients waited up to 26 s for their turn to return, and dialled nothing meanwhile. A test in virtual time showed that fault. They now dial at a standby's pace and move in their turn. **The scenario has not been run since.**
+
 | 5,000 idle standbys at one gateway, with TLS, on a busy machine | Each |
 | --- | --- |
 | Resident memory, without the kernel's | 18 KiB |

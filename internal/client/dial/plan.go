@@ -149,6 +149,8 @@ func (p *planner) improve(s State, now clock.Instant) Step {
 		jitter := p.spread
 		if best.addr == p.sentTo { // it is the only one to go
 			jitter = 0
+		} else if s.Need == NeedStandby && !standbyServes { // it dials sooner, and moves in its turn
+			jitter = p.jitter(s.Need)
 		}
 		if step, wait = (Step{Dial: best.addr}), p.pursue(aBetterDoor, jitter, now); best.addr == beside {
 			step = Step{Promote: true}

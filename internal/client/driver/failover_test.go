@@ -118,3 +118,17 @@ func TestAClientWithOneDoorReplacesAConnectionThatHasBroken(t *testing.T) {
 		c.want(took <= 300*time.Millisecond, "an append took %v", took)
 	})
 }
+
+func TestAClientThatWaitsItsTurnToReturnStillHasAStandby(t *testing.T) {
+	repeat(t, 20, 3, 1, func(c *cluster) {
+		c.spread = 40 * time.Second
+		home := c.start()
+		c.set(killed, home)
+		time.Sleep(time.Second)
+		c.set(well, home)
+		time.Sleep(15 * time.Second)
+		c.set(paused, c.door())
+		took := c.append()
+		c.want(took <= 500*time.Millisecond, "an append took %v", took)
+	})
+}
