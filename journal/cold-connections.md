@@ -34,4 +34,5 @@ have a bundle to themselves, so it is no match for the figures above. The profil
 No one part stood out, and none was changed. The door's own protocol in those clients would avoid all of it.
 
 One Python worker that sent to 1,000 shards as fast as it could put one event in each batch, and checked its session's clock for each. Now a burst checks that once in 2 ms, and while the program
-keeps the loop busy and over 64 shards wait, events gather for up to 20 ms. At a load average of 100, two runs gave 100,000 and 226,000 events/s, in turn with 93,000 and 86,000 before. The two changes were not timed apart.
+keeps the loop busy and over 64 shards wait, events gather for up to 20 ms. At a load average near 90, three runs gave 174,000, 252,000 and 546,000 events/s, in turn with
+78,000, 66,000 and 151,000 before. The gathering is most of that. At first its timer was hardly ever started again, and then the gain was mostly under 30%.

@@ -133,8 +133,6 @@ class Pipeline:
     async def _write(self, stream: AppendStream, session: pb.Session) -> None:
         gathering_since, turn = 0.0, self._turn
         while not self._stalled:
-            if not self._ready:
-                gathering_since = 0
             if not self._ready or len(self._flights) >= _REQUESTS_IN_FLIGHT or not self._term.remaining():
                 await self._sendable.wait()
                 continue
@@ -149,6 +147,8 @@ class Pipeline:
             request = pb.AppendManyRequest(session=session)
             self._flights.append(self._take(request))
             self._sent.fire()
+            if not self._ready:
+                gathering_since = 0
             await stream.send(request)
 
     def _take(self, request: pb.AppendManyRequest) -> Request:
