@@ -122,7 +122,8 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 	if call == nil {
 		return
 	}
-	if r.GetPushed() > 0 && !call.atDoor { // the end of its push has overtaken it
+	if r.GetPushed() > 0 && call.pushed == 0 && (!call.atDoor || r.GetPushed() > 1) {
+		c.startAnew(call)
 		return
 	}
 	if r.GetPushed() == call.pushed+1 {
@@ -157,6 +158,15 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 		c.calls.byID[id] = call
 		c.retry(call)
 	}
+}
+
+// startAnew leaves a push that may have ended, or whose start the call has missed. It takes a new id, since the door
+// would answer another copy with the rest of that push.
+func (c *Core) startAnew(call *Call) {
+	call.atDoor = true
+	c.Withdraw(call)
+	call.id &= plainCall
+	c.start(call)
 }
 
 // endPush gives the caller neither a reply nor an error.

@@ -114,3 +114,24 @@ func TestAPushEndsWhereACallWouldBeSentAgain(t *testing.T) {
 		h.want("after "+name, slices.Equal(pages, []uint64{1, 2, 0}) && len(takeAll(h, (*pb.Request).GetRead)) == 0, pages)
 	}
 }
+
+// A door can refuse one copy twice. The second refusal then passes for that of the next copy, whose push has begun.
+func TestAPushIsNotJoinedAfterItsFirstPage(t *testing.T) {
+	h := newHarness(t)
+	var pages []uint64
+	h.core.Call(&pb.Request{Body: &pb.Request_Read{Read: &pb.ReadRequest{}}}, 0, func(r *pb.Response, _ error) { pages = append(pages, r.GetPushed()) })
+	id := take(h, (*pb.Request).GetRead).id
+	h.core.Reply(id, pb.Failure(wire.ErrPushEnded))
+	h.pass(longestRetry)
+	take(h, (*pb.Request).GetRead)
+	h.core.Reply(id, pb.Failure(wire.ErrPushEnded))
+	h.core.Reply(id, &pb.Response{Pushed: 1})
+	h.pass(longestRetry)
+	again := take(h, (*pb.Request).GetRead).id
+	h.core.Reply(id, &pb.Response{Pushed: 2})
+	h.want("no page before the first", len(pages) == 0, pages)
+	h.core.Reply(again, &pb.Response{Pushed: 1})
+	h.core.Reply(id, &pb.Response{Pushed: 3})
+	h.core.Reply(again, &pb.Response{Pushed: 2})
+	h.want("the pages of one push", slices.Equal(pages, []uint64{1, 2}), pages)
+}
