@@ -91,6 +91,9 @@ expect safe cut FLAW=NONE EVENTS=2
 for flaw in NO_ROLL PRESENT_END CUT_FIRST JOB_SURVIVES ANY_PEER OLD_RECEIPTS; do
   expect unsafe cut FLAW=$flaw EVENTS=2
 done
+expect safe cut FLAW=NONE EVENTS=2 PUNCH
+expect unsafe cut FLAW=PUNCH_KEPT EVENTS=2 PUNCH
+expect unsafe cut FLAW=NONE EVENTS=2 PUNCH STRICT # a known issue
 
 steady=(ENTRIES=4 VOTERS=3 WIPES=0) growing=(ENTRIES=3 VOTERS=1 WIPES=0) refilled=(ENTRIES=3 VOTERS=3 WIPES=1)
 expect safe logged FLAW=NONE "${steady[@]}"

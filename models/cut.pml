@@ -8,9 +8,13 @@
  * 2. Each event that the log keeps is on some disk, or some disk still shows that it was freed.
  * 3. No event of the new epoch is trimmed unless somebody has asked for that in the new epoch.
  *
+ * On a full disk a node punches a run before it rewrites it, and the run's index does not show that. Check 2 then holds only for
+ * events that nobody has trimmed, which is a known issue.
+ *
  * storage.pml has the windows, seals and changes of members, which a recovery leaves as they are.
  *
  * -DEVENTS  the highest number
+ * -DPUNCH   nodes may punch runs. With -DSTRICT, check 2 also covers events that only the lost history had trimmed
  * -DFLAW    NONE, or one of the rejected rules
  */
 #define NONE         0
@@ -20,6 +24,7 @@
 #define JOB_SURVIVES 4 /* the set stays open, so a rewrite that the lost history began may end in the new one */
 #define ANY_PEER     5 /* a node copies from a peer of another epoch */
 #define OLD_RECEIPTS 6 /* a node's receipts count before it has entered the epoch */
+#define PUNCH_KEPT   7 /* a node punches a run that also keeps events */
 
 #define N 3
 #define me _pid
@@ -33,6 +38,8 @@ bool recovered;
 /* A node's disk. `has` has a bit for each event, and `lost` for each of those that the lost history stored past the fork. */
 byte has[N], lost[N], freed[N];
 bool entered[N];
+/* The events that share a run with punched blocks. The cut cannot read such a run, and may set it aside. */
+byte torn[N];
 
 /* Its memory: a rewrite under way, and how far it has come with entering. */
 #define OPEN      0
@@ -48,16 +55,21 @@ hidden byte k;
 #define SHOWN(n) (has[n] & ~lost[n] | BELOW(freed[n]))
 #define KEPT (BELOW(next) & ~BELOW(first))
 #define COUNTS(n) (step[n] == OPEN && (!recovered || entered[n] || FLAW == OLD_RECEIPTS))
+#if defined(PUNCH) && !defined(STRICT)
+#define EXCUSED BELOW(MIN(lostFirst, oldNext))
+#else
+#define EXCUSED 0
+#endif
 
 inline check() {
 	for (k : 0 .. N - 1) { assert(!entered[k] || lost[k] == 0 && freed[k] <= first) }
-	assert(((SHOWN(0) | SHOWN(1) | SHOWN(2)) & KEPT) == KEPT);
+	assert(((SHOWN(0) | SHOWN(1) | SHOWN(2) | EXCUSED) & KEPT) == KEPT);
 	assert(!recovered || first <= MAX(asked, oldNext));
 	k = 0
 }
 
 /* The spans that reach into unsealed windows are in no run after the cut. Only the commit remembers them. */
-inline cut() { has[me] = has[me] & BELOW(oldNext); lost[me] = 0; freed[me] = MIN(freed[me], first) }
+inline cut() { has[me] = has[me] & BELOW(oldNext) & ~torn[me]; torn[me] = 0; lost[me] = 0; freed[me] = MIN(freed[me], first) }
 inline roll() { first = (FLAW == NO_ROLL -> first : MAX(first, MIN(found[me], (FLAW == PRESENT_END -> next : oldNext)))) }
 
 #define PEER ((me + 1) % N)
@@ -66,7 +78,11 @@ active [N] proctype node() {
 end:	do
 	:: d_step { step[me] == OPEN && job[me] == 0 -> job[me] = (recovered && !entered[me] -> lostFirst : first) }
 	:: d_step { step[me] == OPEN && job[me] > 0 ->
-		freed[me] = MAX(freed[me], job[me]); has[me] = has[me] & ~BELOW(job[me]); lost[me] = lost[me] & has[me]; job[me] = 0; check() }
+		freed[me] = MAX(freed[me], job[me]); has[me] = has[me] & ~BELOW(job[me]); lost[me] = lost[me] & has[me]; job[me] = 0; torn[me] = 0; check() }
+#ifdef PUNCH
+	:: d_step { step[me] == OPEN && (has[me] & BELOW(job[me])) != 0 ->
+		has[me] = has[me] & ~BELOW(job[me]); lost[me] = lost[me] & has[me]; torn[me] = (FLAW == PUNCH_KEPT -> has[me] : 0); check() }
+#endif
 	:: d_step { /* it copies a peer's runs */
 		step[me] == OPEN && step[PEER] == OPEN && (entered[me] == entered[PEER] || FLAW == ANY_PEER && entered[me]) ->
 		freed[me] = MAX(freed[me], freed[PEER]); has[me] = (has[me] | has[PEER]) & ~BELOW(freed[me]);

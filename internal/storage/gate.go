@@ -8,7 +8,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
-	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // This file is the only one that removes, replaces or moves a set's events, which the linter enforces. Each function
@@ -56,12 +55,12 @@ func (s *set) install(drafts ...*catalog.Draft) error {
 	return s.catalog.Install(drafts...)
 }
 
-// freeTrimmed frees blocks of a sealed run, which hold only events whose trim is committed.
-func (s *set) freeTrimmed(r catalog.Run, blocks []run.Stretch) error {
+// freeTrimmed frees the first bytes of a sealed run that holds only events whose trim is committed.
+func (s *set) freeTrimmed(r catalog.Run, size int64) error {
 	if err := s.allow(func(l *layout) bool { return r.Through <= l.chain.Sealed && slices.Contains(l.runs, r) }); err != nil {
 		return err
 	}
-	return s.catalog.Punch(r, blocks)
+	return s.catalog.Punch(r, size)
 }
 
 // allowIndexes fails if an index would take the place of events on this disk that the archive is not shown to hold.

@@ -221,15 +221,17 @@ func (r round) shrink(c *claim, in catalog.Run, first firstKept) (run.Info, erro
 	return r.rewrite(r.ctx, catalog.Runs{in}, in.Level, first)
 }
 
-// makeRoom frees a run's wholly trimmed blocks where they lie, and reports whether so many bytes are then free. The run counts
-// as damaged until it has been rewritten, so this is done only if it will make enough room for that.
+// makeRoom frees the blocks of a wholly trimmed run where they lie, and reports whether so many bytes are then free. The run counts
+// as damaged until it has been rewritten, so this is done only if it will make enough room for that. A recovery may set a damaged run
+// aside, so it must keep no event. See journal/bugs/recovery-sets-a-punched-run-aside.md.
 func (r round) makeRoom(in catalog.Run, first firstKept, bytes int64) bool {
 	return !in.Archived && r.withIndex(r.ctx, in, func(h *catalog.Handle) error {
-		dead, size, err := h.TrimmedBlocks(first)
-		if err != nil || !r.hasRoom(max(bytes-size, 0)) {
+		const diskPage = 4 << 10
+		size := h.IndexOffset() / diskPage * diskPage
+		if keeps, err := h.KeepsAny(first); keeps || err != nil || !r.hasRoom(max(bytes-size, 0)) {
 			return err
 		}
-		return r.freeTrimmed(in, dead)
+		return r.freeTrimmed(in, size)
 	}) == nil && r.hasRoom(bytes)
 }
 

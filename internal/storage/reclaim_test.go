@@ -84,6 +84,7 @@ func TestATrimFreesSpaceOnADiskThatHasNone(t *testing.T) {
 		n := newNode(t, h, fs, small)
 		n.addRun(1<<20, 20<<10, 1<<20)
 		h.trim(0, 1<<40)
+		h.trim(1, 1<<40)
 		h.trim(2, 1<<40)
 		n.apply()
 		if fs.free.Store(0); interrupted {
@@ -101,4 +102,29 @@ func TestATrimFreesSpaceOnADiskThatHasNone(t *testing.T) {
 		}
 		n.check()
 	}
+}
+
+// A recovery that loses the trim could not read the run, and would set it aside with the events that it keeps.
+func TestAFullDiskLeavesARunSoundThatKeepsEvents(t *testing.T) {
+	t.Parallel()
+	h, fs := newHistory(1, 3), brimming{newMem(1), new(atomic.Int64), new(atomic.Bool)}
+	fs.free.Store(1 << 40)
+	n := newNode(t, h, fs, small)
+	n.addRun(1<<20, 20<<10, 1<<20)
+	h.trim(0, 1<<40)
+	h.trim(2, 1<<40)
+	n.apply()
+	fs.free.Store(0)
+	if fs.snatched.Store(true); n.tryReclaim(false) == nil {
+		t.Fatal("it rewrote a run with no room")
+	}
+	for _, r := range n.runs() {
+		must(t, n.catalog.Verify(t.Context(), r, nil))
+	}
+	must(t, n.readAll())
+	fs.free.Store(1 << 20)
+	if n.reclaim(false); n.runs().Bytes() > 30<<10 {
+		t.Errorf("the runs are %v", n.runs())
+	}
+	n.check()
 }

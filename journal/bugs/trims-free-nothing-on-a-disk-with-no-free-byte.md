@@ -16,7 +16,7 @@ since the log was in a segment that grows as it is written.
 ## Fix
 
 - A server keeps a second ballast of 4 MiB. It gives that up 128 KiB at a time, and only while a write of its log is stuck on a full disk. So the other program gets at most a piece at a time.
-- A node that has no room for a rewrite first punches the wholly trimmed blocks out of the run's file, through the deletion gate. It does so only if that makes enough room, and never to a file with another hard link.
+- A node that has no room for a rewrite first punches the wholly trimmed blocks out of the run's file, through the deletion gate. It does so only if that makes enough room, and never to a file with another hard link. We [later limited that](recovery-sets-a-punched-run-aside.md) to runs that keep no event.
 
 Between the punch and the rewrite the run fails its checksums, but only in blocks that a rewrite does not read. So a crash there loses nothing, and the next round ends the job.
 If the other program takes that space too, a feed cannot pass the run until there is room. Reads of kept events go on.

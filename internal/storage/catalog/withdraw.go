@@ -68,16 +68,13 @@ func (c *Catalog) Remove(r Run) error {
 	return c.withdraw(r, nil, c.fs.Remove)
 }
 
-// Punch frees stretches of a run's file, which then read as zeros. It needs no free space.
-func (c *Catalog) Punch(r Run, stretches []run.Stretch) error {
+// Punch frees the first bytes of a run's file, which then read as zeros. It needs no free space.
+func (c *Catalog) Punch(r Run, size int64) error {
 	f, err := c.fs.Open(path.Join(Dir, r.File()))
 	if err != nil {
 		return err
 	}
-	for i := 0; i < len(stretches) && err == nil; i++ {
-		err = f.Punch(stretches[i].Offset, stretches[i].End-stretches[i].Offset)
-	}
-	return errors.Join(err, f.Sync(), f.Close())
+	return errors.Join(f.Punch(0, size), f.Sync(), f.Close())
 }
 
 // Reject moves a run that was found wrong to AbandonedDir.

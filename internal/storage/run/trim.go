@@ -25,31 +25,16 @@ func AnyTrimmed(c Cursor, first func(wire.ShardID) wire.Seq) (bool, error) {
 	return false, c.Err()
 }
 
-// Stretch is some of a run's bytes.
-type Stretch struct{ Offset, End int64 }
-
-// TrimmedBlocks returns the whole pages of the disk that hold only events below their streams' first kept numbers, and their size in all.
-func (r *Reader) TrimmedBlocks(first func(wire.ShardID) wire.Seq) (dead []Stretch, size int64, _ error) {
-	const diskPage = 4 << 10
-	var from int64 // where the last block that keeps an event ends
-	add := func(end int64) {
-		if s := (Stretch{(from + diskPage - 1) / diskPage * diskPage, end / diskPage * diskPage}); s.Offset < s.End {
-			dead, size = append(dead, s), size+s.End-s.Offset
-		}
-	}
+// KeepsAny reports whether the run has an event that is not below its stream's first kept number. It reads only the index.
+func (r *Reader) KeepsAny(first func(wire.ShardID) wire.Seq) (bool, error) {
 	c := r.Seek(nil, 0, 0)
 	defer c.Close()
 	for kept := (firsts{of: first}); c.Next(); {
 		if !c.span.Trimmed && c.span.End > kept.get(c.span.Shard) {
-			add(c.group.offset)
-			from = c.group.offset + int64(c.group.size)
+			return true, nil
 		}
 	}
-	if c.err != nil {
-		return nil, 0, c.err
-	}
-	add(r.footer.IndexOffset)
-	return dead, size, nil
+	return false, c.Err()
 }
 
 // WriteKept writes a run of the same extent, without the events below each stream's first kept number.
