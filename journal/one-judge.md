@@ -70,4 +70,4 @@ had 104 named constants before, and have 104 now.
 ## In the simulation
 
 With 80 ms between zones, no slow leader stayed in the 24 of the first 400 seeds that have a slow node. Four had before. Once groups' pages had been fixed too, 137 of 138 seeds passed,
-where 108 of 400 had failed. In seed 109 a worker with appends of 5 MiB got no answer for 75 s in a healthy cluster. We did not find why.
+where 108 of 400 had failed. In seed 109 a worker with appends of 5 MiB got no answer for 75 s in a healthy cluster. [The likely cause](bugs/lost-datagram-stops-all-of-a-clients-appends.md) was in the door.

@@ -15,7 +15,7 @@ Each has a test that failed before its fix. The figures are from a shared machin
 | After the MTU had shrunk, a large append was sent for ever, because the answers to small ones paid off its losses | It waited for all 8 s of the fault. Now 0.14 s | Eight losses of one append close the path |
 | Where only UDP to its door took 400 ms, a client left, and went back as soon as that door opened a path | 5 appends a second in place of 95, for as long as the fault lasted | A door that was left must open the path promptly |
 | A busy client whose own door took no UDP stayed within another door's window of 8 KiB | 82,000 appends in 3 s. Now 1.8 million | After the quick tries, it uses its connection |
-| A slot could be freed and used again before its packet left. The door counted one copy and released two, and held the slot from then on | By reading. A lost append in that slot was not sent again on that path | The count stops at zero |
+| A slot could be freed and used again before its packet left. The door counted one copy and released two, and held the slot from then on | By reading. A lost append in that slot was not sent again, which [stopped the whole client](bugs/lost-datagram-stops-all-of-a-clients-appends.md) | The count stops at zero |
 | A lease that waited for room was woken only by a reply, and none need come | By reading | The path's timer wakes it |
 | A worn path was replaced only at the connection's door, and used until another opened. After 2^32 packets a nonce would repeat | By reading | It is closed at once |
 | A client in an overloaded crowd dialled only once a datagram had found a quicker door. If UDP had since been blocked, it never left a door that answered only probes | In virtual time, an append still waited after ten minutes | It leaves after 15 s with no other answer. That is longer than the default lease, which it may therefore still lose |
