@@ -63,10 +63,10 @@ and expected them to fall into step. It saved only about a quarter of the decomp
 
 To reach the single merge, the simulation first made no group count as small. One flooded run of 85 then stayed "behind with merging", at about 260 runs. Its nodes had merged different stretches in different ways, so a group was
 often due on one node while the node whose turn it was saw no need, and waited 10 s. With groups of two the status allows 16 runs of slack, which that run filled in seconds. A real set's slack is five minutes. The simulation now lowers only the size from which windows are saved up.
+That explanation missed [a fault of the product](bugs/burst-keeps-later-runs-from-merging.md).
 
 ## What is left
 
-- Runs of the first level that follow unmerged ones are not counted off until those have been merged.
 - The sort is at 1.5 times its roofline, partly for the zstd that the merge no longer does.
 - An event's head takes about 14 bytes in MinLZ. Packing the heads by column might save 6.
 - Each node rewrites an expiring run for itself.

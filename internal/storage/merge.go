@@ -132,17 +132,31 @@ func (m *merger) dueGroups(runs catalog.Runs, unmerged int) (due []catalog.Runs)
 	if m.level+1 == topLevel {
 		due = m.wholeGroups(runs)
 	}
-	saved := m.savedUp(runs)
+	saved, overdue := m.savedUp(runs), holdsUpThrough(runs, m.level+1)
 	for group := range runs.Groups(m.cfg.FanIn) {
 		if group[0].Level != m.level || slices.ContainsFunc(group, func(in catalog.Run) bool { return in.Archived }) {
 			continue
 		}
-		if _, waits := saved.Next(group[0].After); !waits && m.isDue(group, unmerged) {
+		if _, waits := saved.Next(group[0].After); !waits && (group[0].After < overdue || m.isDue(group, unmerged)) {
 			due = append(due, group)
 		}
 		unmerged -= len(group)
 	}
 	return due
+}
+
+// holdsUpThrough returns the log index below which runs of a lower level keep too many of this level from being merged, or 0.
+// Groups are counted off only after runs of a higher level. See journal/bugs/burst-keeps-later-runs-from-merging.md.
+func holdsUpThrough(runs catalog.Runs, level uint8) uint64 {
+	later := 0
+	for _, in := range slices.Backward(runs) {
+		if in.Level == level && level < topLevel && !in.Archived {
+			if later++; later > maxUnmerged/2 {
+				return in.After
+			}
+		}
+	}
+	return 0
 }
 
 // peerLists says what the peers have and are merging. One answer serves for many small merges.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -118,5 +119,22 @@ func TestRunsKeepTheReleasedFormatUntilVersion5(t *testing.T) {
 		t.Errorf("these say which runs are of version 3: %v", formats())
 	}
 	v.settle()
+	n.check()
+}
+
+func TestABurstDoesNotKeepLaterRunsFromBeingMerged(t *testing.T) {
+	t.Parallel()
+	n := newNode(t, newHistory(1, 1), newMem(1), Options{FanIn: 2, SegmentBytes: small.SegmentBytes, SmallGroup: 20_000})
+	n.addWindows(2, 20_000)
+	n.addWindows(maxUnmerged/2, 20)
+	n.until("only the burst waits", func() bool {
+		must(t, n.tidy(Trims{}))
+		return levelsOf(n.runs()) == "00"+strings.Repeat("1", maxUnmerged/4)
+	})
+	n.addWindows(maxUnmerged/2+4, 20)
+	n.until("all but the burst's group are merged twice", func() bool {
+		must(t, n.tidy(Trims{}))
+		return levelsOf(n.runs()) == "11"+strings.Repeat("2", maxUnmerged/4)+"1"
+	})
 	n.check()
 }
