@@ -1,12 +1,14 @@
 package conformance
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -30,6 +32,7 @@ type network struct {
 	// hangUp, if not 0, is how long a new connection is ignored before it is closed.
 	hangUp atomic.Int64
 
+	relays      []net.PacketConn
 	dials, sent atomic.Int64   // the client's connections and bytes so far
 	answered    []atomic.Int64 // the bytes that each door has sent it
 
@@ -46,12 +49,8 @@ func newNetwork(t *testing.T, doors []string) *network {
 	n.changed = sync.NewCond(&n.mu)
 	t.Cleanup(n.reset)
 	for i, door := range doors {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = l.Close() })
-		n.addrs = append(n.addrs, l.Addr().String())
+		l, relay := listenToBoth(t)
+		n.addrs, n.relays = append(n.addrs, l.Addr().String()), append(n.relays, relay)
 		go func() {
 			for {
 				client, err := l.Accept()
@@ -65,14 +64,26 @@ func newNetwork(t *testing.T, doors []string) *network {
 	return n
 }
 
-// relayDatagrams lets UDP pass between the client and each door, whatever happens to its connections.
-func (n *network) relayDatagrams(t *testing.T, doors []string) {
-	for i, addr := range n.addrs {
-		relay, err := net.ListenPacket("udp", addr)
+// listenToBoth finds a port that is free for UDP too.
+func listenToBoth(t *testing.T) (net.Listener, net.PacketConn) {
+	for {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
-		t.Cleanup(func() { _ = relay.Close() })
+		t.Cleanup(func() { _ = l.Close() })
+		if relay, err := net.ListenPacket("udp", l.Addr().String()); err == nil {
+			t.Cleanup(func() { _ = relay.Close() })
+			return l, relay
+		} else if !errors.Is(err, syscall.EADDRINUSE) {
+			t.Fatal(err)
+		}
+	}
+}
+
+// relayDatagrams lets UDP pass between the client and each door, whatever happens to its connections.
+func (n *network) relayDatagrams(t *testing.T, doors []string) {
+	for i, relay := range n.relays {
 		door := net.UDPAddrFromAddrPort(netip.MustParseAddrPort(doors[i]))
 		go func() {
 			buffer := make([]byte, 2048)

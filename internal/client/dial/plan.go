@@ -44,6 +44,8 @@ type State struct {
 	// These say that a connection leaves a probe unanswered.
 	ActiveSilent, StandbySilent bool
 	Need                        Need
+	// Late says that answers take seconds.
+	Late bool
 	// Expiring is the lease time of a session that is about to run out or is suspended, or 0.
 	Expiring time.Duration
 }
@@ -163,6 +165,9 @@ func (p *planner) improve(s State, now clock.Instant) Step {
 	}
 	if step.Dial != "" {
 		wait = max(wait, p.nextDial.Sub(now))
+		if s.Late && p.shookAt != 0 && now.Sub(p.shookAt) < longestEjection { // other doors have just been tried, and were no quicker
+			wait = max(wait, laterGap)
+		}
 	}
 	if wait > 0 {
 		return Step{Wait: wait}

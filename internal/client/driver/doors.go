@@ -80,7 +80,7 @@ func (d *Driver) plan() {
 	if o.onTrial && o.need < dial.NeedDoorLater {
 		return
 	}
-	step := d.cfg.Finder.Plan(dial.State{Active: d.connection.conn, Standby: o.standby, Need: o.need, Expiring: d.Core.Expiring(),
+	step := d.cfg.Finder.Plan(dial.State{Active: d.connection.conn, Standby: o.standby, Need: o.need, Late: d.Core.AnswersAreLate(), Expiring: d.Core.Expiring(),
 		ActiveSilent: d.Core.Door() == holder.DoorSilent, StandbySilent: d.Core.StandbyIsSilent()})
 	if o.onTrial = step.Promote; step.Promote {
 		d.Core.TryStandby()

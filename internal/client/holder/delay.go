@@ -47,5 +47,8 @@ func (d *delay) sample(took time.Duration, now clock.Instant) {
 	d.is, d.at = min(max(took, faded), longestDelay), now
 }
 
+// AnswersAreLate reports whether they have lately taken over a second.
+func (c *Core) AnswersAreLate() bool { return c.delay.is > time.Second }
+
 // stretch returns a pause that also leaves time for a slow answer.
 func (c *Core) stretch(pause time.Duration) time.Duration { return pause + 2*c.delay.is }
