@@ -35,10 +35,11 @@ func aFailoverTakesNoHandshake(w *world) {
 	d.do(command{Op: "read", Shard: "dock"})
 	active, standby := -1, -1
 	w.await("it has a standby", func() bool {
+		standby = -1
 		for door := range d.answered {
 			if n := d.answered[door].Load(); n > size/2 {
 				active = door
-			} else if n > 0 {
+			} else if n > 0 && d.open[door].Load() > 0 { // one that lost the race at the start has been closed
 				standby = door
 			}
 		}

@@ -33,6 +33,7 @@ type network struct {
 	hangUp atomic.Int64
 
 	relays      []net.PacketConn
+	open        []atomic.Int64 // its connections at each door
 	dials, sent atomic.Int64   // the client's connections and bytes so far
 	answered    []atomic.Int64 // the bytes that each door has sent it
 
@@ -46,6 +47,7 @@ type network struct {
 func newNetwork(t *testing.T, doors []string) *network {
 	n := &network{held: make([]direction, len(doors)), conns: map[net.Conn]bool{}, withheld: map[direction]int{}}
 	n.answered = make([]atomic.Int64, len(doors))
+	n.open = make([]atomic.Int64, len(doors))
 	n.changed = sync.NewCond(&n.mu)
 	t.Cleanup(n.reset)
 	for i, door := range doors {
@@ -116,6 +118,8 @@ func (n *network) join(i int, client net.Conn, addr string) {
 	n.mu.Lock()
 	n.conns[client], n.conns[door] = true, true
 	n.mu.Unlock()
+	n.open[i].Add(1)
+	defer n.open[i].Add(-1)
 	go n.carry(i, requests, client, door)
 	n.carry(i, replies, door, client)
 }
