@@ -45,3 +45,46 @@ Linux long granted a socket only 208 KiB, which a door at this load fills in 3 m
 | --- | --- | --- | --- | --- | --- | --- |
 | The new queue, over TLS | 0 to 0.4% | 58 to 69 | 349, 380, 407 | 16.8 to 17.2 | 20.7 to 21.0 | 1.4 |
 | With datagrams, and the lab's shared socket | 0 to 0.1% | 8.8 to 10.1 | 68, 72, 81 | 13.4 to 13.6 | 18.4 to 18.8 | 1.7 |
+
+The second row includes the lab's gain: a machine sends all of its workers' datagrams through one socket, each from an address of its own. We have not run it at full size with `own_sockets`, so the two gains are not yet apart.
+
+Later runs also had [spaced rounds](spacing-rounds.md) and the other changes to the servers.
+
+| | Steal | p50 ms | p99 ms | Gateways, µs an event | Fleet |
+| --- | --- | --- | --- | --- | --- |
+| Before the small steps below | 2.4, 0.5, 0.1% | 28, 13, 9.2 | 139, 234, 106 | 13.0 to 13.8 | 18.7 to 19.5 |
+| With them | 1.8, 0.2, 0% | 12, 8.1, 7.4 | 178, 70, 76 | 13.1 to 13.4 | 17.6 to 18.0 |
+| With cheaper sorts too, and [no shard moving](dealing-by-load.md); 20 s | 0.1, 0.1, 0% | | 51, 32, 31 | | |
+| The same code and later fixes, on a busy host; 15 s | 4, 10, 14% | 17, 28, 37 | 231, 439, 928 | 12.4 to 13.0 | 18.1 to 18.6 |
+| 038032ff under its own lab, in turn with that | about 16, 2, 7% | 412, 123, 183 | 1,335, 539, 717 | | |
+
+So the goal of 10 ms is missed three times over on a quiet host. The cores are still at the knee, with 24 to 25 of 32 busy, and a host that takes a tenth of them takes away nearly all of the gain at p99.
+
+**The small steps,** from profiles, in µs an event:
+
+| Step | Gateway | Fleet |
+| --- | --- | --- |
+| Datagrams that may not be split need no IP id | 0.26 | 0.28 |
+| A busy port leaves the epoll set, which was told of every datagram in and out | 0.34 | 0.36 |
+| Fetching a path's and a client's memory ahead. We had expected 3 µs, but the fetches themselves stall | about 0.3 | under 1 |
+
+Of a gateway's 12.5 µs, the kernel's UDP takes 4.3, which is the floor. Renewals and the few busy clients, all over TLS, take about 3, and packing 1. Sending three renewals of four on the path should save about 1.5 µs in all, and was not built.
+
+## What holds the tail
+
+| Guess | Trial | Result |
+| --- | --- | --- |
+| The collector of the lab's machines | Put off until 1 GiB of garbage | The generator's p99 fell from 57 to 35 ms, with the small steps. Kept, as the lab's gain |
+| The disk, or the lab's record on it | Everything on tmpfs | A p99 of 29 and 37 ms, against 250 and 357 in the same call. But those two were the VM's first runs, and no thread of the fleet was seen waiting for the disk |
+| Too few cores | 24,000 workers, on 18 cores | Still 25 ms. Threads waited for a core 0.3 to 0.5 times as long as they ran, and 0.5 to 0.8 times at full size |
+| The kernel's scheduler | Six threads in a server, short slices for the nodes, `SCHED_BATCH` for the fleet, and separate cores, each from outside | Five runs had 5 to 17% steal and show nothing. The one with all four had 0.2%, and a p99 of 21 ms and a longest wait of 57 |
+
+**Every 5 s, all of the lab's machines stand still together for about 20 ms,** at any load, on tmpfs too, and on cores of their own. An idle VM of the same kind does not. That is 0.4% of the time before any backlog,
+so it may decide the p99 by itself. We have not found its cause.
+
+## Failures
+
+No run of `doors-fail` with datagrams had a quiet host. With 30% steal its longest wait was 16 s, and nothing was lost. With UDP blocked and under 0.4% steal, it was 6.7, 8.1 and 9.5 s, before a fix to standbys.
+
+In `doors-short` one gateway carried 500,000 events/s, and had worked off the loss of the other three within 7 s. But in two runs that were short of CPU, the cluster confirmed only about 400,000 a second while the gateways used under two cores,
+and the hot shard fell 43 and 54 s behind. We suspect that sorting, which now gives way to other work, then brakes the doors. That is not checked.

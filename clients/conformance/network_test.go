@@ -84,7 +84,7 @@ func listenToBoth(t *testing.T) (net.Listener, net.PacketConn) {
 }
 
 // relayDatagrams lets UDP pass between the client and each door, whatever happens to its connections.
-func (n *network) relayDatagrams(t *testing.T, doors []string) {
+func (n *network) relayDatagrams(doors []string) {
 	for i, relay := range n.relays {
 		door := net.UDPAddrFromAddrPort(netip.MustParseAddrPort(doors[i]))
 		go func() {

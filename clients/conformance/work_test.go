@@ -93,7 +93,7 @@ func aWorkerWithOnlyUDPIsDealtNothing(w *world) {
 	w.pool(shards, 1)
 	work := command{Op: "work", Pool: "scans", Items: math.MaxInt32}
 	dead, cutOff, healthy := w.driver(shortLease), w.driver(shortLease), w.driver(shortLease)
-	cutOff.relayDatagrams(w.T, w.cluster.Servers())
+	cutOff.relayDatagrams(w.cluster.Servers())
 	for _, d := range []*driver{dead, cutOff, healthy} {
 		d.start(work)
 		d.awaitProgress(shards / 3)
@@ -174,7 +174,7 @@ func (w *world) recallBehindASlowLink(items int) {
 	const size = 800_000
 	w.pool(1, 1)
 	d := w.driver(shortLease)
-	d.relayDatagrams(w.T, w.cluster.Servers())
+	d.relayDatagrams(w.cluster.Servers())
 	d.rate.Store(4 * size / int64(2*shortLease/time.Second))
 	d.start(command{Op: "work", Pool: "scans", Items: items, Size: size})
 	w.await("the appends are on their way", func() bool { return d.sent.Load() > size/4 })
