@@ -46,7 +46,7 @@ Linux long granted a socket only 208 KiB, which a door at this load fills in 3 m
 | The new queue, over TLS | 0 to 0.4% | 58 to 69 | 349, 380, 407 | 16.8 to 17.2 | 20.7 to 21.0 | 1.4 |
 | With datagrams, and the lab's shared socket | 0 to 0.1% | 8.8 to 10.1 | 68, 72, 81 | 13.4 to 13.6 | 18.4 to 18.8 | 1.7 |
 
-The second row includes the lab's gain: a machine sends all of its workers' datagrams through one socket, each from an address of its own. We have not run it at full size with `own_sockets`, so the two gains are not yet apart.
+The second row includes the lab's gain: a machine sends all of its workers' datagrams through one socket, each from an address of its own. The one full run with `own_sockets` had 15% steal: it kept every promise, and its fleet took 19.9 µs. So the two gains are not yet apart.
 
 Later runs also had [spaced rounds](spacing-rounds.md) and the other changes to the servers.
 
@@ -84,7 +84,9 @@ so it may decide the p99 by itself. We have not found its cause.
 
 ## Failures
 
-No run of `doors-fail` with datagrams had a quiet host. With 30% steal its longest wait was 16 s, and nothing was lost. With UDP blocked and under 0.4% steal, it was 6.7, 8.1 and 9.5 s, before a fix to standbys.
+With 10,000 workers, one run with 0.1% of loss each way had a p99 of 36 ms and a longest wait of 177. One with 1% had 82 and 520. The host took 23 and 33% of their time.
+
+No run of `doors-fail` with datagrams had a quiet host. With 17 and 30% steal its longest wait was 9.4 and 16 s, and nothing was lost. With UDP blocked and under 0.4% steal, it was 6.7, 8.1 and 9.5 s, before a fix to standbys.
 
 In `doors-short` one gateway carried 500,000 events/s, and had worked off the loss of the other three within 7 s. But in two runs that were short of CPU, the cluster confirmed only about 400,000 a second while the gateways used under two cores,
 and the hot shard fell 43 and 54 s behind. We suspect that sorting, which now gives way to other work, then brakes the doors. That is not checked.
