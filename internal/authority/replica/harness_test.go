@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"io"
 	"log/slog"
+	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -34,6 +36,7 @@ type rig struct {
 	wallAhead atomic.Int64
 	secrets   uint64
 	bent      atomic.Pointer[bentHistory] // if set, stands before the node's history
+	forApply  atomic.Pointer[func()]      // see betweenBatches
 }
 
 type bentHost struct {
@@ -83,7 +86,30 @@ func (d lowDisk) Free() (uint64, error) {
 
 type steppedClock struct {
 	clock.System
-	ahead *atomic.Int64
+	ahead    *atomic.Int64
+	forApply *atomic.Pointer[func()]
+}
+
+func (c steppedClock) Now() clock.Instant {
+	if c.forApply.Load() != nil {
+		if caller, _, _, _ := runtime.Caller(1); strings.HasSuffix(runtime.FuncForPC(caller).Name(), ".app.Apply") {
+			(*c.forApply.Swap(nil))()
+		}
+	}
+	return c.System.Now()
+}
+
+// betweenBatches runs f in the goroutine that applies the log, which alone may replace the machine, when it next reads the clock.
+func (r *rig) betweenBatches(f func()) {
+	done := make(chan struct{})
+	r.forApply.Store(new(func() {
+		defer close(done)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		f()
+	}))
+	r.acquire("any-entry")
+	<-done
 }
 
 func (c steppedClock) Wall() time.Time { return c.System.Wall().Add(time.Duration(c.ahead.Load())) }
@@ -143,7 +169,7 @@ func startAs(t *testing.T, program version.Program, at uint8, size uint64, found
 		_, err = (&Replica{ctx: ctx}).stream(snapshot, w)
 		return err
 	}))
-	clk, logger := steppedClock{ahead: &r.wallAhead}, slog.New(slog.DiscardHandler)
+	clk, logger := steppedClock{ahead: &r.wallAhead, forApply: &r.forApply}, slog.New(slog.DiscardHandler)
 	network := transport.New(transport.Config{Cluster: "test", Self: 1, SelfAddr: "self", Versions: version.NewTracker(program, at, nil)})
 	t.Cleanup(network.Close)
 	r.Replica = must(Start(Config{Cluster: "test", ID: 1, Seeds: members, FS: fs, Witness: disk.Dir(t.TempDir()), Net: network, Clock: clk, Logger: logger,

@@ -123,18 +123,18 @@ func TestAFeedForgetsTheNamesOfAReplacedState(t *testing.T) {
 	r.append(r.acquire("new/2"), 1, "x")
 	r.catchUp(&pb.FeedRequest{Prefix: "new/"})
 	r.catchUp(&pb.FeedRequest{Prefix: "old/"})
-	r.mu.Lock()
-	var coded []byte
-	for snapshot, done := r.machine.BeginSnapshot(), false; !done; {
-		var chunk []byte
-		chunk, done = snapshot.Next(nil)
-		coded = append(coded, chunk...)
-	}
-	const head = len("DPSTATE") + 1
-	body := bytes.ReplaceAll(coded[head+8:], []byte("old/1"), []byte("new/1"))
-	coded = append(binary.LittleEndian.AppendUint32(coded[:head+4], crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli))), body...)
-	r.machine = must(state.Load(bytes.NewReader(coded)))
-	r.mu.Unlock()
+	r.betweenBatches(func() {
+		var coded []byte
+		for snapshot, done := r.machine.BeginSnapshot(), false; !done; {
+			var chunk []byte
+			chunk, done = snapshot.Next(nil)
+			coded = append(coded, chunk...)
+		}
+		const head = len("DPSTATE") + 1
+		body := bytes.ReplaceAll(coded[head+8:], []byte("old/1"), []byte("new/1"))
+		coded = append(binary.LittleEndian.AppendUint32(coded[:head+4], crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli))), body...)
+		r.machine = must(state.Load(bytes.NewReader(coded)))
+	})
 	if got, _ := r.catchUp(&pb.FeedRequest{Prefix: "new/"}); len(got) != 2 {
 		t.Errorf("the feed has %d events, not 2", len(got))
 	}
