@@ -7137,7 +7137,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bListSets\x12\x1e.driftproof.v1.ListSetsRequest\x1a\x1f.driftproof.v1.ListSetsResponse\x12I\n" +
 	"\n" +
 	"ChangeSets\x12 .driftproof.v1.ChangeSetsRequest\x1a\x19.driftproof.v1.StorageSet\x12G\n" +
-	"\fRaiseVersion\x12\".driftproof.v1.RaiseVersionRequest\x1a\x13.driftproof.v1.DoneB.Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
+	"\fRaiseVersion\x12\".driftproof.v1.RaiseVersionRequest\x1a\x13.driftproof.v1.DoneBZ\n" +
+	"\x17io.github.driftproof.v1B\x0fDriftproofProtoP\x01Z,github.com/driftproof/driftproof/internal/pbb\x06proto3"
 
 var (
 	file_driftproof_v1_driftproof_proto_rawDescOnce sync.Once
