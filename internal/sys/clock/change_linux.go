@@ -14,10 +14,10 @@ const (
 	futexWake = 1
 )
 
-// awaitChange returns once version may differ from seen.
+// awaitChange returns once version may differ from seen. It has no timeout, since each new wait
+// holds a processor until the runtime notices, which stops a process that has only one for up to 20 ms.
 func awaitChange(version *atomic.Uint32, seen uint32) {
-	timeout := unix.Timespec{Sec: 5} // in case a writer died before it could announce its change
-	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(version)), futexWait, uintptr(seen), uintptr(unsafe.Pointer(&timeout)), 0, 0)
+	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(version)), futexWait, uintptr(seen), 0, 0, 0)
 }
 
 func announceChange(version *atomic.Uint32) {
