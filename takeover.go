@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// Dial waits this long for a takeover, so that the shards are free when it returns.
+	// Dial waits this long for the service to hear of a takeover, so that no acquire after it finds the shards busy.
 	takeoverWait = 2 * time.Second
-	// A predecessor that was still dying at the first look is found by a second.
-	secondLook = 400 * time.Millisecond
+	// The pause between two looks at a predecessor that may still be dying is this, or a quarter of the time so far.
+	leastLookPause = 100 * time.Millisecond
 )
 
 // IdentityFile returns the client's locked file in Config.IdentityDir, or nil if it has none. Do not close it or write to it.
@@ -39,18 +39,20 @@ func (c *Client) takeOver(ctx context.Context) {
 	c.unlock()
 	waiting, looked := clock.WithTimeout(ctx, c.clock, takeoverWait)
 	go func() {
-		c.endDead()
-		if looked(); clock.Sleep(c.closing, c.clock, secondLook) == nil {
-			c.endDead()
+		watch, began := own.Watch(), c.clock.Now()
+		c.endDead(watch)
+		looked()
+		for !watch.Over() && clock.Sleep(c.closing, c.clock, max(c.clock.Now().Sub(began)/4, leastLookPause)) == nil {
+			c.endDead(watch)
 		}
 	}()
 	<-waiting.Done()
 }
 
 // endDead ends all the sessions together, so that none is dealt the shards of another.
-func (c *Client) endDead() {
+func (c *Client) endDead(watch *identity.Watch) {
 	var files errgroup.Group
-	for _, dead := range c.identity.FindDead(c.clock.Wall()) {
+	for _, dead := range watch.Look(c.clock.Wall()) {
 		var closes errgroup.Group
 		for _, r := range dead.Closes {
 			closes.Go(func() error {

@@ -19,7 +19,7 @@ can see `Held()` under the session any more. The worker's own kernel knows that.
 | **`flock` on a file that names the sessions** | Chosen |
 
 Each client makes a file of its own in a folder, locks it before it has its final name, and never unlocks it. A folder, and not one path, lets all workers of a machine share one setting.
-A new client ends the sessions in each file that passes three checks. Otherwise it does nothing, and the lease runs out as before.
+A new client ends the sessions in each file that passes two checks, and the service makes two more. Otherwise it does nothing, and the lease runs out as before.
 
 ## The argument
 
@@ -29,7 +29,8 @@ Let P be any process that can see `Held()` under a session in the file.
    copy of its memory. An inode and its device number are not given out again while the file is open.
 2. **The lock is free,** on a file system whose locks the kernel keeps by itself. The lock belongs to the open file, which lasts until the last process that shares it has exited or closed it.
    A client closes it only after all its leases have ended. So no P runs under this kernel.
-3. **The session has had no renewal beyond the one in the file.** The service checks that in the entry that ends the session. So no P under another kernel has a lease that the dead one had not asked for too.
+3. **The session has had no renewal beyond the one in the file.** The service checks that in apply. So no P under another kernel has a lease that the dead one had not asked for too.
+4. **Nobody answers a roll call.** Apply gives the session a change that makes a client renew at once, and ends it only if no renewal comes in 200 ms. So no P under another kernel is running and in reach.
 
 | Threat | What stops it |
 | --- | --- |
@@ -41,13 +42,46 @@ Let P be any process that can see `Held()` under a session in the file.
 | A disk or VM image that is booted elsewhere, or a reboot | 1: another boot id. A reboot cannot be told from a copy |
 | Containers that share a volume | They share the kernel, so 2 holds across them. A sandbox with its own kernel fails 1 |
 | NFS, SMB, FUSE or 9p, where a lock can lapse or be local to one mount | Only ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs are used. From another machine, 1 fails too |
-| A VM cloned with its memory, in which the worker is then restarted | 3, once the original has sent one renewal that the copy did not |
+| A VM cloned with its memory, in which the worker is then restarted | 3, once the original has sent one renewal that the copy did not, and 4 before that |
 | A torn or stale write | Each line is 64 bytes and so lies within a page. A line can only be too old, and then 3 refuses |
 
-**What no check can see.** A clone of a VM's memory has a second worker with the same session, and both see `Held()` from the instant that it resumes, with or without this file.
-If the copy is killed and restarted before their renewals differ, its successor ends the session, and the original sees `Held()` until it hears of that or its lease runs out. Every byte in the clone is then
-what it would be after a plain crash. So takeover adds no overlap to a history that had none, but it cannot mend that one. Tokens fence it as ever.
-The door's view of the connection was considered as a fourth check. A clone that has the original's address can close that connection too, and a proxy hides it.
+## A clone of a VM's memory
+
+The first version had only three checks. Whoever forks a running VM would sensibly restart the worker in the copy at once, which is just when the third cannot help: the original renews only every 3 s.
+
+| Option | Why not |
+| --- | --- |
+| Wait for the original's next renewal | A third of the lease, where the target is 1 s |
+| Refuse while a door has the session's connection | A proxy keeps a dead worker's connection open, a clone with the original's address can close a living one's, and a quiet client uses datagrams |
+| Put the VM's generation id in the header | Not every hypervisor has one, and an ordinary process has no general way to read it |
+| **A roll call** | Chosen. It costs 200 ms, and uses the path of changes, which every client already waits on |
+
+The close is answered at once, and the schedule ends the session. We first meant the successor to ask again until then. But a pool that has lost its last member holds its next deal for 400 ms,
+so a lone worker would have needed over 1 s. Now the successor joins during the call. An acquire that would not wait is told to try again meanwhile, so `run --no-wait` still gets its shard.
+
+**What is left, no system can see.** Take any service that gives a restarted worker's shards away within a time D that is shorter than a lease, and any client whose `Held()` needs no message.
+Let H be a history in which a worker renews at time 0, is killed at t and is started again, with t + D inside its lease. The shard is held anew by t + D.
+Now make H′ from H. Just before t the VM is copied with its memory. The copy takes the original's place in the network, and the original is cut off. In the copy all goes on as in H.
+The service, the successor and its kernel get the same inputs at the same times in both, so the shard is held anew by t + D in H′ too.
+The original gets the same inputs as a worker that is merely cut off, which keeps its lease, so its `Held()` is true at t + D. Thus either there is no quick takeover, or H′ has two holders.
+
+**H′ has two holders with no takeover too.** From the copying until t, two processes have the same memory and the same clock, and both see `Held()`. No lease can prevent that, since `Held()` reads nothing else.
+So promise 5 has always assumed that a running worker is not cloned, though the manual did not say so before. Takeover needs no assumption beyond that one. Outside it, takeover can make things worse in one way: if the original is also silent
+during the roll call, the overlap comes back for up to a lease after the copy's death, and covers shards that the original got after the copying. Tokens fence it as ever.
+
+## A predecessor that dies slowly
+
+A killed process keeps its files until the kernel has freed its memory, and the guard of `run` keeps the lock until the command has gone. A successor that looked twice, 400 ms apart, missed 1 restart in 25 on a busy machine.
+
+| Option | Why not |
+| --- | --- |
+| Wait in `flock` | It cannot be cancelled, and takes a thread or a process for each other worker of the machine |
+| Look at the whole folder for ever | With n workers on a machine that is n² looks, each of which starts a program in Node.js |
+| **Watch each locked file until it changes** | Chosen. A living client rewrites its file with each renewal, so the watch ends within a third of a lease |
+
+The pause between looks is 100 ms, or a quarter of the time so far. That makes about 14 looks at a living neighbour at most, and 45 at one that is paused for an hour.
+
+## Smaller decisions
 
 The file is written in the background and never synced. A renewal must not wait for a disk, and the file is of no use after a reboot. A crash between a renewal and its write costs the takeover, and nothing else.
 
@@ -55,8 +89,8 @@ Node.js has no `flock`. The TypeScript client runs the `flock` program on an inh
 
 ## Who gets the shards
 
-The successor ends the old session before it opens its own, so the shards go at once to whoever is least loaded. Handing them to the successor itself would save a move. But a worker that
-crashes in a loop would then keep its shards for ever, and never fall silent for long enough to be [put on probation](sick-workers.md).
+The successor has joined by the time that the session ends, and as the least loaded member it gets the shards. That saves the second move that the first version needed, which dealt them to the others.
+A worker that crashes in a loop would keep its shards for ever that way. So a roll call counts as falling silent, and the successor of a young member is [put on probation](sick-workers.md).
 
 ## Result
 

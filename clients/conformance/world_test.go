@@ -34,6 +34,8 @@ var rules = []struct {
 	{"AFlushTellsOfARefusedAppend", single, aFlushTellsOfARefusedAppend},
 	{"ADeadWorkerIsTakenOverAndAPausedOneIsNot", single, aDeadWorkerIsTakenOverAndAPausedOneIsNot},
 	{"ADeadCopyOfALivingWorkerIsNotTakenOver", single, aDeadCopyOfALivingWorkerIsNotTakenOver},
+	{"ARollCallBringsARenewal", single, aRollCallBringsARenewal},
+	{"AWorkerThatDiesSlowlyIsTakenOver", single, aWorkerThatDiesSlowlyIsTakenOver},
 	{"RenewalsAreNotedForASuccessor", single, renewalsAreNotedForASuccessor},
 	{"APausedHolderIsFenced", single, aPausedHolderIsFenced},
 	{"ALateReplyExtendsNothing", single, aLateReplyExtendsNothing},

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -13,10 +14,10 @@ func TestRunTakesOverOnlyOnceTheCommandIsGone(t *testing.T) {
 	s, _ := newCluster(t, 1)
 	dir := t.TempDir()
 	probe, err := identity.Create(dir, "")
-	if err != nil {
+	if errors.Is(err, identity.ErrNotLocal) {
 		t.Skip(err)
 	}
-	probe.Close()
+	must(probe, err).Close()
 	s = s.with("DRIFTPROOF_IDENTITY_DIR=" + dir)
 	e := startEscaped(s, "job", "1h")
 	file := must(filepath.Glob(filepath.Join(dir, "*")))[0]

@@ -256,6 +256,8 @@ const (
 	// An acquire or join was refused; see error.
 	Change_KIND_REFUSED   Change_Kind = 5
 	Change_KIND_WITHDRAWN Change_Kind = 6
+	// Someone takes the worker for dead. Renew at once, or the session ends. It names no shard.
+	Change_KIND_ROLL_CALL Change_Kind = 7
 )
 
 // Enum value maps for Change_Kind.
@@ -268,6 +270,7 @@ var (
 		4: "KIND_BUSY",
 		5: "KIND_REFUSED",
 		6: "KIND_WITHDRAWN",
+		7: "KIND_ROLL_CALL",
 	}
 	Change_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -277,6 +280,7 @@ var (
 		"KIND_BUSY":        4,
 		"KIND_REFUSED":     5,
 		"KIND_WITHDRAWN":   6,
+		"KIND_ROLL_CALL":   7,
 	}
 )
 
@@ -811,6 +815,7 @@ type CloseSessionRequest struct {
 	Session *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	// Set by the successor of a worker that has died: the number of the last renewal that the worker is known to have sent.
 	// If the session has had a later one, a copy of that worker may be running, and the answer is CODE_REFUSED.
+	// Otherwise the session gets a KIND_ROLL_CALL, and ends 200 ms later unless it is renewed.
 	LastRenewal   *uint64 `protobuf:"varint,2,opt,name=last_renewal,json=lastRenewal,proto3,oneof" json:"last_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6610,7 +6615,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0eChangesRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\x98\x04\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xac\x04\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.driftproof.v1.Change.KindR\x04kind\x12\x14\n" +
@@ -6629,7 +6634,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"extendable\x18\f \x01(\bR\n" +
 	"extendable\x12\x10\n" +
 	"\x03set\x18\r \x01(\rR\x03set\x12\x12\n" +
-	"\x04slot\x18\x1e \x01(\rR\x04slot\"\x88\x01\n" +
+	"\x04slot\x18\x1e \x01(\rR\x04slot\"\x9c\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_GRANTED\x10\x01\x12\x11\n" +
@@ -6637,7 +6642,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\fKIND_REVOKED\x10\x03\x12\r\n" +
 	"\tKIND_BUSY\x10\x04\x12\x10\n" +
 	"\fKIND_REFUSED\x10\x05\x12\x12\n" +
-	"\x0eKIND_WITHDRAWN\x10\x06\"\xe2\x01\n" +
+	"\x0eKIND_WITHDRAWN\x10\x06\x12\x12\n" +
+	"\x0eKIND_ROLL_CALL\x10\a\"\xe2\x01\n" +
 	"\rSessionUpdate\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +

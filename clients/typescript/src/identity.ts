@@ -15,7 +15,7 @@ const LINE = 64;
 const LOCAL = [0xef53, 0x58465342, 0x9123683e, 0x2fc12fc1, 0xf2f52010, 0x01021994, 0x794c7630];
 const KEEP_UNPROVEN_MS = 7_200_000;
 const TAKEOVER_WAIT_MS = 2000;
-const SECOND_LOOK_MS = 400;
+const LEAST_LOOK_PAUSE_MS = 100;
 
 interface Id {
   readonly secret: bigint;
@@ -38,6 +38,8 @@ const ignore = () => undefined;
 /** A client's locked file, which names its sessions. It does nothing unless `takeOver` has made that file. */
 export class Identity {
   readonly #lines = new Map<bigint, string>();
+  /** Other files, with their contents at the first look. */
+  readonly #watched = new Map<string, string | undefined>();
   readonly #stop = sharedController();
   #file: FileHandle | undefined;
   #path = "";
@@ -57,11 +59,7 @@ export class Identity {
       return cluster.logger.warn(message, { folder, error: messageOf(error) });
     }
     const looked = new AbortController();
-    void this.#endDead(cluster).then(async () => {
-      looked.abort();
-      await pause(SECOND_LOOK_MS, this.#stop.signal); // for one that was still dying
-      if (this.#file) await this.#endDead(cluster);
-    });
+    void this.#watch(cluster, looked);
     await pause(TAKEOVER_WAIT_MS, looked.signal);
   }
 
@@ -130,6 +128,22 @@ export class Identity {
     this.#written = this.#written.then(write).catch(ignore); // a file that is out of date costs only the takeover
   }
 
+  /** A client that was killed may keep its lock for seconds, so a locked file is watched until it changes. */
+  async #watch(cluster: Cluster, looked: AbortController): Promise<void> {
+    const [folder, began] = [dirname(this.#path), performance.now()];
+    for (const entry of await readdir(folder, { withFileTypes: true }).catch(() => [])) {
+      const path = join(folder, entry.name);
+      if (path !== this.#path && path.endsWith(".identity") && entry.isFile()) this.#watched.set(path, undefined);
+    }
+    await this.#endDead(cluster);
+    looked.abort();
+    while (this.#watched.size > 0) {
+      await pause(Math.max((performance.now() - began) / 4, LEAST_LOOK_PAUSE_MS), this.#stop.signal);
+      if (!this.#file) return;
+      await this.#endDead(cluster);
+    }
+  }
+
   /** Ends all the sessions together, so that none is dealt the shards of another. */
   async #endDead(cluster: Cluster): Promise<void> {
     const { signal } = this.#stop;
@@ -144,22 +158,24 @@ export class Identity {
       }
       await unlink(path).catch(ignore);
     };
-    const folder = dirname(this.#path);
     const dead = new Map<string, Close[]>();
-    for (const entry of await readdir(folder, { withFileTypes: true }).catch(() => [])) {
-      const path = join(folder, entry.name);
-      if (path === this.#path || !path.endsWith(".identity") || !entry.isFile()) continue;
-      const closes = await this.#examine(path).catch(ignore); // what is locked or cannot be read proves nothing
+    for (const [path, before] of [...this.#watched]) {
+      this.#watched.delete(path);
+      const closes = await this.#examine(path, before).catch(ignore); // what cannot be read proves nothing
       if (closes) dead.set(path, closes);
     }
     await Promise.all([...dead].map(end));
   }
 
-  async #examine(path: string): Promise<Close[] | undefined> {
+  async #examine(path: string, before: string | undefined): Promise<Close[] | undefined> {
     const file = await open(path, "r");
     try {
-      const header = await this.#lock(file);
+      const header = await this.#lock(file).catch(ignore);
       const text = await file.readFile("latin1");
+      if (!header) {
+        if (text.length > LINE && text === (before ?? text)) this.#watched.set(path, text);
+        return undefined;
+      }
       if (text.startsWith(header)) {
         return [...text.matchAll(/^ +(\d+) +(\d+) +(\d+)$/gm)].map(([, secret = "", opened = "", renewal = ""]) => ({
           session: { secret: BigInt(secret), opened: BigInt(opened) },

@@ -4,7 +4,7 @@ import { requestFor } from "./commands.js";
 import type { Door, Request } from "./door.js";
 import { type Doors, FIRST_PAUSE_MS, LONGEST_PAUSE_MS, POLL_MS } from "./doors.js";
 import { closed, DriftproofError, messageOf, NoAnswerError, SessionEndedError } from "./errors.js";
-import type { Session as Id, SessionUpdate } from "./gen/driftproof/v1/driftproof_pb.js";
+import { Change_Kind, type Session as Id, type SessionUpdate } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Grant } from "./grant.js";
 import { Holdings } from "./holdings.js";
 import { ADVICE, wideProbe } from "./path.js";
@@ -125,12 +125,12 @@ export class Session {
       const door = await this.#doors.watch.door(this.#stop.signal);
       const due = performance.now() + periodMs;
       const attempt = new AbortController();
+      this.#renewNow = new AbortController();
       this.#start(this.#renew(session, door, number, openedAt)).then(() => attempt.abort());
       await pause(periodMs, attempt.signal, door.left);
       if (!attempt.signal.aborted) continue;
       if (this.#heard >= number && this.term.remaining() > 0) {
         pauseMs = FIRST_PAUSE_MS;
-        this.#renewNow = new AbortController();
         const dueInMs = Math.min(due - performance.now(), this.term.remaining() / 2);
         await pause(dueInMs, this.#renewNow.signal, this.#stop.signal);
       } else {
@@ -195,7 +195,8 @@ export class Session {
       for (const change of changes) {
         if (change.version !== this.#have + 1n) continue;
         this.#have++;
-        this.holdings.apply(change);
+        if (change.kind === Change_Kind.ROLL_CALL) this.#renewNow.abort();
+        else this.holdings.apply(change);
       }
       if (this.#have >= update.version || performance.now() > until) return;
       if (this.#have === had) await pause(20); // that server is behind

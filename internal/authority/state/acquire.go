@@ -41,6 +41,9 @@ func (m *Machine) acquire(s *session, r *pb.AcquireRequest) error {
 		m.refuse(s, "", "", errTooManyShards(n))
 		return nil
 	}
+	if m.awaitsRollCall(s, r) {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a shard's holder is being taken over: send this again")
+	}
 	for _, name := range r.GetShards() {
 		if err := m.acquireOne(s, name, r); err != nil {
 			m.refuse(s, name, "", err)

@@ -33,6 +33,8 @@ type change struct {
 	refusal *refusal // set exactly for KIND_REFUSED
 }
 
+func (c change) namesShard() bool { return c.refusal == nil && c.kind != pb.Change_KIND_ROLL_CALL }
+
 // refusal names what was refused, which need not exist.
 type refusal struct {
 	shard, pool string
@@ -192,6 +194,8 @@ func (m *Machine) page(s *session, have uint64, limit int) *pb.SessionUpdate {
 		msg.Version, msg.Kind = first+uint64(i), c.kind
 		if r := c.refusal; r != nil {
 			msg.Shard, msg.Pool, msg.Error = r.shard, r.pool, &pb.Error{Code: r.code, Message: r.message}
+		}
+		if !c.namesShard() {
 			continue
 		}
 		msg.Shard, msg.ShardId, msg.Token, msg.Next = m.name(c.shard), uint32(c.shard), uint64(c.token), uint64(c.next)

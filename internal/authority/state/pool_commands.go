@@ -215,7 +215,7 @@ func (m *Machine) setMember(h *holding, member bool) {
 			h.since, h.onProbation, h.penalty = now, h.pool.admitsOnProbation(now) && h.pool.established > 0, 0
 		}
 		if !member && m.has(turnovers) {
-			h.pool.noteDeparture(now, !h.session.overdue)
+			h.pool.noteDeparture(now, !h.session.overdue && !h.session.called())
 		}
 		if !h.onProbation {
 			h.pool.noteChurn(now, member)

@@ -177,7 +177,7 @@ func (m *Machine) checkUnused(extents []extent) error {
 	}
 	// A change gets its shard's name only when it is sent.
 	for _, s := range m.sessions {
-		if s != nil && slices.ContainsFunc(s.log.changes, func(c change) bool { return c.refusal == nil && findExtent(extents, c.shard) != nil }) {
+		if s != nil && slices.ContainsFunc(s.log.changes, func(c change) bool { return c.namesShard() && findExtent(extents, c.shard) != nil }) {
 			return refused("the worker %q has yet to hear what became of some of those shards: try again after its next renewal", s.worker)
 		}
 	}

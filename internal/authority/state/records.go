@@ -203,6 +203,9 @@ func appendSession(b []byte, s *session, format uint8) []byte {
 	if format >= 4 {
 		b = varint.Append(b, s.compared, s.unsent)
 	}
+	if format >= 5 {
+		b = varint.Append(b, uint64(s.calledUntil))
+	}
 	b = varint.Append(b, s.log.forgotten, uint64(len(s.log.changes)))
 	for i := range s.log.changes {
 		b = appendChange(b, &s.log.changes[i])
@@ -262,6 +265,10 @@ func (m *Machine) readSession(d *decoder, at sessionID) *session {
 	if d.version >= 4 {
 		s.compared, s.unsent = d.upTo(m.index), d.count()
 	}
+	if d.version >= 5 {
+		m.setCalledUntil(s, d.duration())
+		d.require(!s.ended || !s.called(), "a session that has ended has a roll call")
+	}
 	s.log.forgotten = d.count()
 	for n := d.count(); n > 0 && d.ok(); n-- {
 		m.keep(s, m.readChange(d))
@@ -272,14 +279,19 @@ func (m *Machine) readSession(d *decoder, at sessionID) *session {
 func appendChange(b []byte, c *change) []byte {
 	if r := c.refusal; r != nil {
 		return appendBytes(appendBytes(appendBytes(varint.Append(b, uint64(c.kind), uint64(r.code)), r.shard), r.pool), r.message)
+	} else if !c.namesShard() {
+		return varint.Append(b, uint64(c.kind))
 	}
 	return appendBytes(varint.Append(b, uint64(c.kind), uint64(c.shard), uint64(c.token), uint64(c.next), uint64(one(c.byName))), c.cursor)
 }
 
 func (m *Machine) readChange(d *decoder) change {
-	kind := pb.Change_Kind(d.upTo(uint64(pb.Change_KIND_WITHDRAWN)))
-	if kind == pb.Change_KIND_REFUSED {
+	kind := pb.Change_Kind(d.upTo(uint64(pb.Change_KIND_ROLL_CALL)))
+	switch kind {
+	case pb.Change_KIND_REFUSED:
 		return change{kind: kind, refusal: &refusal{code: pb.Code(d.below(1 << 16)), shard: d.text(large), pool: d.text(large), message: d.text(large)}}
+	case pb.Change_KIND_ROLL_CALL:
+		return change{kind: kind}
 	}
 	return change{kind: kind, shard: wire.ShardID(d.below(m.shardCount)), token: d.token(), next: wire.Seq(d.count()),
 		byName: d.version >= 2 && d.bool(), cursor: string(d.bytes(wire.MaxCursorBytes))}

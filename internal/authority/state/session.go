@@ -23,6 +23,7 @@ type sessionTable struct {
 	schedule  heap[wakeup]   // sessions that have not ended, by when each next needs attention
 	ended     heap[*session] // sessions that still have to be swept, oldest first
 	overdue   int
+	called    int
 	oddClocks int
 	// byLease counts the sessions that have not ended, by the bits of their lease in seconds.
 	byLease [64]int
@@ -61,6 +62,8 @@ type session struct {
 	rate     rateMeter
 	// overdue is set half a lease after the last renewal.
 	overdue bool
+	// calledUntil is when a roll call ends the session, or 0.
+	calledUntil time.Duration
 	// ended is final. The session's shards are free from then, though they name it until they are swept.
 	ended bool
 	// barred is final too. To its worker the session has ended, but it keeps its shards until its deadline. See barIfAhead.
@@ -134,6 +137,9 @@ func (m *Machine) indexSession(s *session) {
 	if !s.ended && !s.overdue {
 		s.wake = s.overdueAt()
 	}
+	if s.called() {
+		s.wake = min(s.wake, s.calledUntil)
+	}
 	if s.timers.Len() > 0 {
 		s.wake = min(s.wake, s.timers.top().at)
 	}
@@ -170,7 +176,7 @@ func (ss *sessionTable) ShortestLease() time.Duration {
 
 // fit says whether a pool may deal to the session.
 func (m *Machine) fit(s *session) bool {
-	return m.mayWrite(s) && !s.overdue && !s.log.full() && !s.unreachable()
+	return m.mayWrite(s) && !s.overdue && !s.called() && !s.log.full() && !s.unreachable()
 }
 
 // mayWrite turns false, for good, when the session ends or is barred, or its key is revoked.
@@ -274,6 +280,7 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 		}
 		s.number, s.renewed = r.GetNumber(), m.clock.now
 		m.setOverdue(s, false)
+		m.setCalledUntil(s, 0)
 		if r.GetFlushing() && m.has(extendedRecalls) {
 			m.extendRecalls(s)
 		}
@@ -305,8 +312,8 @@ func (m *Machine) closeSession(key uint64, r *pb.CloseSessionRequest) error {
 		return nil
 	case err != nil:
 		return err
-	case r.LastRenewal != nil && s.number > r.GetLastRenewal():
-		return refused("the session has been renewed since its worker's last known renewal, so a copy of that worker may be running")
+	case r.LastRenewal != nil:
+		return m.callRoll(s, r.GetLastRenewal())
 	}
 	m.endSession(s)
 	return nil
@@ -320,6 +327,7 @@ func (m *Machine) endSession(s *session) {
 		m.out.Owners = m.out.Owners || len(h.shards) > 0
 	}
 	m.setOverdue(s, false)
+	m.setCalledUntil(s, 0)
 	m.countRefused(s, -s.log.refused)
 	s.ended, s.log, s.timers.items = true, changeLog{}, nil
 	delete(m.bySecret, s.secret)

@@ -59,6 +59,8 @@ func (m *Machine) runSchedule(budget int) int {
 		if m.deadline(s) <= now {
 			m.totals.Expired++
 			m.endSession(s)
+		} else if s.called() && s.calledUntil <= now {
+			m.endSession(s)
 		} else if s.overdueAt() <= now {
 			m.setOverdue(s, true)
 			m.noteSilence(s)

@@ -84,6 +84,8 @@ func (s *Session) apply(change *pb.Change) {
 		s.deny(change.Shard, ErrBusy, false)
 	case pb.Change_KIND_WITHDRAWN:
 		s.withdrawn(change.Shard)
+	case pb.Change_KIND_ROLL_CALL:
+		s.renew()
 	case pb.Change_KIND_REFUSED:
 		if change.Shard == "" && len(s.commands) > 0 {
 			s.commands[0].refusal = change.Error

@@ -24,6 +24,9 @@ const (
 	format    = "driftproof-identity-1"
 )
 
+// ErrNotLocal says that a lock in the folder might prove nothing.
+var ErrNotLocal = errors.New("not known to be local")
+
 // File is a living client's file. The methods of a nil one do nothing.
 type File struct {
 	path, boot, cluster, header string

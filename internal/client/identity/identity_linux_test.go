@@ -1,11 +1,11 @@
 package identity
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,7 +23,7 @@ func must[T any](v T, err error) T {
 func pair(t *testing.T) (old, successor *File) {
 	dir := t.TempDir()
 	old, err := Create(dir, "c")
-	if err != nil && strings.Contains(err.Error(), "not known to be local") {
+	if errors.Is(err, ErrNotLocal) {
 		t.Skip(err)
 	}
 	old, successor = must(old, err), must(Create(dir, "c"))
@@ -42,7 +42,7 @@ func pair(t *testing.T) (old, successor *File) {
 
 func requireDead(t *testing.T, successor *File, want int) {
 	t.Helper()
-	dead := successor.FindDead(time.Now())
+	dead := successor.Watch().Look(time.Now())
 	if len(dead) != want {
 		t.Fatalf("%d are taken for dead, and not %d", len(dead), want)
 	}
@@ -67,6 +67,26 @@ func TestAChildKeepsItsParentAlive(t *testing.T) {
 	requireDead(t, successor, 1)
 }
 
+func TestALockedFileIsWatchedUntilItsClientShowsLife(t *testing.T) {
+	for _, renews := range []bool{false, true} {
+		old, successor := pair(t)
+		watch := successor.Watch()
+		for range 3 {
+			if len(watch.Look(time.Now())) > 0 || watch.Over() {
+				t.Fatal("the file is not watched")
+			}
+		}
+		if renews {
+			must(old.file.WriteAt([]byte("10\n"), 2*lineBytes-3))
+		} else {
+			must(0, old.file.Close())
+		}
+		if dead := watch.Look(time.Now()); (len(dead) == 0) != renews || !watch.Over() {
+			t.Errorf("renews %v: the dead are %v, and the watch is over: %v", renews, dead, watch.Over())
+		}
+	}
+}
+
 func TestACopyProvesNothing(t *testing.T) {
 	old, successor := pair(t)
 	copied := filepath.Join(filepath.Dir(old.path), "copy"+suffix)
@@ -75,7 +95,7 @@ func TestACopyProvesNothing(t *testing.T) {
 	must(0, os.Rename(copied, old.path)) // as a restore does
 	requireDead(t, successor, 0)
 
-	successor.FindDead(time.Now().Add(2 * keepUnproven))
+	successor.Watch().Look(time.Now().Add(2 * keepUnproven))
 	if left := must(os.ReadDir(filepath.Dir(old.path))); len(left) != 1 || left[0].Name() != filepath.Base(successor.path) {
 		t.Errorf("much later the folder has %v", left)
 	}

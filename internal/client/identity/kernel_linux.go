@@ -33,7 +33,7 @@ func lockLocal(file *os.File) (device, inode uint64, err error) {
 	if err := errors.Join(unix.Fstatfs(fd, &system), unix.Fstat(fd, &stat)); err != nil {
 		return 0, 0, err
 	} else if !slices.Contains(localFileSystems, uint32(system.Type)) {
-		return 0, 0, fmt.Errorf("its file system, of type %#x, is not known to be local", system.Type)
+		return 0, 0, fmt.Errorf("its file system, of type %#x, is %w", system.Type, ErrNotLocal)
 	}
 	return stat.Dev, stat.Ino, unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB)
 }

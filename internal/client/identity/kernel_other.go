@@ -3,11 +3,11 @@
 package identity
 
 import (
-	"errors"
+	"fmt"
 	"os"
 )
 
-var errNotLinux = errors.New("a worker's death can be proved only on Linux")
+var errNotLinux = fmt.Errorf("except on Linux, a file system is %w", ErrNotLocal)
 
 func bootID() (string, error) { return "", errNotLinux }
 

@@ -13,13 +13,13 @@ from pathlib import Path
 
 from ._doors import Doors
 from ._errors import DeniedError, DriftproofError
-from ._tasks import Tasks, log
+from ._tasks import Tasks, log, wait_up_to
 from .v1 import driftproof_pb2 as pb
 
 _LINE = 64
 _LOCAL = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay"}  # the kernel keeps their locks
 _KEEP_UNPROVEN = 7200
-_TAKEOVER_WAIT, _SECOND_LOOK = 2, 0.4
+_TAKEOVER_WAIT, _LEAST_LOOK_PAUSE = 2, 0.1
 
 
 class Identity:
@@ -32,6 +32,7 @@ class Identity:
         self._boot = self._cluster = ""
         self._header = b""
         self._lines: dict[int, bytes] = {}  # by secret
+        self._watched: dict[Path, bytes | None] = {}  # with the contents at the first look
         self._dirty = self._writing = False
         self._looks, self._writes = Tasks(), Tasks()
 
@@ -44,8 +45,19 @@ class Identity:
         except OSError as error:
             log.warning("the identity folder cannot be used, so a crash will cost a lease time: %s", error)
             return
-        await asyncio.wait([self._looks.start(self._end_dead(doors, 0))], timeout=_TAKEOVER_WAIT)
-        self._looks.start(self._end_dead(doors, _SECOND_LOOK))  # for one that was still dying
+        looked = asyncio.Event()
+        self._looks.start(self._watch(doors, looked))
+        await wait_up_to(_TAKEOVER_WAIT, looked)
+
+    async def _watch(self, doors: Doors, looked: asyncio.Event) -> None:
+        """A client that was killed may keep its lock for seconds, so a locked file is watched until it changes."""
+        loop = asyncio.get_running_loop()
+        began = loop.time()
+        await self._end_dead(doors)
+        looked.set()
+        while self._watched:
+            await asyncio.sleep(max((loop.time() - began) / 4, _LEAST_LOOK_PAUSE))
+            await self._end_dead(doors)
 
     def _create(self, cluster: str) -> None:
         self._boot, self._cluster = Path("/proc/sys/kernel/random/boot_id").read_text().strip(), cluster
@@ -53,6 +65,7 @@ class Identity:
             raise OSError("the kernel's boot id is hidden")
         self._path = self._path.absolute()
         self._path.parent.mkdir(0o700, parents=True, exist_ok=True)
+        self._watched = dict.fromkeys(self._path.parent.glob("*.identity"))
         unlocked = Path(f"{self._path}.new")  # nobody looks at it under this name
         fd = os.open(unlocked, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
         try:
@@ -107,7 +120,7 @@ class Identity:
             await self._writes.wait()
             os.close(fd)  # an unlock would also be that of any forked child
 
-    async def _end_dead(self, doors: Doors, after: float) -> None:
+    async def _end_dead(self, doors: Doors) -> None:
         """End all the sessions together, so that none is dealt the shards of another."""
 
         async def end(path: Path, closes: list[pb.CloseSessionRequest]) -> None:
@@ -120,17 +133,23 @@ class Identity:
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(path.unlink)
 
-        await asyncio.sleep(after)
         await asyncio.gather(*(end(*dead) for dead in (await asyncio.to_thread(self._find_dead)).items()))
 
     def _find_dead(self) -> dict[Path, list[pb.CloseSessionRequest]]:
         dead = {}
-        for path in self._path.parent.glob("*.identity"):
+        for path in list(self._watched):
+            before = self._watched.pop(path)
             with (
-                contextlib.suppress(OSError, ValueError),  # what is locked or cannot be read proves nothing
+                contextlib.suppress(OSError, ValueError),  # what cannot be read proves nothing
                 open(path, "rb", opener=lambda at, flags: os.open(at, flags | os.O_NOFOLLOW | os.O_NONBLOCK)) as file,
             ):
-                if self._lock(file.fileno()) == file.read(_LINE):
+                try:
+                    header = self._lock(file.fileno())
+                except BlockingIOError:
+                    if len(text := file.read()) > _LINE and before in (None, text):
+                        self._watched[path] = text
+                    continue
+                if header == file.read(_LINE):
                     dead[path] = [
                         pb.CloseSessionRequest(session=pb.Session(secret=secret, opened=opened), last_renewal=renewal)
                         for secret, opened, renewal in (map(int, line.split()) for line in file)

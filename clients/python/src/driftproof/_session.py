@@ -85,6 +85,7 @@ class Session:
         self._pipelines: dict[int, Pipeline] = {}
         self._recalls = Recalls(settings.lease)
         self._have = self._heard = 0
+        self._called = False  # the roll, since the latest renewal was sent
         self._claims: dict[str, _Claim] = {}
         self._may_acquire = True
         self._commands: deque[_Command] = deque()
@@ -167,7 +168,7 @@ class Session:
         period, loop, pause = self._settings.lease / 3, asyncio.get_running_loop(), FIRST_PAUSE
         for number in itertools.count(1):
             door = await self._doors.watch.door()
-            due = loop.time() + period
+            due, self._called = loop.time() + period, False
             attempt, moved = self._start(self._renew(door, number)), asyncio.create_task(door.left.wait())
             try:
                 await asyncio.wait([attempt, moved], timeout=period, return_when=asyncio.FIRST_COMPLETED)
@@ -177,7 +178,8 @@ class Session:
                 continue
             if self._heard >= number and (remaining := self.term.remaining()):
                 pause = FIRST_PAUSE
-                await wait_up_to(min(due - loop.time(), remaining / 2), self.term.lapsed)
+                if not self._called:
+                    await wait_up_to(min(due - loop.time(), remaining / 2), self.term.renew_now)
             else:
                 await asyncio.sleep(random.uniform(pause / 2, pause))
                 pause = min(2 * pause, LONGEST_PAUSE, period / 2)
@@ -247,6 +249,9 @@ class Session:
             case pb.Change.KIND_REVOKED if lease:
                 self._finish(lease, None if lease._release_queued else LostError(_REVOKED))
                 lease._note_revoked()
+            case pb.Change.KIND_ROLL_CALL:
+                self._called = True
+                self.term.renew_now.fire()
             case pb.Change.KIND_BUSY:
                 self._deny(change.shard, BusyError(f"the shard {change.shard!r} is held"))
             case pb.Change.KIND_REFUSED if change.shard:

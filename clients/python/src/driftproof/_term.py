@@ -23,7 +23,7 @@ class Term:
     """
 
     def __init__(self, clock: Callable[[], float]) -> None:
-        self.lapsed = Signal()  # the deadline was found to have passed
+        self.renew_now = Signal()  # the deadline was found to have passed, or the service has called the roll
         self._clock, self._loop = clock, asyncio.get_running_loop()
         self._lock = threading.RLock()
         self._now = self._deadline = clock()
@@ -43,7 +43,7 @@ class Term:
             if not self._suspended:
                 self._suspended = True
                 with contextlib.suppress(RuntimeError):  # the loop is closed
-                    self._loop.call_soon_threadsafe(self.lapsed.fire)
+                    self._loop.call_soon_threadsafe(self.renew_now.fire)
             return 0.0
 
     def sending(self) -> Sending:
