@@ -62,8 +62,8 @@ The lab's steady scenario reads every event from each server with five shares. A
 and expected them to fall into step. It saved only about a quarter of the decompressing, so we took it out. A consumer group splits a pool by ranges of ids, and has no such cost.
 
 To reach the single merge, the simulation first made no group count as small. One flooded run of 85 then stayed "behind with merging", at about 260 runs. Its nodes had merged different stretches in different ways, so a group was
-often due on one node while the node whose turn it was saw no need, and waited 10 s. With groups of two the status allows 16 runs of slack, which that run filled in seconds. A real set's slack is five minutes. The simulation now lowers only the size from which windows are saved up.
-That explanation missed [a fault of the product](bugs/burst-keeps-later-runs-from-merging.md).
+often due on one node while the node whose turn it was saw no need, and waited 10 s. With groups of two the status allows 16 runs of slack, which that run filled in seconds. A real set's slack is five minutes. So we changed the simulation's setting.
+That explanation missed [a fault of the product](bugs/burst-keeps-later-runs-from-merging.md). With it fixed, the first setting is back.
 
 ## What is left
 

@@ -42,7 +42,7 @@ func (s *set) export(ctx context.Context, tip Tip, through uint64, first firstKe
 	return err
 }
 
-// Each part that is taken out of a run costs two passes through all of it. So a run that is larger than so many large groups, or 4 GiB, goes
+// Each part that is taken out of a run costs two passes through all of it. So a run that is larger than so many small groups, or 4 GiB, goes
 // whole to a repository that has its start.
 const splitGroups = 64
 
@@ -54,7 +54,7 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, t
 	if r.After != after && !slices.ContainsFunc(h.Cuts(), func(c run.Cut) bool { return c.Index == after }) {
 		return pb.Errorf(pb.Code_CODE_CONFLICT, "no run of set %d has ended at log index %d", s.id, after)
 	}
-	if large := r.Bytes > splitGroups*s.cfg.LargeGroup && h.Version3() && tip.Overlaps; (r.After == after || large) && r.Through <= through {
+	if large := r.Bytes > splitGroups*s.cfg.SmallGroup && h.Version3() && tip.Overlaps; (r.After == after || large) && r.Through <= through {
 		return add(func(dst io.Writer) (run.Info, error) {
 			if trimmed, err := h.HoldsTrimmed(first); err != nil {
 				return r.Info, err

@@ -22,7 +22,7 @@ func (s *set) toMergeOnce(runs catalog.Runs) (groups []catalog.Runs) {
 	n := s.cfg.FanIn
 	for before, group := range runs.WindowGroups(n) {
 		first := group[:min(n, len(group))].Bytes()
-		if len(group) >= n && first > s.cfg.LargeGroup && before >= int64(n*n)*first && len(groups) < savedGroups {
+		if len(group) >= n && first > s.cfg.SmallGroup && before >= int64(n*n)*first && len(groups) < savedGroups {
 			groups = append(groups, group)
 		}
 	}
