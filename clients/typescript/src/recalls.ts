@@ -1,7 +1,5 @@
 import type { Grant } from "./grant.js";
 
-// A release may take this share of the lease before renewals mention it.
-const PROMPT_SHARE = 4;
 // In lease times, after which the service waits no longer.
 const LONGEST_FLUSH = 5;
 
@@ -41,7 +39,7 @@ export class Recalls {
       const waitedMs = now - recall.at;
       if (!live || outbox.confirmed < Math.min(recall.calls, calls)) {
         recall.free = now;
-        flushing ||= waitedMs >= leaseMs / PROMPT_SHARE && !outbox.parked;
+        flushing ||= !outbox.parked;
       }
       recall.calls = calls;
       unheeded ||= now - recall.free >= leaseMs || waitedMs >= LONGEST_FLUSH * leaseMs;

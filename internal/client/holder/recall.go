@@ -10,10 +10,7 @@ import (
 // its part by then, so its renewals say that it is flushing, and the service waits. The same goes for a handler that
 // cannot heed the recall, because one of its calls has waited since the last renewal.
 
-// A release may take this share of the lease before renewals mention it.
-const promptReleaseShare = 4
-
-// They mention it for at most so many lease times. The worker's door may be stuck, and the shard must move in the end.
+// Renewals say so for at most so many lease times. The worker's door may be stuck, and the shard must move in the end.
 const longestFlush = 5
 
 // recall is one that the service has offered to extend.
@@ -37,7 +34,7 @@ func (s *Session) isFlushing() (flushing bool) {
 		if l.phase == PhaseReleasing || waiter != nil && waiter == r.waiter {
 			r.free = c.now
 			releaseIsDue := l.phase == PhaseReleasing && !l.Pending()
-			flushing = flushing || waited >= s.duration/promptReleaseShare && (releaseIsDue || !c.flowTo(c.setOf(l)).turnedBack)
+			flushing = flushing || releaseIsDue || !c.flowTo(c.setOf(l)).turnedBack
 		}
 		r.waiter = waiter
 		unheeded = unheeded || c.now.Sub(r.free) >= s.duration || waited >= longestFlush*s.duration

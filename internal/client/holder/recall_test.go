@@ -72,3 +72,16 @@ func TestARecallIsNotExtendedForEver(t *testing.T) {
 	l.Release()
 	h.want("with no answer for six lease times", !h.saysFlushingAfter(6*testLease))
 }
+
+// The recall may be nearly a third of the lease old when a renewal's answer brings it, so the second renewal after that is too late.
+func TestTheFirstRenewalExtendsARecallThatWasHeardLate(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	h.send(l, 1)
+	change, renewal := h.change(pb.Change_KIND_RECALLED, "a", 1), h.nextRenewal()
+	change.Extendable = true
+	h.pass(testLease / 11)
+	h.reply(renewal, testHold, change)
+	l.Release()
+	h.want("at once", h.nextRenewal().GetRenew().GetFlushing())
+}

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from ._lease import Lease
 from ._tasks import now
 
-_PROMPT_SHARE = 4  # a release may take this share of the lease before renewals mention it
 _LONGEST_FLUSH = 5  # in lease times, after which the service waits no longer
 
 
@@ -41,7 +40,7 @@ class Recalls:
             outbox, waited = lease._outbox, at - recall.at
             if lease._refusal or outbox.confirmed < min(recall.calls, lease._calls):
                 recall.free = at
-                flushing |= waited >= self._duration / _PROMPT_SHARE and not outbox.parked
+                flushing |= not outbox.parked
             recall.calls = lease._calls
             unheeded |= at - recall.free >= self._duration or waited >= _LONGEST_FLUSH * self._duration
         return flushing and not unheeded
