@@ -36,6 +36,7 @@ Linux long granted a socket only 208 KiB, which a door at this load fills in 3 m
 - An answer on the path counted as proof that the connection had passed on all that was sent before. A large append on a slow link would have been sent again for that, and a stalled connection would have been hidden.
 - The simulation lost a sixth of all datagrams, and held a third for up to 3 s. That suits renewals, which have the connection too. Two stories that count on a calm network failed once appends met it. The
   appends' datagrams now have a share of such trouble that each seed sets, from none to all. That failure also showed that a path with 30% of loss was kept too long: it closed only after three losses in a row.
+  Sparing the stories that trouble [hid more](bugs/bad-udp-holds-appends-for-seconds.md), so they have it again.
 
 ## Figures
 

@@ -76,3 +76,17 @@ This covers every test, scenario and check that lost or changed a line after 8c0
 | Rolling upgrades (b3b6eca, 3523a8b, 81fcacf) | As strict. An entry of an unknown kind or version must now stop a server, in `version_test.go`. A node may exit only for a version that was raised, and must name the right release. Storage nodes and gateways that fail now fail the run. One case went with its code: the words in which a node of 59b2783 is refused |
 
 The audit's damage to a repository leaves out a prune's empty mark, which is no part of any backup (323992f). Whoever made this check also wrote that line.
+
+## A third check
+
+These tests were changed after a failure. The reader had written neither them nor the changes.
+
+| Change | Verdict |
+| --- | --- |
+| The simulation merged small groups at once (1e6b5294) | Weaker, and it [hid a fault](bugs/burst-keeps-later-runs-from-merging.md). It is undone. The seed that had failed passed 4 runs of 4, and 110 other seeds with that setting passed |
+| The stories spared the datagrams of appends (9fefd638) | Weaker, and it [hid a fault](bugs/bad-udp-holds-appends-for-seconds.md). It is undone, but for two stories that measure speed, whose appends never met loss. Four that must know where an append has been now run both ways |
+| `crash-restart` lost its paused machine | The first bound was wrong. That machine had been silent for 2 s, and renewals are up to 3.3 s apart, so nothing could tell it from a sound one. Its shards then wait for it, as those that it had before do. `crash-beside-pause` has the same faults, and still allows 1 s from the moment that it wakes |
+| `TestAFeedForgetsTheNamesOfAReplacedState` (3faa9030) | As strict. The same state is put in place, by the goroutine that owns it |
+| `TestManyLostRuns…` (1f243ab0) | As strict. The wait makes the lost stretch longer, and no demand changed |
+| `TestANodeRefusesADamagedCopy…` (a7dbdbef) | As strict. It had stopped the peers before the node claimed to have the open window. It now also demands that claim |
+| `TestATrimFreesSpaceOnADiskThatHasNone` (51bf5598) | Weaker, because the product does less: punching a run that keeps events [could lose them](bugs/recovery-sets-a-punched-run-aside.md). The old input has a test of its own, which demands that the run stay sound. The stall is a known issue |

@@ -249,3 +249,47 @@ func TestAWornPathIsReplacedAtAnyDoor(t *testing.T) {
 		h.want("the append on the connection, and a request", h.closes == 1 && len(h.copies()) == 1 && len(h.asked) == 1, own)
 	}
 }
+
+func TestAPathThatFollowsAFailedOneEndsAtItsFirstLoss(t *testing.T) {
+	h, l := withPath(t)
+	lose := func(times int) {
+		h.send(l, 1)
+		for range times {
+			h.want("a copy on the path", len(h.datagrams()) == 1)
+			h.tell(nil)
+			h.pass(overtakenFor + h.core.path.loss.roundTrip)
+		}
+		sent := h.copies()
+		h.want("a copy on the connection", len(sent) == 1)
+		h.ack(wire.Stored, sent...)
+	}
+	lose(3)
+	for len(h.asked) == 0 {
+		h.pass(time.Millisecond)
+	}
+	h.core.PathOpened(true)
+	lose(1)
+}
+
+func TestAnOpeningThatWasHeldUpIsNotTakenForDistance(t *testing.T) {
+	h, l := newPathHarness(t)
+	h.pass(3 * time.Second)
+	h.core.PathOpened(true)
+	h.send(l, 1)
+	h.passAnswering(time.Second, func() {})
+	h.want("several probes", h.pathProbes >= silentProbes, h.pathProbes)
+}
+
+func TestALateReplyDoesNotSaveAPathThatHasFailedTwice(t *testing.T) {
+	h, l := withPath(t)
+	h.send(l, 1)
+	for range 2 {
+		h.datagrams()
+		h.tell(nil)
+		h.pass(overtakenFor)
+	}
+	h.passAnswering(overdueAfter+10*time.Millisecond, func() {})
+	h.want("an open path", h.closes == 0)
+	h.tell(h.datagrams())
+	h.want("a copy on the connection", len(h.copies()) == 1 && h.closes == 1)
+}

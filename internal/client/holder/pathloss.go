@@ -41,6 +41,11 @@ type loss struct {
 
 func (s *loss) silent() bool { return s.unanswered > silentProbes }
 
+// notePathTrip believes no distance that the delay of answers belies, since this one datagram may have been held up.
+func (c *Core) notePathTrip(sentAt clock.Instant) {
+	c.path.loss.roundTrip = min(c.now.Sub(sentAt), reprobeAfter+c.delay.is)
+}
+
 // awaitPath begins the wait for an answer on a path that had nothing in flight.
 func (c *Core) awaitPath() {
 	s := &c.path.loss
@@ -52,9 +57,14 @@ func (c *Core) awaitPath() {
 // PathReply takes a reply that came on the path.
 func (c *Core) PathReply(r datagram.Reply) {
 	p, s := &c.path, &c.path.loss
+	// A late reply would make the client patient with a path that is already one failure from its end.
+	if s.unanswered > 1 && c.watch.heardAt > s.silentSince && s.debt+failureDebt > mostDebt && !c.overloaded() {
+		c.failPath()
+		return
+	}
 	if s.unanswered > 0 {
 		if s.unanswered == 1 {
-			s.roundTrip = c.now.Sub(s.probedAt)
+			c.notePathTrip(s.probedAt)
 		}
 		s.unanswered, s.pause = 0, min(3*s.pause, c.stretch(longestProbePause))
 		s.probeAt = c.now.Add(c.jitter(s.pause))

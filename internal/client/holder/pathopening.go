@@ -92,7 +92,12 @@ func (c *Core) PathOpened(own bool) {
 		c.answeredElsewhere(p.opening.triedAt)
 	}
 	p.open, p.own, p.limit, p.opening.tries, p.opening.proven = true, own, wire.LastWindowSlot, 0, true
-	p.rerouted, p.loss.unanswered, p.loss.debt, p.loss.roundTrip = !own, 0, 0, c.now.Sub(p.opening.triedAt)
+	p.rerouted, p.loss.unanswered = !own, 0
+	c.notePathTrip(p.opening.triedAt)
+	// The trouble may be the client's own network, so only answers pay the debt, as long as the connection can take over.
+	if p.loss.debt = min(p.loss.debt, mostDebt); !c.connected || c.Door() != DoorWell {
+		p.loss.debt = 0
+	}
 	if !own && c.Door() != DoorWell && c.window.inFlight <= pathWindow {
 		c.rewindConnection()
 	}

@@ -62,7 +62,11 @@ func (u *port) send(data []byte, to *port) {
 		to.queue = append(to.queue, d)
 		to.changed.Broadcast()
 	}
-	if ofPath := data[0]>>4 != 0; ofPath && !from.dice.chance(w.setup.PathTrouble) {
+	ofPath := data[0]>>4 != 0
+	if ofPath {
+		w.pathDatagrams++
+	}
+	if ofPath && !from.dice.chance(w.setup.PathTrouble) {
 		w.after(w.latency(from, to.process.host), arrive)
 		return
 	}

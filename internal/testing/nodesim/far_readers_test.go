@@ -11,7 +11,8 @@ import (
 // Asked for one by one, the 30 pages would take 60 to 90 round trips. The lease is only a few of them long.
 func TestReadersAtADistanceGetManyPagesInARoundTrip(t *testing.T) {
 	const roundTrip, events, eventBytes = 80 * time.Millisecond, 3000, 10 << 10
-	tellWith(t, func(s *setup) { s.WindowBytes, s.SnapshotBytes = 1<<30, 1<<30 }, func(w *world, _ dice) {
+	// The bounds count round trips, and leave none for a save that is lost.
+	tellWith(t, func(s *setup) { s.WindowBytes, s.SnapshotBytes, s.PathTrouble = 1<<30, 1<<30, 0 }, func(w *world, _ dice) {
 		ctx, stop := context.WithCancel(context.Background())
 		defer stop()
 		leader := w.leader()

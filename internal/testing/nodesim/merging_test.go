@@ -11,7 +11,8 @@ import (
 )
 
 func TestAppendsSlowDownToThePaceOfMerging(t *testing.T) {
-	tellWithWindows(t, 4<<10, func(w *world, d dice) {
+	// It compares rates over a few seconds, which one lost datagram would decide.
+	tellWith(t, func(s *setup) { s.WindowBytes, s.PathTrouble = 4<<10, 0 }, func(w *world, d dice) {
 		servers, h := w.cluster.serversNow(), w.nextHolder(time.Minute, 1)
 		leader := w.leader()
 		freeIn := func(delay time.Duration) {

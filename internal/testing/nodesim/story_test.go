@@ -13,18 +13,30 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// tell runs a scripted story on calm clusters of 3 and of 5 servers, with a gateway. The ledger checks
-// every answer, as it does in a search.
+// tell runs a scripted story on calm clusters of 3 and of 5 servers, with a gateway. Only datagrams are lost and delayed.
+// The ledger checks every answer, as it does in a search.
 func tell(t *testing.T, story func(w *world, d dice)) { tellWithWindows(t, 1<<20, story) }
 
 func tellWithWindows(t *testing.T, windowBytes int, story func(w *world, d dice)) {
 	tellWith(t, func(s *setup) { s.WindowBytes = windowBytes }, story)
 }
 
+// tellTwice also runs a story with no trouble for the datagrams of appends, so that it knows where each append has been.
+func tellTwice(t *testing.T, story func(w *world, d dice)) {
+	tellEach(t, []float64{1, 0}, func(*setup) {}, story)
+}
+
 func tellWith(t *testing.T, change func(*setup), story func(w *world, d dice)) {
-	if seed, isChild := childSeed(t); isChild {
+	tellEach(t, []float64{1}, change, story)
+}
+
+func tellEach(t *testing.T, pathTroubles []float64, change func(*setup), story func(w *world, d dice)) {
+	const seeds = 4
+	if run, isChild := childSeed(t); isChild {
+		seed := run % seeds
 		s := setup{Servers: 3 + 2*int(seed%2), Gateways: 1, Latency: time.Millisecond, Sync: time.Millisecond, SocketBytes: 4 << 20,
-			WindowBytes: 1 << 20, FanIn: 4, Cores: 1, SnapshotBytes: 1 << 20, SegmentBytes: 64 << 10, ApplyBytes: 4 << 20, Lease: 10 * time.Second}
+			WindowBytes: 1 << 20, FanIn: 4, Cores: 1, SnapshotBytes: 1 << 20, SegmentBytes: 64 << 10, ApplyBytes: 4 << 20, Lease: 10 * time.Second,
+			PathTrouble: pathTroubles[run/seeds]}
 		change(&s)
 		report(t, simulate(seed, s, t.TempDir(), os.Stdout, func(w *world) {
 			w.stormy, w.loaded = ended(), context.Background()
@@ -36,9 +48,9 @@ func tellWith(t *testing.T, change func(*setup), story func(w *world, d dice)) {
 		return
 	}
 	t.Parallel()
-	for seed := range uint64(4) {
-		if output, err := child(t.Name(), seed).CombinedOutput(); err != nil {
-			t.Fatalf("seed %d: %s\n%s", seed, verdict(string(output), err), output)
+	for run := range uint64(len(pathTroubles) * seeds) {
+		if output, err := child(t.Name(), run).CombinedOutput(); err != nil {
+			t.Fatalf("run %d: %s\n%s", run, verdict(string(output), err), output)
 		}
 	}
 }
@@ -114,7 +126,7 @@ func (w *world) send(d dice, l *driftproof.Lease) *batch {
 }
 
 func TestAReceiptDiesWithItsDisk(t *testing.T) {
-	tell(t, func(w *world, d dice) {
+	tellTwice(t, func(w *world, d dice) {
 		servers, gateway := w.cluster.serversNow(), w.cluster.nodes[w.setup.Servers]
 		admin := operator{w: w, p: w.observer, c: w.cluster.connectTo(servers[0]), dice: d}
 		admin.addSet(3)
@@ -288,7 +300,7 @@ func TestTheDriftMarginHoldsAtItsEdge(t *testing.T) {
 }
 
 func TestBatchesInFlightAreSettledExactly(t *testing.T) {
-	tell(t, func(w *world, d dice) {
+	tellTwice(t, func(w *world, d dice) {
 		for arrive := range 6 {
 			// The worker hears nothing more, and after some of the batches nothing more leaves.
 			h := w.nextHolder(2*time.Second, 1)
@@ -307,13 +319,17 @@ func TestBatchesInFlightAreSettledExactly(t *testing.T) {
 
 			// The lease lapses, and the next holder writes over the numbers that are left.
 			next := w.nextHolder(2*time.Second, 1)
+			if w.setup.PathTrouble > 0 { // a deaf worker cannot learn that a datagram was lost, so its successor shows which arrived
+				end = min(end, next.Next())
+			}
+			whole := end == h.Next()
 			for next.Next() < h.Next() {
 				w.store(d, next.Lease)
 			}
 			heal()
 			w.within("the answers", func() {
 				got, err := h.Flush(context.Background())
-				w.assert(got == end && (arrive == 5 && err == nil || errors.Is(err, driftproof.ErrNotStored)),
+				w.assert(got == end && (whole && err == nil || errors.Is(err, driftproof.ErrNotStored)),
 					"%d of 5 batches arrived, and end before %d. The flush ended before %d: %v", arrive, end, got, err)
 				w.must(next.Release(context.Background()), "releasing")
 			})
@@ -322,7 +338,7 @@ func TestBatchesInFlightAreSettledExactly(t *testing.T) {
 }
 
 func TestAStaleHolderIsRefusedBeforeTheNewOneWrites(t *testing.T) {
-	tell(t, func(w *world, d dice) {
+	tellTwice(t, func(w *world, d dice) {
 		// With its clock frozen the holder cannot tell that it has slept.
 		stale := w.nextHolder(2*time.Second, 1)
 		w.store(d, stale.Lease)

@@ -190,6 +190,8 @@ type world struct {
 	raising bool
 	// dividedUntil holds other chains back, which would spoil the one that has struck a change of a set's members.
 	dividedUntil time.Duration
+	// pathDatagrams counts those of appends, their answers and their probes.
+	pathDatagrams int
 	// jolts asks for a fault at once.
 	jolts chan struct{}
 
