@@ -165,9 +165,9 @@ func MainWithRuns(args []string, shape RunShape) int {
 			name = parsed.Selected()
 		}
 		notef("%v\nSee `%s --help`.", err, name.FullPath())
-		return exitUsage
+		return codeForSystemd(name, exitUsage)
 	}
-	return report(os.Stderr, run(parsed, c.Connection))
+	return codeForSystemd(parsed.Selected(), report(os.Stderr, run(parsed, c.Connection)))
 }
 
 func newParser(c *commands) *kong.Kong {

@@ -140,6 +140,7 @@ func (c serverCmd) Run(a *app) error {
 
 // runUntilStopped stops a node at a signal, or when it has failed.
 func (a *app) runUntilStopped(n server.Running, logger *slog.Logger) error {
+	announceStart(logger)
 	select {
 	case <-a.ctx.Done():
 		logger.Info("stopping")
