@@ -1,5 +1,6 @@
 # From the repository's root: docker build -f deploy/Dockerfile -t driftproof .
-FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+# Docker's builder before BuildKit sets no BUILDPLATFORM, and buildah assumes no registry.
+FROM --platform=${BUILDPLATFORM:-linux} docker.io/library/golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
