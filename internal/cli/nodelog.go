@@ -31,6 +31,9 @@ func (f nodeFlags) openLog(a *app) (logger *slog.Logger) {
 // closeLog ends a node's log with the error that stopped it, and returns an error that has only the exit code.
 func (a *app) closeLog(err error) error {
 	code := report(a.log, err)
+	if err != nil {
+		announceFailure(err)
+	}
 	ctx, cancel := clock.WithTimeout(context.Background(), clock.System{}, lastLinesWait)
 	defer cancel()
 	a.log.Drain(ctx)

@@ -3,6 +3,7 @@ package cli
 import (
 	"log/slog"
 	"os"
+	"strings"
 
 	"github.com/alecthomas/kong"
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -17,6 +18,11 @@ func announceStart(logger *slog.Logger) {
 	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
 		logger.Warn("cannot tell systemd that this node has started", "err", err)
 	}
+}
+
+// announceFailure has `systemctl status` show the cause, which it leaves out of the log's lines while it waits to restart the node.
+func announceFailure(cause error) {
+	_, _ = daemon.SdNotify(false, "STATUS="+strings.ReplaceAll(string(printable([]byte(cause.Error()))), "\n", " ")) // the log has it too
 }
 
 // codeForSystemd turns the exit code of a node with wrong settings into exitConfig, if its unit awaits announceStart.

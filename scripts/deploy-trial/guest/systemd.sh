@@ -17,7 +17,7 @@ mistake() {
 	if systemctl restart "$1"; then false; fi
 	sleep 3
 	same "$(systemctl show "$1" -P ActiveState)" "$3"
-	grep -m 1 "$4" <<<"$(systemctl status --full "$1" || true)"
+	eventually sh -c "systemctl status --full $1 | grep '$4'" # not while the next try is under way
 	mv "/etc/$1/driftproof.toml"{.good,}
 	systemctl restart "$1"
 }
@@ -49,7 +49,7 @@ for unit in driftproof driftproof-gateway driftproof-storage; do
 		eventually restarted "$unit" "$pid"
 	done
 	mistake "$unit" '1i archiv = "/mnt"' failed 'unknown key "archiv"'
-	mistake "$unit" 's/ca\.pem/ca.pen/' activating 'ca.pen: no such file'
+	mistake "$unit" 's/ca\.pem/ca.pen/' activating 'Status: .*ca.pen: no such file'
 	kept_all
 done
 
