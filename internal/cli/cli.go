@@ -37,6 +37,7 @@ type commands struct {
 	Shards   shardsCmd   `cmd:"" group:"use" help:"List shards."`
 
 	Status    statusCmd    `cmd:"" group:"operate" help:"Show whether the cluster is healthy, and why not."`
+	Hot       hotCmd       `cmd:"" group:"operate" help:"List the shards that get the most events, or the most bytes."`
 	Verify    verifyCmd    `cmd:"" group:"operate" help:"Check that all copies of the state and of the history agree."`
 	Backup    backupCmd    `cmd:"" group:"operate" help:"Copy the cluster to a folder, a bucket or a file, while it runs."`
 	Pool      poolCmd      `cmd:"" group:"operate" help:"Manage pools of shards."`

@@ -5726,8 +5726,10 @@ func (*ActivityRequest) Descriptor() ([]byte, []int) {
 
 // ActivityResponse is what the status page shows beside the status, within the key's prefix.
 type ActivityResponse struct {
-	state     protoimpl.MessageState       `protogen:"open.v1"`
-	HotShards []*ActivityResponse_HotShard `protobuf:"bytes,1,rep,name=hot_shards,json=hotShards,proto3" json:"hot_shards,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ten with the most events, and the ten with the most bytes.
+	HotShards        []*ActivityResponse_HotShard `protobuf:"bytes,1,rep,name=hot_shards,json=hotShards,proto3" json:"hot_shards,omitempty"`
+	HotShardsByBytes []*ActivityResponse_HotShard `protobuf:"bytes,8,rep,name=hot_shards_by_bytes,json=hotShardsByBytes,proto3" json:"hot_shards_by_bytes,omitempty"`
 	// Only for a key with no prefix.
 	OddClocks []*ActivityResponse_OddClock `protobuf:"bytes,2,rep,name=odd_clocks,json=oddClocks,proto3" json:"odd_clocks,omitempty"`
 	// How many appends this door has answered within each bound, since it started. The last count has no bound.
@@ -5735,7 +5737,7 @@ type ActivityResponse struct {
 	WaitCounts   []uint64  `protobuf:"varint,4,rep,packed,name=wait_counts,json=waitCounts,proto3" json:"wait_counts,omitempty"`
 	// The pools and consumer groups that are not retired.
 	Pools []*PoolInfo `protobuf:"bytes,5,rep,name=pools,proto3" json:"pools,omitempty"`
-	// Whether hot_shards leaves out shards whose names the key may not read, and whether odd_clocks is withheld from it.
+	// Whether the hot shards leave out some whose names the key may not read, and whether odd_clocks is withheld from it.
 	HotShardsHidden bool `protobuf:"varint,6,opt,name=hot_shards_hidden,json=hotShardsHidden,proto3" json:"hot_shards_hidden,omitempty"`
 	OddClocksHidden bool `protobuf:"varint,7,opt,name=odd_clocks_hidden,json=oddClocksHidden,proto3" json:"odd_clocks_hidden,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -5775,6 +5777,13 @@ func (*ActivityResponse) Descriptor() ([]byte, []int) {
 func (x *ActivityResponse) GetHotShards() []*ActivityResponse_HotShard {
 	if x != nil {
 		return x.HotShards
+	}
+	return nil
+}
+
+func (x *ActivityResponse) GetHotShardsByBytes() []*ActivityResponse_HotShard {
+	if x != nil {
+		return x.HotShardsByBytes
 	}
 	return nil
 }
@@ -6455,10 +6464,12 @@ func (x *SkipRequest_Event) GetSeq() uint64 {
 type ActivityResponse_HotShard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Its share of a sample of the recent load, from 0 to 1. PoolWorker says what a load is.
-	Share         float64 `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Its share of the cluster's events, from 0 to 1. All three are estimated from a sample of the last 4 to 8 s.
+	Share           float64 `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	EventsPerSecond float64 `protobuf:"fixed64,3,opt,name=events_per_second,json=eventsPerSecond,proto3" json:"events_per_second,omitempty"`
+	BytesPerSecond  float64 `protobuf:"fixed64,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ActivityResponse_HotShard) Reset() {
@@ -6501,6 +6512,20 @@ func (x *ActivityResponse_HotShard) GetShard() string {
 func (x *ActivityResponse_HotShard) GetShare() float64 {
 	if x != nil {
 		return x.Share
+	}
+	return 0
+}
+
+func (x *ActivityResponse_HotShard) GetEventsPerSecond() float64 {
+	if x != nil {
+		return x.EventsPerSecond
+	}
+	return 0
+}
+
+func (x *ActivityResponse_HotShard) GetBytesPerSecond() float64 {
+	if x != nil {
+		return x.BytesPerSecond
 	}
 	return 0
 }
@@ -6996,10 +7021,11 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
 	"doors_only\x18\x01 \x01(\bR\tdoorsOnly\"\x11\n" +
-	"\x0fActivityRequest\"\xe2\x03\n" +
+	"\x0fActivityRequest\"\x92\x05\n" +
 	"\x10ActivityResponse\x12G\n" +
 	"\n" +
-	"hot_shards\x18\x01 \x03(\v2(.driftproof.v1.ActivityResponse.HotShardR\thotShards\x12G\n" +
+	"hot_shards\x18\x01 \x03(\v2(.driftproof.v1.ActivityResponse.HotShardR\thotShards\x12W\n" +
+	"\x13hot_shards_by_bytes\x18\b \x03(\v2(.driftproof.v1.ActivityResponse.HotShardR\x10hotShardsByBytes\x12G\n" +
 	"\n" +
 	"odd_clocks\x18\x02 \x03(\v2(.driftproof.v1.ActivityResponse.OddClockR\toddClocks\x12$\n" +
 	"\x0ewait_bounds_ms\x18\x03 \x03(\x01R\fwaitBoundsMs\x12\x1f\n" +
@@ -7007,10 +7033,12 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"waitCounts\x12-\n" +
 	"\x05pools\x18\x05 \x03(\v2\x17.driftproof.v1.PoolInfoR\x05pools\x12*\n" +
 	"\x11hot_shards_hidden\x18\x06 \x01(\bR\x0fhotShardsHidden\x12*\n" +
-	"\x11odd_clocks_hidden\x18\a \x01(\bR\x0foddClocksHidden\x1a6\n" +
+	"\x11odd_clocks_hidden\x18\a \x01(\bR\x0foddClocksHidden\x1a\x8c\x01\n" +
 	"\bHotShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x01R\x05share\x1a6\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\x12*\n" +
+	"\x11events_per_second\x18\x03 \x01(\x01R\x0feventsPerSecond\x12(\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\x1a6\n" +
 	"\bOddClock\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\"\xf3\x02\n" +
@@ -7308,92 +7336,93 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	75, // 50: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
 	77, // 51: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
 	89, // 52: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	90, // 53: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
-	50, // 54: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
-	75, // 55: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
-	81, // 56: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
-	71, // 57: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	83, // 58: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
-	91, // 59: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
-	10, // 60: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	11, // 61: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	12, // 62: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	13, // 63: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	15, // 64: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	16, // 65: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	17, // 66: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	20, // 67: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	24, // 68: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	24, // 69: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	27, // 70: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	35, // 71: driftproof.v1.Driftproof.Publish:input_type -> driftproof.v1.PublishRequest
-	53, // 72: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	53, // 73: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	55, // 74: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	31, // 75: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	33, // 76: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	48, // 77: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	78, // 78: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	79, // 79: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	37, // 80: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	39, // 81: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	42, // 82: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	43, // 83: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
-	44, // 84: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
-	45, // 85: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
-	46, // 86: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
-	47, // 87: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
-	30, // 88: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	59, // 89: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	60, // 90: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	61, // 91: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	85, // 92: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	86, // 93: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	72, // 94: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	74, // 95: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	84, // 96: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
-	19, // 97: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	19, // 98: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	8,  // 99: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	19, // 100: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	19, // 101: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	19, // 102: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	19, // 103: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	22, // 104: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	25, // 105: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	25, // 106: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	29, // 107: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	36, // 108: driftproof.v1.Driftproof.Publish:output_type -> driftproof.v1.PublishResponse
-	54, // 109: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	54, // 110: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	57, // 111: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	32, // 112: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	34, // 113: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	51, // 114: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	82, // 115: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	80, // 116: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	38, // 117: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	51, // 118: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	51, // 119: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	8,  // 120: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
-	8,  // 121: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
-	8,  // 122: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
-	8,  // 123: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
-	8,  // 124: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
-	8,  // 125: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	32, // 126: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	8,  // 127: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	62, // 128: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	87, // 129: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	87, // 130: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	73, // 131: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	71, // 132: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	8,  // 133: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
-	97, // [97:134] is the sub-list for method output_type
-	60, // [60:97] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	89, // 53: driftproof.v1.ActivityResponse.hot_shards_by_bytes:type_name -> driftproof.v1.ActivityResponse.HotShard
+	90, // 54: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	50, // 55: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
+	75, // 56: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
+	81, // 57: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
+	71, // 58: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
+	83, // 59: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
+	91, // 60: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
+	10, // 61: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	11, // 62: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	12, // 63: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	13, // 64: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	15, // 65: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	16, // 66: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	17, // 67: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	20, // 68: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	24, // 69: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	24, // 70: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	27, // 71: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	35, // 72: driftproof.v1.Driftproof.Publish:input_type -> driftproof.v1.PublishRequest
+	53, // 73: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	53, // 74: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	55, // 75: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	31, // 76: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	33, // 77: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	48, // 78: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	78, // 79: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	79, // 80: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	37, // 81: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	39, // 82: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	42, // 83: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	43, // 84: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
+	44, // 85: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
+	45, // 86: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
+	46, // 87: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
+	47, // 88: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
+	30, // 89: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	59, // 90: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	60, // 91: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	61, // 92: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	85, // 93: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	86, // 94: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	72, // 95: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	74, // 96: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	84, // 97: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
+	19, // 98: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	19, // 99: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	8,  // 100: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	19, // 101: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	19, // 102: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	19, // 103: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	19, // 104: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	22, // 105: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	25, // 106: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	25, // 107: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	29, // 108: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	36, // 109: driftproof.v1.Driftproof.Publish:output_type -> driftproof.v1.PublishResponse
+	54, // 110: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	54, // 111: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	57, // 112: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	32, // 113: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	34, // 114: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	51, // 115: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	82, // 116: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	80, // 117: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	38, // 118: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	51, // 119: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	51, // 120: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	8,  // 121: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
+	8,  // 122: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
+	8,  // 123: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
+	8,  // 124: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
+	8,  // 125: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
+	8,  // 126: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	32, // 127: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	8,  // 128: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	62, // 129: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	87, // 130: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	87, // 131: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	73, // 132: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	71, // 133: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	8,  // 134: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
+	98, // [98:135] is the sub-list for method output_type
+	61, // [61:98] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }

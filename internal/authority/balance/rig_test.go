@@ -147,7 +147,7 @@ func (r *rig) draw() (picks []Pick) {
 		sums[i] = sum
 	}
 	for sum > 0 && len(picks) < r.picks {
-		picks = append(picks, Pick{wire.ShardID(sort.SearchFloat64s(sums, r.random.Float64()*sum)), 1})
+		picks = append(picks, Pick{wire.ShardID(sort.SearchFloat64s(sums, r.random.Float64()*sum)), 1, 1})
 	}
 	return picks
 }

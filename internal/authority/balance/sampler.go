@@ -22,14 +22,14 @@ const (
 type Pick struct {
 	Shard wire.ShardID
 	Load  float32
+	// OfEvents is the part of the load that is events, and not bytes.
+	OfEvents float32
 }
 
 // Sampler picks appends at equal steps of their load. The zero value is ready. Its caller keeps its calls apart.
 type Sampler struct {
-	step   int // in bytes
-	span   []Pick
-	latest [2048]Pick
-	kept   int
+	step       int // in bytes
+	last, span []Pick
 	// entries has a place for each entry of a batch.
 	entries []entryPicks
 }
@@ -50,9 +50,11 @@ func (s *Sampler) Prepare(entries int) {
 func (s *Sampler) Pick(entry int, out *state.Outcome) {
 	e, step := s.entries[entry], s.step
 	for a := range out.Counted {
-		if e.skip -= int(a.Count)*eventBytes + int(a.Size); e.skip < 0 {
+		events := int(a.Count) * eventBytes
+		if e.skip -= events + int(a.Size); e.skip < 0 {
 			stands := (step - 1 - e.skip) / step * step
-			e.picks, e.skip = append(e.picks, Pick{a.Shard, float32(stands) / eventBytes}), e.skip+stands
+			e.picks = append(e.picks, Pick{a.Shard, float32(stands) / eventBytes, float32(events) / float32(events+int(a.Size))})
+			e.skip += stands
 		}
 	}
 	s.entries[entry] = e
@@ -61,25 +63,20 @@ func (s *Sampler) Pick(entry int, out *state.Outcome) {
 // Keep follows the batch, for each of its entries.
 func (s *Sampler) Keep(entry int) {
 	e := &s.entries[entry]
-	for _, p := range e.picks {
-		s.latest[s.kept%len(s.latest)] = p
-		s.kept++
-	}
 	if s.span, e.picks = append(s.span, e.picks...), e.picks[:0]; len(s.span) > 2*picksPerSpan {
 		for i := range len(s.span) / 2 {
 			p := s.span[2*i+int(uint32(i)*0x9e3779b9>>31)] // not always the first of the two, which may be of one shard
-			s.span[i] = Pick{p.Shard, 2 * p.Load}
+			s.span[i] = Pick{p.Shard, 2 * p.Load, p.OfEvents}
 		}
 		s.span, s.step = s.span[:len(s.span)/2], 2*s.step+1
 	}
 }
 
-// Latest returns some of the most recent picks.
-func (s *Sampler) Latest() []Pick { return slices.Clone(s.latest[:min(s.kept, len(s.latest))]) }
+// Recent returns a copy of the picks of the last span and the present one.
+func (s *Sampler) Recent() []Pick { return slices.Concat(s.last, s.span) }
 
 // EndSpan returns the picks since its last call, and takes over the memory of spare.
 func (s *Sampler) EndSpan(spare []Pick) []Pick {
-	picks := s.span
-	s.span, s.step = spare[:0], max(s.step*len(picks)/picksPerSpan|1, eventBytes)
-	return picks
+	s.last, s.span, s.step = s.span, spare[:0], max(s.step*len(s.span)/picksPerSpan|1, eventBytes)
+	return s.last
 }

@@ -2,48 +2,23 @@ package replica
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
-	"github.com/driftproof/driftproof/internal/authority/balance"
 	"github.com/driftproof/driftproof/internal/authority/state"
-	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-const (
-	shownShards = 10
-	shownClocks = 100
-)
+const shownClocks = 100
 
 func (a asked) activity() (*pb.Response, error) {
-	var recent []balance.Pick
-	_, err := a.view(func(m *state.Machine) error {
-		recent = a.sample.Latest()
-		return m.Authorize(a.key, pb.Role_ROLE_UNSPECIFIED, "")
-	})
-	if err != nil {
+	if err := a.authorize(pb.Role_ROLE_UNSPECIFIED, ""); err != nil {
 		return nil, err
-	}
-	loads, total := map[wire.ShardID]float64{}, 0.0
-	for _, pick := range recent {
-		loads[pick.Shard] += float64(pick.Load)
-		total += float64(pick.Load)
 	}
 	resp := &pb.ActivityResponse{Pools: a.poolsInUse(func(m *state.Machine, name string) bool {
 		return m.Authorize(a.key, pb.Role_ROLE_MONITOR, name+"/") == nil
 	})}
-	for _, id := range slices.SortedFunc(maps.Keys(loads), func(x, y wire.ShardID) int { return cmp.Or(cmp.Compare(loads[y], loads[x]), cmp.Compare(x, y)) }) {
-		if len(resp.GetHotShards()) == shownShards {
-			break
-		}
-		if name := string(a.appendName(nil, id)); a.authorize(pb.Role_ROLE_READ, name) == nil {
-			resp.HotShards = append(resp.HotShards, &pb.ActivityResponse_HotShard{Shard: name, Share: loads[id] / total})
-		} else {
-			resp.HotShardsHidden = true
-		}
-	}
+	a.addHotShards(resp)
 	if resp.OddClocksHidden = a.authorize(pb.Role_ROLE_MONITOR, "") != nil; !resp.GetOddClocksHidden() {
 		for _, c := range oddest(a.clockRates()) {
 			resp.OddClocks = append(resp.OddClocks, &pb.ActivityResponse_OddClock{Worker: c.Worker, Rate: c.Rate})

@@ -88,8 +88,8 @@ func TestALeaderOfFourSetsStoresEveryAppendAndWakesItsFollowers(t *testing.T) {
 	l.run(entries)
 	l.fail(nil)
 	snapshots.Wait()
-	if stored := l.machine.Stats().Appends; stored != sent || sent == 0 || len(l.sample.Latest()) == 0 {
-		t.Errorf("%d of %d appends were stored, and %d sampled", stored, sent, len(l.sample.Latest()))
+	if stored := l.machine.Stats().Appends; stored != sent || sent == 0 || len(l.sample.Recent()) == 0 {
+		t.Errorf("%d of %d appends were stored, and %d sampled", stored, sent, len(l.sample.Recent()))
 	}
 	for id, f := range followed {
 		if f.Next != 2 {

@@ -13,7 +13,8 @@ import (
 
 // balancing is a server's measure of the pools' load. Every server keeps one, so that it can describe a pool, and plan as soon as it leads.
 type balancing struct {
-	meter atomic.Pointer[balance.Meter]
+	meter   atomic.Pointer[balance.Meter]
+	hottest hottest
 	// These belong to endSpan.
 	planner balance.Planner
 	picks   []balance.Pick
@@ -37,9 +38,7 @@ func (r *Replica) glance(f func(*state.Machine)) {
 // endSpan runs once in each balance.Span.
 func (r *Replica) endSpan() {
 	b := &r.balancing
-	r.mu.RLock() // of those that share the lock, no other uses the span
-	b.picks = r.sample.EndSpan(b.picks)
-	r.mu.RUnlock()
+	b.picks = r.takeSpan(b.picks)
 	meter := b.latest().With(r.glance, b.picks)
 	b.meter.Store(&meter)
 

@@ -152,6 +152,7 @@ func TestPageWithAKeyMarkupAndServersDown(t *testing.T) {
 	check(t, err)
 	_, err = lease.Append([]byte{0xff, 0}, make([][]byte, 200)...)
 	check(t, err)
+	keepHot(t, lease, []byte{0xff, 0}, []byte("more"))
 
 	b := browse(t, "https://"+c.Gateways[0].Door)
 	b.sees("#login", "needs a key")
