@@ -10,32 +10,27 @@ import (
 // HungUp reports whether either end has closed the connection, even if what the other end sent before
 // is still unread. It looks through wrappers that have a NetConn method, and is false if it cannot tell.
 func HungUp(conn net.Conn) (closed bool) {
-	inner := innermost(conn)
-	if c, ok := inner.(interface{ HungUp() bool }); ok {
+	switch c := conn.(type) {
+	case interface{ HungUp() bool }:
 		return c.HungUp()
+	case interface{ NetConn() net.Conn }:
+		return HungUp(c.NetConn())
 	}
-	return control(inner, func(fd uintptr) { closed = peerHungUp(fd) }) != nil || closed
+	return control(conn, func(fd uintptr) { closed = peerHungUp(fd) }) != nil || closed
 }
 
 // Unreachable reports whether TCP is sending again what the other end has not acknowledged, and has lately had no
 // acknowledgement at all. It is false if it cannot tell.
 func Unreachable(conn net.Conn) (unreachable bool) {
-	_ = control(innermost(conn), func(fd uintptr) { unreachable = peerUnreachable(fd) })
+	_ = control(conn, func(fd uintptr) { unreachable = peerUnreachable(fd) })
 	return unreachable
 }
 
-// innermost stops early at a connection that can tell for itself whether it has hung up.
-func innermost(conn net.Conn) net.Conn {
-	switch c := conn.(type) {
-	case interface{ HungUp() bool }:
-	case interface{ NetConn() net.Conn }:
-		return innermost(c.NetConn())
-	}
-	return conn
-}
-
-// control calls f with the connection's socket, if it has one.
+// control calls f with the socket beneath a connection's wrappers, if there is one.
 func control(conn net.Conn, f func(fd uintptr)) error {
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return control(wrapper.NetConn(), f)
+	}
 	c, ok := conn.(syscall.Conn)
 	if !ok {
 		return nil

@@ -49,7 +49,7 @@ func Unacknowledged(conn net.Conn) (n int) {
 
 // LimitRetransmission makes a connection fail once bytes have been unacknowledged for so long. It does nothing to one that is not TCP's.
 func LimitRetransmission(conn net.Conn, limit time.Duration) {
-	_ = control(innermost(conn), func(fd uintptr) {
+	_ = control(conn, func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
 	})
 }
@@ -179,7 +179,7 @@ func peerUnreachable(fd uintptr) bool {
 
 // RoundTrip returns the least round trip that TCP has measured, or 0 if it cannot tell.
 func RoundTrip(conn net.Conn) (trip time.Duration) {
-	_ = control(innermost(conn), func(fd uintptr) {
+	_ = control(conn, func(fd uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			trip = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
 		}
