@@ -26,7 +26,7 @@ The old queue was not timed in this way.
 | --- | --- |
 | The door's estimate of each connection's use, and doubling its credit | The client's window follows use and doubles. The credit is one number for a set: what is free, and at least an even share |
 | Cutting credit before any answer | The window is already no more than 1.5 s of what was stored, and the refusal bounds the rest |
-| A bound on tiny events | The client now counts 32 bytes for each event, as the door does. Its window holds 110,000 empty events, where it held 3.6 million. Other clients meet only the door's budget, which is a million |
+| A bound on tiny events | The client now counts 32 bytes for each event, as the door does. Its window holds 110,000 empty events, where it held 3.6 million. Other clients met only the door's budget, which is a million, so the door's bound of 65,536 was later put back |
 | Two leaky buckets, and a timer to look at them again | One brake: a bundle is followed by the time that it takes at the lower of the two rates, as they are now. The models of sealing and merging keep their bounds |
 | The client's second window, which refusals halved | A refusal halves the one window. It then doubles in each round trip, where it grew by a quarter |
 | Four sizes in the door | One budget of 32 MiB. Past it, a sender with twice the credit is refused, and at four times it all are |

@@ -35,7 +35,7 @@ Every test that changed along with this work was compared with its predecessor. 
 | Test | What went | Now |
 | --- | --- | --- |
 | `TestAnEntryArrivesIfAllLinksAreSlow` | The entry that outlasts the leader's memory of having given way | It still arrives after 23 simulated minutes, but that run takes 45 s. So a test in `health` covers the rule |
-| The door's bound on tiny events | It went with its mechanism, and nothing tested the cost of an event that replaced it | `TestEmptyEventsCountAndOtherAppendsPassThem`. The bound itself is looser: 2 million events for one sender, where it was 65,536 |
+| The door's bound on tiny events | It went with its mechanism, and nothing tested the cost of an event that replaced it | `TestEmptyEventsCountAndOtherAppendsPassThem`. The bound itself was looser: 2 million events for one sender, where it had been 65,536. The old bound and its test were later put back |
 
 ## The five assumptions
 

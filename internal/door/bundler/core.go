@@ -44,13 +44,14 @@ func (c *core) take(offers []offer, appends []Tagged, now clock.Instant) {
 	start := 0
 	for i := range offers {
 		o := &offers[i]
-		if !c.admits(o.share, o.meter.isAhead(now)) {
+		if !c.admits(o.share, o.meter.isAhead(now) || c.hasNoRoomForTiny(appends[start:o.end])) {
 			o.refused, start = wire.Busy, o.end
 		}
 		for overhead := o.overhead; start < o.end; start, overhead = start+1, 0 {
 			t := &appends[start]
 			cost := t.cost() + overhead
 			o.meter.charge(cost, now)
+			c.tiny += t.tinyEvents()
 			if c.charge(o.share, cost); o.share.screening != 0 || c.erasure.doubts(t) {
 				c.holdForScreening(o.origin, t, cost, now)
 			} else {

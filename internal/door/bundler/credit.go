@@ -14,6 +14,7 @@ const Budget = wire.MaxCredit
 type budget struct {
 	cost    int
 	senders int // that have any
+	tiny    int // see tinyEvents
 }
 
 // share is one sender's part in a queue, which guards it.
@@ -27,7 +28,7 @@ type share struct {
 // credit is what is free, as in the dynamic thresholds of a switch's shared buffer, and at least an even share.
 func (b *budget) credit() int { return max(Budget-b.cost, Budget/max(b.senders, 1)) }
 
-// admits refuses a sender whose key is past its limit, or that has twice its credit, so that a flood is turned back and its neighbours are not. The door
+// admits refuses a sender that is past a limit, such as its key's, or that has twice its credit, so that a flood is turned back and its neighbours are not. The door
 // refuses rather than stop reading, because renewals come in the same way.
 //
 // A sender that was turned back stays so until all that the door took from it is answered. What it sent behind the
@@ -46,6 +47,7 @@ func (b *budget) charge(s *share, cost int) {
 
 // refund follows the answer to some appends.
 func (b *budget) refund(r *replies) {
+	b.tiny -= r.tiny
 	for _, o := range r.byOutlet {
 		for i := range o.spans {
 			s := &o.spans[i]

@@ -20,6 +20,7 @@ type origin struct {
 type replies struct {
 	acks     []wire.Ack // in the order of the appends
 	byOutlet []owed
+	tiny     int      // see tinyEvents
 	answers  []Answer // scratch space
 }
 
@@ -49,7 +50,7 @@ func (r *replies) add(from origin, t *Tagged, status wire.Status, cost int, sinc
 		o.spans = append(o.spans, span{sender: from.sender, share: from.share, meter: from.meter, since: since, start: at})
 	}
 	last := &o.spans[len(o.spans)-1]
-	last.end, last.cost = at+1, last.cost+cost
+	last.end, last.cost, r.tiny = at+1, last.cost+cost, r.tiny+t.tinyEvents()
 	r.acks = append(r.acks, wire.Ack{Tag: t.Tag, Shard: t.Shard, Token: t.Token, Seq: t.Seq, Status: status})
 }
 
@@ -72,5 +73,5 @@ func (r *replies) deliver(credit wire.Credit, now clock.Instant, tellHeld bool) 
 		clear(o.spans)
 		r.answers, o.spans = r.answers[:0], o.spans[:0]
 	}
-	r.acks = r.acks[:0]
+	r.acks, r.tiny = r.acks[:0], 0
 }
