@@ -118,7 +118,11 @@ func (p *Poller) add(s *polled) error {
 }
 
 func (p *Poller) watch(s *polled, change int) error {
-	return unix.EpollCtl(p.sockets, change, s.fd, &unix.EpollEvent{Fd: int32(s.fd), Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET})
+	events := uint32(unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET)
+	if !slices.Contains(p.ports, s) { // a port never waits for room, and would report some after each datagram
+		events |= unix.EPOLLOUT
+	}
+	return unix.EpollCtl(p.sockets, change, s.fd, &unix.EpollEvent{Fd: int32(s.fd), Events: events})
 }
 
 // markPort says that a socket which the Poller has taken is for datagrams.
@@ -127,6 +131,7 @@ func (p *Poller) markPort(s *polled) {
 	defer p.mu.Unlock()
 	if p.byFD[s.fd] == s {
 		p.ports = append(p.ports, s)
+		_ = p.watch(s, unix.EPOLL_CTL_MOD) // it only saves time
 	}
 }
 
