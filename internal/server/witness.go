@@ -20,8 +20,6 @@ import (
 const (
 	// sharedMemory is a file system that outlives a process but not its machine.
 	sharedMemory = "/dev/shm"
-	// tmpfsMagic is how Linux's statfs names such a file system.
-	tmpfsMagic = 0x01021994
 	// originFile is locked by the server that uses a witness folder, and says where the folder was made.
 	originFile = "origin"
 	// ownerFile names the cluster and the server whose witness it is. Earlier releases neither write nor read it.
@@ -44,7 +42,8 @@ func (c *Config) witness(undo *teardown, justRestored bool) (disk.FS, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("cannot make the witness folder: %w", err)
 	}
-	if fs := new(unix.Statfs_t); runtime.GOOS == "linux" && unix.Statfs(dir, fs) == nil && fs.Type != tmpfsMagic {
+	folder, inMemory := disk.InMemory(disk.Dir(dir))
+	if runtime.GOOS == "linux" && !inMemory {
 		c.Logger.Warn("the witness folder is not on tmpfs, so it cannot tell if the machine's disks go back together", "dir", dir)
 	}
 	lock := flock.New(filepath.Join(dir, originFile))
@@ -62,7 +61,7 @@ func (c *Config) witness(undo *teardown, justRestored bool) (disk.FS, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot use the witness folder %s: %w", dir, err)
 	}
-	return disk.CopyOnWrite(disk.Dir(dir)), nil
+	return disk.CopyOnWrite(folder), nil
 }
 
 // discardIfCopied drops a witness that came from another folder or another boot of a machine. Copied along
