@@ -49,9 +49,15 @@ type Node struct {
 	armedAt  clock.Instant
 	sleep    sleep
 	remotes  map[uint64]*remote
-	unsent   []*sender          // have been given messages since the mutex was taken
 	reads    []*readRound       // by round
 	advanced wake.GuardedSignal // fires the next time that the Core has run
+
+	// What runLocked leaves to unlockAndSend.
+	unsent    []*sender
+	nextWrite *Write
+	nextApply *Apply
+	// answersFirst says that the messages only tell of a commit, for which clients wait. They go when the Core next runs, as it does after the apply.
+	answersFirst bool
 }
 
 type readRound struct {
@@ -120,14 +126,24 @@ func (n *Node) run(input func(now clock.Instant)) bool {
 	return n.runLocked(input)
 }
 
-// unlockAndSend follows runLocked.
+// unlockAndSend follows runLocked. Its order is that of urgency. Waking a thread takes as long as a message, so the messages go
+// first. The goroutine that is woken last runs next on this thread, while any other waits for a second one.
 func (n *Node) unlockAndSend() {
 	var room [8]*sender
-	senders := append(room[:0], n.unsent...)
-	n.unsent = n.unsent[:0]
+	senders, write, apply := room[:0], n.nextWrite, n.nextApply
+	if !n.answersFirst {
+		senders, n.unsent = append(senders, n.unsent...), n.unsent[:0]
+	}
+	n.nextWrite, n.nextApply = nil, nil
 	n.mu.Unlock()
 	for _, s := range senders {
 		s.flush()
+	}
+	if apply != nil {
+		n.applies <- apply
+	}
+	if write != nil {
+		n.writes <- write
 	}
 }
 
@@ -145,21 +161,19 @@ func (n *Node) runLocked(input func(now clock.Instant)) bool {
 		}
 	}
 	n.shortenSleep(now)
+	n.answersFirst = out.Apply != nil && len(n.unsent) == 0
 	for i := range out.Messages {
-		if s := n.remote(out.Messages[i].To).queue(&out.Messages[i]); !slices.Contains(n.unsent, s) {
+		m := &out.Messages[i]
+		if s := n.remote(m.To).queue(m); !slices.Contains(n.unsent, s) {
 			n.unsent = append(n.unsent, s)
 		}
+		n.answersFirst = n.answersFirst && m.Kind == KindAppend && len(m.Entries) == 0
 	}
 	clear(out.Messages) // the array is reused, and its end would keep a burst's entries for good
 	if out.AdvanceIn > 0 {
 		n.alarm.Set(out.AdvanceIn)
 	}
-	if out.Write != nil {
-		n.writes <- out.Write
-	}
-	if out.Apply != nil {
-		n.applies <- out.Apply
-	}
+	n.nextWrite, n.nextApply = out.Write, out.Apply
 	if job := out.Fetch; job != nil {
 		n.group.Go(func() { n.fetch(job) })
 	}
