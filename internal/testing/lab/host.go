@@ -130,7 +130,6 @@ func (h *host) run(ctx context.Context) (err error) {
 	h.view = h.observe(watching, &background)
 	h.journal.add(entry{Epoch: h.epoch})
 	watch := func(f func(context.Context)) { background.Go(func() { f(watching) }) }
-	watch(h.meter)
 	watch(h.showProgress)
 	watch(func(ctx context.Context) {
 		if sleepUntil(ctx, h.start().Add(-examineAhead)) && time.Now().Before(h.start()) {
@@ -143,6 +142,7 @@ func (h *host) run(ctx context.Context) (err error) {
 		}
 		defer h.trail.Stop()
 	}
+	watch(h.meter)
 
 	faults := h.injectFaults(ctx, watch)
 	h.drain(ctx)

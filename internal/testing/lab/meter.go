@@ -28,6 +28,8 @@ type usage struct {
 	Packets, CrossZoneBytes uint64
 	// Written is how many bytes reached the disk that has the nodes' data.
 	Written uint64
+	// ReadBack counts the events that the lab read back, once for each server.
+	ReadBack uint64
 	// RSS and PeakRSS, which is since its start, are those of the largest node, in bytes.
 	RSS, PeakRSS uint64
 	OpenFiles    int   // of the process that has most; counted only now and then
@@ -60,6 +62,9 @@ func (h *host) meter(ctx context.Context) {
 		all, stolen := coreTimes(h.cores.all)
 		u.HostCPU, u.StolenCPU = gained(&before.HostCPU, all), gained(&before.StolenCPU, stolen)
 		u.Packets, u.CrossZoneBytes = gained(&before.Packets, packetsReceived()), gained(&before.CrossZoneBytes, h.crossZoneBytes())
+		if h.trail != nil {
+			u.ReadBack = gained(&before.ReadBack, h.trail.Read.Load())
+		}
 		if count {
 			u.DiskBytes = folderBytes(h.data())
 		}

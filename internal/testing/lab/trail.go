@@ -27,7 +27,7 @@ func (h *host) startTrail(ctx context.Context) (err error) {
 	if h.scenario.Expires() && h.scenario.Cluster.DrainServers && len(hosts) > 1 { // all would read the same copies
 		in.Slice = check.Slice{Number: slices.Index(hosts, h.name) + 1, Of: len(hosts)}
 	}
-	h.trail = check.StartTrail(ctx, in, c, hosts, h.name)
+	h.trail = check.StartTrail(ctx, in, c, hosts, h.name, h.start())
 	return nil
 }
 

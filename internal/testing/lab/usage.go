@@ -11,7 +11,10 @@ type spent struct {
 	seconds, events                                       float64
 	leader, servers, storage, gateways, machines, readers float64 // seconds of CPU
 	host, stolen                                          float64 // the same
-	written, crossed, packets                             float64
+	written, crossed, packets, readBack                   float64
+	rss                                                   uint64 // the most in any second, like the next two
+	openFiles                                             int
+	diskBytes                                             int64
 }
 
 // spentIn covers the seconds from one up to another.
@@ -31,6 +34,8 @@ func (r *run) spentIn(timeline []report.Second, from, to int) spent {
 		s.storage, s.gateways, s.machines, s.readers = s.storage+u.StorageCPU, s.gateways+u.GatewayCPU, s.machines+u.FleetCPU, s.readers+u.ReadersCPU
 		s.host, s.stolen = s.host+u.HostCPU, s.stolen+u.StolenCPU
 		s.written, s.crossed, s.packets = s.written+float64(u.Written), s.crossed+float64(u.CrossZoneBytes), s.packets+float64(u.Packets)
+		s.readBack += float64(u.ReadBack)
+		s.rss, s.openFiles, s.diskBytes = max(s.rss, u.RSS), max(s.openFiles, u.OpenFiles), max(s.diskBytes, u.DiskBytes)
 	}
 	return s
 }
@@ -80,5 +85,7 @@ func (r *run) fillUsage(out *report.Report) {
 	for from, stretch := range map[int]*report.Stretch{0: &out.First, seconds - out.Last.Seconds: &out.Last} {
 		s := r.spentIn(out.Timeline, from, from+stretch.Seconds)
 		stretch.ConfirmedPerS, stretch.CPU, stretch.StealPercent = math.Round(ratio(s.events, s.seconds)), s.cpu(), s.stealPercent()
+		stretch.RSSMiB, stretch.OpenFiles, stretch.DiskMiB = float64(s.rss)/mib, s.openFiles, float64(s.diskBytes)/mib
+		stretch.ReadBackPerS = math.Round(ratio(s.readBack, s.seconds))
 	}
 }

@@ -224,6 +224,8 @@ func newServer(in Input, addr string, src *source.Source, v *violations) *server
 	shares := max(1, min(runtime.GOMAXPROCS(0)/len(in.Servers), 12))
 	if in.Scenario.History.TrimAfter.Duration > 0 {
 		shares = max(shares, trailShares)
+	} else if in.Scenario.Expires() { // each share unpacks every block
+		shares = min(shares, trailShares)
 	}
 	if in.Slice.Of > 0 {
 		shares = sliceShares

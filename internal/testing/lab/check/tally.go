@@ -266,8 +266,8 @@ func (t *tally) fill(r *report.Report, back *readBack) {
 	r.TailLag, r.FeedLag = waits(&t.durations[record.TailLag]), waits(&t.durations[record.FeedLag])
 	r.GroupLag, r.ErasureS = waits(&t.durations[record.GroupLag]), t.durations[record.Erasure].Max.Round(time.Millisecond).Seconds()
 	r.PrefixFeed = waits(&t.durations[record.PrefixFeed])
-	whole := int(t.Scenario.Duration.Seconds())
-	r.First, r.Last = t.stretch(0, whole/6), t.stretch(whole-whole/6, whole)
+	whole, stretch := int(t.Scenario.Duration.Seconds()), stretchSeconds(t.Scenario)
+	r.First, r.Last = t.stretch(0, stretch), t.stretch(whole-stretch, whole)
 	r.Growth.WaitP99Times = r.Last.Wait.P99 / max(r.First.Wait.P99, millis(time.Microsecond))
 	r.LongestGapMs = millis(t.longestGap())
 	r.HealthyLeasesLost, r.StaleWritesRefused, r.TokensChanged = t.healthyLost, t.staleWrites, t.grantsAfter

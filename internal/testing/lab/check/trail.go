@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,7 +33,10 @@ const (
 // Each host with servers follows its own. The first of them trims, and the others publish their marks for it.
 // If an age rule deletes the events, it only reads.
 type Trail struct {
-	Slice      Slice
+	Slice Slice
+	// Read counts the events that it has read, once for each server.
+	Read atomic.Uint64
+
 	violations violations
 	servers    map[string]*server // by door
 	// No trim, from any host, goes beyond checked. One from this host that was confirmed reached trimmed.
@@ -43,17 +47,22 @@ type Trail struct {
 }
 
 // StartTrail uses the input's Scenario, Servers, Slice, TLS and Key, and trims through the given client, which it closes.
-// Hosts names all that have a trail, in the same order on each, and self is this one.
-func StartTrail(ctx context.Context, in Input, c *driftproof.Client, hosts []string, self string) *Trail {
+// Hosts names all that have a trail, in the same order on each, and self is this one. The timed part begins at start.
+func StartTrail(ctx context.Context, in Input, c *driftproof.Client, hosts []string, self string, start time.Time) *Trail {
 	shards, keep := in.Scenario.Fleet.Shards, in.Scenario.CheckAge()
 	t := &Trail{Slice: in.Slice, servers: map[string]*server{}, checked: make(marks, shards), trimmed: make(marks, shards)}
 	ctx, t.stop = context.WithCancel(ctx)
 	src := source.New(in.Scenario)
+	keepDistance := func(page *driftproof.FeedPage) {
+		t.Read.Add(uint64(len(page.Events)))
+		_ = clock.Sleep(ctx, clock.System{}, keep-page.Lag)
+		_ = clock.Sleep(ctx, clock.System{}, rest(in.Scenario, time.Since(start), max(keep, page.Lag)))
+	}
 	for _, addr := range in.Servers {
 		s := newServer(in, addr, src, &t.violations)
 		s.mayLack, t.servers[addr] = t.checked, s
 		for i := range s.shares {
-			t.running.Go(func() { s.trail(ctx, i, keep) })
+			t.running.Go(func() { s.trail(ctx, i, keep, keepDistance) })
 		}
 	}
 	round := func() {
@@ -81,9 +90,9 @@ func (t *Trail) Stop() {
 }
 
 // trail outlasts the server's outages. Other failures are left for the final read-back to meet again.
-func (s *server) trail(ctx context.Context, share int, keep time.Duration) {
+func (s *server) trail(ctx context.Context, share int, keep time.Duration, after func(*driftproof.FeedPage)) {
 	for clock.Sleep(ctx, clock.System{}, keep/trimRounds) == nil {
-		err := s.feed(ctx, share, func(page *driftproof.FeedPage) { _ = clock.Sleep(ctx, clock.System{}, keep-page.Lag) })
+		err := s.feed(ctx, share, after)
 		if _, lost := errors.AsType[*driftproof.TrimmedError](err); lost {
 			s.violations.add("promise 1: %s lacks events that nobody trimmed, or the lab reached them after their age limit: %v", s.server, err)
 			return

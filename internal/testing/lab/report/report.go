@@ -144,6 +144,12 @@ type Stretch struct {
 	ReadLag       Waits   `json:"read_lag_ms"` // of feeds and groups
 	CPU           CPU     `json:"cpu_us_per_event"`
 	StealPercent  float64 `json:"steal_percent"`
+	// These are the most that a node, a process and all of a host's nodes had.
+	RSSMiB    float64 `json:"rss_mib"`
+	OpenFiles int     `json:"open_files"`
+	DiskMiB   float64 `json:"disk_mib"`
+	// ReadBackPerS is how many events the lab read back in a second, which is part of the servers' CPU.
+	ReadBackPerS float64 `json:"read_back_per_s"`
 }
 
 // Balance says how evenly the workers were loaded once the pool had had time to settle, and how many shards moved.

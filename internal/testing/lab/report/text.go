@@ -116,6 +116,7 @@ func (r *Report) summary() (rows [][2]string) {
 			add(fmt.Sprintf("%s %d s", []string{"first", "last"}[i], s.Seconds),
 				"%s a second, p50 %s, p99 %s ms, read lag p99 %s ms; servers %s, gateways %s µs an event; steal %s%%",
 				s.ConfirmedPerS, s.Wait.P50, s.Wait.P99, s.ReadLag.P99, s.CPU.Servers, s.CPU.Gateways, s.StealPercent)
+			add("  at most", "%s MiB in a node, %s open files, %s MiB on disk; the lab read back %s events a second", s.RSSMiB, float64(s.OpenFiles), s.DiskMiB, s.ReadBackPerS)
 		}
 	}
 	if b := r.Balance; b.BusiestTimesMean > 0 {
