@@ -30,3 +30,16 @@ A gateway has no id, and is never removed, so it takes a command. A serial numbe
 copies the first serial number into the subject, which also ties the certificates of earlier releases to their successors.
 
 Only the accepting side checks. A node dials only those that its log or its config lists, and clients know of no bars, so a stolen key still calls for a new CA. Without TLS a caller can claim any id, and nobody is barred.
+
+## Datagrams
+
+At first a bar only made each server draw a new secret for passes. Doors kept the old ones, and gave a new pass to whoever used an old one, so a barred node lost nothing.
+
+| Option | Verdict |
+| --- | --- |
+| Each server empties its list at a bar | Its peers, the doors and any server that was away hand the old secrets back |
+| Secrets in the replicated state | They would be in every backup, and a door needs them when there is no leader |
+| **Each secret names the bars that were in force** | The generation is a sum over the roster's bars, so servers agree on it with no message. Earlier releases take a secret as opaque bytes |
+
+A server keeps no secret of a lower generation, and tells none of a higher one, since it may still admit the barred node. A door goes by the leader's generation.
+It does not refuse old passes at once, which would let `member remove` cost the leases of workers that have no connection. They get the two minutes for which datagrams alone keep a session.

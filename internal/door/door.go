@@ -204,6 +204,7 @@ func (d *Door) onBeat() {
 
 func (d *Door) onSecond(now int64) {
 	d.keys.expire(now)
+	d.passes.Age(time.Second)
 	if now%(10*beatsPerSecond) == 0 {
 		d.expirePaths(now)
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/socket"
@@ -144,5 +145,19 @@ func TestAnUnusedPathIsForgotten(t *testing.T) {
 	r.door.expirePaths(int64(datagram.PathLifetime/beat) + 1)
 	if r.arrive(r.request(0), 1); r.door.paths.count() != 0 || len(r.sent) != 0 {
 		t.Fatal("it is still served")
+	}
+}
+
+func TestAPathFromBeforeABarIsClosed(t *testing.T) {
+	r, _ := newPathRig(t)
+	r.door.passes.Learn(datagram.NewSecretOf(1), true)
+	for range datagram.OutdatedFor/time.Second + 1 {
+		if r.door.paths.count() != 1 {
+			t.Fatal("it is closed too early")
+		}
+		r.door.onSecond(0)
+	}
+	if r.door.paths.count() != 0 {
+		t.Fatal("it is still open")
 	}
 }

@@ -39,15 +39,20 @@ func (c *Core) setBar(holder uint64, barred bool) error {
 }
 
 // Bars returns the holders whose certificates are barred, and the ids of the servers that were ever removed.
-func (n *Node) Bars() (holders, retired []uint64) {
+// The generation grows with each change of the bars, and is the same on all servers that know of the same changes.
+func (n *Node) Bars() (holders, retired []uint64, generation uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, in := range n.core.incarnations.Known {
-		if id := in.Server &^ dummyID; in.Server != id && in.Server != barOf(id) && id != noServer {
+		switch id := in.Server &^ dummyID; {
+		case in.Server == id || id == noServer || id == earlierLeaders:
+		case in.Server == barOf(id):
+			generation += in.Term<<16 + in.Serial
+		default:
 			retired = append(retired, id)
 		}
 	}
-	return n.core.bars(), retired
+	return n.core.bars(), retired, generation
 }
 
 // SetBar bars a holder, or ends that. Only the leader can do this, and a majority has it on disk with the next commit.

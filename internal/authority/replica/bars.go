@@ -26,8 +26,8 @@ type bars struct {
 	listedAt map[uint64]int64
 	told     []uint64
 	toldAt   int64
-	applied  []uint64
-	// newSecretAt is when to replace the secret of passes, or 0.
+	// generation is that of the bars in force. newSecretAt is when to give the secret of passes that generation, or 0.
+	generation  uint64
 	newSecretAt int64
 }
 
@@ -35,7 +35,9 @@ type bars struct {
 func (r *Replica) keepBars() {
 	b := &bars{Replica: r, listedAt: map[uint64]int64{}, toldAt: -tellBarsBeats}
 	b.update()
-	b.newSecretAt = 0 // nobody knows this one yet
+	if b.newSecretAt = 0; b.generation != 0 { // nobody has been admitted yet
+		r.passes.replace(b.generation)
+	}
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, beat, b.update) })
 }
 
@@ -56,7 +58,7 @@ func (r *Replica) listed() map[uint64]*pb.Member {
 func (b *bars) update() {
 	s, now := b.raft.Load(), b.beats.Load()
 	listed := b.listed()
-	barred, retired := b.node.Bars()
+	barred, retired, generation := b.node.Bars()
 	if s.MembersIndex != 0 { // or else they are only the config's
 		for id := range listed {
 			b.listedAt[id] = now
@@ -67,8 +69,11 @@ func (b *bars) update() {
 		b.decide(listed, barred, retired, now)
 	}
 	// A node that this server lists is admitted in any case: a recovery may have lost its removal.
-	barred = slices.DeleteFunc(barred, func(id uint64) bool { return listed[id] != nil })
-	b.apply(barred, now)
+	isListed := func(id uint64) bool { return listed[id] != nil }
+	if slices.ContainsFunc(barred, isListed) {
+		barred, generation = slices.DeleteFunc(barred, isListed), b.generation
+	}
+	b.apply(barred, generation, now)
 	if leads && (!slices.Equal(barred, b.told) || len(barred) > 0 && now >= b.toldAt+tellBarsBeats) {
 		b.told, b.toldAt = barred, now
 		for _, n := range listed {
@@ -80,13 +85,13 @@ func (b *bars) update() {
 }
 
 // apply also replaces the secret of passes, with which a barred node could pose as a door to clients' datagrams.
-func (b *bars) apply(barred []uint64, now int64) {
+func (b *bars) apply(barred []uint64, generation uint64, now int64) {
 	b.cfg.Net.Bar(barred)
-	if !slices.Equal(barred, b.applied) {
-		b.applied, b.newSecretAt = barred, now+newSecretBeats
+	if generation != b.generation {
+		b.generation, b.newSecretAt = generation, now+newSecretBeats
 	} else if b.newSecretAt != 0 && now >= b.newSecretAt {
 		b.newSecretAt = 0
-		b.passes.replace()
+		b.passes.replace(generation)
 		b.announce()
 	}
 }

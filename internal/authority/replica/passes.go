@@ -34,10 +34,11 @@ type passSecrets struct {
 	kept [][]byte // the most recently heard last
 }
 
+// all leaves out the secrets that follow a bar which this server has yet to enforce.
 func (p *passSecrets) all() [][]byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.Clone(p.kept)
+	return slices.DeleteFunc(slices.Clone(p.kept), func(s []byte) bool { return datagram.GenerationOf(s) > datagram.GenerationOf(p.own) })
 }
 
 func (p *passSecrets) current() []byte {
@@ -46,12 +47,17 @@ func (p *passSecrets) current() []byte {
 	return p.own
 }
 
-func (p *passSecrets) replace() {
-	secret := datagram.NewSecret()
-	p.keep(secret)
+func (p *passSecrets) replace(generation uint64) {
+	secret := datagram.NewSecretOf(generation)
 	p.mu.Lock()
-	defer p.mu.Unlock()
 	p.own = secret
+	p.kept = slices.DeleteFunc(p.kept, p.isOutdated)
+	p.mu.Unlock()
+	p.keep(secret)
+}
+
+func (p *passSecrets) isOutdated(secret []byte) bool {
+	return datagram.GenerationOf(secret) < datagram.GenerationOf(p.own)
 }
 
 // KeepPassSecret implements door.Voter.
@@ -60,6 +66,9 @@ func (r *Replica) KeepPassSecret(secret []byte) { r.passes.keep(secret) }
 func (p *passSecrets) keep(secret []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.isOutdated(secret) {
+		return
+	}
 	others := slices.DeleteFunc(p.kept, func(known []byte) bool { return bytes.Equal(known, secret) })
 	if len(others) == len(p.kept) {
 		p.changed.Ring()
@@ -87,8 +96,11 @@ func loadPassSecrets(folder disk.FS, logger *slog.Logger) *passSecrets {
 }
 
 func (p *passSecrets) save() error {
+	p.mu.Lock()
+	lines := append([][]byte{[]byte(passesHead)}, p.kept...)
+	p.mu.Unlock()
 	return disk.Replace(p.fs, passesFile, func(w io.Writer) error {
-		_, err := w.Write(bytes.Join(slices.Insert(p.all(), 0, []byte(passesHead)), []byte("\n")))
+		_, err := w.Write(bytes.Join(lines, []byte("\n")))
 		return err
 	})
 }

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -32,9 +34,14 @@ func TestASecretOfPassesIsSavedOnceTheDiskHasRoom(t *testing.T) {
 // A barred node knows the old one, and could pose as a door to the clients whose passes come from it.
 func TestANewPassSecretFollowsABar(t *testing.T) {
 	r := startAlone(t)
-	known := r.passes.all()
+	known := r.passes.current()
 	if err := r.revokeCertificate(99); err != nil {
 		t.Fatal(err)
 	}
-	r.until("there is a new secret", func() bool { return len(r.passes.all()) > len(known) })
+	r.until("there is a new secret", func() bool { return !bytes.Equal(r.passes.current(), known) && len(r.passes.all()) > 0 })
+	r.passes.keep(known)
+	r.passes.keep(datagram.NewSecretOf(math.MaxUint64))
+	if told := r.passes.all(); len(told) != 1 || datagram.GenerationOf(told[0]) <= datagram.GenerationOf(known) {
+		t.Errorf("after %q, doors are told %q", known, told)
+	}
 }

@@ -13,6 +13,10 @@ func (d *Driver) takePass(pass *pb.Pass) {
 	if d.connection.datagrams == nil {
 		d.connection.datagrams = datagram.NewSender(datagram.Config{Dial: d.cfg.DialDatagrams, Doors: d.cfg.Finder.Known, Answered: d.onDatagram, Clock: d.cfg.Clock})
 	}
+	if d.connection.datagrams.DropOutdated(pass) {
+		d.paths.close()
+		defer d.Core.PathWorn()
+	}
 	if d.connection.datagrams.SetPass(pass) {
 		d.Core.UseDatagrams(d.connection.datagrams.Send)
 		if len(pass.GetPermit()) > 0 {

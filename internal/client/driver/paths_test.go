@@ -111,3 +111,19 @@ func TestAnOverloadedCrowdLeavesADoorThatAnswersOnlyProbesThoughNoDatagramFindsA
 		})
 	}
 }
+
+func TestAPassFromAfterABarReplacesThePath(t *testing.T) {
+	repeat(t, 1, 3, 1, func(c *cluster) {
+		p, given := c.startWithDatagrams(), new(pb.Response)
+		p.Learn(datagram.NewSecretOf(1), true)
+		p.Age(2 * datagram.OutdatedFor)
+		coded, _ := p.Refresh(nil, 0, new(datagram.Permit), 0)
+		c.want(wire.ParseMessage(coded, given) == nil, "no pass")
+		c.client.Lock()
+		old := c.client.paths.link
+		c.client.takePass(given.GetPass())
+		c.client.Unlock()
+		c.until(func() bool { return c.client.paths.link != nil && c.client.paths.link != old })
+		c.append()
+	})
+}

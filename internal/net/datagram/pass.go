@@ -17,6 +17,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,7 +36,7 @@ const (
 
 // A renewal is: version u8, ticket, sealed(session's secret u64, renewal's number u64, pb.RenewRequest).
 // Its reply is: version u8, sealed(the same secret and number, pb.Response).
-// A ticket is: the id of a server's secret u64, the API key's id u64, 16 random bytes.
+// A ticket is: the id of a server's secret u64, the API key's id u64, the secret's generation u32, 12 random bytes.
 // Sealing is AES-GCM with a random nonce. It also covers the version and the direction.
 const (
 	version    = 1
@@ -134,8 +135,10 @@ type Issuer struct {
 }
 
 type secret struct {
-	id    uint64 // never 0
-	bytes []byte
+	id         uint64 // never 0
+	bytes      []byte
+	generation uint64
+	outdated   time.Duration // for which the leader's has been of a later one
 }
 
 func (s secret) derive(from []byte) []byte {
@@ -149,10 +152,13 @@ func (i *Issuer) Learn(bytes []byte, leading bool) {
 	if len(bytes) == 0 {
 		return
 	}
-	s := secret{bytes: bytes}
+	s := secret{bytes: bytes, generation: GenerationOf(bytes)}
 	s.id = le.Uint64(s.derive(nil)) | 1
 	i.mu.Lock()
 	defer i.mu.Unlock()
+	if !leading && s.generation < i.current.generation {
+		return
+	}
 	i.secrets = append(slices.DeleteFunc(i.secrets, func(known secret) bool { return known.id == s.id }), s)
 	i.secrets = i.secrets[max(len(i.secrets)-keptSecrets, 0):]
 	if leading {
@@ -163,16 +169,24 @@ func (i *Issuer) Learn(bytes []byte, leading bool) {
 // Refresh adds a new pass to a coded pb.Response, unless the client has one from the current secret.
 // It takes and returns the id of the secret behind the client's pass, which is 0 for none. The permit may be nil.
 func (i *Issuer) Refresh(response []byte, keyID uint64, permit *Permit, has uint64) ([]byte, uint64) {
+	return i.leaders().refresh(response, keyID, permit, has)
+}
+
+func (i *Issuer) leaders() secret {
 	i.mu.RLock()
-	s := i.current
-	i.mu.RUnlock()
+	defer i.mu.RUnlock()
+	return i.current
+}
+
+func (s secret) refresh(response []byte, keyID uint64, permit *Permit, has uint64) ([]byte, uint64) {
 	if s.id == has || s.id == 0 {
 		return response, has
 	}
 	var t Ticket
 	le.PutUint64(t[:], s.id)
 	le.PutUint64(t[8:], keyID)
-	_, _ = rand.Read(t[16:]) // it never fails
+	le.PutUint32(t[16:], uint32(s.generation))
+	_, _ = rand.Read(t[20:]) // it never fails
 	given := &pb.Pass{Ticket: t[:], Key: s.derive(t[:])}
 	if permit != nil {
 		given.Permit = s.sealPermit(t, *permit)
@@ -186,6 +200,7 @@ type Request struct {
 	Renew  *pb.RenewRequest
 
 	issuer *Issuer
+	secret secret
 	pass   *pass
 	room   int // for the coded response
 }
@@ -198,7 +213,7 @@ func (i *Issuer) Open(packet []byte) (*Request, error) {
 	r := &Request{Ticket: Ticket(packet[1:]), Renew: new(pb.RenewRequest), issuer: i,
 		room: min(amplification*len(packet), MaxSize) - 1 - sealSize - headSize}
 	var err error
-	if _, r.pass, err = i.passOf(r.Ticket); err != nil {
+	if r.secret, r.pass, err = i.passOf(r.Ticket); err != nil {
 		return nil, err
 	}
 	_, err = r.pass.open(packet[1+ticketSize:], toDoor, r.Renew)
@@ -228,7 +243,9 @@ func (i *Issuer) find(id uint64) (secret, bool) {
 // Reply seals a coded pb.Response, or returns nil if it cannot be made to fit. It leaves out changes that
 // there is no room for. The client sees that from the version, and fetches them over its connection.
 func (r *Request) Reply(response []byte) []byte {
-	response, _ = r.issuer.Refresh(response, r.Ticket.KeyID(), nil, r.Ticket.Secret())
+	if s := r.issuer.leaders(); s.generation == r.secret.generation {
+		response, _ = s.refresh(response, r.Ticket.KeyID(), nil, r.secret.id)
+	}
 	if len(response) > r.room {
 		var whole pb.Response
 		if wire.ParseMessage(response, &whole) != nil || whole.GetUpdate() == nil {

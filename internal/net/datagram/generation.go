@@ -1,0 +1,61 @@
+package datagram
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// A node that has been barred knows the secrets of its time. So each bar begins a higher generation of them, and no pass of an
+// earlier one leads to a pass of that. See journal/barred-certificates.md.
+
+// OutdatedFor is how long a door still takes the passes of an earlier generation. Datagrams alone keep a session for as long.
+const OutdatedFor = 2 * time.Minute
+
+// NewSecretOf returns a secret of a generation, which stands before it in decimal. Those of NewSecret are of generation 0.
+func NewSecretOf(generation uint64) []byte { return fmt.Appendf(nil, "%d:%s", generation, NewSecret()) }
+
+// GenerationOf returns a secret's generation.
+func GenerationOf(secret []byte) (generation uint64) {
+	if number, _, found := bytes.Cut(secret, []byte(":")); found {
+		generation, _ = strconv.ParseUint(string(number), 10, 64) // a damaged secret opens no pass anyway
+	}
+	return generation
+}
+
+// generation returns the low half of its secret's.
+func (t Ticket) generation() uint32 { return le.Uint32(t[16:]) }
+
+// Age lets time pass, and forgets the secrets that have been outdated for long enough.
+func (i *Issuer) Age(by time.Duration) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	for n := range i.secrets {
+		if s := &i.secrets[n]; s.generation < i.current.generation {
+			s.outdated += by
+		}
+	}
+	i.secrets = slices.DeleteFunc(i.secrets, func(s secret) bool { return s.outdated > OutdatedFor })
+}
+
+// Knows reports whether the door has the secret of a pass.
+func (i *Issuer) Knows(t Ticket) bool {
+	_, known := i.find(t.Secret())
+	return known
+}
+
+// DropOutdated forgets the client's passes if one that has come over its connection is of another generation, and reports whether it was.
+func (s *Sender) DropOutdated(given *pb.Pass) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if ticket := given.GetTicket(); s.permitted == nil || len(given.GetPermit()) == 0 || len(ticket) != ticketSize ||
+		s.permitted.ticket.generation() == Ticket(ticket).generation() {
+		return false
+	}
+	s.pass, s.previous, s.permitted = nil, nil, nil
+	return true
+}
