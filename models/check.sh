@@ -93,7 +93,7 @@ for flaw in NO_ROLL PRESENT_END CUT_FIRST JOB_SURVIVES ANY_PEER OLD_RECEIPTS; do
 done
 expect safe cut FLAW=NONE EVENTS=2 PUNCH
 expect unsafe cut FLAW=PUNCH_KEPT EVENTS=2 PUNCH
-expect unsafe cut FLAW=NONE EVENTS=2 PUNCH STRICT # a known issue
+expect unsafe cut FLAW=NO_NOTE EVENTS=2 PUNCH
 
 steady=(ENTRIES=4 VOTERS=3 WIPES=0) growing=(ENTRIES=3 VOTERS=1 WIPES=0) refilled=(ENTRIES=3 VOTERS=3 WIPES=1)
 expect safe logged FLAW=NONE "${steady[@]}"

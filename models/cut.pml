@@ -8,13 +8,12 @@
  * 2. Each event that the log keeps is on some disk, or some disk still shows that it was freed.
  * 3. No event of the new epoch is trimmed unless somebody has asked for that in the new epoch.
  *
- * On a full disk a node punches a run before it rewrites it, and the run's index does not show that. Check 2 then holds only for
- * events that nobody has trimmed, which is a known issue.
+ * On a full disk a node punches a run before it rewrites it, and the run's index does not show that. A note in the run does.
  *
  * storage.pml has the windows, seals and changes of members, which a recovery leaves as they are.
  *
  * -DEVENTS  the highest number
- * -DPUNCH   nodes may punch runs. With -DSTRICT, check 2 also covers events that only the lost history had trimmed
+ * -DPUNCH   nodes may punch runs
  * -DFLAW    NONE, or one of the rejected rules
  */
 #define NONE         0
@@ -25,6 +24,7 @@
 #define ANY_PEER     5 /* a node copies from a peer of another epoch */
 #define OLD_RECEIPTS 6 /* a node's receipts count before it has entered the epoch */
 #define PUNCH_KEPT   7 /* a node punches a run that also keeps events */
+#define NO_NOTE      8 /* a punched run looks like a damaged one */
 
 #define N 3
 #define me _pid
@@ -39,7 +39,7 @@ bool recovered;
 byte has[N], lost[N], freed[N];
 bool entered[N];
 /* The events that share a run with punched blocks. The cut cannot read such a run, and may set it aside. */
-byte torn[N];
+byte torn[N], noted[N];
 
 /* Its memory: a rewrite under way, and how far it has come with entering. */
 #define OPEN      0
@@ -52,18 +52,13 @@ hidden byte k;
 
 #define MIN(a, b) (a < b -> a : b)
 #define MAX(a, b) (a > b -> a : b)
-#define SHOWN(n) (has[n] & ~lost[n] | BELOW(freed[n]))
+#define SHOWN(n) (has[n] & ~lost[n] | BELOW(MAX(freed[n], noted[n])))
 #define KEPT (BELOW(next) & ~BELOW(first))
 #define COUNTS(n) (step[n] == OPEN && (!recovered || entered[n] || FLAW == OLD_RECEIPTS))
-#if defined(PUNCH) && !defined(STRICT)
-#define EXCUSED BELOW(MIN(lostFirst, oldNext))
-#else
-#define EXCUSED 0
-#endif
 
 inline check() {
 	for (k : 0 .. N - 1) { assert(!entered[k] || lost[k] == 0 && freed[k] <= first) }
-	assert(((SHOWN(0) | SHOWN(1) | SHOWN(2) | EXCUSED) & KEPT) == KEPT);
+	assert(((SHOWN(0) | SHOWN(1) | SHOWN(2)) & KEPT) == KEPT);
 	assert(!recovered || first <= MAX(asked, oldNext));
 	k = 0
 }
@@ -78,10 +73,11 @@ active [N] proctype node() {
 end:	do
 	:: d_step { step[me] == OPEN && job[me] == 0 -> job[me] = (recovered && !entered[me] -> lostFirst : first) }
 	:: d_step { step[me] == OPEN && job[me] > 0 ->
-		freed[me] = MAX(freed[me], job[me]); has[me] = has[me] & ~BELOW(job[me]); lost[me] = lost[me] & has[me]; job[me] = 0; torn[me] = 0; check() }
+		freed[me] = MAX(freed[me], job[me]); has[me] = has[me] & ~BELOW(job[me]); lost[me] = lost[me] & has[me]; job[me] = 0; torn[me] = 0; noted[me] = 0; check() }
 #ifdef PUNCH
 	:: d_step { step[me] == OPEN && (has[me] & BELOW(job[me])) != 0 ->
-		has[me] = has[me] & ~BELOW(job[me]); lost[me] = lost[me] & has[me]; torn[me] = (FLAW == PUNCH_KEPT -> has[me] : 0); check() }
+		has[me] = has[me] & ~BELOW(job[me]); lost[me] = lost[me] & has[me]; torn[me] = (FLAW == PUNCH_KEPT -> has[me] : 0);
+		noted[me] = (FLAW == NO_NOTE -> 0 : job[me]); check() }
 #endif
 	:: d_step { /* it copies a peer's runs */
 		step[me] == OPEN && step[PEER] == OPEN && (entered[me] == entered[PEER] || FLAW == ANY_PEER && entered[me]) ->
@@ -89,7 +85,7 @@ end:	do
 		lost[me] = (lost[me] | lost[PEER]) & has[me]; check() }
 
 	:: d_step { recovered && !entered[me] && step[me] == OPEN ->
-		step[me] = CLOSED; found[me] = freed[me]; job[me] = (FLAW == JOB_SURVIVES -> job[me] : 0) }
+		step[me] = CLOSED; freed[me] = MAX(freed[me], noted[me]); noted[me] = 0; found[me] = freed[me]; job[me] = (FLAW == JOB_SURVIVES -> job[me] : 0) }
 	:: d_step { step[me] == CLOSED -> if :: FLAW == CUT_FIRST -> cut() :: else -> roll() fi; step[me] = COMMITTED; check() }
 	:: d_step { step[me] == COMMITTED -> if :: FLAW == CUT_FIRST -> roll() :: else -> cut() fi; step[me] = CUT; check() }
 	:: d_step { step[me] == CUT -> entered[me] = true; step[me] = OPEN; found[me] = 0; check() }

@@ -56,11 +56,11 @@ func (s *set) install(drafts ...*catalog.Draft) error {
 }
 
 // freeTrimmed frees the first bytes of a sealed run that holds only events whose trim is committed.
-func (s *set) freeTrimmed(r catalog.Run, size int64) error {
+func (s *set) freeTrimmed(r catalog.Run, end int64) error {
 	if err := s.allow(func(l *layout) bool { return r.Through <= l.chain.Sealed && slices.Contains(l.runs, r) }); err != nil {
 		return err
 	}
-	return s.catalog.Punch(r, size)
+	return s.catalog.Punch(r, end)
 }
 
 // allowIndexes fails if an index would take the place of events on this disk that the archive is not shown to hold.

@@ -222,16 +222,16 @@ func (r round) shrink(c *claim, in catalog.Run, first firstKept) (run.Info, erro
 }
 
 // makeRoom frees the blocks of a wholly trimmed run where they lie, and reports whether so many bytes are then free. The run counts
-// as damaged until it has been rewritten, so this is done only if it will make enough room for that. A recovery may set a damaged run
-// aside, so it must keep no event. See journal/bugs/recovery-sets-a-punched-run-aside.md.
+// as damaged until it has been rewritten, so this is done only if it will make enough room for that. A recovery takes all events of a
+// punched run for trimmed, so it must keep none. See journal/bugs/recovery-sets-a-punched-run-aside.md.
 func (r round) makeRoom(in catalog.Run, first firstKept, bytes int64) bool {
 	return !in.Archived && r.withIndex(r.ctx, in, func(h *catalog.Handle) error {
-		const diskPage = 4 << 10
-		size := h.IndexOffset() / diskPage * diskPage
-		if keeps, err := h.KeepsAny(first); keeps || err != nil || !r.hasRoom(max(bytes-size, 0)) {
+		end := h.IndexOffset() / catalog.PunchFrom * catalog.PunchFrom
+		size := end - catalog.PunchFrom
+		if keeps, err := h.KeepsAny(first); keeps || err != nil || size <= 0 || !r.hasRoom(max(bytes-size, 0)) {
 			return err
 		}
-		return r.freeTrimmed(in, size)
+		return r.freeTrimmed(in, end)
 	}) == nil && r.hasRoom(bytes)
 }
 

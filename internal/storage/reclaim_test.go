@@ -128,3 +128,26 @@ func TestAFullDiskLeavesARunSoundThatKeepsEvents(t *testing.T) {
 	}
 	n.check()
 }
+
+func TestARecoveryKeepsATrimThatAFullDiskHadOnlyPunched(t *testing.T) {
+	t.Parallel()
+	lost, kept := newHistory(1, 2), newHistory(1, 2)
+	newNode(t, kept, newMem(2), small).addRun(1<<20, 1<<20)
+	fs := brimming{newMem(1), new(atomic.Int64), new(atomic.Bool)}
+	fs.free.Store(1 << 40)
+	n := newNode(t, lost, fs, small)
+	n.addRun(1<<20, 1<<20)
+	lost.trimAll()
+	n.apply()
+	fs.free.Store(0)
+	if fs.snatched.Store(true); n.tryReclaim(false) == nil {
+		t.Fatal("it rewrote a run with no room")
+	}
+	n.shut()
+	fs.free.Store(1 << 40)
+	n.goBack(kept, kept.last())
+	n.open()
+	n.seal()
+	n.wantTrimmedToTheFork()
+	n.check()
+}

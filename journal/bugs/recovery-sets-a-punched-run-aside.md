@@ -17,14 +17,15 @@ A recovery learns of lost trims from the runs' indexes, and a punch changes no i
 
 A node punches a run only if all of its events are trimmed.
 
-Taking zeros for a trim would let a disk's damage delete events on other nodes. A checksummed note of the trims, written over the first dead block, would need no space either. But every reader of runs would have to heed it, and we have not built that.
+That alone left a recovery blind to the trim, so reads of those events, feeds and backups waited for an operator. Taking zeros for a trim would let a disk's damage delete events on other nodes.
+So the node first writes a note over the first dead block, which needs no space either. We had thought that every reader of runs would have to heed it. But only a recovery does, since the log has the trim until then.
+It finishes the rewrite, and the new index shows the trim like any other.
 
 ## Cost
 
 On a disk with no free byte, a trim frees nothing until it covers a whole run. The space of that one then serves to rewrite others.
-
-A recovery still does not roll such a trim forward, which is a known issue. Reads of those events, feeds and backups then wait for an operator.
+A file system that copies on write may have no room for the note, and then nothing is punched.
 
 ## Test
 
-`TestAFullDiskLeavesARunSoundThatKeepsEvents` in `internal/storage`. With `PUNCH`, `models/cut.pml` is safe in 1.6 million states. `PUNCH_KEPT` is the old rule and `STRICT` the known issue, and both fail.
+`TestAFullDiskLeavesARunSoundThatKeepsEvents` and `TestARecoveryKeepsATrimThatAFullDiskHadOnlyPunched` in `internal/storage`. With `PUNCH`, `models/cut.pml` is safe. `PUNCH_KEPT` and `NO_NOTE` are the earlier rules, and both fail.

@@ -68,15 +68,6 @@ func (c *Catalog) Remove(r Run) error {
 	return c.withdraw(r, nil, c.fs.Remove)
 }
 
-// Punch frees the first bytes of a run's file, which then read as zeros. It needs no free space.
-func (c *Catalog) Punch(r Run, size int64) error {
-	f, err := c.fs.Open(path.Join(Dir, r.File()))
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Punch(0, size), f.Sync(), f.Close())
-}
-
 // Reject moves a run that was found wrong to AbandonedDir.
 func (c *Catalog) Reject(r Run) error {
 	return c.withdraw(r, nil, func(name string) error { return c.moveAsideAs(name, r.File()+wrongExt) })

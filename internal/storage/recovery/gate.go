@@ -15,6 +15,33 @@ import (
 // This file is the only one of the package that moves events, and it deletes none. The committed fact that allows it is the
 // recovery itself. See journal/deletion-gate.md.
 
+// finishPunch does the rewrite that a node had begun by punching a run. The new index then shows the trims, like any other's.
+func (e *entry) finishPunch(r catalog.Run) error {
+	h, err := e.Catalog.Hold(r)
+	if err != nil {
+		return err
+	}
+	defer h.Release()
+	if !h.IsPunched(r) {
+		return nil
+	}
+	return e.install(func(dst io.Writer) (catalog.Run, error) {
+		info, err := h.WriteKept(e.ctx, dst, h.File, func(wire.ShardID) wire.Seq { return math.MaxInt64 })
+		return catalog.Run{Info: info}, err
+	})
+}
+
+func (e *entry) install(write func(io.Writer) (catalog.Run, error)) error {
+	draft, err := e.Catalog.Draft(write)
+	if err != nil {
+		return err
+	} else if err := draft.Verify(e.ctx); err != nil {
+		draft.Discard()
+		return err
+	}
+	return e.Catalog.Install(draft)
+}
+
 // cut moves what lies past the fork to the folder of abandoned files.
 func (e *entry) cut(objects []object) error {
 	for _, o := range objects {
@@ -51,17 +78,10 @@ func (e *entry) cut(objects []object) error {
 
 // takeIndex makes an object one of the node's runs, so that it is cut like the others.
 func (e *entry) takeIndex(o object) error {
-	draft, err := e.Catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
+	return e.install(func(dst io.Writer) (catalog.Run, error) {
 		_, err := io.Copy(dst, io.NewSectionReader(e.Archive.Object(e.ctx, o.Info), o.IndexOffset(), o.Bytes-o.IndexOffset()))
 		return o.Run, err
 	})
-	if err != nil {
-		return err
-	} else if err := draft.Verify(e.ctx); err != nil {
-		draft.Discard()
-		return err
-	}
-	return e.Catalog.Install(draft)
 }
 
 // setBundlesAside moves the bundles that may have counted after the fork.

@@ -3,12 +3,13 @@
 //
 // The entries that the log has lost may have stored events, freed the space of trimmed ones, and replaced objects in the
 // archive. Only the first can be undone. So the leader commits those trims and objects again, and then the folder is cut at
-// the fork. Nothing changes on the disk before that commit, and every later step can be repeated after a crash.
+// the fork. No event leaves the disk before that commit, and every later step can be repeated after a crash.
 // See journal/epochs-in-storage.md.
 package recovery
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"math"
@@ -128,6 +129,11 @@ func Enter(ctx context.Context, folder Folder, order Order) error {
 	}
 	if err := ctx.Err(); err != nil { // a caller that has gone gives zeros
 		return err
+	}
+	for _, r := range e.Catalog.Runs() {
+		if err := e.finishPunch(r); err != nil && !errors.Is(err, run.ErrDamaged) {
+			return err
+		}
 	}
 	e.anchor()
 	e.trusted, e.refuted = e.chain.Judge(e.Catalog.Runs())
