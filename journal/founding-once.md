@@ -29,6 +29,10 @@ id and, with TLS, a certificate, and the status says what to do. That is a bette
 The rule alone did not pass the trial. The lone server confirmed its first append, and the others were killed, before their second dial 100 ms later. It now listens
 for 1 s at its first start. If the others start later than that, it still confirms appends until they do, and nothing can tell that from a cluster of one.
 
+That left the mistake possible where it matters, on several machines. So `found` now refuses a lone founder of a chosen id unless its peer address is on loopback, where no other machine can be its peer.
+The refusal prints a generated id, so a cluster of one costs a second try. We had rejected a refusal because test clusters rely on chosen ids, and had overlooked that those are on loopback.
+We also considered having clients and gateways look for two clusters of one id among their addresses. But if the other founders are up, they have stopped the lone one already, and if they are down there is nothing to see.
+
 We expected to delete `consensus/founders.go`, and kept it. Chosen ids, and the drift bound and key under any id, still need founders to be compared. A digest of the founding
 in each hello would be less code, but would have to pass from server to server at each refill, and would miss the clusters that earlier releases founded wrongly.
 

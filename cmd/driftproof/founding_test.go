@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -27,6 +28,24 @@ func TestOnlyTheServersThatInitWasGivenCanFoundItsCluster(t *testing.T) {
 		t.Error("a refused founding made a data folder")
 	}
 	found(3).exits(0, "Founded server 1")
+}
+
+// Nothing here listens or dials.
+func TestBeyondLoopbackALoneFounderNeedsAnIDThatSaysSo(t *testing.T) {
+	s := newShell(t)
+	found := func(cluster string, id, members int) *command {
+		args := []string{"found", "--cluster", cluster, "--id", fmt.Sprint(id), "--dir", fmt.Sprint("data", id)}
+		for m := 1; m <= members; m++ {
+			args = append(args, "--member", fmt.Sprintf("%[1]d=db%[1]d.invalid:7450,db%[1]d.invalid:7400", m))
+		}
+		return s.pipe("", args...)
+	}
+	alone := found("prod", 1, 1)
+	alone.exits(1, "could pass for a larger cluster")
+	offered := regexp.MustCompile(`--cluster (\w+)`).FindStringSubmatch(alone.stderr.String())[1]
+	found(offered, 1, 1).exits(0, "Founded server 1")
+	found(offered, 2, 3).exits(1, "cannot be founded by these members")
+	found("prod", 2, 3).exits(0, "Founded server 2")
 }
 
 func TestAClusterWithNoKeysRefusesAnyKey(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/driftproof/driftproof/internal/authority/replica"
+	"github.com/driftproof/driftproof/internal/client/dial"
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/server"
@@ -235,6 +236,10 @@ func (c foundCmd) Run(a *app) error {
 		a.out.printf("Server %d of cluster %s has run on this machine, so it is not founded again. Start it with `driftproof server`: on an empty folder, it copies everything from the others.\n"+
 			"For a new cluster, choose a new id. To use this one again, and with it the old cluster's numbers and tokens, delete %s.\n", c.ID, c.Cluster, record)
 		return nil
+	}
+	if len(members) == 1 && !security.IsGenerated(c.Cluster) && !dial.NamesLoopback(members[0].GetPeerAddr()) {
+		return fmt.Errorf("a server that is founded alone could pass for a larger cluster of the id %s, and confirm its appends on one disk. "+
+			"If there are other founders, give each with --member. If not, use an id that says so: --cluster %s, or one from `driftproof init`", c.Cluster, security.NewClusterID(members))
 	}
 	if err = server.Found(c.Dir, server.Founding{Cluster: c.Cluster, ID: c.ID, Members: members, Genesis: genesis}); err == nil {
 		a.out.printf("Founded server %d of cluster %s in %s.\n", c.ID, c.Cluster, c.Dir)
