@@ -39,7 +39,7 @@ bool recovered;
 byte has[N], lost[N], freed[N];
 bool entered[N];
 /* The events that share a run with punched blocks. The cut cannot read such a run, and may set it aside. */
-byte torn[N], noted[N];
+byte torn[N];
 
 /* Its memory: a rewrite under way, and how far it has come with entering. */
 #define OPEN      0
@@ -52,7 +52,7 @@ hidden byte k;
 
 #define MIN(a, b) (a < b -> a : b)
 #define MAX(a, b) (a > b -> a : b)
-#define SHOWN(n) (has[n] & ~lost[n] | BELOW(MAX(freed[n], noted[n])))
+#define SHOWN(n) (has[n] & ~lost[n] | BELOW(freed[n]))
 #define KEPT (BELOW(next) & ~BELOW(first))
 #define COUNTS(n) (step[n] == OPEN && (!recovered || entered[n] || FLAW == OLD_RECEIPTS))
 
@@ -73,11 +73,11 @@ active [N] proctype node() {
 end:	do
 	:: d_step { step[me] == OPEN && job[me] == 0 -> job[me] = (recovered && !entered[me] -> lostFirst : first) }
 	:: d_step { step[me] == OPEN && job[me] > 0 ->
-		freed[me] = MAX(freed[me], job[me]); has[me] = has[me] & ~BELOW(job[me]); lost[me] = lost[me] & has[me]; job[me] = 0; torn[me] = 0; noted[me] = 0; check() }
+		freed[me] = MAX(freed[me], job[me]); has[me] = has[me] & ~BELOW(job[me]); lost[me] = lost[me] & has[me]; job[me] = 0; torn[me] = 0; check() }
 #ifdef PUNCH
 	:: d_step { step[me] == OPEN && (has[me] & BELOW(job[me])) != 0 ->
 		has[me] = has[me] & ~BELOW(job[me]); lost[me] = lost[me] & has[me]; torn[me] = (FLAW == PUNCH_KEPT -> has[me] : 0);
-		noted[me] = (FLAW == NO_NOTE -> 0 : job[me]); check() }
+		freed[me] = (FLAW == NO_NOTE -> freed[me] : MAX(freed[me], job[me])); check() }
 #endif
 	:: d_step { /* it copies a peer's runs */
 		step[me] == OPEN && step[PEER] == OPEN && (entered[me] == entered[PEER] || FLAW == ANY_PEER && entered[me]) ->
@@ -85,7 +85,7 @@ end:	do
 		lost[me] = (lost[me] | lost[PEER]) & has[me]; check() }
 
 	:: d_step { recovered && !entered[me] && step[me] == OPEN ->
-		step[me] = CLOSED; freed[me] = MAX(freed[me], noted[me]); noted[me] = 0; found[me] = freed[me]; job[me] = (FLAW == JOB_SURVIVES -> job[me] : 0) }
+		step[me] = CLOSED; found[me] = freed[me]; job[me] = (FLAW == JOB_SURVIVES -> job[me] : 0) }
 	:: d_step { step[me] == CLOSED -> if :: FLAW == CUT_FIRST -> cut() :: else -> roll() fi; step[me] = COMMITTED; check() }
 	:: d_step { step[me] == COMMITTED -> if :: FLAW == CUT_FIRST -> roll() :: else -> cut() fi; step[me] = CUT; check() }
 	:: d_step { step[me] == CUT -> entered[me] = true; step[me] = OPEN; found[me] = 0; check() }
