@@ -15,7 +15,8 @@ import (
 // would not shorten it. See journal/pacing-clients.md and journal/draining-a-backlog.md.
 const (
 	// A queue of over shortQueue that two trips in a row have met widens the spacing by the excess. So jitter, one pause of
-	// a process or one stray loss does not. Beyond longSpacing, the queue grows and holds the client back by itself.
+	// a process or one stray loss does not. It widens it only to twice that excess, since fewer packets may not shorten this queue.
+	// Beyond longSpacing, the queue grows and holds the client back by itself.
 	shortQueue, longSpacing = 10 * time.Millisecond, 250 * time.Millisecond
 	// A queue that drops packets cannot grow, so after a loss every trip counts, and the spacing may be longer. All that
 	// TCP shows of a loss is a trip that takes its least timeout, between two much shorter ones.
@@ -46,7 +47,7 @@ type pacing struct {
 	samples   uint8            // in this half
 	clear     uint8            // trips in a row that met no queue
 	dropping  bool             // there has been a loss since the spacing began
-	lost      bool             // a datagram, since the latest
+	lost      bool             // datagrams keep being lost, and one was since the latest
 }
 
 // answered takes an ack that has been through the door's queue.
@@ -82,7 +83,8 @@ func (p *pacing) adjust(queued, passed time.Duration) {
 	p.dropping = p.dropping || p.queued[0] >= leastTimeout && max(queued, p.queued[1]) < leastTimeout/2
 	most := longestSpacing
 	if !p.dropping || p.spacing == 0 {
-		queued, most = max(min(queued, p.queued[0]), shortQueue), longSpacing
+		queued = max(min(queued, p.queued[0]), shortQueue)
+		most = min(max(p.spacing, 2*(queued-shortQueue)), longSpacing)
 	}
 	p.spacing, p.clear = min(p.spacing+min(queued, longSpacing)-shortQueue, most), 0
 }
