@@ -75,6 +75,7 @@ type planner struct {
 	goal  goal
 	arose clock.Instant
 	share float64
+	over  time.Duration // that jitter
 
 	dialing  map[string]int // how many dials are under way
 	greeting map[string]int // and how many of them have begun their handshakes
@@ -113,8 +114,14 @@ func (p *planner) next(s State, now clock.Instant) (step Step) {
 // pursue returns how long the client has yet to wait before it acts on a goal.
 func (p *planner) pursue(g goal, jitter time.Duration, now clock.Instant) time.Duration {
 	if p.goal != g {
-		p.goal, p.arose, p.share = g, now, p.rand.Float64()
+		share := p.rand.Float64()
+		// Those of a crowd whose turns have yet to come keep their order, and do not wait for those who have had theirs.
+		if left := p.arose.Add(p.part(p.over)).Sub(now); p.goal != content && left > 0 {
+			share = float64(left) / float64(p.over)
+		}
+		p.goal, p.arose, p.share = g, now, share
 	}
+	p.over = jitter
 	return p.arose.Add(p.part(jitter)).Sub(now)
 }
 
@@ -183,8 +190,10 @@ func (p *planner) jitter(need Need) time.Duration {
 		return 0
 	case NeedDoor:
 		return max(p.spread-wire.MinSpread, 0) / 10 // 5,000 a second, which is all that the other doors could admit
+	case NeedDoorLater:
+		return p.spread - wire.MinSpread*3/4
 	default:
-		return p.spread / 4
+		return p.spread / 3
 	}
 }
 
