@@ -43,6 +43,10 @@ type door struct {
 	slow  bool
 }
 
+func (d door) missed(beats time.Duration) bool {
+	return d.condition == cutOff && time.Since(d.since) >= beats*wire.Beat
+}
+
 // cluster plays doors in virtual time, for one client that shares nothing with any other.
 type cluster struct {
 	*testing.T
@@ -51,6 +55,7 @@ type cluster struct {
 	spread            time.Duration
 	client            *Driver
 	held              *holder.Lease
+	longest           time.Duration // wait of the appends of a stream
 
 	mu                sync.Mutex
 	changed           *sync.Cond
@@ -200,8 +205,7 @@ func (c *cluster) answer(out *wire.Outbox, addr string, d door, f frame) {
 		c.conns[out] = addr
 		out.SendMessage(wire.TypeWelcome, c.welcome(addr))
 	case f.kind == wire.TypeProbe:
-		missed := func(beats time.Duration) bool { return d.condition == cutOff && time.Since(d.since) >= beats*wire.Beat }
-		out.Send(wire.TypeProbed, wire.Probed{HasLeader: d.condition != leaderless && !missed(5), LeaderIsLate: missed(3)}.AppendTo)
+		out.Send(wire.TypeProbed, wire.Probed{HasLeader: d.condition != leaderless && !d.missed(5), LeaderIsLate: d.missed(3)}.AppendTo)
 	case d.condition != well: // it passes them on once it can
 		go func() {
 			if d := c.await(context.Background(), addr, cutOff, leaderless, stuck, paused, unreachable); d.condition == well {
@@ -282,6 +286,21 @@ func (c *cluster) append() time.Duration {
 	return c.until(func() bool { return !c.held.Pending() })
 }
 
+// stream appends at a steady pace, and returns the longest wait.
+func (c *cluster) stream(every, lasts time.Duration) (longest time.Duration) {
+	c.Helper()
+	for range lasts / every {
+		c.client.Lock()
+		err := c.held.Append(uint64(time.Now().UnixNano()), nil, [][]byte{make([]byte, 200)})
+		c.client.Unlock()
+		c.want(err == nil, "it cannot append: %v", err)
+		time.Sleep(every)
+	}
+	c.until(func() bool { return !c.held.Pending() })
+	longest, c.longest = c.longest, 0
+	return longest
+}
+
 func (c *cluster) door() string {
 	synctest.Wait()
 	c.client.Mu.Lock()
@@ -308,11 +327,16 @@ func (c *cluster) want(ok bool, format string, args ...any) {
 type owner struct{ *cluster }
 
 func (owner) NewLease(*holder.Session) *holder.Lease { return new(holder.Lease) }
-func (owner) Answered(holder.Answer)                 {}
 func (owner) Waiter(*holder.Lease) any               { return nil }
 func (owner) ClaimHooks() bool                       { return false }
 func (owner) RunHooks()                              {}
 func (owner) Stopping()                              {}
+
+func (o owner) Answered(a holder.Answer) {
+	if a.Tag != 0 {
+		o.longest = max(o.longest, time.Since(time.Unix(0, int64(a.Tag))))
+	}
+}
 
 func (o owner) Happened(e holder.Event) {
 	if e.Kind == holder.Granted {

@@ -74,7 +74,7 @@ func (h pathHost) PathOpened(link *datagram.Link) {
 	h.Lock()
 	defer h.Unlock()
 	if p := &h.paths; p.asked[link.Addr] == link {
-		if delete(p.asked, link.Addr); !h.Core.TakesPath(h.cfg.Clock.Now().Sub(link.AskedAt)) {
+		if delete(p.asked, link.Addr); !h.Core.TakesPath(link.Addr == h.Door(), h.cfg.Clock.Now().Sub(link.AskedAt)) {
 			link.Close()
 			return
 		}

@@ -30,7 +30,7 @@ func (c *cluster) startWithDatagrams() *ports {
 	c.client.cfg.DialDatagrams = func(_ context.Context, addr string) (net.Conn, error) {
 		near, far := net.Pipe()
 		p.sockets.Add(1)
-		go p.serve(far, addr)
+		go p.serve(c, far, addr)
 		return near, nil
 	}
 	c.client.takePass(given.GetPass())
@@ -39,30 +39,41 @@ func (c *cluster) startWithDatagrams() *ports {
 	return p
 }
 
-func (p *ports) serve(conn net.Conn, addr string) {
+func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 	defer p.sockets.Add(-1)
 	var path datagram.Path
+	var held wire.WindowSlots
 	for packet := make([]byte, datagram.MaxSize); ; {
 		n, err := conn.Read(packet)
 		if err != nil {
 			return
-		} else if p.blocked.Load() {
+		}
+		d := c.await(context.Background(), addr, paused)
+		if p.blocked.Load() || d.condition == killed || d.condition == unreachable {
 			continue
 		}
 		var reply []byte
 		if o, err := p.Opening(packet[:n]); err == nil && path == (datagram.Path{}) {
+			if d.condition == leaderless || d.missed(3) {
+				continue
+			}
 			path, reply, _ = o.Accept(datagram.NewKey(), 0)
 		} else if request, ok := path.OpenAppends(packet[:n]); ok {
 			reply = datagram.BeginReply(nil)
-			for rest := request.Appends; len(rest) > 0; {
+			if d.condition == well {
+				held = 0 // so that they come again
+			} else {
+				held |= request.Slots
+			}
+			for rest := request.Appends; len(rest) > 0 && held == 0; {
 				var a wire.Append
 				var tag uint32
 				tag, _, rest, _ = wire.ParseTagged(rest, &a)
 				reply = datagram.AppendFrame(reply, wire.TypeAcks, wire.Ack{Tag: tag, Shard: a.Shard, Token: a.Token, Seq: a.Seq, Status: wire.Stored}.AppendTo)
 			}
-			reply = path.SealReply(reply, 0)
+			reply = path.SealReply(reply, held)
 		}
-		var delay time.Duration
+		delay := d.lag
 		if p.slow.Load() == addr {
 			delay = 400 * time.Millisecond
 		}
@@ -98,7 +109,7 @@ func TestDatagramsDoNotReturnToADoorThatOnlyTheyReachSlowly(t *testing.T) {
 }
 
 func TestAnOverloadedCrowdLeavesADoorThatAnswersOnlyProbesThoughNoDatagramFindsAnother(t *testing.T) {
-	for _, is := range []condition{cutOff, stuck} {
+	for is, within := range map[condition]time.Duration{cutOff: 3 * time.Second, stuck: 6 * time.Second} {
 		repeat(t, 3, 3, 1, func(c *cluster) {
 			c.spread = 2 * wire.MinSpread
 			c.startWithDatagrams().blocked.Store(true)
@@ -107,7 +118,7 @@ func TestAnOverloadedCrowdLeavesADoorThatAnswersOnlyProbesThoughNoDatagramFindsA
 			c.change(func(d *door) { d.lag = 0 }, c.all()...)
 			c.set(is, c.door())
 			took := c.append()
-			c.want(took < 20*time.Second, "the append took %v", took)
+			c.want(took < within, "the append took %v", took)
 		})
 	}
 }
@@ -125,5 +136,67 @@ func TestAPassFromAfterABarReplacesThePath(t *testing.T) {
 		c.client.Unlock()
 		c.until(func() bool { return c.client.paths.link != nil && c.client.paths.link != old })
 		c.append()
+	})
+}
+
+// All but the slowest stream outgrow their path while they wait.
+func TestDatagramsOfACrowdLeaveAFailedDoorWithinHalfASecond(t *testing.T) {
+	for name, fault := range faults {
+		for _, every := range []time.Duration{100 * time.Millisecond, 8 * time.Millisecond, 3 * time.Millisecond} {
+			repeat(t, 1, 3, 1, func(c *cluster) {
+				c.spread = 20 * time.Second
+				c.startWithDatagrams()
+				c.change(fault, c.door())
+				took := c.stream(every, 3*time.Second)
+				c.want(took <= 500*time.Millisecond, "%s: one of the appends that are %v apart took %v", name, every, took)
+			})
+		}
+	}
+}
+
+func TestAStallThatEndsWhileAnotherDoorIsAskedMovesNoPath(t *testing.T) {
+	repeat(t, 1, 3, 1, func(c *cluster) {
+		c.startWithDatagrams()
+		home := c.door()
+		c.change(func(d *door) { d.lag = 50 * time.Millisecond }, without(c.all(), home)...)
+		c.set(paused, home)
+		time.AfterFunc(300*time.Millisecond, func() { c.set(well, home) })
+		link := c.client.paths.link
+		c.stream(10*time.Millisecond, time.Second)
+		c.want(c.client.paths.link == link, "it has opened another path")
+	})
+}
+
+func TestTheEndOfALongPauseDoesNotDelayTheNextFailover(t *testing.T) {
+	repeat(t, 3, 3, 1, func(c *cluster) {
+		c.spread = time.Hour // so that it keeps its connection
+		c.startWithDatagrams()
+		home := c.door()
+		c.set(paused, home)
+		c.stream(100*time.Millisecond, 7*time.Second)
+		c.set(well, home)
+		c.stream(100*time.Millisecond, time.Second/2)
+		c.set(paused, c.client.paths.link.Addr)
+		took := c.append()
+		c.want(took <= 500*time.Millisecond, "an append took %v", took)
+	})
+}
+
+func TestAnIdleClientOfAnOverloadedCrowdKeepsItsLeaseWithoutDatagrams(t *testing.T) {
+	repeat(t, 3, 3, 1, func(c *cluster) {
+		c.spread = 2 * wire.MinSpread
+		p := c.startWithDatagrams()
+		for _, lag := range []time.Duration{100, 200, 300} {
+			c.change(func(d *door) { d.lag = lag * time.Millisecond }, c.all()...)
+			c.append()
+		}
+		c.change(heal, c.all()...)
+		p.blocked.Store(true)
+		home := c.door()
+		c.set(cutOff, home)
+		c.until(func() bool {
+			c.want(c.client.Core.Sessions()[0].Remaining() > 0, "the session is suspended")
+			return c.client.Door() != home
+		})
 	})
 }

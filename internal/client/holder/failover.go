@@ -23,7 +23,7 @@ type failover struct {
 	// restUntil is when the standby may be probed again. After a slow answer an outage may just have ended, for both doors.
 	restUntil     clock.Instant
 	wins          int
-	activeUnsound bool          // the active door's latest answer was bad
+	activeUnsound bool          // the active door's latest answer was bad, and came while there was this standby
 	carryingAt    clock.Instant // when a large frame was last crossing the active connection
 	// trying says that the host would rather use the standby, and passed that the standby has since passed a probe.
 	trying, passed bool
@@ -105,9 +105,10 @@ func (c *Core) compareAnswer(answer wire.Probed) {
 	f, w := &c.failover, &c.watch
 	stuck := w.verdict == DoorCutOff && w.ledAt != c.now
 	if f.activeUnsound = !isSound(answer) || stuck; f.activeUnsound {
+		w.unsound = min(w.unsound+1, 2)
 		c.probeStandby()
 	} else {
-		f.wins = 0
+		w.unsound, f.wins = 0, 0
 	}
 }
 

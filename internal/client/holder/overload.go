@@ -25,7 +25,10 @@ type overload struct {
 // InCrowd says whether the client's door has so many that their handshakes could overload the others.
 func (c *Core) InCrowd(is bool) { c.overload.inCrowd = is }
 
-func (c *Core) reliesOnDatagrams() bool { return c.overload.inCrowd && c.overload.datagramsPass }
+// reliesOnDatagrams forgives a path that has failed, unless its door was too prompt to be the cause.
+func (c *Core) reliesOnDatagrams() bool {
+	return c.overload.inCrowd && c.overload.datagramsPass && (c.path.opening.proven || !c.doorIsPrompt())
+}
 
 // overloaded reports whether such a client's appends queue, at a door that it still hears.
 func (c *Core) overloaded() bool {
@@ -34,9 +37,10 @@ func (c *Core) overloaded() bool {
 }
 
 // SharesAnOverload reports whether other doors are likely to be as slow as the client's, so that it should dial none.
-// Datagrams may have stopped passing, so a door that answers only probes is left in the end without their word.
+// Datagrams may have stopped passing, so a door that answers only probes is left in the end without their word,
+// and in time for the lease if it answers those promptly.
 func (c *Core) SharesAnOverload() bool {
-	cutOff := c.Door() == DoorCutOff && c.now.Sub(c.watch.progressAt) >= longestSilence
+	cutOff := c.Door() == DoorCutOff && (c.now.Sub(c.watch.progressAt) >= longestSilence || c.doorIsPrompt() && c.isExpiring())
 	return c.overloaded() && !cutOff && c.now.Sub(c.overload.quickerAt) > longestSilence
 }
 
@@ -45,4 +49,9 @@ func (c *Core) answeredElsewhere(sentAt clock.Instant) {
 	if quicker*c.now.Sub(sentAt) < overloadFrom {
 		c.overload.quickerAt = c.now
 	}
+}
+
+// doorIsPrompt reports whether the door answered its latest probe too quickly to be overloaded.
+func (c *Core) doorIsPrompt() bool {
+	return c.connected && c.Door() != DoorSilent && quicker*c.watch.trip < overloadFrom
 }

@@ -72,7 +72,7 @@ func (c *Core) Rerouted() bool { return c.path.open && c.path.rerouted }
 // CanWait reports whether a path to another door carries all that is pending, so that a new connection is not urgent.
 func (c *Core) CanWait() bool {
 	p := &c.path
-	if !c.UsesDatagrams() || p.stranded || c.window.inFlight > p.bytes || p.opening.tries > quickTries && !p.opening.own {
+	if !c.UsesDatagrams() || c.isExpiring() || p.stranded || c.window.inFlight > p.bytes || p.opening.tries > quickTries && !p.opening.own {
 		return false
 	}
 	for _, call := range c.calls.byID {
@@ -82,6 +82,14 @@ func (c *Core) CanWait() bool {
 	}
 	return true
 }
+
+// doubtsDoor reports whether appends should keep off the connection, since they would have to wait there until the client has dialled another door.
+func (c *Core) doubtsDoor() bool {
+	p := &c.path
+	return c.doorHasFailed() || p.own && p.loss.unanswered > 1 || c.Rerouted() && c.watch.probing
+}
+
+func (c *Core) prefersConnection() bool { return c.now < c.path.busyUntil && !c.doubtsDoor() }
 
 // way is how a lease's next copy can go.
 type way uint8
@@ -96,13 +104,13 @@ const (
 func (c *Core) wayFor(l *Lease, f *flow) way {
 	p, w := &c.path, &c.window
 	size, onPath := len(w.batches[l.unsent].item), l.inFlight > 0 && l.onPath
-	if size <= datagram.MaxAppends && (onPath || l.inFlight == 0) && c.now >= p.busyUntil && c.usePath() {
+	if size <= datagram.MaxAppends && (onPath || l.inFlight == 0) && !c.prefersConnection() && c.usePath() {
 		room := int(p.limit) - bits.OnesCount32(uint32(p.inFlight))
 		switch {
-		case f.pending > pathWindow && c.connected && !p.rerouted: // a backlog goes in few packets, and is not begun here
+		case f.pending > pathWindow && !c.doubtsDoor() && !p.rerouted: // a backlog goes in few packets, and is not begun here
 		case room > 0 && p.bytes+size <= pathWindow:
 			return byPath
-		case !p.own && !c.doorTakesNoDatagrams() || !c.connected, p.limit < wire.LastWindowSlot && f.pending < pathWindow:
+		case !p.own && !c.doorTakesNoDatagrams() || c.doubtsDoor(), p.limit < wire.LastWindowSlot && f.pending < pathWindow:
 			p.crowdedOut, p.stranded = true, p.stranded || f.pending > 4*pathWindow
 			return noWay
 		}

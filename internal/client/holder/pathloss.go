@@ -14,7 +14,7 @@ import (
 const (
 	// firstProbeAfter grows with the delay of answers. While the door holds the appends, each probe waits three times as long as the last.
 	firstProbeAfter, longestProbePause = 40 * time.Millisecond, 2 * time.Second
-	// An unanswered probe is repeated after reprobeAfter and two round trips, or twice the delay. After silentProbes of them, the path is silent.
+	// An unanswered probe is repeated after reprobeAfter and two round trips, or the delay. After silentProbes of them, the path is silent.
 	reprobeAfter, silentProbes = 80 * time.Millisecond, 3
 	// A missing append may only have been overtaken, so it gets this long from when it was sent.
 	overtakenFor = 15 * time.Millisecond
@@ -123,6 +123,7 @@ func (c *Core) checkPath() {
 		}
 	}
 	if lost != 0 {
+		c.window.pacing.lost = p.limit < wire.LastWindowSlot
 		if p.limit = max(p.limit/2, 1); !c.overloaded() { // a full door drops datagrams, and the connection would cost it more
 			s.debt += failureDebt
 		}
@@ -147,7 +148,7 @@ func (c *Core) probePath() {
 		s.debt += failureDebt
 	}
 	s.unanswered++
-	s.probedAt, s.probeAt = c.now, c.now.Add(max(reprobeAfter+2*s.roundTrip, 2*c.delay.is))
+	s.probedAt, s.probeAt = c.now, c.now.Add(max(reprobeAfter+2*s.roundTrip, c.delay.is))
 	if p.host.ProbePath(); s.silent() {
 		c.reviewPath()
 	}

@@ -19,6 +19,8 @@ const (
 	firstReopen, longestReopen = 100 * time.Millisecond, time.Minute
 	// A path that has failed is not asked for again for this long, which doubles if they keep failing.
 	firstShun = 2 * time.Second
+	// A crowd spreads its return to a door over this time.
+	crowdReturnsOver = 4 * time.Second
 )
 
 type pathOpening struct {
@@ -47,7 +49,7 @@ func (c *Core) usePath() bool {
 
 func (c *Core) wantsPath() bool {
 	p := &c.path
-	return p.host != nil && c.aborted == nil && (c.now.Sub(p.usedAt) <= pathIdle || p.inFlight != 0) && c.now >= p.busyUntil
+	return p.host != nil && c.aborted == nil && (c.now.Sub(p.usedAt) <= pathIdle || p.inFlight != 0) && !c.prefersConnection()
 }
 
 // reviewPath follows whatever may call for another path. It acts through a timer, since a connection that has
@@ -60,7 +62,7 @@ func (c *Core) reviewPath() {
 
 func (c *Core) tryOpening() {
 	p, o := &c.path, &c.path.opening
-	own := c.connected && c.Door() == DoorWell && (!p.own || !p.loss.silent())
+	own := !c.doorHasFailed() && (!p.own || !p.loss.silent())
 	works := p.open && !p.loss.silent()
 	idle := !slices.ContainsFunc(c.window.flows, func(f *flow) bool { return f.pending > 0 })
 	// A crowd leaves a door one by one, each client with its next append.
@@ -68,12 +70,18 @@ func (c *Core) tryOpening() {
 		o.tries = 0
 		return
 	}
-	if own != o.own {
-		o.own, o.tries = own, 0
+	if own != o.own && c.overload.datagramsPass {
+		if o.tries = 0; works && p.rerouted && c.overload.inCrowd { // all that have left a door see it come back at once
+			o.shunUntil = max(o.shunUntil, c.now.Add(time.Duration(c.rand.Int64N(int64(crowdReturnsOver)))))
+		}
 	}
-	due := o.shunUntil
+	o.own = own
+	due, gap := o.shunUntil, max(firstReopen, 4*c.delay.is)
+	if c.overload.inCrowd {
+		gap = max(gap, overloadFrom+firstReopen)
+	}
 	if o.tries > 0 {
-		due = max(due, o.triedAt.Add(min(max(firstReopen, 4*c.delay.is)<<min(max(o.tries-quickTries, 0), 16), longestReopen)))
+		due = max(due, o.triedAt.Add(min(gap<<min(max(o.tries-quickTries, 0), 16), longestReopen)))
 	}
 	if !own && c.overloaded() && c.Door() == DoorWell {
 		due = max(due, c.now.Add(c.delay.is))
@@ -98,7 +106,7 @@ func (c *Core) PathOpened(own bool) {
 	if p.loss.debt = min(p.loss.debt, mostDebt); !c.connected || c.Door() != DoorWell {
 		p.loss.debt = 0
 	}
-	if !own && c.Door() != DoorWell && c.window.inFlight <= pathWindow {
+	if !own && c.connected && c.doubtsDoor() && c.window.inFlight < largeFlight {
 		c.rewindConnection()
 	}
 	c.sendAgain(unanswered)
@@ -112,9 +120,14 @@ func (c *Core) PathWorn() {
 	c.reviewPath()
 }
 
-// TakesPath reports whether a path that took so long to open should replace the present one. A door that was left must be prompt again.
-func (c *Core) TakesPath(took time.Duration) bool {
-	return !c.Rerouted() || c.path.loss.silent() || took < c.stretch(probeTimeout)
+// TakesPath reports whether a path that took so long to open should replace the present one. A door that was left must be prompt again,
+// and one that has recovered meanwhile is not left.
+func (c *Core) TakesPath(own bool, took time.Duration) bool {
+	works := c.path.open && !c.path.loss.silent()
+	if own {
+		return !works || !c.path.rerouted || took < c.stretch(probeTimeout)
+	}
+	return !works || c.doorHasFailed()
 }
 
 // doorTakesNoDatagrams reports whether the connection's door is well, and yet opens no path.

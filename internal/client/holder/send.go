@@ -64,7 +64,9 @@ func (c *Core) Ack(ack wire.Ack) {
 	// A door that is cut off refuses by itself. And answers on the path must not hide that the connection has stalled.
 	if ack.Status != wire.Busy && ack.Status != wire.SetStopped && (slot == 0 || w.inFlight == c.path.bytes && c.calls.overdue == 0) {
 		w.movedAt, c.watch.progressAt = c.now, c.now
-		c.watch.leaderless = c.watch.leaderless && ack.Status == wire.DiskFull
+		if c.watch.unsound > 0 && ack.Status != wire.DiskFull && (slot == 0 || c.path.own) {
+			c.led()
+		}
 	}
 	at := ack.Tag &^ aboutCopy
 	if uint64(at) >= uint64(len(w.batches)) {
@@ -79,6 +81,7 @@ func (c *Core) Ack(ack wire.Ack) {
 	if latest && b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull && ack.Status != wire.SetStopped { // those skip the door's queue
 		f.answered(b, ack.Status == wire.Stored, c.now)
 		c.delay.answered(b.sentAt, c.now)
+		c.path.loss.roundTrip = min(c.path.loss.roundTrip, c.now.Sub(b.sentAt))
 		w.pacing.answered(b.sentAt, c.now)
 	}
 	switch ack.Status {
@@ -132,12 +135,13 @@ func (c *Core) send(l *Lease) {
 		return
 	}
 	for l.unsent != none && f.maySend(c.now) && !c.paced(f) {
+		wasIdle := w.inFlight == 0 // before wayFor takes any copies back
 		by := c.wayFor(l, f)
 		if by == noWay {
 			w.enlist(l)
 			return
 		}
-		if w.inFlight == 0 {
+		if wasIdle {
 			w.movedAt = c.now
 			c.watchBy(c.now.Add(overdueAfter))
 		}

@@ -122,8 +122,10 @@ func (c *Core) keepRenewal(list []renewal, r renewal) []renewal {
 // confirmConnected takes the connection's reply to a renewal, or to the open, which is renewal 0.
 func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
 	c, v := s.core, &s.validity
-	v.bypass.connectedAt, c.watch.leaderless = c.now, false
-	c.delay.answered(r.sentAt, c.now)
+	v.bypass.connectedAt = c.now
+	if c.led(); !c.Rerouted() {
+		c.delay.answered(r.sentAt, c.now)
+	}
 	s.noteAnswerTo(r.sentAt)
 	c.window.pacing.noteTrip(c.now.Sub(r.sentAt))
 	for len(v.unanswered) > 0 && v.unanswered[0].number <= r.number {

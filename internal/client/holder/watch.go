@@ -38,6 +38,7 @@ type probes struct {
 	probedAt   clock.Instant
 	trip       time.Duration // of the latest that was answered
 	leaderless bool          // a probe was told so, and no leader has answered since
+	unsound    uint8         // bad answers in a row, up to two
 }
 
 func (p *probes) answered(answer wire.Probed, now clock.Instant) {
@@ -46,6 +47,8 @@ func (p *probes) answered(answer wire.Probed, now clock.Instant) {
 	}
 	p.probing, p.leaderless = false, !answer.HasLeader
 }
+
+func (p *probes) inDoubt() bool { return p.probing || p.unsound > 0 }
 
 type watch struct {
 	timer   timer
@@ -74,13 +77,22 @@ type watch struct {
 // Door says how the active door is doing.
 func (c *Core) Door() Door { return c.watch.verdict }
 
+// doorHasFailed is enough to ask for a path elsewhere. That costs little, and a door whose own leader is late opens none.
+func (c *Core) doorHasFailed() bool {
+	return !c.connected || c.Door() != DoorWell || c.watch.unsound > 1
+}
+
 // Expiring returns the lease time of a session that is about to run out or is suspended, or 0 if there is none. The host
 // should then reach a door well within that time of its coming back.
 func (c *Core) Expiring() time.Duration {
-	if c.now < c.watch.expiresAt || len(c.bySecret) == 0 || c.reliesOnDatagrams() {
+	if !c.isExpiring() || c.reliesOnDatagrams() {
 		return 0
 	}
 	return c.watch.lease
+}
+
+func (c *Core) isExpiring() bool {
+	return c.watch.lease > 0 && c.now >= c.watch.expiresAt && len(c.bySecret) > 0
 }
 
 // awaitConfirmation follows each try to renew the session.
@@ -114,8 +126,9 @@ func (c *Core) probed(answer wire.Probed) {
 		}
 	}
 	if w.probing {
-		w.arrivedUpTo = w.probedAt
-		c.delay.atLeast(c.now.Sub(w.probedAt), c.now)
+		if w.arrivedUpTo = w.probedAt; !c.Rerouted() { // or else the end of a long pause would pass for an overload
+			c.delay.atLeast(c.now.Sub(w.probedAt), c.now)
+		}
 	}
 	if !answer.HasLeader {
 		c.delay.outageAt, w.hurried = c.now, false
@@ -151,6 +164,14 @@ func (c *Core) heard() {
 	w := &c.watch
 	w.heardAt = c.now
 	if w.verdict != DoorWell {
+		c.watchBy(c.now)
+	}
+}
+
+// led takes an answer that the door must have had from a leader.
+func (c *Core) led() {
+	w := &c.watch
+	if w.leaderless, w.unsound = false, 0; w.verdict != DoorWell {
 		c.watchBy(c.now)
 	}
 }
@@ -191,7 +212,7 @@ func (c *Core) resetWatch() {
 
 // unwatchIfIdle spares a client whose appends are answered in time from any wake-up.
 func (c *Core) unwatchIfIdle() {
-	if c.window.inFlight == 0 && c.calls.overdue == 0 && !c.watch.probing {
+	if c.window.inFlight == 0 && c.calls.overdue == 0 && !c.watch.inDoubt() {
 		c.resetWatch()
 	}
 }
@@ -203,7 +224,7 @@ func (c *Core) checkDoor() {
 		c.sweepForgotten()
 	}
 	appendsDue := c.window.movedAt.Add(c.overdueAfter())
-	if c.calls.overdue == 0 && !w.probing && (c.window.inFlight == 0 || c.now < appendsDue) {
+	if c.calls.overdue == 0 && !w.inDoubt() && (c.window.inFlight == 0 || c.now < appendsDue) {
 		c.resetWatch()
 		if c.window.inFlight > 0 {
 			c.set(&w.timer, appendsDue)
@@ -224,7 +245,7 @@ func (c *Core) checkDoor() {
 
 	slack := 3 * c.delay.is
 	stuck := stuckAfter + slack
-	if w.lease > 0 && !w.hurried && !c.overloaded() && reached(w.expiresAt) {
+	if w.lease > 0 && !w.hurried && reached(w.expiresAt) && !c.overloaded() {
 		slack, stuck = min(slack, max(w.lease/8-probeTimeout, 0)), stuckAfter
 	}
 	// Probes are packets too, and a door that is slow for want of CPU must not get more of them than appends.
@@ -242,7 +263,7 @@ func (c *Core) checkDoor() {
 	default:
 		w.verdict = DoorWell
 	}
-	if w.verdict != DoorWell {
+	if c.doorHasFailed() {
 		c.reviewPath()
 	}
 	c.compareSilence(reached, slack)
@@ -251,7 +272,7 @@ func (c *Core) checkDoor() {
 
 func (c *Core) probeEvery(slack time.Duration) time.Duration {
 	switch {
-	case c.failover.wins > 0:
+	case c.failover.wins > 0, c.watch.unsound == 1 && c.path.open:
 		return recheckAfter
 	case c.overloaded():
 		return probeEveryInOutage + slack
