@@ -17,6 +17,9 @@ const (
 	firstFlight, leastFlight = 64 << 10, 8 << 10
 	// A flow has so much pending beyond what the distance to the service takes. It is thus all that a flood adds to others' queue.
 	sendBufferBytes = 3584 << 10
+	// Doubling would take a far client seconds. So its bound follows the rate of the latest round trip alone, but only up to this many
+	// times what that carried: a link may let a burst through, and no more.
+	farGrowth = 6
 )
 
 // flight is a flow's own bound on its unanswered appends.
@@ -24,6 +27,9 @@ type flight struct {
 	stored int // lately
 	at     clock.Instant
 	slow   bool // the latest answer took over half of flightTime
+	// burst is what was stored since burstAt, which is no longer ago than an answer takes.
+	burst   int
+	burstAt clock.Instant
 	// refused says that nothing was stored since a refusal, and halvedAt when that last counted.
 	refused  bool
 	halvedAt clock.Instant
@@ -34,6 +40,15 @@ func (f *flight) grow(cost int, took time.Duration, now clock.Instant) {
 		cost = int(float64(cost) * float64(flightTime) / float64(took))
 	}
 	f.stored, f.slow, f.refused = f.stored+cost, took > flightTime/2, false
+}
+
+// growQuickly follows grow, for a client that is far from the service.
+func (f *flight) growQuickly(cost int, took time.Duration, now clock.Instant) {
+	if now.Sub(f.burstAt) >= took {
+		f.burst, f.burstAt = 0, now
+	}
+	f.burst += cost
+	f.stored = max(f.stored, int(float64(f.burst)*min(float64(flightTime)/float64(took+now.Sub(f.burstAt)), farGrowth)))
 }
 
 // halve follows a refusal. One overload refuses many copies together, and counts once.

@@ -74,3 +74,19 @@ func TestABatchKeepsTheMarkOfTheErasureBeforeIt(t *testing.T) {
 	h.core.Connected()
 	h.want("the copies", slices.Equal(h.copies(), first) && slices.Equal(h.sent, []wire.ErasureMark{0, 7, 8, 0, 7, 8}), h.sent)
 }
+
+func TestAFarClientOpensItsWindowInAFewRoundTrips(t *testing.T) {
+	for distance, growth := range map[time.Duration]int{time.Millisecond: 2, 160 * time.Millisecond: 6, 500 * time.Millisecond: 3} {
+		h := newHarness(t)
+		l := h.acquire("a")
+		var flights []int
+		for range 3 {
+			h.fill(l)
+			sent := h.copies()
+			flights = append(flights, len(sent))
+			h.pass(distance)
+			h.ack(wire.Stored, sent...)
+		}
+		h.want("each flight is so many times the last", flights[2] > (growth-1)*flights[1] && flights[2] <= growth*flights[1]+1, distance, flights)
+	}
+}

@@ -89,10 +89,11 @@ func (f *flow) newDoor() {
 // answered takes an answer that has been through the door's queue.
 func (f *flow) answered(b *batch, stored bool, now clock.Instant) {
 	took := now.Sub(b.sentAt)
-	if stored {
-		f.flight.grow(b.cost(), took, now)
+	if f.quickest = min(f.quickest, took); stored {
+		if f.flight.grow(b.cost(), took, now); f.quickest >= queueingFrom {
+			f.flight.growQuickly(b.cost(), took, now)
+		}
 	}
-	f.quickest = min(f.quickest, took)
 	if f.queued = took - f.quickest; b.slot == 0 { // a datagram overtakes the connection
 		f.passedUpTo = max(f.passedUpTo, b.sentAt)
 	}
