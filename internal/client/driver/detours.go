@@ -14,7 +14,7 @@ const detourTimeout = 5 * time.Second
 
 // sendDetour sends a renewal on another connection to the present door. The lock is held.
 func (d *Driver) sendDetour(r *pb.RenewRequest) {
-	if !d.connection.conn.Backlogged() {
+	if !d.connection.conn.Backlogged() && !d.Core.Receiving() {
 		return // the door is slow to read, and a handshake would slow it further
 	}
 	addr := d.connection.addr

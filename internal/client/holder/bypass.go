@@ -142,7 +142,7 @@ func (s *Session) doorStillAnswers() bool {
 	c := s.core
 	heard := c.now.Sub(c.watch.heardAt) < s.duration/3
 	well := c.Door() == DoorWell && (s.hasTime() || heard && !c.watch.leaderless)
-	return c.connected && !s.isBehindOwnAppends() && well
+	return c.connected && !s.isBehindOwnTraffic() && well
 }
 
 // noteAnswerTo takes the time at which a renewal or a copy was sent that has just been confirmed.
@@ -152,12 +152,14 @@ func (s *Session) noteAnswerTo(sentAt clock.Instant) {
 	}
 }
 
-// isBehindOwnAppends reports whether answers may be slow only for the client's own large flight of appends. Datagrams
-// pass that flight and cost next to nothing beside it, so slow answers are then no reason to renew less often.
-func (s *Session) isBehindOwnAppends() bool { return s.core.InFlight() >= largeFlight && s.mayBypass() }
+// isBehindOwnTraffic reports whether answers may be slow only for the client's own large flight of appends, or its pages. Datagrams
+// pass those and cost next to nothing beside them, so slow answers are then no reason to renew less often.
+func (s *Session) isBehindOwnTraffic() bool {
+	return (s.core.InFlight() >= largeFlight || s.core.Receiving()) && s.mayBypass()
+}
 
 func (s *Session) beforeCopy(pause time.Duration) time.Duration {
-	if s.isBehindOwnAppends() {
+	if s.isBehindOwnTraffic() {
 		return min(pause, s.duration/copyShare)
 	}
 	return min(s.core.stretch(pause), s.duration/lateCopyShare)

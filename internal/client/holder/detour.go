@@ -8,7 +8,7 @@ import (
 )
 
 // What is in flight takes far longer than flight.go allows if the link slows down at once, or if one append is large. So
-// a renewal that is stuck behind the client's own appends, and that no datagram has confirmed, takes a detour: a copy goes on
+// a renewal that is stuck behind the client's own appends or pages, and that no datagram has confirmed, takes a detour: a copy goes on
 // another connection to the same door. As with a datagram, the rules of validity.go hold for it unchanged.
 
 // The first detour follows after a fifth of the lease, and the next ones a tenth apart, or more as the renewal ages.
@@ -36,16 +36,18 @@ func (c *Core) Detoured(secret wire.Secret, number uint64, response *pb.Response
 // detourIfStuck follows each renewal that goes on the connection.
 func (s *Session) detourIfStuck(request *pb.RenewRequest) {
 	c, d := s.core, &s.validity.detour
-	if d.request = request; c.sendDetour != nil && !d.timer.isSet() && c.InFlight() >= leastFlight {
+	if d.request = request; c.sendDetour != nil && !d.timer.isSet() && c.mayHoldUpRenewals() {
 		c.set(&d.timer, c.now.Add(c.jitter(s.duration/firstDetourShare)))
 	}
 }
 
-// sendDetour costs a handshake, so it leaves a renewal alone that is known to have reached the door.
+func (c *Core) mayHoldUpRenewals() bool { return c.InFlight() >= leastFlight || c.Receiving() }
+
+// sendDetour costs a handshake, so it leaves a renewal alone that is known to have reached the door, and whose way back is clear.
 func (s *Session) sendDetour() {
 	c, v := s.core, &s.validity
 	i := slices.IndexFunc(v.unanswered, func(r renewal) bool { return r.number > v.heard })
-	if i < 0 || !c.connected || c.InFlight() < leastFlight || c.watch.leaderless || c.watch.arrivedUpTo >= v.unanswered[i].sentAt ||
+	if i < 0 || !c.connected || !c.mayHoldUpRenewals() || c.watch.leaderless || c.watch.arrivedUpTo >= v.unanswered[i].sentAt && !c.Receiving() ||
 		c.now.Sub(s.connectionWorkedAt()) >= s.longestBypass() {
 		return
 	}

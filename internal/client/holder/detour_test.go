@@ -49,3 +49,17 @@ func TestDetoursAloneKeepASessionOnlySoLong(t *testing.T) {
 	h.answerDetoursFor(longestBypass+testLease, wire.Probed{Receiving: true})
 	h.want("it is suspended", h.session.Remaining() == 0, h.session.Remaining())
 }
+
+func TestARenewalIsNotLeftBehindTheClientsOwnPages(t *testing.T) {
+	h := newBypassHarness(t)
+	detours := 0
+	h.core.UseDetours(func(*pb.RenewRequest) { detours++ })
+	h.acquire("a")
+	h.core.delay.sample(testLease/4, h.boot)
+	for range testHold / wire.Beat {
+		h.core.Carrying()
+		h.core.Probed(true)
+		h.pass(wire.Beat)
+	}
+	h.want("it is sent in both other ways before the lease's end", len(h.datagrams) >= 10 && detours >= 2, len(h.datagrams), detours)
+}

@@ -78,9 +78,9 @@ func (s *Session) renew() {
 		return // Connected renews
 	}
 	retry := min(s.duration/6, longestRenewalRetry)
-	if c.reliesOnDatagrams() && !s.isBehindOwnAppends() {
+	if c.reliesOnDatagrams() && !s.isBehindOwnTraffic() {
 		retry = s.duration / 3 // its copies are tries enough
-	} else if !s.isBehindOwnAppends() {
+	} else if !s.isBehindOwnTraffic() {
 		retry = min(c.stretch(retry), s.duration/3)
 	}
 	c.set(&v.renewal, c.now.Add(c.jitter(retry)))

@@ -63,6 +63,7 @@ type watch struct {
 	overdue      bool
 	overdueSince clock.Instant
 	behindFrame  bool          // part of a frame has come since the unanswered probe was sent
+	busyUntil    clock.Instant // see Receiving
 	arrivedUpTo  clock.Instant // when the last probe that was answered was sent
 	ledAt        clock.Instant // when the door last went from leaderless to having a leader
 
@@ -150,8 +151,12 @@ func (c *Core) Carrying() {
 		w.behindFrame = true
 		c.delay.atLeast(c.now.Sub(w.probedAt), c.now)
 	}
+	c.watch.busyUntil = c.now.Add(outageAfter)
 	c.carrying()
 }
+
+// Receiving reports whether large frames are coming from the door, such as a reader's pages. Confirmations wait behind them.
+func (c *Core) Receiving() bool { return c.now < c.watch.busyUntil }
 
 // carrying takes a sign that part of a frame has crossed the connection, either way. On a slow link the delay of
 // what waits behind it says nothing against the door.
