@@ -1,6 +1,9 @@
 package lanes
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Ticks, renewals and commands commit behind the appends that are already in the log. So those are bounded by the time
 // that the log needs for them, which each tick measures, and the rest wait in their lane.
@@ -20,11 +23,14 @@ type depth struct {
 	// base is the time of a commit that waits for no appends. A slow disk or a distant follower must not make the
 	// log shallow, since that would cost throughput and gain nothing.
 	base time.Duration
+	// quickest is the least of this term, which no work can have lengthened.
+	quickest time.Duration
 }
 
 // measure takes the time from a tick's proposal to its apply, and the bytes of appends that were ahead of it.
 // It changes the depth by a factor of two at most, so that one stall or one quick commit does little.
 func (d *depth) measure(took time.Duration, ahead int) {
+	d.quickest = max(min(cmp.Or(d.quickest, took), took), 1)
 	if ahead <= shallow || took < d.base {
 		d.base = took
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	// One step of dealing follows another at once when that is applied. If commits are slow, a few go
 	// side by side, this far apart, or a million grants would wait for 500 round trips.
-	dealSpacing, maxDeals = 3 * time.Millisecond, 3
+	dealSpacing, maxDeals, mostTravelling = 3 * time.Millisecond, 3, 32
 	// maxQueued bounds all waiting entries, and renewals have reserved more, which nothing else can take.
 	// Doors push back long before this.
 	maxQueued, reserved = 1 << 30, 256 << 20
@@ -30,8 +30,7 @@ type Lanes struct {
 	queued            int // bytes in those two
 
 	// What was proposed in this term and is not yet applied.
-	appendBytes, deals int
-	command            bool
+	appendBytes, deals, batches int // the last are of commands
 
 	depth depth         // bounds appendBytes
 	dealt clock.Instant // when the last step of dealing entered the log
@@ -113,16 +112,19 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 		l.appendBytes += len(entry)
 		out = append(out, entry)
 	}
-	if len(l.commands) > 0 && !l.command {
-		l.command = true
+	for ; len(l.commands) > 0 && l.batches <= l.travelling(); l.batches++ {
 		out = append(out, l.pop(&l.commands))
 	}
-	if dealing && (l.deals == 0 || l.deals < maxDeals && now.Sub(l.dealt) >= dealSpacing) {
+	if dealing && (l.deals == 0 || l.deals < maxDeals+l.travelling() && now.Sub(l.dealt) >= dealSpacing) {
 		l.deals, l.dealt = l.deals+1, now
 		out = append(out, wire.BeginEntry(nil, wire.KindDeal, 0))
 	}
 	return out
 }
+
+// travelling returns how many more steps of dealing, and batches of commands, may be in the log for being only on their
+// way to far followers. Those keep nothing from being applied.
+func (l *Lanes) travelling() int { return min(int(l.depth.quickest/(2*dealSpacing)), mostTravelling) }
 
 func (l *Lanes) pop(lane *[][]byte) []byte {
 	entry := (*lane)[0]
@@ -154,7 +156,7 @@ func (l *Lanes) Applied(term uint64, kind wire.Kind, size int) {
 	case wire.KindAppends, wire.KindHeads:
 		l.appendBytes -= size
 	case wire.KindCommands:
-		l.command = false
+		l.batches--
 	case wire.KindTick:
 		l.ticks.applied = min(l.ticks.applied+1, len(l.ticks.proposed))
 	case wire.KindDeal:

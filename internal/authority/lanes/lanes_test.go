@@ -124,3 +124,30 @@ func TestTicksAreRareWithoutSessionsAndLoseNoTime(t *testing.T) {
 		t.Fatalf("the tick is %v", got)
 	}
 }
+
+func TestGrantsAndCommandsDoNotWaitForRoundTripsToFarFollowers(t *testing.T) {
+	for quickest, want := range map[time.Duration]struct{ deals, commands int }{time.Millisecond: {maxDeals, 1}, 60 * time.Millisecond: {maxDeals + 10, 11}} {
+		var l Lanes
+		var now clock.Instant
+		l.Lead(1)
+		l.Next(now, false)
+		for _, took := range []time.Duration{quickest, 70 * time.Millisecond} { // a later commit that is slower has met a queue
+			now = now.Add(time.Second)
+			l.Next(now, false)
+			l.Applied(1, wire.KindTick, 0)
+			l.Next(now.Add(took), false)
+		}
+		logged := map[wire.Kind]int{}
+		for range 40 {
+			l.Add(wire.KindCommands, wire.BeginEntry(nil, wire.KindCommands, 0))
+			now = now.Add(dealSpacing)
+			for _, data := range l.Next(now, true) {
+				e, _ := wire.ParseEntry(data)
+				logged[e.Kind]++
+			}
+		}
+		if logged[wire.KindDeal] != want.deals || logged[wire.KindCommands] != want.commands {
+			t.Errorf("with commits of %v at best, these were logged: %v", quickest, logged)
+		}
+	}
+}
