@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 // FeedOptions says which streams a feed delivers, and from where.
@@ -80,10 +82,10 @@ const (
 	// The service sizes a share's page by how soon it was asked for, and lets it grow fourfold. So for a page to take no more than
 	// a third of the lease, the one before must also have taken at most a lease divided by quickPagesPerLease.
 	quickPage, quickPagesPerLease = 200 * time.Millisecond, 12
-	// A feed that is behind unpacks up to pagesAhead pages ahead, or one for each tripPerPage that a request takes, since
+	// A feed that is behind unpacks up to pagesAhead pages ahead, or one for each tripPerPage that the latest confirmation took, since
 	// it confirms and saves them together. All of a client's feeds together have up to maxEarlyPages.
 	pagesAhead, maxEarlyPages = 4, 16
-	tripPerPage               = 5 * time.Millisecond
+	tripPerPage               = 2 * time.Millisecond
 	// After a claim has failed, a feed gets its payloads through a server for avoidFor. After an early page was out of date, it asks for none that long.
 	avoidFor = 2 * time.Second
 )
@@ -166,13 +168,27 @@ type pageRun struct {
 	ctx   context.Context
 	pages chan *askedPage // closed after the last
 	stop  func()
+	// No page is asked for while depth of them wait. taken rings when fewer may.
+	depth *atomic.Int32
+	taken wake.Bell
+}
+
+func (run pageRun) followTrip(trip time.Duration) {
+	run.depth.Store(int32(min(max(trip/tripPerPage, pagesAhead), maxEarlyPages-1)))
 }
 
 // askPages asks for a page, and if ahead is set for those that follow, until the feed has caught up.
 // If the request waits for events, it follows the one for the last page by at least pollGap. If not, it goes to the same server.
 func (c *Client) askPages(ctx context.Context, from *pager, r *pb.FeedRequest, last *askedPage, ahead, refs bool) pageRun {
 	ctx, cancel := context.WithCancel(ctx)
-	pages := make(chan *askedPage, min(max(int(from.trip/tripPerPage), pagesAhead), maxEarlyPages)-1)
+	pages := make(chan *askedPage, maxEarlyPages)
+	run := pageRun{ctx: ctx, pages: pages, depth: new(atomic.Int32), taken: wake.NewBell(), stop: func() {
+		cancel()
+		for p := range pages {
+			c.settleEarlyPage(p)
+		}
+	}}
+	run.followTrip(from.trip)
 	go func() {
 		defer close(pages)
 		defer from.stop()
@@ -189,14 +205,12 @@ func (c *Client) askPages(ctx context.Context, from *pager, r *pb.FeedRequest, l
 				return
 			}
 			r, server = requestAfter(r, p.reply), p.server
+			for len(pages) >= int(run.depth.Load()) && ctx.Err() == nil {
+				run.taken.Wait(ctx)
+			}
 		}
 	}()
-	return pageRun{ctx, pages, func() {
-		cancel()
-		for p := range pages {
-			c.settleEarlyPage(p)
-		}
-	}}
+	return run
 }
 
 // nextPage brings a run's next page once it is ready. An early page is as good as one that is asked for now, or else has an error.
@@ -208,11 +222,14 @@ func (c *Client) nextPage(run pageRun, events int) <-chan *askedPage {
 		var confirms errgroup.Group
 		for p := range run.pages {
 			c.settleEarlyPage(p)
+			run.taken.Ring()
 			if pages, events = append(pages, p), events-p.events; p.early && p.events > 0 {
 				confirms.Go(func() error {
 					if p.earlyID == 0 {
 						return errOutdated
 					}
+					began := c.clock.Now()
+					defer func() { run.followTrip(c.clock.Now().Sub(began)) }()
 					_, err := c.call(run.ctx, &pb.Request{Body: &pb.Request_ConfirmPage{ConfirmPage: p.earlyID}, PreferServer: p.server}, 0)
 					return err
 				})

@@ -17,6 +17,8 @@ const (
 	windowTrips               = 3
 	leastWindow, mostWindow   = 256 << 10, 32 << 20
 	shortestTrip, longestTrip = 2 * time.Millisecond, time.Second
+	// Between busy processes a round trip takes this long, however near they are.
+	busyTrip = 20 * time.Millisecond
 )
 
 // pager gets a reader's consecutive pages. It has the server push them where it can.
@@ -50,7 +52,7 @@ func (p *push) add(r *pb.Response, now clock.Instant) {
 // next returns the page that r asks for, which must be the one after the last. ahead says that more will be wanted.
 func (p *pager) next(ctx context.Context, r *pb.Request, waitMs uint32, ahead bool) (page *pb.Response, err error) {
 	c := p.client
-	if page = p.pushed(ctx); page == nil {
+	if page = p.pushed(ctx, r.GetEarly()); page == nil {
 		p.stop()
 		if ahead {
 			r.PushBytes = uint32(p.window())
@@ -73,13 +75,13 @@ func (p *pager) next(ctx context.Context, r *pb.Request, waitMs uint32, ahead bo
 	return page, nil
 }
 
-func (p *pager) horizon() time.Duration { return windowTrips * p.trip }
+func (p *pager) horizon() time.Duration { return windowTrips * max(p.trip, busyTrip) }
 
 func (p *pager) window() int { return min(leastWindow+int(p.used), mostWindow) }
 
 // pushed returns nil if no push brings the next page. That includes one that has waited so long for the reader that
-// a trim or a revoke may have come between.
-func (p *pager) pushed(ctx context.Context) *pb.Response {
+// a trim or a revoke may have come between, unless it is early and so has yet to be confirmed.
+func (p *pager) pushed(ctx context.Context, early bool) *pb.Response {
 	c, push := p.client, p.push
 	for push != nil && ctx.Err() == nil {
 		var page pushedPage
@@ -96,7 +98,7 @@ func (p *pager) pushed(ctx context.Context) *pb.Response {
 		switch {
 		case !found:
 			push.arrived.Wait(ctx)
-		case page.GetPushed() > 0 && c.clock.Now().Sub(page.at).Abs() <= quickPage+2*p.horizon():
+		case page.GetPushed() > 0 && (early || c.clock.Now().Sub(page.at).Abs() <= quickPage+2*windowTrips*p.trip):
 			return page.Response
 		default:
 			return nil
