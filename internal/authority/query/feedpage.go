@@ -91,7 +91,7 @@ func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) 
 		return &pb.FeedResponse{Position: f.start.Encode(), CaughtUp: told, Missed: f.named(f.missed), Skipped: f.named(f.skipped)}, nil
 	}
 	if len(f.ranges) > 0 {
-		query.Ranges = f.narrow(f.memory, f.prefix, f.ranges, f.behind())
+		query.Ranges = f.narrow(f.memory, f.prefix, f.ranges, f.whole, f.behind())
 	}
 	if query.Share, query.Full = f.at.Share, f.full; f.packed {
 		query.NameBytes, query.Refs = nameBytes(f.pageBytes), f.refs

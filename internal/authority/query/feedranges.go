@@ -52,13 +52,13 @@ func (p *prefixRanges) of(want prefix.Prefix) *narrowed {
 }
 
 // narrow returns ranges that are no wider than the given ones from the state, and still hold every stream under a prefix.
-// known must have come with them, from the same state.
-func (r *Readers) narrow(known *memory, want prefix.Prefix, wide []wire.ShardID, behind bool) []wire.ShardID {
+// known and whole, which is from PoolsUnder, must have come with them from the same state.
+func (r *Readers) narrow(known *memory, want prefix.Prefix, wide, whole []wire.ShardID, behind bool) []wire.ShardID {
 	budget := namesPerTurn
 	if behind {
 		budget = namesIfBehind
 	}
-	return known.prefixes.of(want).extend(wide, budget, func(first, end wire.ShardID, yield func(wire.ShardID)) {
+	return known.prefixes.of(want).extend(wide, whole, budget, func(first, end wire.ShardID, yield func(wire.ShardID)) {
 		r.server.Peek(func(m *state.Machine) {
 			var name []byte
 			for id := first; id < end; id++ {
@@ -71,14 +71,20 @@ func (r *Readers) narrow(known *memory, want prefix.Prefix, wide []wire.ShardID,
 }
 
 // extend checks about budget more ids with eachUnder, which yields those from first up to end that are under the prefix.
-func (n *narrowed) extend(wide []wire.ShardID, budget int, eachUnder func(first, end wire.ShardID, yield func(wire.ShardID))) []wire.ShardID {
+func (n *narrowed) extend(wide, whole []wire.ShardID, budget int, eachUnder func(first, end wire.ShardID, yield func(wire.ShardID))) []wire.ShardID {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var unchecked []wire.ShardID
 	for pair := range slices.Chunk(wide, 2) {
-		for ; budget > 0 && n.checked < pair[1]; budget -= namesAtOnce {
+		for budget > 0 && n.checked < pair[1] {
 			first := max(n.checked, pair[0])
-			n.checked = first + min(pair[1]-first, namesAtOnce)
+			if i, _ := slices.BinarySearch(whole, first+1); i%2 == 1 {
+				n.add(first)
+				n.checked = min(whole[i], pair[1])
+				n.ranges[len(n.ranges)-1] = n.checked
+				continue
+			}
+			n.checked, budget = first+min(pair[1]-first, namesAtOnce), budget-namesAtOnce
 			eachUnder(first, n.checked, n.add)
 		}
 		if n.checked < pair[1] {

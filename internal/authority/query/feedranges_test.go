@@ -24,11 +24,11 @@ func TestAPrefixIsNarrowedToItsStreamsAsTheyCome(t *testing.T) {
 	var want []wire.ShardID
 	for end := wire.ShardID(step); end <= 3*step; end += step {
 		want = append(want, end-1, end)
-		if got := few.extend([]wire.ShardID{0, end}, namesPerTurn, lastOfEachStep); !slices.Equal(got, want) {
+		if got := few.extend([]wire.ShardID{0, end}, nil, namesPerTurn, lastOfEachStep); !slices.Equal(got, want) {
 			t.Fatalf("the ranges are %v, want %v", got, want)
 		}
 	}
-	if got := new(narrowed).extend([]wire.ShardID{0, 9}, namesPerTurn, lastOfEachStep); got == nil || len(got) > 0 {
+	if got := new(narrowed).extend([]wire.ShardID{0, 9}, nil, namesPerTurn, lastOfEachStep); got == nil || len(got) > 0 {
 		t.Errorf("a prefix with no streams has the ranges %#v", got)
 	}
 }
@@ -61,11 +61,26 @@ func TestAPrefixIsNarrowedByTheNamesInTheState(t *testing.T) {
 		apply(&pb.Request{Body: &pb.Request_Acquire{Acquire: &pb.AcquireRequest{Session: session, Counter: round + 1, Shards: append(names, fmt.Sprint("few/", round))}}})
 		end := wire.ShardID(m.Shards())
 		want = append(want, end-1, end)
-		if got := r.narrow(r.memoryOf(m), prefix.Parse("few"), []wire.ShardID{0, end}, false); !slices.Equal(got, want) {
+		if got := r.narrow(r.memoryOf(m), prefix.Parse("few"), []wire.ShardID{0, end}, nil, false); !slices.Equal(got, want) {
 			t.Fatalf("the ranges are %v, want %v", got, want)
 		}
 	}
-	if got := r.narrow(r.memoryOf(m), prefix.Parse("none"), []wire.ShardID{0, 9}, false); got == nil || len(got) > 0 {
+	if got := r.narrow(r.memoryOf(m), prefix.Parse("none"), []wire.ShardID{0, 9}, nil, false); got == nil || len(got) > 0 {
 		t.Errorf("a prefix with no streams has the ranges %#v", got)
+	}
+}
+
+func TestTheNamesOfAWholePoolAreNotGoneThrough(t *testing.T) {
+	const first, end, last = 5000, 2_000_000, 2_000_100
+	looked := 0
+	got := new(narrowed).extend([]wire.ShardID{0, last + 1}, []wire.ShardID{first, 9000, 9000, end}, namesPerTurn, func(from, to wire.ShardID, yield func(wire.ShardID)) {
+		for id := from; id < to; id++ {
+			if looked++; first <= id && id < end || id == last {
+				yield(id)
+			}
+		}
+	})
+	if want := []wire.ShardID{first, end, last, last + 1}; !slices.Equal(got, want) || looked > first+namesAtOnce+last-end {
+		t.Errorf("after %d names the ranges are %v, want %v", looked, got, want)
 	}
 }
