@@ -264,6 +264,7 @@ func (t *tally) fill(r *report.Report, back *readBack) {
 	r.Wait, r.HotWait, r.HealthyWait = waits(&t.wait), waits(&t.hot), waits(&t.healthy)
 	r.GeneratorLag, r.HistoryRead = waits(&t.durations[record.GeneratorLag]), waits(&t.durations[record.HistoryRead])
 	r.TailLag, r.FeedLag = waits(&t.durations[record.TailLag]), waits(&t.durations[record.FeedLag])
+	r.FeedDelay = waits(&t.durations[record.FeedDelay])
 	r.GroupLag, r.ErasureS = waits(&t.durations[record.GroupLag]), t.durations[record.Erasure].Max.Round(time.Millisecond).Seconds()
 	r.PrefixFeed = waits(&t.durations[record.PrefixFeed])
 	whole, stretch := int(t.Scenario.Duration.Seconds()), stretchSeconds(t.Scenario)

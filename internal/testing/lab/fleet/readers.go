@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -307,8 +309,8 @@ func (r *readers) feed(ctx context.Context, c *driftproof.Client, share int, blo
 				break
 			}
 			var at *reading
-			var lags record.Histogram
-			now := r.elapsed(record.Now())
+			var lags, delays record.Histogram
+			now, dues := r.elapsed(record.Now()), make([]time.Duration, 0, len(page.Events))
 			for _, e := range page.Events {
 				shard, ok := r.shardOf(e)
 				if !ok {
@@ -321,15 +323,41 @@ func (r *readers) feed(ctx context.Context, c *driftproof.Client, share int, blo
 				if !ok {
 					return
 				}
-				if r.source.Timed(due) {
+				if dues = append(dues, due); r.source.Timed(due) {
 					lags.Add(now - due)
 				}
 			}
+			for due, stored := range storedAt(page.Events, dues, now) {
+				if r.source.Timed(due) {
+					delays.Add(now - stored)
+				}
+			}
 			r.merge(record.FeedLag, &lags)
+			r.merge(record.FeedDelay, &delays)
 			if page.CaughtUp && at != nil {
 				r.note(at, began)
 			}
 			options.Position, began = page.Position, record.Now()
+		}
+	}
+}
+
+// storedAt yields when each of a page's events was due, and when it was stored at the earliest. Their labels are from the leader's false clock,
+// which is set by the event that waited least, as if that had not waited at all. One with another leader's label counts from when it was due.
+func storedAt(events []driftproof.Event, dues []time.Duration, now time.Duration) iter.Seq2[time.Duration, time.Duration] {
+	return func(yield func(due, stored time.Duration) bool) {
+		offset := time.Duration(math.MaxInt64)
+		for i, due := range dues {
+			offset = min(offset, time.Duration(events[i].Time.UnixNano())-due)
+		}
+		for i, due := range dues {
+			stored := time.Duration(events[i].Time.UnixNano()) - offset
+			if stored > now {
+				stored = due
+			}
+			if !yield(due, stored) {
+				return
+			}
 		}
 	}
 }

@@ -98,6 +98,7 @@ const (
 	GroupLag
 	Erasure
 	PrefixFeed
+	FeedDelay
 	Metrics // how many there are
 )
 

@@ -35,6 +35,7 @@ type Report struct {
 
 	TailLag     Waits   `json:"tail_lag_ms"`
 	FeedLag     Waits   `json:"feed_lag_ms"`
+	FeedDelay   Waits   `json:"feed_delay_ms"`
 	HistoryRead Waits   `json:"history_read_ms"`
 	GroupLag    Waits   `json:"group_lag_ms"`
 	PrefixFeed  Waits   `json:"prefix_feed_ms"`

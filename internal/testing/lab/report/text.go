@@ -68,6 +68,7 @@ func (r *Report) summary() (rows [][2]string) {
 	waits("generator lag", r.GeneratorLag)
 	waits("tail lag", r.TailLag)
 	waits("feed lag", r.FeedLag)
+	waits("feed delay", r.FeedDelay)
 	waits("group lag", r.GroupLag)
 	waits("history read", r.HistoryRead)
 	waits("prefix feed", r.PrefixFeed)
