@@ -57,6 +57,24 @@ for flaw in LEAVES_WHOLE LEAVES_CLEAN OLD_MARK; do
   expect unsafe epoch FLAW=$flaw "${leaving[@]}"
 done
 
+expect safe halt FLAW=NONE ENTRIES=3 TERMS=3
+for flaw in NO_BARRIER NO_INQUIRY ONLY_INDEX ANY_EPOCH NOT_LOGGED EARLY_END ANY_LEADER TRUSTS_WITNESS; do
+  expect unsafe halt FLAW=$flaw ENTRIES=3 TERMS=3
+done
+
+expect safe earlier FLAW=NONE N=3 ENTRIES=4 TERMS=4
+for flaw in NO_BYTES NO_MAJORITY UNCOMPARED ANY_INDEX NO_TAIL; do
+  expect unsafe earlier FLAW=$flaw N=3 ENTRIES=4 TERMS=4
+done
+expect safe earlier FLAW=NONE N=5 ENTRIES=3 TERMS=3
+expect unsafe earlier FLAW=NO_LEADER N=5 ENTRIES=3 TERMS=3
+
+expect safe barrier FLAW=NONE N=3 TERMS=3
+for flaw in ANY_TERM UNCOMMITTED UNSURE OLD_ROUND; do
+  expect unsafe barrier FLAW=$flaw N=3 TERMS=3
+done
+expect unsafe barrier FLAW=ANY_PAIR N=5 TERMS=2
+
 expect safe retired FLAW=NONE CHANGES=6
 for flaw in REUSE NO_MARK ANY_LOG; do
   expect unsafe retired FLAW=$flaw CHANGES=6

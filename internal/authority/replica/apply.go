@@ -66,6 +66,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 	}
 	last, now, setsChanged := entries[len(entries)-1], r.machine.ServiceTime(), false
 	r.index = last.Index
+	r.noteInquired(last)
 	for i, e := range entries {
 		out := &outcomes[i]
 		if !out.Quiet {

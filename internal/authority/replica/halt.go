@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -13,7 +14,7 @@ import (
 )
 
 // If every server's disk goes back and no witness is left, the servers cannot tell. A storage node, a gateway or a server's own
-// record may. So the first leader after such a start logs nothing until it has asked them, and any leader halts the
+// record may. So the first leader after any start logs nothing until it has asked them, and any leader halts the
 // cluster when it is shown a commit that its log lacks.
 
 // longestInquiry bounds the first leader's wait.
@@ -21,7 +22,7 @@ const longestInquiry = 2 * sets.ReportTimeout
 
 // halting is a leader's check of its log against what others have seen.
 type halting struct {
-	// unproven says that this process started unsure of its disk, and that no leader has asked the other nodes since.
+	// unproven says that no leader is known to have asked the other nodes since this process started.
 	unproven atomic.Bool
 	checking atomic.Bool // NoteSeen is at work
 	due      atomic.Pointer[dueHalt]
@@ -55,6 +56,15 @@ func (r *Replica) inquire(term uint64, now clock.Instant) (wait bool, entries []
 		h.unproven.Store(false)
 	}
 	return h.unproven.Load(), nil
+}
+
+// noteInquired takes an entry that has been applied. One with data shows that its leader's inquiry has ended, which the mere election does not.
+func (r *Replica) noteInquired(e consensus.Entry) {
+	if h := &r.epochs.halt; h.unproven.Load() && len(e.Data) > 0 {
+		if s := r.raft.Load(); s.Leader != 0 && e.Term == s.Term && !r.proposed(e) {
+			h.unproven.Store(false)
+		}
+	}
 }
 
 // checkRecord follows a leader's first entry. The record has a higher floor only if a whole recovery was lost.

@@ -49,9 +49,6 @@ func (a app) Changed(v consensus.View) {
 		term = v.Term
 		a.leader.lastTerm.Store(term)
 	}
-	if v.Leader != 0 && !v.Leading {
-		a.epochs.halt.unproven.Store(false)
-	}
 	a.leader.mu.Lock()
 	a.leader.lanes.Lead(term)
 	a.leader.mu.Unlock()

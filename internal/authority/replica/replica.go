@@ -154,9 +154,6 @@ func Start(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.replayed.Store(r.node.Status().Commit)
-	if r.node.Status().Sure {
-		r.epochs.halt.unproven.Store(false)
-	}
 	close(r.started)
 	cfg.Net.Handle(transport.Link, r.serveLink)
 	cfg.Net.Handle(transport.Query, r.serveQueries)

@@ -1,0 +1,97 @@
+/*
+ * The halt. Every server's disk goes back and no witness is left, but a storage node or a gateway has seen a later commit.
+ *
+ * Raft is reduced to one committed log, which a deposed leader may still believe to be its own. An entry is known by its lineage, which
+ * differs between the two histories. The node shows its mark to any server that says it leads. The checks are:
+ *
+ * 1. A cluster whose log never went back never halts, and one that has recovered does not halt again for the same loss.
+ * 2. If the node answers the first leader's inquiry, no number that it has seen is confirmed again before a recovery.
+ * 3. Nothing is confirmed between a halt and a recovery, even if the node was away at first.
+ *
+ * -DENTRIES, -DTERMS  bounds
+ * -DFLAW  NONE, or one of the rejected rules
+ */
+#define NONE         0
+#define NO_BARRIER   1 /* a leader halts as soon as its state lacks the mark */
+#define NO_INQUIRY   2 /* the first leader takes entries before it has asked */
+#define ONLY_INDEX   3 /* a mark has no lineage */
+#define ANY_EPOCH    4 /* a mark from before a recovery counts too */
+#define NOT_LOGGED   5 /* only the leader knows of the halt */
+#define EARLY_END    6 /* the inquiry ends with the node's answer, while the check of its mark is under way */
+#define ANY_LEADER   7 /* a server that has heard of a leader takes the inquiry for done */
+#define TRUSTS_WITNESS 8 /* so does one that restarts with its witness */
+
+#define N 2
+#define me _pid
+
+/* The committed log. `lineage` is what new entries get. */
+byte log[ENTRIES + 1], size, lineage = 1, term, epoch;
+bool logged; /* the present term has an entry with data */
+bool halted, wentBack, gaveUp, everHalted;
+
+/* The node's mark, and the one that each server is checking. */
+typedef mark { byte epoch, index, lineage }
+mark seen, shown[N];
+
+#define IDLE     0
+#define CHECKING 1
+#define DUE      2
+byte leads[N], applied[N], step[N];
+bool unproven[N], heard[N], stopped[N];
+
+hidden byte k;
+
+#define LACKS(m) ((m.epoch == epoch || FLAW == ANY_EPOCH) && (m.index > applied[me] || FLAW != ONLY_INDEX && log[m.index] != m.lineage))
+#define REUSED (seen.epoch == epoch && (seen.index > size || log[seen.index] != seen.lineage))
+#define LEADS (leads[me] != 0 && leads[me] == term)
+
+inline forget(s) { step[s] = IDLE; shown[s].epoch = 0; shown[s].index = 0; shown[s].lineage = 0 }
+inline restart(doubt) {
+  for (k : 0 .. N - 1) { leads[k] = 0; applied[k] = 0; heard[k] = false; stopped[k] = false; unproven[k] = doubt; forget(k) }
+  skip
+}
+
+active [N] proctype server() {
+end:
+  do
+  :: d_step { term < TERMS && !halted -> term++; logged = false; leads[me] = term; heard[me] = false; forget(me) }
+  :: d_step { LEADS && applied[me] < size -> applied[me]++ }
+  :: d_step { LEADS && size < ENTRIES && !halted && !stopped[me] && (!unproven[me] || FLAW == NO_INQUIRY) ->
+      assert(!everHalted && (!REUSED || gaveUp));
+      size++; log[size] = lineage; logged = true }
+  :: d_step { leads[1 - me] != 0 && leads[1 - me] == term -> leads[me] = 0; unproven[me] = unproven[me] && !logged && FLAW != ANY_LEADER }
+  :: d_step { leads[me] = 0; forget(me); stopped[me] = false; unproven[me] = FLAW != TRUSTS_WITNESS } /* its process restarts */
+
+  :: d_step { leads[me] != 0 && step[me] == IDLE && !halted ->
+      heard[me] = true;
+      if
+      :: LACKS(seen) ->
+        step[me] = (FLAW == NO_BARRIER -> DUE : CHECKING);
+        shown[me].epoch = seen.epoch; shown[me].index = seen.index; shown[me].lineage = seen.lineage
+      :: else -> /* the node follows this log */
+        assert(!REUSED);
+        seen.epoch = epoch; seen.index = applied[me]; seen.lineage = log[applied[me]]
+      fi }
+  :: d_step { step[me] == CHECKING && LEADS -> applied[me] = size; if :: LACKS(shown[me]) -> step[me] = DUE :: else -> forget(me) fi }
+  :: d_step { step[me] != IDLE && !LEADS -> leads[me] = 0; forget(me) }
+  :: d_step { step[me] == DUE && LEADS ->
+      assert(wentBack && epoch == 0);
+      halted = FLAW != NOT_LOGGED; stopped[me] = true; everHalted = true; forget(me) }
+
+  :: d_step { leads[me] != 0 && unproven[me] && heard[me] && (step[me] == IDLE || FLAW == EARLY_END) -> unproven[me] = false }
+  :: d_step { leads[me] != 0 && unproven[me] -> unproven[me] = false; gaveUp = true } /* the inquiry times out */
+  od
+}
+
+active proctype world() {
+end:
+  do
+  :: atomic { !wentBack && size > 0 ->
+      do
+      :: size > 0 -> log[size] = 0; size--
+      :: break
+      od;
+      d_step { wentBack = true; lineage++; term = 0; restart(true) } }
+  :: d_step { halted -> halted = false; everHalted = false; epoch++; restart(false) } /* an operator vouches */
+  od
+}
