@@ -1,18 +1,18 @@
-# Five cases that cannot be told from ordinary use
+# Cases that cannot be told from ordinary use
 
 Each of these was once listed as a wrong result. For each there are two runs in which the program has the same inputs, and of which one is ordinary use. So no
 check can treat them differently, and the only choice is to allow both or refuse both. That much is proved here. Allowing both is a judgement, and each
 section says what refusing would cost. Where refusing was cheap, we [did](bugs/history-that-version-3-gave-up-returns.md) [refuse](bugs/new-share-beside-first-release-positions-leaves-gaps.md).
 
-A second reader agreed that the bundles and the source are unavoidable. The other three could be refused, at the price of breaking what the released manual allows,
-so they stay among the known issues.
+A second reader agreed that the bundles and the source are unavoidable. A third tried the rest again. The lone founder is now refused except on loopback, and the argument about
+a server of version 3 [was wrong](bugs/history-of-version-3-passes-uncompared.md). The pipe could be refused too, at the price of breaking what the released manual allows, so it stays among the known issues.
 
 ## A founder that is given only itself
 
 In one run, an operator founds the cluster `test` with server 1 alone, and wants that. In the other, the operator types the same, but gives servers 2 and 3 a list of three.
 Until one of those dials it, server 1 has the same flags, files and messages in both, and that can take any time. It must confirm appends in the first run, so it does in the second.
 
-Refusing both means that no cluster of one can have a chosen id, which every script that founds a test cluster relies on. A flag to confirm it would be one more input
+Beyond loopback [both are refused](founding-once.md#who-may-found). On loopback that would stop every script that founds a test cluster, and three servers on one machine are only a trial. A flag to confirm it would be one more input
 that can be wrong in the same way. An id from `init` has no such case, since it commits to the founders: a server that is given that id and other members is refused.
 
 ## Bundles whose verdicts are gone
@@ -30,6 +30,16 @@ the events, as `sort` and `$(...)` do. In the other it waits in the same way, an
 
 Refusing both breaks every script that captures a short feed, which is the commonest use. A reader that needs more can save the position itself, with `--print-positions`.
 
+| Another way | Why not |
+| --- | --- |
+| Close the pipe, and save once the reader has closed its end too | A reader that dies closes it as well |
+| Wait for the reader's exit status | It is not the feed's child, and the shell of `$(...)` ends only after the feed |
+| Refuse only a reader that is not the feed's parent | That breaks `feed \| jq`, and a parent can die too |
+| Save a position from before the last event | Every run would repeat an event, and `sort` would still lose the others |
+| Let the next run confirm the position | It knows no more of the reader than the last did |
+
+The service still has those events. What is lost is the reader's place.
+
 ## A source that brings back what it has dropped
 
 A worker has stored items 1 to 3, and has seen the source drop them. It stops. In one run nothing happens. In the other the source goes back to item 1, gives the numbers 2 and 3
@@ -38,12 +48,12 @@ lost is the report.
 
 Refusing both stops every partition that has been idle for longer than its retention, at each handover.
 
-## A server of a history that version 3 gave up, with no entry to compare
+## A restore that knows nothing of an earlier one
 
-Its log ends at some index and term, and the others' logs have that index and term too, but no entry with data is in both, since one of them begins at a snapshot there. In one run it is a server
-that is behind. In the other it has been away since a vouch whose leader had the same term. The messages are the same, and a snapshot of version 3 has no digest of the log before it. The others no longer have their
-state as of that index, so its own cannot be checked against anything.
+A backup is restored with an `--above` that is ahead of the clock. Later a copy of it is restored on another machine. That has the same backup, clock and files as a first restore, so it takes the time as its floor, and tokens go down.
 
-Refusing both makes the operator empty a sound server after an ordinary upgrade, and a majority of them if all had just taken a snapshot.
-Replacing its state with the leader's would do for a follower, but not if it is elected itself. That was not built: a log is this short only if
-its server stopped between an erasure or a full disk and the next entry.
+Refusing both means that every first restore must be told that it is one. That input can be wrong in the same way, and the first restore has already said that all later ones need `--above`.
+
+## A stale read of trimmed events
+
+A server that hears nobody [cannot tell](eased-promises.md#trims-and-stale-reads) whether the others are down or have confirmed a trim. The reader has asked for that server's own view, with a key that the operator named for it. Refusing both ends stale reads.

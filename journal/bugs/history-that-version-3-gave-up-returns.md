@@ -22,7 +22,7 @@ majority has applied that far. A commit of the kept history is on a majority, an
 
 ## Cost
 
-If one server lags and another's disk has gone back at just that start, the operator must empty one of the two. [One case](../what-cannot-be-told.md) cannot be seen.
+If one server lags and another's disk has gone back at just that start, the operator must empty one of the two. [Four cases](history-of-version-3-passes-uncompared.md) still got past these rules.
 
 ## Test
 

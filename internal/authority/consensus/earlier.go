@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"slices"
@@ -12,10 +14,13 @@ import (
 )
 
 // Before version 4 a vouch left no trace, so a server that was away may hold another history, in the same terms or in later
-// ones. A log that was last written then is guarded in two ways, and a conflict is left to the operator:
+// ones. A log that was last written then is guarded in three ways, and a conflict is left to the operator:
 //
-//  1. Its server ignores each other one until that has shown the same bytes for the last committed entry, or that it has none.
-//  2. It gives way to a snapshot, which cannot be compared, only once a majority has applied that far.
+//  1. Its server ignores each other one until that has shown the same bytes from the last committed entry on, or that it has none.
+//  2. It gives way to a snapshot, which cannot be compared, only for a leader, and once a majority has applied that far.
+//  3. If the two logs meet at a snapshot, and so have no entry to compare, it takes nothing from that server but a later snapshot.
+//
+// models/earlier.pml checks these rules.
 
 const (
 	// comparingRound marks the requests and answers of rule 1.
@@ -25,8 +30,11 @@ const (
 )
 
 type earlierLog struct {
-	// last is the last committed entry that has data, or nil if there is nothing to compare.
+	// last is the last committed entry that has data. If there is none, it is the log's base with a digest of the snapshot.
 	last     *raftpb.Entry
+	isDigest bool
+	// tail has the entries after the commit, as far as one message carries.
+	tail     []*raftpb.Entry
 	compared map[uint64]comparison
 	// commit is that at the start, and zero for a log of a later version.
 	commit uint64
@@ -37,6 +45,7 @@ type earlierLog struct {
 
 type comparison struct {
 	agrees, differs bool
+	meets           bool // as in rule 3
 	askAt           time.Duration
 }
 
@@ -50,38 +59,91 @@ func (e *earlierLog) open(c *Core, d *Disk) {
 			e.last = read[0]
 		}
 	}
+	if last := c.log.last().index; last > e.commit {
+		e.tail, _ = d.load(c.log.entries(e.commit+1, last+1, appendBytes)) // damaged ones come from a peer
+	}
+	if e.last == nil && c.log.base.term > foundingTerm { // all histories share the founding
+		e.last, e.isDigest = digestOfSnapshot(d, c.log.base), true
+	}
 }
 
-// ignores is rule 1. It also takes that rule's messages.
+// digestOfSnapshot returns nil for one that cannot be read, and that a peer's therefore replaces.
+func digestOfSnapshot(d *Disk, at position) *raftpb.Entry {
+	_, state, err := d.log.ReadSnapshot()
+	if err != nil {
+		return nil
+	}
+	defer state.Close()
+	digest := sha256.New()
+	if _, err := io.Copy(digest, state); err != nil {
+		return nil
+	}
+	return &raftpb.Entry{Index: &at.index, Term: &at.term, Data: digest.Sum(nil)}
+}
+
+// ignores is rules 1 and 3. It also takes their messages.
 func (e *earlierLog) ignores(c *Core, m *Message) bool {
 	known := e.compared[m.From]
 	switch {
+	case m.Kind == KindWant && m.Round == comparingRound && e.isDigest && e.last != nil && m.Index+1 == e.last.GetIndex():
+		c.send(Message{Kind: KindSupply, To: m.From, Echo: m.Echo, Round: m.Round, Term: c.state.Term, Index: m.Index, Reject: true, Matched: m.Index + 1,
+			Beat: le.Uint64(e.last.Data)})
 	case m.Kind == KindWant && m.Round == comparingRound:
 		c.supply(m)
 	case m.Kind == KindSupply && m.Round == comparingRound:
 		if e.last != nil && m.Echo == c.nonce {
 			// An entry of another term that is not committed there is one that Raft replaces.
-			known.differs = len(m.Entries) > 0 && !bytes.Equal(m.Entries[0].Data, e.last.Data) &&
-				(m.Entries[0].GetTerm() == e.last.GetTerm() || m.Commit >= e.last.GetIndex())
+			known.differs = len(m.Entries) > 0 && !e.isDigest && !bytes.Equal(m.Entries[0].Data, e.last.Data) &&
+				(m.Entries[0].GetTerm() == e.last.GetTerm() || m.Commit >= e.last.GetIndex()) || e.tailDiffers(m.Entries)
 			known.agrees = !known.differs
+			sameSnapshot := e.isDigest && m.Beat == le.Uint64(e.last.Data)
+			known.meets = e.isDigest && len(m.Entries) > 0 || m.Reject && m.Matched <= c.log.last().index && !sameSnapshot
 			e.compared[m.From] = known
 		}
+	case known.meets && e.isUntried(c):
+		return !disarm(c, m)
 	case e.last == nil || known.agrees:
 		return false
 	case c.time.age >= known.askAt:
 		known.askAt = c.time.age + compareEvery
 		e.compared[m.From] = known
-		c.send(Message{Kind: KindWant, To: m.From, Index: e.last.GetIndex() - 1, Hint: e.last.GetIndex(), Echo: c.nonce, Nonce: c.nonce, Round: comparingRound})
+		c.send(Message{Kind: KindWant, To: m.From, Index: e.last.GetIndex() - 1, Hint: e.commit + uint64(len(e.tail)),
+			Echo: c.nonce, Nonce: c.nonce, Round: comparingRound})
 	}
 	return true
 }
 
+// tailDiffers reports whether Raft would take an uncommitted entry for one of these, though it is another.
+func (e *earlierLog) tailDiffers(entries []*raftpb.Entry) bool {
+	return slices.ContainsFunc(entries, func(theirs *raftpb.Entry) bool {
+		i := theirs.GetIndex() - e.commit - 1
+		return i < uint64(len(e.tail)) && theirs.GetTerm() == e.tail[i].GetTerm() && !bytes.Equal(theirs.Data, e.tail[i].Data)
+	})
+}
+
+// disarm makes a message into one that passes on no entry, vote or commit, if it can.
+func disarm(c *Core, m *Message) bool {
+	switch m.Kind {
+	case KindAppend:
+		m.Reject, m.Entries, m.Index, m.LogTerm = true, nil, c.log.last().index+1, m.Term
+	case KindHeartbeat:
+		m.Commit, m.LogTerm = 0, 0
+	default:
+		return m.Kind == KindHello || m.Kind == KindRecovery || m.Kind == KindReport && m.Echo != 0
+	}
+	return true
+}
+
+func (e *earlierLog) guards(c *Core) bool {
+	return e.commit != 0 && !c.isRetired(earlierLeaders) && !c.repair.snapshotDamaged()
+}
+
 // givesWay is rule 2, for a server whose log begins after base.
 func (e *earlierLog) givesWay(c *Core, from uint64, base position) bool {
-	if e.commit == 0 || c.isRetired(earlierLeaders) || majority(c.members.GetMembers(), func(id uint64) bool {
+	if !e.guards(c) || majority(c.members.GetMembers(), func(id uint64) bool {
 		other := c.founders.others[id]
-		return id == from || other != nil && !base.fresherThan(other.applied)
-	}) || c.repair.snapshotDamaged() {
+		return id == from || other != nil && other.applied.index >= base.index && other.applied.term >= base.term
+	}) {
 		return true
 	}
 	e.refused, e.refusedAt = from, c.time.age

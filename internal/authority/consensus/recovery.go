@@ -254,7 +254,7 @@ func (s *recovery) takeCopy(c *Core, m *Message) {
 	case m.Reject && m.Matched > s.copied && c.log.holds(position{m.Matched, m.LogTerm}):
 		s.copied = m.Matched // the logs are the same up to there, so this needs no snapshot, and the source's may be damaged
 		s.copyNext(c)
-	case m.Reject && !c.earlier.givesWay(c, m.From, position{m.Matched, m.LogTerm}): // it asks again after copyLimit
+	case m.Reject && (!c.earlier.givesWay(c, m.From, position{m.Matched, m.LogTerm}) || c.earlier.guards(c)): // it asks again after copyLimit
 	case m.Reject:
 		c.snapshot.startFetch(c, m.From, m.Index+1)
 		s.askedAt = never

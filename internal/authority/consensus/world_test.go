@@ -43,8 +43,9 @@ type world struct {
 	loadEvery     time.Duration // if set, the other steps have no load
 	entryBytes    int
 	snapshotEvery uint64
-	upgrading     bool   // servers start as at version 3
-	haltAt        uint64 // the entry that halts the cluster, or 0
+	settings      Settings // with a drift bound, servers tell each other how far they have applied
+	upgrading     bool     // servers start as at version 3
+	haltAt        uint64   // the entry that halts the cluster, or 0
 
 	history   map[uint64]uint32 // the digest of the log through each index
 	committed uint64
