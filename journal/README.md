@@ -120,6 +120,7 @@ The last column marks each entry whose design has been replaced since.
 | [many-appends](many-appends.md) | Many appends in one HTTP or gRPC call | |
 | [python-client](python-client.md) | The Python client, and one conformance suite for all clients | |
 | [typescript-client](typescript-client.md) | The TypeScript client | |
+| [java-client](java-client.md) | The Java client: its transport, its threads, and takeover without `flock` | |
 | [doors-in-other-languages](doors-in-other-languages.md) | Python and TypeScript answer a delay with a probe, and never with a resend | |
 | [blocks-in-other-languages](blocks-in-other-languages.md) | Saves, blocks and consumer groups in Python and TypeScript | |
 | [stopped-sets-and-clients](stopped-sets-and-clients.md) | Keeping a stopped set from holding up a client's other shards | For Go, by [credit](credit.md) |

@@ -86,6 +86,7 @@ The pause between looks is 100 ms, or a quarter of the time so far. That makes a
 The file is written in the background and never synced. A renewal must not wait for a disk, and the file is of no use after a reboot. A crash between a renewal and its write costs the takeover, and nothing else.
 
 Node.js has no `flock`. The TypeScript client runs the `flock` program on an inherited descriptor, and the lock stays with the open file when that exits.
+Java has none either, and [listens on a socket instead](java-client.md#takeover-without-flock).
 
 ## Who gets the shards
 

@@ -1,0 +1,82 @@
+//go:build integration
+
+// Package java_test runs those of the Java client's own tests that need a cluster. Source .ci/java.sh first.
+package java_test
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/driftprooftest"
+	"github.com/driftproof/driftproof/internal/testing/jvm"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+var secure = driftprooftest.Options{Servers: 1, Secure: true}
+
+// run returns what a program prints when it is run against the cluster.
+func run(t *testing.T, cluster *driftprooftest.Cluster, argv []string, env ...string) string {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	cmd.Env = append(append(os.Environ(), env...), "DRIFTPROOF_ADDR="+cluster.Leader(), "DRIFTPROOF_CA="+cluster.CAFile(), "DRIFTPROOF_KEY="+cluster.Config().Key)
+	cmd.Stderr = t.Output()
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return string(out)
+}
+
+func TestJavaInterface(t *testing.T) {
+	cluster, other := driftprooftest.New(t, secure), driftprooftest.New(t, secure)
+	admin := cluster.Client().Admin()
+	must(t, admin.PutPool(t.Context(), driftproof.Pool{Name: "one", Shards: 1}))
+	must(t, admin.PutPool(t.Context(), driftproof.Pool{Name: "tracked", Shards: 2, Partitions: 2}))
+	must(t, admin.PutInbox(t.Context(), driftproof.Inbox{Name: "arrivals", Partitions: 2}))
+	must(t, admin.PutInbox(t.Context(), driftproof.Inbox{Name: "single", Partitions: 1}))
+	repository := filepath.Join(jvm.Programs(t), "../../repository")
+	run(t, cluster, []string{"mvn", "--offline", "--batch-mode", "-Dmaven.repo.local=" + repository, "surefire:test", "-Dtest=*IT"}, "ANOTHER_CA="+other.CAFile())
+}
+
+// The manual's first block of code is a program. Each of the others is compiled, and is run if it says what it prints.
+func TestJavaManualCompilesAndPrintsWhatItSays(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/java.md")
+	must(t, err)
+	blocks := regexp.MustCompile("(?s)```java\n(.*?)```").FindAllStringSubmatch(string(manual), -1)
+	imports, program, _ := strings.Cut(blocks[0][1], "\n\n")
+	var steps, want strings.Builder
+	for _, block := range blocks[1:] {
+		printed := regexp.MustCompile(`(?m)^// (.*\n)`).FindAllStringSubmatch(block[1], -1)
+		for _, line := range printed {
+			want.WriteString(line[1])
+		}
+		if len(printed) == 0 {
+			steps.WriteString("if (false) ")
+		}
+		steps.WriteString("{\n" + block[1] + "}\n")
+	}
+	source := filepath.Join(t.TempDir(), "Manual.java")
+	must(t, os.WriteFile(source, []byte(imports+`
+		import java.util.List;
+		class Manual {
+			static void bill(List<Event> events) {}
+			public static void main(String[] arguments) throws Exception {
+				try (Client client = Client.connect()) {`+steps.String()+"}}}\n"+program), 0o600))
+	if got := run(t, driftprooftest.New(t, secure), jvm.Command(t, source)); got != want.String() || got == "" {
+		t.Fatalf("it printed\n%s\nand not\n%s", got, want.String())
+	}
+}

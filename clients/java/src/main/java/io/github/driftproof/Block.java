@@ -1,0 +1,140 @@
+package io.github.driftproof;
+
+import io.github.driftproof.internal.core.Entry;
+import io.github.driftproof.internal.core.Errors;
+import io.github.driftproof.internal.loop.Loop;
+import io.github.driftproof.internal.loop.Waits;
+import io.github.driftproof.internal.read.Partitions;
+import io.github.driftproof.internal.session.Grant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * One grant of adjacent shards of a pool, with one token and one cursor for them all.
+ *
+ * <p>A batch has any number of items and always a cursor. All of it is stored, or none. The order,
+ * the waiting and the errors are those of a {@link Lease}.
+ */
+public final class Block extends Holding {
+  private volatile Cursor latest = cursor();
+
+  Block(Grant grant) {
+    super(grant);
+  }
+
+  /** Returns the pool's index of its first shard. */
+  public int first() {
+    return index() * size();
+  }
+
+  /** Returns the number of its shards. */
+  public int size() {
+    return grant.change().getBlockShards();
+  }
+
+  /**
+   * Returns the pool's index of the shard at this hash modulo the block's size. The hash may be
+   * negative.
+   */
+  public int shardFor(long hash) {
+    return first() + Math.floorMod(hash, size());
+  }
+
+  /** Returns how many of this grant's batches are known to be stored. They are the earliest. */
+  public long stored() {
+    return loop.get(grant.outbox()::confirmed);
+  }
+
+  /** Sends a batch. {@link #flush} gives the outcome. If it throws, nothing was sent. */
+  public void send(List<Item> items, Cursor cursor) throws InterruptedException {
+    add(items, cursor, true, () -> null);
+  }
+
+  /** Sends a batch, and returns once it is durable. */
+  public void append(List<Item> items, Cursor cursor) throws InterruptedException {
+    Waits.result(add(items, cursor, false, () -> grant.outcome(0, Loop.DIRECT)));
+  }
+
+  /**
+   * Sends a batch, and returns a future that gives its place among this grant's batches, from 1,
+   * once it is durable.
+   */
+  public CompletableFuture<Long> appendAsync(List<Item> items, Cursor cursor)
+      throws InterruptedException {
+    loop.awaitCallbacks();
+    return add(items, cursor, true, () -> grant.outcome(grant.outbox().made(), loop::callBack));
+  }
+
+  private <T> T add(List<Item> items, Cursor cursor, boolean waitForRoom, Supplier<T> then)
+      throws InterruptedException {
+    return grant.add(
+        () -> entries(items, cursor),
+        cursor.coded,
+        waitForRoom,
+        seq -> {
+          latest = cursor;
+          return then.get();
+        });
+  }
+
+  private List<Entry> entries(List<Item> items, Cursor cursor) {
+    if (cursor.isEmpty()) {
+      throw Errors.invalid("every batch of a block must carry a cursor");
+    }
+    int first = first();
+    int last = first + size() - 1;
+    List<Entry> entries = new ArrayList<>(items.size());
+    for (Item item : items) {
+      if (item.shard() < first || item.shard() > last) {
+        throw Errors.invalid(
+            "the block has the shards %d to %d, and an item is for shard %d",
+            first, last, item.shard());
+      }
+      entries.add(Entry.of(item.shard(), item.message(), grant.doors().version()));
+    }
+    return entries;
+  }
+
+  /**
+   * Waits for every batch so far, and returns how many there are.
+   *
+   * @throws AppendException unless all are stored
+   */
+  public long flush() throws InterruptedException {
+    return Waits.result(loop.get(() -> grant.flush(Loop.DIRECT)));
+  }
+
+  /** Is like {@link #flush}, but does not wait. */
+  public CompletableFuture<Long> flushAsync() {
+    return loop.get(() -> grant.flush(loop::callBack));
+  }
+
+  /**
+   * Follows its partition of an inbox from its cursor on, and appends the items that a function
+   * gives for each event, until the block is draining.
+   *
+   * <p>Each event's items are stored exactly once. But a later holder handles the event again if
+   * they were not stored, so the function should have no other effect.
+   */
+  public void readInbox(String inbox, Function<Event, List<Item>> place)
+      throws InterruptedException {
+    untilDraining(
+        () -> {
+          try (var events =
+              new Results<>(Partitions.follow(grant.doors(), inbox, grant.change(), latest))) {
+            for (Event event = events.next();
+                event != null && !isDraining();
+                event = events.next()) {
+              List<Item> items = place.apply(event);
+              // A function that has swallowed the interrupt may have returned too little.
+              if (!isDraining()) {
+                send(items, Cursor.of(event.seq()));
+              }
+            }
+          }
+        });
+  }
+}

@@ -1,0 +1,78 @@
+package io.github.driftproof;
+
+import io.github.driftproof.internal.loop.Loop;
+import io.github.driftproof.internal.loop.Waits;
+import io.github.driftproof.internal.read.FeedRead;
+import io.github.driftproof.internal.session.Grant;
+import java.util.List;
+
+/**
+ * One grant of a part of a consumer group's streams, for one thread. A stream always belongs to the
+ * same share.
+ */
+public final class Share extends Holding {
+  /**
+   * Handles one page.
+   *
+   * @param <E> what it may throw
+   */
+  @FunctionalInterface
+  public interface PageHandler<E extends Exception> {
+    /** Returns once the page's effects are durable. */
+    void handle(FeedPage page) throws E, InterruptedException;
+  }
+
+  private Cursor saved = cursor();
+
+  Share(Grant grant) {
+    super(grant);
+  }
+
+  /** Reads the share from the group's saved position, with the default options. */
+  public <E extends Exception> void forEachPage(PageHandler<E> handler)
+      throws E, InterruptedException {
+    forEachPage(PageOptions.defaults(), handler);
+  }
+
+  /**
+   * Hands the share's events to the handler, page by page, until it is draining. A page begins only
+   * while the share is held, and draining does not interrupt one.
+   *
+   * <p>When the handler returns, the page's position is saved under the token. If it throws, it is
+   * not. A page has no events only if it lists missed ones, or brings the news that the share has
+   * caught up.
+   */
+  public <E extends Exception> void forEachPage(PageOptions options, PageHandler<E> handler)
+      throws E, InterruptedException {
+    var request = options.request.toBuilder().setGroup(grant.change().getPool()).setPart(index());
+    if (!options.ownPosition) {
+      request.setPosition(saved.coded);
+    }
+    var feed = new FeedRead(grant.doors(), request.build(), true);
+    whenDraining().thenRun(feed::close);
+    try (var pages = new Results<>(feed)) {
+      boolean toldCaughtUp = false;
+      // During a suspension, another consumer may have the share.
+      for (FeedPage page = pages.next(); page != null && grant.awaitHeld(); page = pages.next()) {
+        int events = page.events().size();
+        if (events > 0 || !page.missed().isEmpty() || (page.caughtUp() && !toldCaughtUp)) {
+          toldCaughtUp = page.caughtUp();
+          long began = System.nanoTime();
+          handler.handle(page);
+          if (events > 0) {
+            feed.notePace((System.nanoTime() - began) / events + 1);
+          }
+        }
+        // The next page travels while the position is saved, and is handed over only after that.
+        feed.ask();
+        save(page.position());
+      }
+    }
+  }
+
+  private void save(Cursor position) throws InterruptedException {
+    Waits.result(
+        grant.add(List::of, position.coded, false, seq -> grant.outcome(seq, Loop.DIRECT)));
+    saved = position;
+  }
+}

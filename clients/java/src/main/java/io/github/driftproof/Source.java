@@ -1,0 +1,251 @@
+package io.github.driftproof;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.github.driftproof.internal.core.Errors;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Keeps the cursor of a source that numbers its items, such as Kafka, for one thread. The cursors
+ * are those of the other clients.
+ *
+ * <p>Read from {@link #next} on, and give each item to {@link #send}. A method fails with {@link
+ * ErrorCode#SOURCE_CHANGED} rather than skip any item. If the connection to the source breaks,
+ * return from the handler.
+ *
+ * @param <T> a {@link Message} for a lease, or an {@link Item} for a block
+ */
+public final class Source<T> {
+  interface Sink<T> {
+    void send(List<T> events, Cursor cursor) throws InterruptedException;
+  }
+
+  private static final String DOUBTED = "!";
+  private static final String AGED = "~";
+  private static final String NO_ITEM = "-";
+  private static final Pattern CURSOR =
+      Pattern.compile("([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~]?))?");
+  private static final String RECREATED =
+      "it has been created again, and its numbers are those of other items";
+
+  private final Sink<T> sink;
+  private final long origin;
+  private final boolean neverReuses;
+  private final String history;
+  private long due;
+
+  /**
+   * This is set until the item before the one that is due has been read again, or may be done
+   * without.
+   */
+  private boolean unchecked;
+
+  // These three are what the latest cursor says.
+  private String savedHistory = "";
+  private String savedItem = "";
+  private String mark = "";
+
+  private Source(Sink<T> sink, SourceInfo info) {
+    this.sink = sink;
+    origin = info.origin();
+    neverReuses = info.neverReuses();
+    history = checksum(info.history().getBytes(UTF_8));
+    due = Math.max(info.first(), origin);
+  }
+
+  /**
+   * Checks a lease's cursor against its source. With no cursor, reading starts at the oldest item.
+   */
+  public static Source<Message> resume(Lease lease, SourceInfo info) throws InterruptedException {
+    return resume(lease::send, lease.cursor(), info);
+  }
+
+  /** Does the same for a block. */
+  public static Source<Item> resume(Block block, SourceInfo info) throws InterruptedException {
+    return resume(block::send, block.cursor(), info);
+  }
+
+  static <T> Source<T> resume(Sink<T> sink, Cursor cursor, SourceInfo info)
+      throws InterruptedException {
+    var source = new Source<>(sink, info);
+    if (!cursor.isEmpty()) {
+      source.load(cursor);
+      boolean hasLast = source.unchecked && info.first() < source.due && source.due <= info.end();
+      if (source.isRecreated() && !(hasLast && info.copies())) {
+        throw changed(RECREATED);
+      }
+      source.check(info);
+    }
+    if (!source.unchecked && source.savedHistory.isEmpty()) {
+      source.save(source.due, NO_ITEM, List.of());
+    }
+    return source;
+  }
+
+  private void load(Cursor cursor) {
+    Matcher fields = CURSOR.matcher(cursor.coded.toStringUtf8().strip());
+    if (!fields.matches() || new BigInteger(fields.group(1)).bitLength() >= Long.SIZE) {
+      throw Errors.invalid(
+          "the cursor \"%s\" is not a source's: it must be a number, alone or with two checksums",
+          cursor);
+    }
+    due = origin + Long.parseLong(fields.group(1));
+    unchecked = due > origin;
+    if (fields.group(2) != null) {
+      savedHistory = fields.group(2);
+      savedItem = fields.group(3);
+      mark = fields.group(4);
+    }
+  }
+
+  /**
+   * Returns the number of the item to read next. At first that is the last one stored, if the
+   * source still has it.
+   */
+  public long next() {
+    return unchecked ? due - 1 : due;
+  }
+
+  /**
+   * Compares the cursor with what the source says now. Call it after opening a reader, and every
+   * few seconds while the source is quiet: if that has dropped the last stored item, this notes so
+   * in the cursor, without which the next grant would refuse to go on.
+   */
+  public void check(SourceInfo info) throws InterruptedException {
+    if (!checksum(info.history().getBytes(UTF_8)).equals(history)) {
+      throw doubt(changed(RECREATED));
+    } else if (info.end() < due) {
+      // That is no proof, since a deposed leader says the same.
+      throw doubt(
+          changed(
+              "it ends before item %d, which was stored, so it has lost items or an outdated server"
+                  + " has answered",
+              due - 1));
+    } else if (info.first() > due) {
+      throw dropped(info.first());
+    } else if (info.first() == due && unchecked) {
+      doWithoutLast();
+    } else if (info.first() == due && needsLast()) {
+      note(AGED);
+    }
+  }
+
+  /**
+   * With a bare count for a cursor, the next grant would trust it, whatever items it then finds.
+   */
+  private DriftproofException doubt(DriftproofException refusal) throws InterruptedException {
+    if (savedHistory.isEmpty()) {
+      note(DOUBTED);
+    }
+    return refusal;
+  }
+
+  /**
+   * Sends the events of the item with this number, unless they are stored already. An item may have
+   * none. The identity must tell the item from any other that could get its number: give its time
+   * and its content.
+   */
+  public void send(long number, byte[] identity, List<T> events) throws InterruptedException {
+    if (unchecked && number == due - 1) {
+      compareLast(checksum(identity));
+      return;
+    }
+    if (unchecked && isRecreated()) {
+      throw changed(RECREATED);
+    } else if (number < due) {
+      throw changed("it gave item %d where %d was due", number, due);
+    } else if (number > due) {
+      throw dropped(number);
+    } else if (unchecked) {
+      doWithoutLast();
+    }
+    save(number + 1, checksum(identity), events);
+  }
+
+  private boolean isRecreated() {
+    return !savedHistory.isEmpty() && !savedHistory.equals(history);
+  }
+
+  private boolean needsLast() {
+    return mark.isEmpty() && !savedItem.isEmpty() && !savedItem.equals(NO_ITEM);
+  }
+
+  private void doWithoutLast() {
+    if (isRecreated()) {
+      throw changed(RECREATED);
+    } else if (mark.equals(DOUBTED)) {
+      throw changed(
+          "it has lost items that were stored, and has dropped whatever got their numbers");
+    } else if (needsLast() && !neverReuses) {
+      throw changed(
+          "it dropped the last stored item while no worker looked, so it may have used numbers"
+              + " again. If it has not, set the cursor to %d with `driftproof pool seek`",
+          due - origin);
+    }
+    unchecked = false;
+  }
+
+  private void compareLast(String item) throws InterruptedException {
+    boolean same = savedItem.equals(item);
+    if (same && !isRecreated() && !mark.equals(DOUBTED)) {
+      unchecked = false;
+    } else if (same || savedItem.isEmpty()) {
+      save(due, item, List.of());
+    } else if (isRecreated()) {
+      throw changed(RECREATED);
+    } else if (savedItem.equals(NO_ITEM) && !mark.equals(DOUBTED)) {
+      throw changed(
+          "it has the item %d, which it had dropped, so it has gone back or an outdated server has"
+              + " answered",
+          due - 1);
+    } else {
+      note(DOUBTED);
+      throw changed(
+          "its item %d is not the one that was stored, so it has lost items and used their numbers"
+              + " again",
+          due - 1);
+    }
+  }
+
+  private void save(long next, String item, List<T> events) throws InterruptedException {
+    sink.send(events, cursor(next, item));
+    due = next;
+    unchecked = false;
+    savedHistory = history;
+    savedItem = item;
+    mark = "";
+  }
+
+  private void note(String latest) throws InterruptedException {
+    if (!mark.equals(latest)) {
+      sink.send(List.of(), cursor(due, (savedItem.isEmpty() ? NO_ITEM : savedItem) + latest));
+      mark = latest;
+    }
+  }
+
+  private Cursor cursor(long next, String item) {
+    return Cursor.of((next - origin) + " " + history + " " + item);
+  }
+
+  private DriftproofException dropped(long nextKept) {
+    return changed(
+        "it has dropped the items %d to %d, which were not yet stored", due, nextKept - 1);
+  }
+
+  private static DriftproofException changed(String format, Object... arguments) {
+    return Errors.of(
+        ErrorCode.SOURCE_CHANGED, "the source no longer matches the cursor: " + format, arguments);
+  }
+
+  /** Returns FNV-1a of 64 bits. */
+  private static String checksum(byte[] data) {
+    long sum = 0xCBF29CE484222325L;
+    for (byte each : data) {
+      sum = (sum ^ Byte.toUnsignedLong(each)) * 0x100000001B3L;
+    }
+    return Long.toHexString(sum);
+  }
+}

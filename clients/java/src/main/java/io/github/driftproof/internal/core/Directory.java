@@ -1,0 +1,122 @@
+package io.github.driftproof.internal.core;
+
+import io.github.driftproof.v1.ClusterStatus;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** What a client knows of its cluster: the id, the version and the doors. */
+public final class Directory {
+  private final List<String> seeds;
+  private final Predicate<String> discoverable;
+
+  /** The addresses at which another cluster last answered. */
+  private final Set<String> strangers = new HashSet<>();
+
+  private Set<String> gateways = Set.of();
+  private Set<String> servers = Set.of();
+  private Map<String, String> zones = Map.of();
+  private final boolean discovers;
+  private volatile String cluster;
+  private volatile int version;
+  private String founding = "";
+
+  /**
+   * Takes the given addresses, the expected id if any, and a test of which other doors the client
+   * may use.
+   */
+  public Directory(
+      List<String> seeds, String cluster, boolean discovers, Predicate<String> discoverable) {
+    this.seeds = seeds;
+    this.cluster = cluster;
+    this.discovers = discovers;
+    this.discoverable = discoverable;
+  }
+
+  public static List<String> serversIn(ClusterStatus status) {
+    return status.getMembersList().stream().map(each -> each.getMember().getDoorAddr()).toList();
+  }
+
+  public void learn(ClusterStatus status) {
+    version = Math.max(version, status.getClusterVersion());
+    gateways = usable(status.getGatewaysList());
+    servers = usable(serversIn(status));
+    zones = status.getDoorZonesMap();
+  }
+
+  private Set<String> usable(List<String> addrs) {
+    return addrs.stream()
+        .filter(addr -> seeds.contains(addr) || (discovers && discoverable.test(addr)))
+        .collect(Collectors.toSet());
+  }
+
+  public String cluster() {
+    return cluster;
+  }
+
+  public void identify(String id) {
+    cluster = id;
+  }
+
+  /** Returns what tells the cluster from one that is founded again under its id. */
+  public String founding() {
+    return founding;
+  }
+
+  public void noteFounding(String latest) {
+    founding = latest;
+  }
+
+  public int version() {
+    return version;
+  }
+
+  public boolean discovers() {
+    return discovers;
+  }
+
+  public List<String> seeds() {
+    return seeds;
+  }
+
+  public Set<String> servers() {
+    return servers;
+  }
+
+  Set<String> gateways() {
+    return gateways;
+  }
+
+  String zoneOf(String addr) {
+    return zones.get(addr);
+  }
+
+  Set<String> all() {
+    Set<String> all = new HashSet<>(seeds);
+    all.addAll(gateways);
+    all.addAll(servers);
+    return all;
+  }
+
+  /** Returns the doors that clients should spread over. */
+  Collection<String> listed() {
+    if (!gateways.isEmpty()) {
+      return gateways;
+    }
+    return discovers && !servers.isEmpty() ? servers : seeds;
+  }
+
+  /** Notes that another cluster has answered at an address, and says whether that is so of all. */
+  public boolean noteStranger(String addr) {
+    strangers.add(addr);
+    return strangers.containsAll(all());
+  }
+
+  public void forgetStranger(String addr) {
+    strangers.remove(addr);
+  }
+}

@@ -1,0 +1,211 @@
+package io.github.driftproof.internal.loop;
+
+import io.github.driftproof.internal.core.Errors;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.nio.NioEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.System.Logger.Level;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The thread that runs one client's connections and timers, and the lock that guards the client's
+ * state.
+ *
+ * <p>The program's threads take the same lock. Coding and encryption happen outside it. The
+ * program's own code never runs on the loop, so it cannot hold up a renewal.
+ */
+public final class Loop {
+  public static final System.Logger LOG = System.getLogger("io.github.driftproof");
+
+  /** Completes a future at once. It is only for those that the program cannot attach code to. */
+  public static final Executor DIRECT = Runnable::run;
+
+  private static final int MOST_DUE_FUTURES = 1 << 18;
+  private static final long ORIGIN = System.nanoTime();
+
+  private final AtomicLong dueFutures = new AtomicLong();
+  private final ReentrantLock lock = new ReentrantLock();
+  private final EventLoopGroup group = new NioEventLoopGroup(1, daemons("driftproof-loop"));
+  private final EventLoop thread = group.next();
+  private final ExecutorService helpers =
+      Executors.newCachedThreadPool(daemons("driftproof-helper"));
+  private final ExecutorService waker = oneAtATime("driftproof-waker");
+  // This kind of pool adds a thread when one waits for a future, so a callback may wait for
+  // another.
+  private final ExecutorService callbacks =
+      new ForkJoinPool(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+  private final Scope root =
+      new Scope(this, failure -> LOG.log(Level.ERROR, "a part of the client failed", failure));
+
+  /** Returns monotonic seconds. Leases are timed by another clock. */
+  public static double now() {
+    return (System.nanoTime() - ORIGIN) / 1e9;
+  }
+
+  public static ThreadFactory daemons(String name) {
+    return new DefaultThreadFactory(name, true);
+  }
+
+  /** Returns an executor that has a thread only while it has work. */
+  public static ExecutorService oneAtATime(String name) {
+    return new ThreadPoolExecutor(
+        0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), daemons(name));
+  }
+
+  public Scope root() {
+    return root;
+  }
+
+  public ReentrantLock lock() {
+    return lock;
+  }
+
+  public EventLoop thread() {
+    return thread;
+  }
+
+  /** Runs an action on the calling thread, under the lock. */
+  public void locked(Runnable action) {
+    lock.lock();
+    try {
+      action.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Computes a value on the calling thread, under the lock. */
+  public <T> T get(Supplier<T> value) {
+    lock.lock();
+    try {
+      return value.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Runs an action on the loop, under the lock, after those that were posted before. */
+  public void post(Runnable action) {
+    io(() -> locked(action));
+  }
+
+  /** Is like {@link #post}, but without the lock. */
+  public void io(Runnable action) {
+    try {
+      thread.execute(action);
+    } catch (RejectedExecutionException expected) {
+      // The client is closed, and so are its connections.
+    }
+  }
+
+  /** Runs something that may block, such as a lookup or a write to a file. */
+  public void help(Runnable action) {
+    runOn(helpers, action);
+  }
+
+  /**
+   * Wakes a handler. To wake thousands takes a busy machine seconds, for which no renewal must
+   * wait.
+   */
+  public void wake(Runnable action) {
+    waker.execute(action);
+  }
+
+  /** Runs something that may call the program's code. */
+  public void callBack(Runnable action) {
+    callBack(1, action);
+  }
+
+  /** Runs something that completes so many of the program's futures. */
+  public void callBack(int futures, Runnable action) {
+    dueFutures.addAndGet(futures);
+    runOn(
+        callbacks,
+        () -> {
+          dueFutures.addAndGet(-futures);
+          action.run();
+        });
+  }
+
+  /**
+   * Holds back a thread that makes futures faster than the program's callbacks take them. It needs
+   * no lock.
+   */
+  public void awaitCallbacks() throws InterruptedException {
+    while (dueFutures.get() > MOST_DUE_FUTURES && ForkJoinTask.getPool() != callbacks) {
+      Thread.sleep(1);
+    }
+  }
+
+  /** Returns a copy of a future, to which the program may attach code. */
+  public <T> CompletableFuture<T> forProgram(CompletableFuture<T> future) {
+    return future.whenCompleteAsync((result, failure) -> {}, this::callBack);
+  }
+
+  private static void runOn(Executor pool, Runnable action) {
+    try {
+      pool.execute(action);
+    } catch (RejectedExecutionException closed) {
+      action.run();
+    }
+  }
+
+  /** Starts work in a scope of its own, which ends when the future is completed or cancelled. */
+  public <T> CompletableFuture<T> submit(Executor via, BiConsumer<Scope, Consumer<T>> work) {
+    return submit(via, work, unwanted -> {});
+  }
+
+  /** Does the same, and passes a result that comes after a cancellation to {@code undo}. */
+  public <T> CompletableFuture<T> submit(
+      Executor via, BiConsumer<Scope, Consumer<T>> work, Consumer<T> undo) {
+    var outcome = new CompletableFuture<T>();
+    var told = new CompletableFuture<T>();
+    outcome.whenComplete(
+        (result, failure) ->
+            via.execute(
+                () -> {
+                  if (failure != null) {
+                    told.completeExceptionally(failure);
+                  } else if (!told.complete(result)) {
+                    locked(() -> undo.accept(result));
+                  }
+                }));
+    locked(
+        () -> {
+          Scope scope = root.child(outcome::completeExceptionally);
+          scope.onCancel(
+              () -> {
+                if (!outcome.isDone()) {
+                  outcome.completeExceptionally(Errors.closed());
+                }
+              });
+          told.whenComplete((result, failure) -> locked(scope::cancel));
+          scope.run(() -> work.accept(scope, outcome::complete));
+        });
+    return told;
+  }
+
+  /** Cancels all work, closes all connections and lets the threads end. */
+  public void close() {
+    locked(root::cancel);
+    io(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+    helpers.shutdown();
+    callbacks.shutdown();
+  }
+}

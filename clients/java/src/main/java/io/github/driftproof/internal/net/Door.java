@@ -1,0 +1,296 @@
+package io.github.driftproof.internal.net;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnknownFieldSet;
+import io.github.driftproof.ErrorCode;
+import io.github.driftproof.internal.core.Directory;
+import io.github.driftproof.internal.core.Errors;
+import io.github.driftproof.internal.loop.Loop;
+import io.github.driftproof.internal.loop.Scope;
+import io.github.driftproof.internal.loop.Signal;
+import io.github.driftproof.v1.Done;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Headers;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Calls one door. It has two connections, so that renewals never wait behind events, and makes each
+ * at its first call. A call fails with the service's refusal or a {@link NoAnswer}, and cancelling
+ * its scope withdraws it.
+ */
+public final class Door {
+  /** What a probe has found. */
+  public enum Health {
+    WELL,
+    LEADERLESS,
+    DEAD
+  }
+
+  private static final String LEFT = "the client has left the door";
+  private static final String HEALTH_CHECK = "/grpc.health.v1.Health/Check";
+  private static final byte[] SERVING = {8, 1};
+
+  /** No message has this field. Its size fills at least one packet, even where frames are jumbo. */
+  private static final MessageLite WIDE_PROBE =
+      UnknownFieldSet.newBuilder()
+          .mergeLengthDelimitedField(2047, ByteString.copyFrom(new byte[9 << 10]))
+          .build();
+
+  private final Network network;
+  private final Loop loop;
+  private final Directory directory;
+  private final String addr;
+  private final Signal leaving = new Signal();
+
+  /** The calls under way, and whether each may finish after the door is left. */
+  private final Map<Exchange, Boolean> calls = new HashMap<>();
+
+  /** These are keyed by whether they carry events. Only the loop's thread uses them. */
+  private final Map<Boolean, Connection> connections = new HashMap<>();
+
+  private double sharedUntil;
+  private boolean left;
+  private long answers;
+  private double leaveWithin;
+  private boolean leaderIsLate;
+  private String obstacle = "it has not answered";
+
+  public Door(Network network, String addr, boolean standby) {
+    this.network = network;
+    this.addr = addr;
+    loop = network.loop();
+    directory = network.directory();
+    sharedUntil = standby ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+  }
+
+  public String addr() {
+    return addr;
+  }
+
+  /** Says why its last call failed. */
+  public String obstacle() {
+    return addr + ": " + obstacle;
+  }
+
+  public long answers() {
+    return answers;
+  }
+
+  /**
+   * Returns 0, unless its latest answer asked its clients to go elsewhere within so many seconds.
+   */
+  public double leaveWithin() {
+    return leaveWithin;
+  }
+
+  public boolean isLeft() {
+    return left;
+  }
+
+  public Signal leaving() {
+    return leaving;
+  }
+
+  /** Sets when a standby stops carrying all calls on its one connection. */
+  public void separateAfter(double seconds) {
+    sharedUntil = Math.min(sharedUntil, Loop.now() + seconds);
+  }
+
+  /**
+   * Sends one copy of a request. A renewal outlasts a move to another door, since a slow service
+   * would otherwise never answer one.
+   */
+  public void ask(
+      Scope scope,
+      Rpc<?> rpc,
+      MessageLite request,
+      Consumer<byte[]> answered,
+      Consumer<RuntimeException> failed) {
+    new Call(scope, rpc.path(), rpc.bulk(), rpc == Rpc.RENEW, false, answered, failed)
+        .send(() -> request);
+  }
+
+  /** Opens a stream of appends. */
+  public Call stream(Scope scope, Consumer<byte[]> answered, Consumer<RuntimeException> failed) {
+    return new Call(scope, Rpc.APPEND_STREAM.path(), true, false, true, answered, failed);
+  }
+
+  /**
+   * Asks what the door answers by itself, which tells a door that has failed from a service that is
+   * slow.
+   */
+  public void probe(Scope scope, Consumer<Health> then) {
+    Consumer<byte[]> answered =
+        reply ->
+            then.accept(
+                Arrays.equals(reply, SERVING) && !leaderIsLate ? Health.WELL : Health.LEADERLESS);
+    // After a refusal no door is better, and the program's own calls report it.
+    Consumer<RuntimeException> failed =
+        failure -> then.accept(failure instanceof NoAnswer ? Health.DEAD : Health.WELL);
+    new Call(scope, HEALTH_CHECK, false, false, false, answered, failed)
+        .send(Done::getDefaultInstance);
+  }
+
+  /**
+   * Finds out whether the connection for events carries a large request. A refusal is an answer
+   * too.
+   */
+  public void probeWide(Scope scope, Runnable carried, Consumer<RuntimeException> failed) {
+    ask(
+        scope,
+        Rpc.APPEND_MANY,
+        WIDE_PROBE,
+        reply -> carried.run(),
+        failure -> {
+          if (failure instanceof NoAnswer silence && !silence.isFromDoor()) {
+            failed.accept(failure);
+          } else {
+            carried.run();
+          }
+        });
+  }
+
+  /** Ends its calls, and then its connections. */
+  public void leave() {
+    if (!left) {
+      left = true;
+      leaving.fire();
+      calls.forEach(
+          (exchange, outlasts) -> {
+            if (!outlasts) {
+              loop.io(() -> exchange.end(LEFT));
+            }
+          });
+      closeIfDone();
+    }
+  }
+
+  private void closeIfDone() {
+    if (left && calls.isEmpty()) {
+      loop.io(() -> connections.values().forEach(connection -> connection.close(LEFT)));
+    }
+  }
+
+  private Connection connection(boolean bulk) {
+    return connections.compute(
+        bulk,
+        (unused, last) -> last == null || last.isSpent() ? Connection.dial(network, addr) : last);
+  }
+
+  private Http2Headers headersFor(String path) {
+    Access access = network.access();
+    Http2Headers headers =
+        new DefaultHttp2Headers()
+            .method("POST")
+            .scheme(access.tls() ? "https" : "http")
+            .authority(addr)
+            .path(path);
+    headers.add("content-type", "application/grpc").add("te", "trailers");
+    if (!access.key().isEmpty()) {
+      headers.add("authorization", "Bearer " + access.key());
+    }
+    if (!directory.cluster().isEmpty()) {
+      headers.add("driftproof-cluster", directory.cluster());
+    }
+    if (!directory.founding().isEmpty()) {
+      headers.add("driftproof-founding", directory.founding());
+    }
+    return headers;
+  }
+
+  private void noteAnswer(Map<String, String> headers) {
+    String leaveMs = headers.get("driftproof-leave-ms");
+    leaveWithin =
+        leaveMs != null && leaveMs.matches("\\d{1,10}") ? Long.parseLong(leaveMs) / 1e3 : 0;
+    leaderIsLate = headers.containsKey("driftproof-leader-late");
+    directory.forgetStranger(addr);
+    if (isOurs(headers)) {
+      directory.noteFounding(headers.getOrDefault("driftproof-founding", directory.founding()));
+    }
+  }
+
+  private boolean isOurs(Map<String, String> headers) {
+    return directory.cluster().equals(headers.get("driftproof-cluster"));
+  }
+
+  private RuntimeException verdict(Map<String, String> headers, String why) {
+    RuntimeException failure = Wire.failure(headers, why);
+    if (!why.equals(LEFT)) {
+      obstacle = failure.getMessage();
+    }
+    if (failure instanceof NoAnswer) {
+      directory.forgetStranger(addr);
+    } else if (Errors.is(failure, ErrorCode.WRONG_CLUSTER)
+        && !isOurs(headers)
+        && !directory.noteStranger(addr)) {
+      return new NoAnswer(failure.getMessage());
+    }
+    return failure;
+  }
+
+  /** A call that is under way. */
+  public final class Call {
+    private final Scope scope;
+    private final Exchange exchange;
+    private final boolean streams;
+    private final Consumer<byte[]> answered;
+    private final Consumer<RuntimeException> failed;
+    private byte[] reply;
+
+    private Call(
+        Scope within,
+        String path,
+        boolean bulk,
+        boolean outlasts,
+        boolean streams,
+        Consumer<byte[]> answered,
+        Consumer<RuntimeException> failed) {
+      this.streams = streams;
+      this.answered = answered;
+      this.failed = failed;
+      scope = within.child();
+      exchange =
+          new Exchange(
+              headersFor(path),
+              message -> loop.post(() -> scope.run(() -> replied(message))),
+              (headers, why) -> loop.post(() -> scope.finish(() -> ended(headers, why))));
+      boolean lane = bulk || Loop.now() < sharedUntil;
+      loop.io(left ? () -> exchange.end(LEFT) : () -> connection(lane).open(exchange));
+      calls.put(exchange, outlasts);
+      scope.onCancel(
+          () -> {
+            loop.io(() -> exchange.end("the call was withdrawn"));
+            calls.remove(exchange);
+            closeIfDone();
+          });
+    }
+
+    /** Sends a request, which is built and coded outside the lock. */
+    public void send(Supplier<? extends MessageLite> request) {
+      loop.io(() -> exchange.send(request, !streams));
+    }
+
+    private void replied(byte[] message) {
+      answers++;
+      if (streams) {
+        answered.accept(message);
+      } else {
+        reply = message;
+      }
+    }
+
+    private void ended(Map<String, String> headers, String why) {
+      if (reply != null && "0".equals(headers.get("grpc-status"))) {
+        noteAnswer(headers);
+        answered.accept(reply);
+      } else {
+        failed.accept(verdict(headers, why));
+      }
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.github.driftproof.internal.read;
+
+import io.github.driftproof.Event;
+import io.github.driftproof.internal.doors.Doors;
+import io.github.driftproof.internal.net.Rpc;
+import io.github.driftproof.v1.ReadRequest;
+import io.github.driftproof.v1.ReadResponse;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.concurrent.TimeoutException;
+
+/** Yields one stream's events. */
+public final class StreamRead implements Pull<Event> {
+  private final Pager<ReadResponse> pager;
+  private final boolean follow;
+  private final String shard;
+  private ReadRequest request;
+  private Iterator<io.github.driftproof.v1.Event> events = Collections.emptyIterator();
+  private String mark;
+  private long since;
+
+  /** A page may stop inside a batch, and the end that it names never does. */
+  private long end;
+
+  private boolean lastPage;
+
+  public StreamRead(Doors doors, ReadRequest request, boolean follow) {
+    this.request = request;
+    this.follow = follow;
+    pager = new Pager<>(doors, Rpc.READ);
+    shard = request.getShard();
+    mark = request.getMark();
+    since = request.getSinceUnixMs();
+  }
+
+  @Override
+  public Event next(long timeoutNanos) throws InterruptedException, TimeoutException {
+    long left = timeoutNanos;
+    while (!pager.isClosed() && (events.hasNext() || !lastPage)) {
+      if (!events.hasNext()) {
+        long began = System.nanoTime();
+        turnPage(left);
+        left -= System.nanoTime() - began;
+        continue;
+      }
+      var event = events.next();
+      if ((follow || event.getSeq() < end) && (since == 0 || event.getTimeUnixMs() >= since)) {
+        since = 0;
+        return toEvent(shard, event, mark);
+      }
+    }
+    return null;
+  }
+
+  static Event toEvent(String shard, io.github.driftproof.v1.Event event, String mark) {
+    return new Event(
+        shard,
+        event.getSeq(),
+        event.getToken(),
+        Instant.ofEpochMilli(event.getTimeUnixMs()),
+        event.getSubject(),
+        event.getData().toByteArray(),
+        mark);
+  }
+
+  private void turnPage(long timeoutNanos) throws InterruptedException, TimeoutException {
+    if (!pager.isAsking()) {
+      pager.ask(request, 0);
+    }
+    ReadResponse page = pager.take(timeoutNanos);
+    if (page == null) {
+      return;
+    }
+    events = page.getEventsList().iterator();
+    end = end == 0 ? page.getEnd() : end;
+    mark = page.getMark().isEmpty() ? mark : page.getMark();
+    lastPage = !follow && page.getNext() >= end;
+    if (!lastPage) {
+      int waitMs = page.getNext() >= page.getEnd() ? Rpc.POLL_MS : 0;
+      // A stale server's end may lie before the position that another has reached.
+      long from = Math.max(request.getFrom(), page.getNext());
+      request =
+          request.toBuilder()
+              .clearLast()
+              .clearSinceUnixMs()
+              .setFrom(from)
+              .setMark(mark)
+              .setWaitMs(waitMs)
+              .build();
+      pager.ask(request, waitMs);
+    }
+  }
+
+  @Override
+  public void close() {
+    pager.close();
+  }
+}

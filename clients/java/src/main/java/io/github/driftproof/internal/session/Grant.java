@@ -1,0 +1,273 @@
+package io.github.driftproof.internal.session;
+
+import com.google.protobuf.ByteString;
+import io.github.driftproof.AppendException;
+import io.github.driftproof.DriftproofException;
+import io.github.driftproof.ErrorCode;
+import io.github.driftproof.Outcome;
+import io.github.driftproof.internal.core.Entry;
+import io.github.driftproof.internal.core.Errors;
+import io.github.driftproof.internal.core.Outbox;
+import io.github.driftproof.internal.core.Recalls;
+import io.github.driftproof.internal.doors.Doors;
+import io.github.driftproof.internal.loop.Loop;
+import io.github.driftproof.v1.Change;
+import io.github.driftproof.v1.LeaseRef;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/** One lease, from its grant to its end. */
+public final class Grant implements Recalls.Recalled {
+  private final Session session;
+  private final Change change;
+  private final Outbox outbox;
+  private final Outcomes outcomes;
+  private final Draining draining;
+  private final Condition room;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private Pipeline pipeline;
+  private boolean hasCursor;
+  private int waitingCalls;
+
+  /** Why it takes no more appends. */
+  private DriftproofException refusal;
+
+  private DriftproofException loss;
+  private boolean refusedAnAppend;
+
+  /** The program has released it. */
+  private boolean letGo;
+
+  private boolean revoked;
+  private boolean givenBack;
+
+  Grant(Session session, LeaseRef ref, Change change) {
+    this.session = session;
+    this.change = change;
+    outbox = new Outbox(ref, change.getNext(), change.getBlockShards() > 0, this::answered);
+    outcomes = new Outcomes(outbox, outcome -> failure(outbox.stored(), outcome, loss));
+    draining = new Draining(loop());
+    room = loop().lock().newCondition();
+    pipeline = session.pipelineFor(change.getSet());
+    hasCursor = !change.getCursor().isEmpty();
+  }
+
+  /** Like the next four, this needs no lock. */
+  public Loop loop() {
+    return session.setup.loop();
+  }
+
+  public Doors doors() {
+    return session.doors;
+  }
+
+  public Change change() {
+    return change;
+  }
+
+  public String shard() {
+    return change.getShard();
+  }
+
+  public Draining draining() {
+    return draining;
+  }
+
+  @Override
+  public Outbox outbox() {
+    return outbox;
+  }
+
+  @Override
+  public long calls() {
+    return outbox.made() + waitingCalls;
+  }
+
+  @Override
+  public boolean isEnding() {
+    return refusal != null;
+  }
+
+  boolean isGivenBack() {
+    return givenBack;
+  }
+
+  public long remainingNanos() {
+    return isEnding() ? 0 : session.term.remaining();
+  }
+
+  /**
+   * Waits out a suspension, and returns false once the lease is draining. It takes the lock itself.
+   */
+  public boolean awaitHeld() throws InterruptedException {
+    loop().lock().lockInterruptibly();
+    try {
+      while (!draining.hasBegun() && !session.term.isHeld()) {
+        session.renewed.await();
+      }
+      return !draining.hasBegun();
+    } finally {
+      loop().lock().unlock();
+    }
+  }
+
+  /**
+   * Numbers an append, and returns what {@code then} makes of the first number. It takes the lock
+   * itself.
+   */
+  public <T> T add(
+      Supplier<List<Entry>> events, ByteString cursor, boolean waitForRoom, LongFunction<T> then)
+      throws InterruptedException {
+    List<Entry> entries;
+    int size;
+    try {
+      entries = events.get();
+      size = Outbox.sizeOf(entries, cursor);
+    } catch (DriftproofException invalid) {
+      throw failure(0, Outcome.NOT_STORED, invalid);
+    }
+    ReentrantLock lock = loop().lock();
+    if (waitForRoom) {
+      lock.lockInterruptibly();
+    } else {
+      // Its caller may ask a flush for the outcome after an interrupt, so the append must be taken.
+      lock.lock();
+    }
+    try {
+      if (waitForRoom && !isEnding() && !pipeline.hasRoom(outbox)) {
+        awaitRoom();
+      }
+      accept(cursor);
+      long seq = outbox.next();
+      pipeline.add(outbox, entries, cursor, size);
+      return then.apply(seq);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void awaitRoom() throws InterruptedException {
+    waitingCalls++;
+    try {
+      while (!isEnding() && !pipeline.hasRoom(outbox)) {
+        Pipeline awaited = pipeline;
+        awaited.signalWhenRoom(outbox, room);
+        room.await();
+        // The next sender gets the lock only after this one has added its append.
+        awaited.admit(1);
+      }
+    } finally {
+      waitingCalls--;
+    }
+  }
+
+  private void accept(ByteString cursor) {
+    if (isEnding()) {
+      refusedAnAppend |= !letGo;
+      throw failure(0, Outcome.NOT_STORED, refusal);
+    }
+    if (hasCursor && cursor.isEmpty()) {
+      throw failure(
+          0,
+          Outcome.NOT_STORED,
+          Errors.invalid("the stream has a cursor, so every append must carry one"));
+    }
+    hasCursor = !cursor.isEmpty();
+  }
+
+  private AppendException failure(long seq, Outcome outcome, DriftproofException cause) {
+    return new AppendException(shard(), change.getToken(), seq, outcome, cause);
+  }
+
+  /** Gives the result once the latest append is stored. */
+  public CompletableFuture<Long> outcome(long result, Executor via) {
+    return outcomes.await(outbox.made(), result, null, via);
+  }
+
+  /** Gives the next number, or a block's count of batches, once every append so far is stored. */
+  public CompletableFuture<Long> flush(Executor via) {
+    long result = change.getBlockShards() > 0 ? outbox.made() : outbox.next();
+    return outcomes.await(
+        1,
+        result,
+        refusedAnAppend ? failure(outbox.next(), Outcome.NOT_STORED, refusal) : null,
+        via);
+  }
+
+  /** Begins a release, and returns what completes once the service has the shard back. */
+  public CompletableFuture<Void> release() {
+    startRelease();
+    return flush(Loop.DIRECT).thenCompose(next -> ended);
+  }
+
+  public void startRelease() {
+    letGo = true;
+    if (!isEnding()) {
+      refuse(Errors.of(ErrorCode.RELEASED, "the lease is released"));
+    }
+    giveBackIfDue();
+  }
+
+  /**
+   * Notes that the service keeps the shard from others until it is released, or its lease would
+   * have expired.
+   */
+  void noteRevoked() {
+    revoked = true;
+    giveBackIfDue();
+  }
+
+  private void giveBackIfDue() {
+    if (letGo && !givenBack && (revoked || !(outbox.isPending() || ended.isDone()))) {
+      givenBack = true;
+      session.commands.release(this);
+    }
+  }
+
+  /** Goes on in the pipeline of another storage set. */
+  void move(Pipeline to) {
+    pipeline.remove(outbox);
+    pipeline = to;
+    to.adopt(outbox);
+    room.signalAll();
+  }
+
+  void drain() {
+    draining.begin();
+    session.renewed.signalAll();
+  }
+
+  private void refuse(DriftproofException why) {
+    refusal = why;
+    drain();
+    room.signalAll();
+  }
+
+  /** Ends the lease, which was lost for that reason, or with null was released. */
+  void end(DriftproofException why) {
+    loss = why;
+    if (!isEnding()) {
+      refuse(why);
+    }
+    pipeline.remove(outbox);
+    session.claims.ended(this);
+    if (why == null) {
+      ended.complete(null);
+    } else {
+      ended.completeExceptionally(why);
+    }
+  }
+
+  private void answered() {
+    if (waitingCalls > 0) {
+      pipeline.signalWhenRoom(outbox, room);
+    }
+    outcomes.tell();
+    giveBackIfDue();
+  }
+}

@@ -1,0 +1,116 @@
+package io.github.driftproof.internal.session;
+
+import io.github.driftproof.internal.core.Pauses;
+import io.github.driftproof.internal.core.Term;
+import io.github.driftproof.internal.doors.Visit;
+import io.github.driftproof.internal.loop.Scope;
+import io.github.driftproof.internal.loop.Signal;
+import io.github.driftproof.internal.net.Rpc;
+import io.github.driftproof.v1.RenewRequest;
+import io.github.driftproof.v1.SessionUpdate;
+
+/**
+ * Renews a session every third of the lease, however late the answers are. Only a failure, a move,
+ * a lapse or a roll call brings a renewal forward. Each try has a new number, so that its
+ * confirmation counts from its own sending.
+ */
+final class Renewals {
+  private final Session session;
+  private final double lease;
+  private final double period;
+  private final Pauses pauses;
+  private final Signal hastened = new Signal();
+  private Scope turn;
+  private long sent;
+  private long heard;
+
+  Renewals(Session session) {
+    this.session = session;
+    lease = session.setup.lease();
+    period = lease / 3;
+    pauses = new Pauses(0.01, Math.min(0.5, period / 2));
+  }
+
+  /** Sends the next renewal at once, unless one is on its way. */
+  void hasten() {
+    hastened.fire();
+  }
+
+  /** Shows that this worker lives, after another has claimed that it is dead. */
+  void answerRollCall() {
+    if (turn != null) {
+      turn.finish(this::start);
+    }
+  }
+
+  void start() {
+    session.doors.atDoor(session.scope, this::renewAt);
+  }
+
+  private void renewAt(Visit visit) {
+    Scope mine = session.scope.child();
+    turn = mine;
+    Runnable next = () -> mine.finish(this::start);
+    mine.after(period, next);
+    Scope untilMove = visit.door().leaving().await(mine, next);
+    long number = ++sent;
+    send(
+        visit,
+        number,
+        () -> {
+          untilMove.cancel();
+          double remaining = session.term.remaining() / 1e9;
+          if (heard >= number && remaining > 0) {
+            pauses.reset();
+            hastened.awaitUpTo(mine, remaining / 2, next);
+          } else {
+            mine.after(pauses.next(), next);
+          }
+        });
+  }
+
+  private void send(Visit visit, long number, Runnable then) {
+    session.setup.identity().note(session.id, number);
+    RenewRequest request =
+        RenewRequest.newBuilder()
+            .setSession(session.id)
+            .setNumber(number)
+            .setHeard(heard)
+            .setHave(session.holdings.version())
+            .setFlushing(session.holdings.isFlushing())
+            .build();
+    Scope attempt = session.scope.child();
+    attempt.after(
+        lease / 4 + session.doors.patience().beforeDial(),
+        () -> {
+          if (heard < number) {
+            visit.stuck(Rpc.RENEW.name());
+          }
+        });
+    // By then its answer could extend nothing.
+    attempt.after(lease, attempt::cancel);
+    Term.Sending sending = session.term.sending();
+    session.doors.ask(
+        attempt,
+        visit,
+        Rpc.RENEW,
+        request,
+        0,
+        reply -> {
+          heard = Math.max(heard, number);
+          confirm(attempt, sending, Rpc.RENEW.parse(reply), then);
+        },
+        silence -> attempt.finish(then));
+  }
+
+  private void confirm(Scope attempt, Term.Sending sending, SessionUpdate update, Runnable then) {
+    // One of the changes may revoke a lease.
+    session.holdings.catchUp(
+        attempt,
+        update,
+        () -> {
+          session.confirm(sending, update);
+          attempt.finish(then);
+        });
+  }
+}

@@ -1,0 +1,111 @@
+package io.github.driftproof.conformance;
+
+import io.github.driftproof.AppendException;
+import io.github.driftproof.Block;
+import io.github.driftproof.Cursor;
+import io.github.driftproof.ErrorCode;
+import io.github.driftproof.FeedPage;
+import io.github.driftproof.Item;
+import io.github.driftproof.Lease;
+import io.github.driftproof.Message;
+import io.github.driftproof.PageOptions;
+import io.github.driftproof.Share;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The handlers that clients/conformance/README.md describes. */
+final class Work {
+  private final AtomicLong calls = new AtomicLong();
+
+  private void failAtFirst(Command command) {
+    if (calls.incrementAndGet() <= command.fail) {
+      linger(command);
+      throw new IllegalStateException("this handler is meant to fail");
+    }
+  }
+
+  /** Stands for a handler that is stuck, and so ignores interrupts. */
+  private static void linger(Command command) {
+    if (command.lingerMs > 0) {
+      new CompletableFuture<Void>()
+          .completeOnTimeout(null, command.lingerMs, TimeUnit.MILLISECONDS)
+          .join();
+    }
+  }
+
+  void count(Lease lease, Command command) throws InterruptedException {
+    failAtFirst(command);
+    for (long n = lease.cursor().number() + 1; n <= command.items && !lease.isDraining(); n++) {
+      lease.send(Message.of("scan " + n + " ".repeat(command.size)), Cursor.of(n));
+      if (n % 10 == 0 || n == command.items) {
+        Driver.say(Map.of("stored", lease.name(), "token", lease.token(), "next", lease.flush()));
+      }
+    }
+    lease.awaitDraining();
+    linger(command);
+  }
+
+  void count(Block block, Command command) throws InterruptedException {
+    long start = block.cursor().number();
+    try {
+      for (long n = start + 1; n <= command.items && !block.isDraining(); n++) {
+        List<Item> items = new ArrayList<>();
+        for (int i = 0; i < n % 3; i++) {
+          items.add(new Item(block.shardFor(n + i) + command.shift, Message.of("scan " + n)));
+        }
+        block.send(items, Cursor.of(n));
+        if (n % 10 == 0 || n == command.items) {
+          Driver.say(
+              Map.of(
+                  "stored",
+                  block.name(),
+                  "token",
+                  block.token(),
+                  "next",
+                  start + block.flush() + 1));
+        }
+      }
+    } catch (AppendException failure) {
+      if (failure.code() == ErrorCode.INVALID) {
+        Driver.say(Map.of("stored", block.name(), "error", "invalid"));
+      }
+      throw failure;
+    }
+    block.awaitDraining();
+  }
+
+  void consume(Share share, Command command) throws InterruptedException {
+    PageOptions options =
+        command.own ? PageOptions.after(command.decodedPosition()) : PageOptions.defaults();
+    share.forEachPage(
+        options.maxEvents(command.items),
+        page -> {
+          failAtFirst(command);
+          Thread.sleep(page.events().size() * command.eventMs);
+          List<String> missed =
+              page.missed().stream().map(each -> each.shard() + " " + each.before()).toList();
+          Driver.say(
+              Map.of(
+                  "stored",
+                  share.name(),
+                  "token",
+                  share.token(),
+                  "events",
+                  describe(page),
+                  "missed",
+                  missed,
+                  "caught_up",
+                  page.caughtUp()));
+        });
+  }
+
+  static List<String> describe(FeedPage page) {
+    return page.events().stream()
+        .map(event -> event.shard() + " " + event.seq() + " " + event.text())
+        .toList();
+  }
+}

@@ -1,0 +1,69 @@
+# The Java client
+
+Many likely users write Java. A worker written from the HTTP page took 105 lines, and skipped 5 of its 13 rules. This client
+follows the design of [the Python one](python-client.md), and passes the same conformance suite. This entry has what differs in Java 17.
+
+## The transport
+
+The library had to be in Debian too, since CI cannot reach Maven Central.
+
+| Option | Against |
+| --- | --- |
+| The JDK's `HttpClient` | It has no HTTP/2 without TLS except by an upgrade, which doors do not offer. In Java 17 it cannot be closed, and hides its connections, so a client could neither keep a standby nor pace its dials |
+| HTTP/1.1 on plain sockets | Each long poll would need a connection, and appends could not be pipelined |
+| grpc-java | It needs Netty and Guava, and its own reconnecting must be fought, as in Python |
+| The native protocol | It is internal, and would need our compression and datagrams written again |
+| An HTTP/2 of our own | HPACK and flow control are not our idea |
+| **Netty's HTTP/2, with gRPC's five bytes of framing** | Chosen. It is eight jars, or 3 MB |
+
+Only the last was built. Messages are generated by `protoc` at each build. Debian's Surefire has a version that Central lacks, and its Netty
+is too old to recommend, so a profile of the one `pom.xml` switches three versions where Debian's packages are installed. **The other profile has never been run.**
+
+## Threads
+
+One Netty loop runs a client's connections and timers. One lock guards all state, and the program's threads take it too. An append is thus numbered
+inside its call, with no hop to another thread, and the loop codes and encrypts outside the lock. Java 17 has no coroutines, so a `Scope` stands in for
+asyncio's task: cancelling it withdraws its calls and timers, and none of its steps runs afterward.
+
+- The program's code never runs on the loop. Blocking calls wait on private futures, and public ones are completed by a `ForkJoinPool` of one thread.
+  With a plain executor, a callback that joins another future would wait for itself.
+- `append` numbers its batch at once, even on an interrupted thread. The first version could be interrupted before that, and a `flush` then succeeded without the batch.
+  `send` waits first, so an interrupt means that nothing was sent. Python's line of waiting calls is not needed, since a thread makes one call at a time.
+- Replies are matched to requests by their order. An `OutOfMemoryError` that dropped one request or reply would shift all later answers, and Netty logs such an
+  error and goes on. So it ends the stream or the session.
+- A thrown exception is always a copy. Try-with-resources fails with "Self-suppression not permitted" if the body and `close` throw the same object.
+
+A handler has a thread, as Java programs expect. We stopped 8,192 of them while another thread timed its appends, one run each:
+
+| | Ten quiet cores | A machine at a load of 100 |
+| --- | --- | --- |
+| Starting them, with one starter or with eight | 4.1 s, or 4.2 | 8.3 s, or 7.8 and 15.7 |
+| The longest append while all end at once | 1,128 and 1,390 ms | 1,381 to 2,641 ms |
+| The same if each joins the one that ended before | 437 ms | 1,336 and 2,115 ms |
+| And if a thread other than the loop wakes them | not run | 382 ms |
+
+We had guessed that starting waits for the scheduler, so that more starters would help. They did not.
+
+## The clock
+
+`System.nanoTime` stands still while Linux is suspended, and Java 17 cannot read `CLOCK_BOOTTIME` without native code. `/proc/uptime` would cost a read of
+a file for each append. So, [as in TypeScript](typescript-client.md#the-clock), the clock adds each forward jump of the wall clock. It misses a sleep only if the
+wall clock is also set back before the client next reads it. This is tested with injected clocks, and not on a machine that really slept.
+
+## Takeover without `flock`
+
+[Takeover](takeover.md) needs the kernel's word that a process is dead. Java has no `flock`.
+
+| Option | Why not |
+| --- | --- |
+| `FileChannel.lock` | It is a POSIX lock. Any code in the process that opens and closes the file drops it: a second client under another class loader, or a job that zips the folder. A successor would then end a living worker's session |
+| That, and a process id | The id means nothing in another container |
+| The `flock` program, as in TypeScript | Java cannot pass a descriptor to a child, so the child would hold the lock, and could be killed alone |
+| JNA | It is a native dependency, for one call |
+| **A Unix socket beside the file, on which the client listens** | Chosen |
+
+The kernel refuses a connection to that socket only if nothing listens on its inode. A paused owner still listens, and a full backlog gives another error.
+The socket has a path, so it is seen across network namespaces. The file's header also covers the socket's inode, so a copy or a restore of the socket proves nothing.
+A socket also refuses between its `bind` and its `listen`, so the header, which is written later, is read before the test.
+
+The other clients find a Java client's file unlocked. Its header differs from theirs, so they take it for no proof. The price is that nobody takes over across that border.
