@@ -81,7 +81,7 @@ func (r *runCmd) planClients(c *cluster) {
 	seed := fmt.Sprint("--seed=", r.Seed)
 	worker := func(name, key, kind, lease string, more ...string) *process {
 		args := []string{"worker", seed, "--kind", kind, "--lease", lease, fmt.Sprint("--rate=", r.Rate), fmt.Sprint("--large=", r.Large),
-			fmt.Sprint("--batch=", r.Batch), "--python=" + r.Python, "--node-modules=" + r.NodeModules}
+			fmt.Sprint("--batch=", r.Batch), "--python=" + r.Python, "--node-modules=" + r.NodeModules, "--java-jars=" + r.JavaJars}
 		return c.newProcess(name, c.client(name, key, append(args, more...)...)...)
 	}
 	c.workers = []*process{

@@ -20,12 +20,12 @@ const maxDepth = 4
 
 type workerCmd struct {
 	Target
-	Kind  string        `enum:"go,blocks,consumer,python,typescript,flood,steady,http,grpc,cli,revoker,keys,retention,seeker,feeds,producer,finder" default:"go" help:"go works the pool and competes for named shards. blocks works the pool of blocks, and consumer reads for the group. python and typescript do all of that. steady keeps one shard, and must lose it only to a vouch. http, grpc and cli compete through those interfaces. revoker takes shards away, keys tries wrong and revoked keys, retention writes under rules, seeker moves groups, feeds trims and revokes under open feeds, producer publishes to an inbox, finder reads that by subject, and flood offers more than the cluster can take: these need an admin key."`
+	Kind  string        `enum:"go,blocks,consumer,python,typescript,java,flood,steady,http,grpc,cli,revoker,keys,retention,seeker,feeds,producer,finder" default:"go" help:"go works the pool and competes for named shards. blocks works the pool of blocks, and consumer reads for the group. python, typescript and java do all of that. steady keeps one shard, and must lose it only to a vouch. http, grpc and cli compete through those interfaces. revoker takes shards away, keys tries wrong and revoked keys, retention writes under rules, seeker moves groups, feeds trims and revokes under open feeds, producer publishes to an inbox, finder reads that by subject, and flood offers more than the cluster can take: these need an admin key."`
 	Lease time.Duration `default:"2s" help:"The lease."`
 	Rate  int           `default:"500" help:"Events a second for each shard held."`
 	Batch uint64        `default:"20" help:"The most events in a Go worker's batch."`
 	Languages
-	Steady bool          `help:"Has a python or typescript worker do as a steady one does."`
+	Steady bool          `help:"Has a python, typescript or java worker do as a steady one does."`
 	Final  bool          `help:"Has a finder end once it has read each subject."`
 	Large  float64       `help:"The share of a Go worker's batches whose events have about 20 KB."`
 	Seed   uint64        `default:"1" help:"Draws shards, batch sizes and holding times."`
@@ -33,7 +33,7 @@ type workerCmd struct {
 }
 
 func (w *workerCmd) Run(ctx context.Context) error {
-	if w.Kind == "python" || w.Kind == "typescript" {
+	if w.Kind == "python" || w.Kind == "typescript" || w.Kind == "java" {
 		return w.becomeScript()
 	}
 	if err := w.open(); err != nil {

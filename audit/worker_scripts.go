@@ -5,9 +5,11 @@ package main
 import (
 	_ "embed"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -16,12 +18,15 @@ var (
 	pythonWorker string
 	//go:embed worker.mjs
 	typescriptWorker string
+	//go:embed AuditWorker.java
+	javaWorker []byte
 )
 
-// Languages says where the Python and TypeScript clients are installed.
+// Languages says where the clients of other languages are installed.
 type Languages struct {
 	Python      string `help:"A Python interpreter that has the driftproof package."`
 	NodeModules string `help:"A node_modules folder that has the driftproof package."`
+	JavaJars    string `help:"A folder with the Java client's jar and those that it needs."`
 }
 
 func (l Languages) given() (kinds []string) {
@@ -30,6 +35,9 @@ func (l Languages) given() (kinds []string) {
 	}
 	if l.NodeModules != "" {
 		kinds = append(kinds, "typescript")
+	}
+	if l.JavaJars != "" {
+		kinds = append(kinds, "java")
 	}
 	return kinds
 }
@@ -57,9 +65,26 @@ func (w *workerCmd) becomeScript() error {
 			return err
 		}
 	}
+	if w.Kind == "java" {
+		if argv, err = w.javaCommand(settings, record+".java"); err != nil {
+			return err
+		}
+	}
 	program, err := exec.LookPath(argv[0])
 	if err != nil {
 		return err
 	}
 	return syscall.Exec(program, argv, w.env())
+}
+
+// javaCommand saves the worker's source, and passes the settings as properties, since Java has no JSON of its own.
+func (l Languages) javaCommand(settings object, source string) ([]string, error) {
+	argv := []string{"java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", filepath.Join(l.JavaJars, "*")}
+	for name, value := range settings {
+		if list, ok := value.([]string); ok {
+			value = strings.Join(list, ",")
+		}
+		argv = append(argv, fmt.Sprintf("-Daudit.%s=%v", name, value))
+	}
+	return append(argv, "--source", "17", source), os.WriteFile(source, javaWorker, 0o600)
 }

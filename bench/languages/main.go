@@ -1,10 +1,11 @@
-// Command languages runs a fleet of Python or TypeScript workers, each with a dozen events a second, against four gateways with TLS.
+// Command languages runs a fleet of Java, Python or TypeScript workers, each with a dozen events a second, against four gateways with TLS.
 // It reports what they cost the gateways, and their longest wait while one gateway after another fails. It needs Linux.
 //
+//	. .ci/java.sh && go run ./bench/languages java -cp "$JAVA_PROGRAMS/lib/*:$JAVA_PROGRAMS/test-classes" Workers
 //	. .ci/python.sh && go run ./bench/languages python3 bench/languages/workers.py
 //	. .ci/typescript.sh && go run ./bench/languages node bench/languages/workers.mjs
 //
-// With -flood, one Python worker instead appends to 1,000 shards as fast as it can.
+// With -flood, one Python or Java worker instead appends to 1,000 shards as fast as it can. Workers.java also times reads and publishing.
 package main
 
 import (
