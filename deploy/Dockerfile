@@ -1,13 +1,12 @@
 # From the repository's root: docker build -f deploy/Dockerfile -t driftproof .
-# Docker's builder before BuildKit sets no BUILDPLATFORM, and buildah assumes no registry.
-FROM --platform=${BUILDPLATFORM:-linux} docker.io/library/golang:1.26 AS build
+# This cannot ask for $BUILDPLATFORM, which Debian 12's Docker and buildah do not set.
+FROM docker.io/library/golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-ARG TARGETARCH
-ARG VERSION
-RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -o /driftproof \
+ARG VERSION=""
+RUN CGO_ENABLED=0 go build -trimpath -o /driftproof \
     -ldflags "-s -w -X github.com/driftproof/driftproof/internal/version.release=$VERSION" ./cmd/driftproof
 
 FROM gcr.io/distroless/static-debian12:nonroot

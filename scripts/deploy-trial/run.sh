@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage, as root: run.sh DIR [systemd] [docker] [kubernetes]
 # Runs this checkout's deployment files in a QEMU guest that has no network card. DIR is the folder that fetch.sh filled.
-# The stage `kubernetes` needs the image that `docker` builds. Set ACCEL=kvm to run without emulation.
+# The stage `kubernetes` needs the image that `docker` builds.
 set -euo pipefail
 
 checkout=$(realpath "$(dirname "$0")/../..")
@@ -25,7 +25,7 @@ build_kubernetes() {
 make_golang_image() {
 	local root=$PWD/trial/golang modules
 	modules=$(go env GOMODCACHE)
-	mkdir -p "$root"/{usr/local/go,tmp}
+	mkdir -p "$root/usr/local/go"
 	tar -c -h -C "$(go env -C "$checkout" GOROOT)" --exclude={testdata,'*_test.go',./test,./api,./src/cmd} . | tar -x -C "$root/usr/local/go"
 	GOPROXY=file://$modules/cache/download GOMODCACHE=$root/go/pkg/mod GOCACHE=$root/cache PATH=$root/usr/local/go/bin:$PATH \
 		sh -c 'cd "$1" && go mod download && go build -trimpath -o "$2" ./cmd/driftproof' - trial/checkout "$PWD/trial/bin/"
@@ -40,7 +40,7 @@ tr ' ' '\n' <<<"$stages" >trial/stages
 mkfs.ext4 -q -F -d trial trial.img 4G >/dev/null
 
 # Emulated AVX2 is slower than the code that does without it.
-timeout --foreground 3600 qemu-system-x86_64 -accel "${ACCEL:-tcg,thread=multi}" -cpu max,-avx2 -smp 4 -m 8G \
+timeout --foreground 3600 qemu-system-x86_64 -accel tcg,thread=multi -cpu max,-avx2 -smp 4 -m 8G \
 	-nic none -display none -monitor none -serial stdio -kernel kernel -initrd initrd \
 	-append 'root=/dev/vda rw console=ttyS0 quiet mitigations=off' \
 	-drive file=system.img,format=raw,if=virtio,snapshot=on -drive file=trial.img,format=raw,if=virtio,cache=unsafe </dev/null | tee console.log

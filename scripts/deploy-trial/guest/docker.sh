@@ -10,17 +10,14 @@ stand_in() {
 systemctl start docker
 say "Docker $(docker version -f '{{.Server.Version}}') and $(buildah --version): the base images"
 golang=docker.io/library/golang:1.26 distroless=gcr.io/distroless/static-debian12:nonroot
-variables=(PATH=/usr/local/go/bin:/bin GOPATH=/go GOPROXY=off GOCACHE=/cache)
-install -D /bin/busybox /trial/golang/bin/sh
-install -d -m 1777 /trial/distroless/tmp
-stand_in $golang /trial/golang "ENV ${variables[*]}" &
-buildah from -q --name golang scratch
-cp -a /trial/golang/. "$(buildah mount golang)"
-buildah config "${variables[@]/#/--env=}" golang
-buildah commit -q golang $golang
-wait $!
+install -D /bin/busybox /trial/shell/bin/sh
+install -d -m 1777 /trial/{shell,distroless}/tmp
+stand_in $golang /trial/shell 'ENV PATH=/usr/local/go/bin:/bin GOPATH=/go GOPROXY=off GOCACHE=/cache'
 stand_in $distroless /trial/distroless 'USER 65532'
-buildah pull -q docker-daemon:$distroless
+for image in $golang $distroless; do buildah pull -q docker-daemon:$image; done
+# Emulation takes nine minutes to hash Go and its caches. So they are added to Docker's layer afterward, and buildah mounts them.
+cp -a /trial/golang/. "$(docker image inspect -f '{{.GraphDriver.Data.UpperDir}}' $golang)"
+go_mounts=(-v /trial/golang/usr:/usr -v /trial/golang/go:/go -v /trial/golang/cache:/cache)
 
 say three builds, in a checkout that has keys in it
 for folder in keys cmd/driftproof/keys; do driftproof init $folder --server db1 >/dev/null; done
@@ -38,7 +35,7 @@ docker build -q -f deploy/Dockerfile -t driftproof . &
 builds+=($!)
 DOCKER_BUILDKIT=1 docker build -q -f deploy/Dockerfile -t by-buildkit . &
 builds+=($!)
-buildah bud -q -f deploy/Dockerfile -t by-buildah .
+buildah bud -q "${go_mounts[@]}" -f deploy/Dockerfile -t by-buildah .
 for build in "${builds[@]}"; do wait "$build"; done
 docker run --rm by-buildkit --version
 buildah run "$(buildah from by-buildah)" /usr/local/bin/driftproof --version

@@ -9,7 +9,7 @@ trap '(($? == 0)) || explain || true; systemctl poweroff -ff' EXIT
 say() { echo "=== [$(cut -d . -f 1 /proc/uptime) s] $*"; }
 
 # explain shows what helps to understand a failure. A stage may define its own.
-explain() { journalctl -n 40; }
+explain() { journalctl -n 20; }
 
 # same GOT WANTED
 same() { [[ $1 == "$2" ]] || { echo "got '$1', and wanted '$2'" && false; }; }
