@@ -38,6 +38,11 @@ func (b *pageBudget) take(cost int64, askedSmall bool) bool {
 	return false
 }
 
+// takeSpare is take for a page that nobody has asked for. However small, it must fit in half of roomyPageBytes.
+func (b *pageBudget) takeSpare(cost int64) bool {
+	return b.used.Load()+cost <= roomyPageBytes/2 && b.take(cost, false)
+}
+
 // costOf counts a page both decoded and coded.
 func costOf(resp *pb.Response) int64 {
 	events := len(resp.GetRead().GetEvents())

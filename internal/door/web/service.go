@@ -4,11 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"math"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -20,10 +18,6 @@ import (
 const (
 	// callTimeout is how long a call waits for a leader, beyond any wait that it asked for.
 	callTimeout = 10 * time.Second
-	// followPause lets events gather between the pages of a reader who is keeping up.
-	followPause = 2 * time.Millisecond
-	// followTries is how many reads in a row may find no server. The door gives each about a second.
-	followTries = 5
 )
 
 // service passes each call to the door, where it meets the native protocol's requests.
@@ -72,36 +66,6 @@ func (s service) Append(ctx context.Context, req *pb.AppendRequest) (*pb.AppendR
 		return nil, connectError(err)
 	}
 	return &pb.AppendResponse{Seq: req.GetSeq(), Next: req.GetSeq() + uint64(len(req.GetEvents()))}, nil
-}
-
-// Follow goes on through a failover. If the door stays cut off it fails, so that the caller tries another.
-func (s service) Follow(ctx context.Context, req *pb.ReadRequest, pages *connect.ServerStream[pb.ReadResponse]) error {
-	if err := chargeDecoded(ctx, req); err != nil {
-		return err
-	}
-	since := req.GetSinceUnixMs()
-	// A page is no larger than all before it together, so a caller who reads nothing never costs a large one.
-	for failures, sent := 0, 0; ; {
-		resp, taken, err := s.page(ctx, &pb.Request{Body: &pb.Request_Read{Read: req}}, uint32(max(sent, smallPageBytes)))
-		page := resp.GetRead()
-		if err != nil {
-			if failures++; failures == followTries || ctx.Err() != nil || connect.CodeOf(err) != connect.CodeUnavailable {
-				return err
-			}
-		} else {
-			since = page.DropBefore(since)
-			err := pages.Send(page)
-			if taken(); err != nil {
-				return err
-			}
-			failures, sent = 0, min(sent+proto.Size(page), math.MaxInt32)
-			req = &pb.ReadRequest{Shard: req.GetShard(), From: page.GetNext(), Mark: page.GetMark(), Limit: req.GetLimit(), Stale: req.GetStale(),
-				Subject: req.GetSubject(), WaitMs: uint32(wire.MaxWait.Milliseconds())}
-		}
-		if page.GetNext() >= page.GetEnd() {
-			_ = clock.Sleep(ctx, s.clock, followPause)
-		}
-	}
 }
 
 func (s service) Activity(ctx context.Context, req *pb.ActivityRequest) (*pb.ActivityResponse, error) {
