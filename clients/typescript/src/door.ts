@@ -10,7 +10,7 @@ import {
   NoAnswerError,
   PostponedError,
 } from "./errors.js";
-import { ErrorSchema } from "./gen/driftproof/v1/driftproof_pb.js";
+import { ErrorSchema, type ReadRequest, type ReadResponse } from "./gen/driftproof/v1/driftproof_pb.js";
 import { onAbort, sharedController, unlessAborted } from "./waiting.js";
 
 const LEAVE_HEADER = "driftproof-leave-ms";
@@ -100,6 +100,10 @@ export class Door {
     }
     signal?.throwIfAborted();
     return reply;
+  }
+
+  follow(request: ReadRequest, signal: AbortSignal): AsyncIterable<ReadResponse> {
+    return this.#connection("reads").service.follow(request, { headers: this.#directory.headers(), signal });
   }
 
   #heard(leaveWithinMs: unknown): void {

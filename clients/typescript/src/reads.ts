@@ -1,11 +1,10 @@
+import { create } from "@bufbuild/protobuf";
 import { asBuffer, checkInteger, checkName, checkSubject } from "./checks.js";
-import { type Doors, POLL_MS } from "./doors.js";
+import type { Doors } from "./doors.js";
 import { invalid } from "./errors.js";
-import type { Event } from "./gen/driftproof/v1/driftproof_pb.js";
-import { pause, turnIfDue } from "./waiting.js";
-
-// This lets events gather between the polls of a reader that has caught up.
-const POLL_GAP_MS = 3;
+import { type Event, ReadRequestSchema } from "./gen/driftproof/v1/driftproof_pb.js";
+import { feedPages, streamPages } from "./pages.js";
+import { turnIfDue } from "./waiting.js";
 
 export interface Abortable {
   /** Aborting it makes the call reject with the signal's reason. */
@@ -106,22 +105,18 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
   const stale = Boolean(options.stale);
   checkName(shard);
   const subject = checkSubject(options.subject, doors.directory.version);
-  let from = BigInt(checkInteger("from", options.from ?? 0, 0));
+  const from = BigInt(checkInteger("from", options.from ?? 0, 0));
   const last = BigInt(checkInteger("last", options.last ?? 0, options.last === undefined ? 0 : 1));
   let since = BigInt(checkInteger("the time in since", options.since?.getTime() ?? 0, 0));
   if ([from, last, since].filter(Boolean).length > 1) throw invalid("a read takes at most one of from, last and since");
 
-  let mark = options.mark ?? "";
+  const mark = options.mark ?? "";
   if (typeof mark !== "string") throw invalid(`a mark must be a string, not ${typeof mark}`);
-  let start = { from, last, sinceUnixMs: since };
-  let waitMs = 0;
+  const request = create(ReadRequestSchema, { shard, subject, mark, stale, from, last, sinceUnixMs: since });
   let end: bigint | undefined;
-  for (;;) {
-    const request = { ...start, shard, subject, mark, stale, waitMs };
-    const page = await doors.call((service, call) => service.read(request, call), { signal, waitMs, traffic: "reads" });
+  for await (const page of streamPages(doors, request, signal)) {
     // A page may stop inside a batch, and an end never does.
     end ??= page.end;
-    mark = page.mark || mark;
     for (const event of page.events) {
       if (!follow && event.seq >= end) return;
       if (event.timeUnixMs < since) continue;
@@ -129,14 +124,9 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
       const turn = turnIfDue();
       if (turn) await turn;
       signal?.throwIfAborted();
-      yield Object.assign(stored(shard, event), { mark });
+      yield Object.assign(stored(shard, event), { mark: page.mark });
     }
     if (!follow && page.next >= end) return;
-    // A stale server's end may lie before the position that another has reached.
-    if (page.next > from) from = page.next;
-    start = { from, last: 0n, sinceUnixMs: 0n };
-    waitMs = page.next >= page.end ? POLL_MS : 0;
-    if (waitMs > 0) await pause(POLL_GAP_MS);
   }
 }
 
@@ -153,30 +143,22 @@ export async function* feed(
   const subject = checkSubject(options.subject, doors.directory.version);
   const parts = checkInteger("the number of shares", share.of, 1, 2 ** 32 - 1);
   const part = checkInteger("the index of a share", share.index, 0, parts - 1);
-  let position = options.position ?? new Uint8Array();
-  if (!(position instanceof Uint8Array)) throw invalid(`a position must be a Uint8Array, not ${typeof position}`);
+  const start = options.position ?? new Uint8Array();
+  if (!(start instanceof Uint8Array)) throw invalid(`a position must be a Uint8Array, not ${typeof start}`);
 
-  for (let waitMs = 0; ; ) {
+  const requestAt = (position: Uint8Array, waitMs: number) => {
     const fromNow = Boolean(options.fromNow) && position.length === 0;
-    const request = {
-      ...(ofGroup ?? { prefix, subject, fromNow, part, parts, blockSplit }),
-      position,
-      skipTrimmed,
-      waitMs,
-    };
-    const page = await doors.call((service, call) => service.feed(request, call), { signal, waitMs, traffic: "reads" });
-    position = Buffer.from(page.position);
+    return { ...(ofGroup ?? { prefix, subject, fromNow, part, parts, blockSplit }), position, skipTrimmed, waitMs };
+  };
+  for await (const page of feedPages(doors, start, requestAt, signal)) {
     yield {
       events: page.streams.flatMap(({ shard, events }) => events.map((event) => stored(shard, event))),
       missed: page.missed.map(({ shard, before }) => ({ shard, before: Number(before) })),
-      position: Buffer.from(position),
+      position: Buffer.from(page.position),
       caughtUp: page.caughtUp,
       lagMs: Number(page.lagMs),
     };
-    waitMs = page.caughtUp ? POLL_MS : 0; // no wait may delay the news that the feed has caught up
-    if (!page.caughtUp) continue;
-    if (!follow) return;
-    await pause(POLL_GAP_MS);
+    if (page.caughtUp && !follow) return;
   }
 }
 

@@ -79,17 +79,18 @@ class Block(_Dealt):
     def _batch(
         self, items: tuple[tuple[int, Data], ...], cursor: bytes
     ) -> tuple[tuple[Data, ...], list[int], bytes, int]:
-        lease = self._lease
+        lease, shards, events = self._lease, [], []
         for item in items:
             if not isinstance(item, tuple) or len(item) != 2 or type(item[0]) is not int:
                 raise lease._invalid("an item must be a tuple of a shard's index and an event")
             if item[0] not in self.shards:
                 ends = f"{self.shards[0]} to {self.shards[-1]}"
                 raise lease._invalid(f"the block has the shards {ends}, and an item is for shard {item[0]}")
+            shards.append(item[0])
+            events.append(item[1])
         if not cursor:
             raise lease._invalid("every batch of a block must carry a cursor")
-        events = tuple([item[1] for item in items])
-        return events, [item[0] for item in items], cursor, lease._check(events, cursor)
+        return (batch := tuple(events)), shards, cursor, lease._check(batch, cursor)
 
     def append(self, *items: tuple[int, Data], cursor: bytes) -> Coroutine[Any, Any, None]:
         """Send a batch, and return once it is durable. Cancelling it does not withdraw the batch: `flush` tells."""
@@ -108,7 +109,9 @@ class Block(_Dealt):
         async with self.until_draining():
             async for event in await follow_partition(self._lease._session._doors, inbox, self.name, self.cursor):
                 items = handle(event)
-                await self.send(*(await items if inspect.isawaitable(items) else items), cursor=b"%d" % event.seq)
+                if not isinstance(items, (list, tuple)) and inspect.isawaitable(items):  # the first test is far quicker
+                    items = await items
+                await self.send(*items, cursor=b"%d" % event.seq)
 
 
 class Share(_Dealt):

@@ -148,6 +148,16 @@ class Door:
         finally:
             self._forget(call)
 
+    @contextlib.asynccontextmanager
+    async def follow(self, request: pb.ReadRequest, seconds: float) -> AsyncIterator["Stream"]:
+        """It keeps no channel open, since its reader may never come back."""
+        method = (await self._channel(bulk=True)).unary_stream(SERVICE + "Follow")
+        call = method(request.SerializeToString(), timeout=seconds, metadata=self._directory.metadata)
+        try:
+            yield Stream(self, call)
+        finally:
+            call.cancel()
+
     def _check_open(self) -> None:
         if self.left.is_set():
             raise NoAnswerError("the client has left the door")
@@ -199,18 +209,24 @@ class Door:
                 self._closing.start(channel.close())
 
 
-class AppendStream:
+class Stream:
     def __init__(self, door: Door, call: Any) -> None:
         self._door, self._call = door, call
 
+    async def read(self) -> bytes:
+        with self._door.translating():
+            data = await self._call.read()
+        if not isinstance(data, bytes):
+            raise NoAnswerError("the door ended the stream")
+        return data
+
+
+class AppendStream(Stream):
     async def send(self, request: pb.AppendManyRequest) -> None:
         with contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):  # receive says why
             await self._call.write(request.SerializeToString())
 
     async def receive(self) -> pb.AppendManyResponse:
-        with self._door.translating():
-            data = await self._call.read()
-        if not isinstance(data, bytes):
-            raise NoAnswerError("the door ended the stream")
+        data = await self.read()
         self._door.answers += 1
         return pb.AppendManyResponse.FromString(data)

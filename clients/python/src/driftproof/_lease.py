@@ -144,6 +144,8 @@ class Lease:
         return self._outbox.made + len(self._waiting)
 
     def _may_add(self) -> bool:
+        if monotonic() < self._session.slice.end:  # as in `send`
+            return not self._waiting and self._pipeline.window.has_room(self._outbox)
         return not self._waiting and self._pipeline.has_room(self._outbox) and not self._session.slice.is_over()
 
     def _line_up(self) -> asyncio.Future[None]:

@@ -81,17 +81,17 @@ class Outbox:
         coded = request.batches.add(
             shard_id=self.shard_id, token=self.token, seq=batch.seq, cursor=batch.cursor, save=batch.save
         )
-        plain = cast("list[bytes]", batch.events)
         if batch.shards is None and self.has_messages:
             put_events(coded, batch.events)
         elif batch.shards is None:
-            coded.events.extend(plain)
-        elif self.has_messages:
-            for shard, message in zip(batch.shards, batch.events, strict=True):
-                put_events(coded.parts.add(pool_index=shard), (message,))
+            coded.events.extend(cast("list[bytes]", batch.events))
         else:
-            for shard, event in zip(batch.shards, plain, strict=True):
-                coded.parts.add(pool_index=shard, events=(event,))
+            add = coded.parts.add
+            for shard, event in zip(batch.shards, batch.events, strict=True):
+                if isinstance(event, bytes):
+                    add(pool_index=shard, events=(event,))
+                else:
+                    add(pool_index=shard, events=(event.data,), subjects=(event.subject,))
         return batch
 
     def rewind(self) -> None:

@@ -1,16 +1,19 @@
 """Reads one stream, or many through the feed."""
 
 import asyncio
+import contextlib
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from time import monotonic
 from typing import NamedTuple
 
-from ._doors import POLL_MS, Doors
+from ._doors import Doors
+from ._pages import feed_pages, stream_pages
 from ._tasks import Slice
 from .v1 import driftproof_pb2 as pb
 
-_POLL_GAP = 0.003  # lets events gather between the polls of a reader that has caught up
+_make = tuple.__new__  # a third of the cost of a named tuple's own constructor
 
 
 class Event(NamedTuple):
@@ -39,8 +42,8 @@ class _EventAbout(Event):
 
 
 def _event_about(shard: str, e: pb.Event) -> Event:
-    event = _EventAbout(shard, e.seq, e.token, e.time_unix_ms, e.data)
-    event.subject = e.subject
+    event = _make(_EventAbout, (shard, e.seq, e.token, e.time_unix_ms, e.data))
+    event.__dict__ = {"subject": e.subject}
     return event
 
 
@@ -88,43 +91,33 @@ class ShardInfo:
 async def read(doors: Doors, request: pb.ReadRequest, follow: bool) -> AsyncIterator[MarkedEvent]:
     shard, since, end = request.shard, request.since_unix_ms, 0
     turn = Slice()
-    while True:
-        page = await doors.call("Read", request, pb.ReadResponse, request.wait_ms)
-        end, mark = end or page.end, page.mark or request.mark
-        for e in page.events:
-            if not follow and e.seq >= end:
+    async with contextlib.aclosing(stream_pages(doors, request)) as pages:
+        async for page in pages:
+            end, mark = end or page.end, page.mark
+            for e in page.events:
+                if (seq := e.seq) >= end and not follow:
+                    return
+                if not since or e.time_unix_ms >= since:
+                    since = 0
+                    if monotonic() >= turn.end and turn.is_over():
+                        await asyncio.sleep(0)
+                    event = _make(MarkedEvent, (shard, seq, e.token, e.time_unix_ms, e.data))
+                    event.__dict__ = {"mark": mark, "subject": e.subject}
+                    yield event
+            if not follow and page.next >= end:
                 return
-            if not since or e.time_unix_ms >= since:
-                since = 0
-                if turn.is_over():
-                    await asyncio.sleep(0)
-                event = MarkedEvent(shard, e.seq, e.token, e.time_unix_ms, e.data)
-                event.mark, event.subject = mark, e.subject
-                yield event
-        if not follow and page.next >= end:
-            return
-        # A stale server's end may lie before the position that another has reached.
-        start = max(getattr(request, "from"), page.next)
-        request = pb.ReadRequest(shard=shard, subject=request.subject, stale=request.stale, mark=mark)
-        setattr(request, "from", start)
-        if page.next >= page.end:
-            request.wait_ms = POLL_MS
-            await asyncio.sleep(_POLL_GAP)
 
 
 async def feed(doors: Doors, request: pb.FeedRequest, follow: bool) -> AsyncIterator[FeedPage]:
-    while True:
-        page = await doors.call("Feed", request, pb.FeedResponse, request.wait_ms)
-        events = [
-            _event_about(s.shard, e) if e.subject else Event(s.shard, e.seq, e.token, e.time_unix_ms, e.data)
-            for s in page.streams
-            for e in s.events
-        ]
-        missed = [Missed(m.shard, m.before) for m in page.missed]
-        yield FeedPage(events, missed, page.position, page.caught_up, page.lag_ms / 1000)
-        request.position, request.from_now = page.position, False
-        request.wait_ms = POLL_MS if page.caught_up else 0  # no wait may delay the news that the feed has caught up
-        if page.caught_up:
-            if not follow:
+    async with contextlib.aclosing(feed_pages(doors, request)) as pages:
+        async for page in pages:
+            events = [
+                _event_about(shard, e) if e.subject else _make(Event, (shard, e.seq, e.token, e.time_unix_ms, e.data))
+                for s in page.streams
+                for shard in (s.shard,)
+                for e in s.events
+            ]
+            missed = [Missed(m.shard, m.before) for m in page.missed]
+            yield FeedPage(events, missed, page.position, page.caught_up, page.lag_ms / 1000)
+            if page.caught_up and not follow:
                 return
-            await asyncio.sleep(_POLL_GAP)

@@ -37,8 +37,15 @@ def check_events(events: Sequence[Data], version: int) -> tuple[int, bool]:
     for event in events:
         if not isinstance(data := event, bytes):
             if isinstance(data, Message):
-                check_subject(data.subject, version)
-                size, messages, data = size + len(data.subject.encode()), True, data.data
+                (subject, data), messages = data, True
+                if (
+                    type(subject) is not str
+                    or len(subject) > 63
+                    or not subject.isprintable()
+                    or version < _SINCE_VERSION
+                ):
+                    check_subject(subject, version)  # which any other passes, with four bytes at most for a character
+                size += len(subject.encode())
             if not isinstance(data, bytes):
                 raise InvalidError(f"an event must be bytes, not {type(data).__name__}")
         if len(data) > MAX_EVENT_BYTES:

@@ -1,0 +1,71 @@
+"""Pushed and early pages, with a made-up door and clock."""
+
+import contextlib
+import unittest
+from collections.abc import AsyncIterator
+from typing import Any
+from unittest import mock
+
+from driftproof import _pages
+from driftproof._door import NoAnswerError
+from driftproof.v1 import driftproof_pb2 as pb
+
+
+class Service:
+    """Stands for the doors, a door and its stream. A push breaks after two pages, and the feed has three."""
+
+    def __init__(self) -> None:
+        self.watch, self.left = self, mock.Mock(is_set=lambda: False)
+        self.asked: list[str] = []
+
+    async def door(self) -> "Service":
+        return self
+
+    @staticmethod
+    def page(seq: int) -> bytes:
+        return pb.ReadResponse(events=[pb.Event(seq=seq)], next=seq + 1, end=99, mark=f"m{seq}").SerializeToString()
+
+    async def ask(self, _: object, name: str, request: Any) -> bytes:
+        if name == "Read":
+            self.asked.append(f"Read {getattr(request, 'from')} {request.mark}")
+            return self.page(getattr(request, "from"))
+        at = int(request.position)
+        self.asked.append(f"Feed {at}")
+        return pb.FeedResponse(position=b"%d" % min(at + 1, 3), caught_up=at >= 2).SerializeToString()
+
+    async def call(self, name: str, request: Any, reply: Any, _: int) -> Any:
+        return reply.FromString(await self.ask(self, name, request))
+
+    @contextlib.asynccontextmanager
+    async def follow(self, request: pb.ReadRequest, _: float) -> AsyncIterator[Any]:
+        start = getattr(request, "from")
+        self.asked.append(f"Follow {start} {request.mark}")
+        yield mock.Mock(read=mock.AsyncMock(side_effect=[self.page(start), self.page(start + 1), NoAnswerError()]))
+
+
+class Pages(unittest.IsolatedAsyncioTestCase):
+    def setUp(self) -> None:
+        self.service: Any = Service()
+        self.clock = self.enterContext(mock.patch.object(_pages, "now", return_value=0))
+
+    async def test_a_reader_asks_again_after_a_push_breaks_or_it_has_been_slow(self) -> None:
+        pages = _pages.stream_pages(self.service, pb.ReadRequest.FromString(b"\x10\x01"))  # from 1
+        for seq in range(1, 7):
+            self.assertEqual((await anext(pages)).events[0].seq, seq)
+            self.clock.return_value += seq == 5
+        self.assertEqual(self.service.asked, ["Read 1 ", "Follow 2 m1", "Read 4 m3", "Follow 5 m4", "Read 6 m5"])
+
+    async def test_an_early_page_does_not_say_that_the_feed_has_caught_up(self) -> None:
+        pages = _pages.feed_pages(self.service, pb.FeedRequest(position=b"0"))
+        self.assertEqual([(await anext(pages)).caught_up for _ in range(4)], [False, False, False, True])
+        self.assertEqual(self.service.asked, ["Feed 0", "Feed 1", "Feed 2", "Feed 3"])
+
+    async def test_a_slow_feed_drops_its_early_page_and_a_group_has_none(self) -> None:
+        for group, asked in ("", 2), ("billing", 1):
+            self.service.asked.clear()
+            pages = _pages.feed_pages(self.service, pb.FeedRequest(position=b"0", group=group))
+            for _ in range(2):
+                await anext(pages)
+            self.clock.return_value += 1
+            self.assertTrue((await anext(pages)).caught_up)
+            self.assertEqual(self.service.asked.count("Feed 2"), asked)
