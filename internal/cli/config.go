@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/tomltext"
 )
 
 // configFile is the path of a node's TOML file. Its keys are the flags of the commands that have
@@ -90,7 +91,7 @@ func (path configFile) decode(into any) error {
 	err = toml.Unmarshal(text, into)
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := syntax.Position()
-		return fmt.Errorf("%s:%d:%d: %w", path, line, column, err)
+		return fmt.Errorf("%s:%d:%d: %s", path, line, column, tomltext.Cause(text, syntax))
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -140,3 +140,11 @@ func TestInitAndEnrollWriteTheZones(t *testing.T) {
 		}
 	}
 }
+
+func TestAPastedCharacterIsNamed(t *testing.T) {
+	for line, want := range map[string]string{"zone =\u00a0'a'": ":5:7: toml: unexpected character U+00A0 (not", "zone = “a”": "U+201C '“' (not", "\u00a0zone = 'a'": "U+00A0 (not"} {
+		if _, err := parseServer(t, baseConfig+line); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%q gave: %v", line, err)
+		}
+	}
+}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/driftproof/driftproof/internal/tomltext"
 )
 
 // Load reads and validates a file. Each override has the form key=value, as in
@@ -85,7 +87,7 @@ func decode(data []byte, withLines bool) (*Scenario, error) {
 		return nil, errors.Join(errs...)
 	}
 	if e, ok := errors.AsType[*toml.DecodeError](err); ok {
-		what := strings.TrimPrefix(e.Error(), "toml: ")
+		what := strings.TrimPrefix(tomltext.Cause(data, e), "toml: ")
 		if len(e.Key()) > 0 {
 			what = strings.Join(e.Key(), ".") + ": " + what
 		}
