@@ -44,6 +44,13 @@ one worker is surely off by a quarter of the mean. Then every worker that is off
 
 The least possible is two, a swap of the old and the new one. The rest are corrections that had been waiting below the threshold.
 
+## After a start or an outage
+
+Four short scenarios that allow no new token were once switched to dealing by count, since the first plan could fall into their end. It needed load in only four of five spans, and the first and
+the last may be slivers. So 9 s of traffic could move shards, and so could the backlog after an outage, in which the workers that came back first look busiest.
+Now the leader weighs only once it has seen six spans with load, and begins again when most members are overdue. That is 20 to 24 s after a start, where it was 12 to 16. A change in a running pool is followed as fast as before.
+The four scenarios have the default dealing again.
+
 ## A rolling deploy
 
 The first machine's shards can only go to workers that will stop too, so two moves are the least. These rules were added in turn. The figures are from the state machine and
@@ -55,8 +62,19 @@ the planner with simulated workers (`go test ./internal/authority/balance -full 
 | The same for the leader's moves, and the first leaver's shards wait 150 ms. They had gone to the other workers of its machine | 0 | 2,200 to 13,900 |
 | The bound of ten rebalance delays starts anew while departures feed the newcomers | 0 | 0 to 3,100 |
 
-The price is evenness: 40 s after the deploy the busiest worker had up to 1.8 times the mean there, and 2.0 in driftlab. A minute after the last departure that is evened out, with the moves
-in the last column. Leaving it uneven for good was the other choice. A deploy with long pauses is rebalanced between its steps, and was not measured.
+The price was evenness: 40 s after the deploy the busiest worker had up to 1.8 times the mean there, and 2.0 in driftlab, and the last column is a third move for many shards.
+We took that for the cost of two moves, and were wrong. A heavy block went to the member with the least weight. That was often one of the last machine's,
+whose ordinary blocks had all moved twice, so that it could give up none to make room.
+
+| Rule, added in turn | Seeds over 1.5 times the mean | The worst | Moved a minute later |
+| --- | --- | --- | --- |
+| None | 2 of 8, after 40 s | 1.82, and 0.88 beside the hot shard | 0 to 3,100 |
+| Apply and the leader count a member's twice-moved blocks as a burden when they place a heavy one | 2 of 16, after 30 s | 1.59 | 0 to 970 |
+| A quarter of the newcomers are the last to get such blocks, so that some can make room for a shard of 1.47 | 0 of 32 | 1.47 | 0 to 380 |
+| A pool with weights never recalls such a block for a difference of under a quarter of a share | 0 of 24 | | None for a third time |
+
+The count of twice-moved blocks is a sample of 32, since an exact one would be another index to keep and to rebuild. With 50 workers, one shard in 10,000 still moved a third time in 2 of 20 seeds.
+In driftlab's `balance-deploy` the busiest had 1.50 times the mean from 30 s on, which is that one shard and its noise, and none of 200,000 moved a third time. A deploy with long pauses is rebalanced between its steps, and was not measured.
 
 "Has moved twice" is the top bit of the shard's time of grant, so it takes no memory.
 

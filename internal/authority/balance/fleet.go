@@ -14,6 +14,8 @@ type fleet struct {
 	workers []*worker
 	load    [spans]float64
 	picks   float64 // in a span
+	// warm says that the meter has dropped the first span after a start or an outage, which shows the backlog and not the load.
+	warm bool
 	// blocks are the heavy ones. During weigh, it also has those that may become so.
 	blocks []*block
 }
@@ -33,6 +35,8 @@ type member struct {
 	*state.MemberSurvey
 	pool   *pool
 	worker *worker
+	// settled is the part of its ordinary blocks that may not move for now.
+	settled float64
 }
 
 // worker is a process, which has a session for each of its pools.

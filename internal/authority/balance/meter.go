@@ -121,6 +121,8 @@ func (mt Meter) of(pool string) (all [spans]poolSpan) {
 	return all
 }
 
+func (mt Meter) latestPicks(pool string) int { return mt.of(pool)[max(len(mt.spans)-1, 0)].picks }
+
 func surveyMembers(view View) (all []state.MemberSurvey) {
 	var some []state.MemberSurvey
 	for from, more := 0, true; more; from += atOnce {

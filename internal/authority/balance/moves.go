@@ -41,6 +41,9 @@ func (f *fleet) moveHeavy() {
 	level, filling, searched := f.level(), f.ordinaryPart(), 0
 	givers := slices.DeleteFunc(slices.Clone(f.workers), func(w *worker) bool { return w.burden <= level })
 	slices.SortStableFunc(givers, func(a, b *worker) int { return cmp.Compare(b.burden, a.burden) })
+	if len(givers) > 0 {
+		f.surveySettled(filling)
+	}
 	for _, w := range givers {
 		slices.SortStableFunc(w.blocks, heavierFirst)
 		for searched < maxSearched && w.burden > level {
@@ -55,11 +58,11 @@ func (f *fleet) moveHeavy() {
 				switch {
 				case to == nil || !b.Movable:
 				case len(w.blocks) == 1: // one move, in place of all those that would leave it a worker to itself
-					if to.worker.burden == 0 && 2*to.Ordinary+1 < b.holder.Ordinary {
+					if to.fixed() == 0 && 2*to.Ordinary+1 < b.holder.Ordinary {
 						best = b
 					}
 				case w.burden <= overLevel*level && to.worker.burden+filling > level/2:
-				case to.worker.burden+b.part > w.burden-leastGain*level:
+				case to.fixed()+b.part > w.burden-leastGain*level:
 				case best == nil || math.Abs(w.burden-b.part-level) < math.Abs(w.burden-best.part-level) || best == w.blocks[0]:
 					best = b // the heaviest goes only if no other can
 				}
@@ -72,6 +75,26 @@ func (f *fleet) moveHeavy() {
 	}
 }
 
+// surveySettled is given the part of all ordinary blocks.
+func (f *fleet) surveySettled(ordinary float64) {
+	for _, p := range f.pools {
+		if !p.InTurnover {
+			continue
+		}
+		each := cmp.Or(p.ordinary, ordinary) / float64(max(p.Blocks-p.heavy, 1))
+		for some := range slices.Chunk(p.members, atOnce/16) {
+			f.view(func(m *state.Machine) {
+				for _, member := range some {
+					member.settled = each * float64(m.Settled(p.Name, member.Session))
+				}
+			})
+		}
+	}
+}
+
+// fixed returns the part that the member would keep beside another heavy block.
+func (m *member) fixed() float64 { return m.worker.burden + m.settled }
+
 // wish says which members a block may go to.
 type wish struct {
 	pool     *pool
@@ -83,7 +106,7 @@ func (b *block) wish() wish { return wish{b.pool, b.Moved} }
 // leastBurdened returns nil if no member takes the block.
 func (w wish) leastBurdened() (least *member) {
 	for _, m := range w.pool.members {
-		if m.Takes && (m.Newcomer || !w.newcomer) && (least == nil || cmp.Or(cmp.Compare(m.worker.burden, least.worker.burden), m.Ordinary-least.Ordinary) < 0) {
+		if m.Takes && (m.Newcomer || !w.newcomer) && (least == nil || cmp.Or(cmp.Compare(m.fixed(), least.fixed()), m.Ordinary-least.Ordinary) < 0) {
 			least = m
 		}
 	}

@@ -17,13 +17,20 @@ const (
 
 // Planner plans for the leader. The zero value is ready.
 type Planner struct {
-	waited map[string]int // spans, by pool
+	// These count spans, by pool: those in which it was not calm, and those with load since most of its workers were last away.
+	waited, worked map[string]int
 }
 
 // Plan is called once in each span, and returns the commands to commit, in order.
 func (pl *Planner) Plan(view View, mt Meter) (commands []*pb.Rebalance) {
-	waited := map[string]int{}
+	waited, worked := map[string]int{}, map[string]int{}
 	for _, f := range surveyFleets(view, mt) {
+		for _, p := range f.pools {
+			if 2*p.Members > p.Joined {
+				worked[p.Name] = pl.worked[p.Name] + min(mt.latestPicks(p.Name), 1)
+			}
+			f.warm = f.warm || worked[p.Name] > spans
+		}
 		if slices.ContainsFunc(f.pools, func(p *pool) bool { return !p.Calm }) &&
 			!slices.ContainsFunc(f.pools, func(p *pool) bool { return pl.waited[p.Name] >= patience }) {
 			for _, p := range f.pools {
@@ -36,7 +43,7 @@ func (pl *Planner) Plan(view View, mt Meter) (commands []*pb.Rebalance) {
 		f.moveOddBlocks()
 		commands = f.appendCommands(commands)
 	}
-	pl.waited = waited
+	pl.waited, pl.worked = waited, worked
 	return commands
 }
 

@@ -55,6 +55,21 @@ func TestASteadyLoadMovesNothing(t *testing.T) {
 	})
 }
 
+func TestNothingMovesForLoadJustAfterAStartOrAnOutage(t *testing.T) {
+	r := newRig(t, 1, &pb.PoolSpec{Name: "p", Shards: 4000})
+	r.startAll(100, "p") // enough for the service to wait for them
+	r.run(time.Minute)
+	r.picks = picksPerSpan / 4
+	r.skew(4000)
+	r.requireStill((spans - 1) * Span)
+	r.cutOff = true
+	r.requireStill(2 * Span)
+	r.cutOff = false
+	r.requireStill(spans * Span)
+	r.run(2 * Span)
+	r.requireEven(100)
+}
+
 func TestAHotShardIsFollowedUnlessItIsBrief(t *testing.T) {
 	withSkew(t, func(r *rig, workers, hot int) {
 		for range 3 {
@@ -88,18 +103,18 @@ func TestARollingDeployMovesAShardAtMostTwice(t *testing.T) {
 			}
 			r.run(2 * time.Second)
 		}
-		r.run(40 * time.Second)
+		r.run(28 * time.Second)
+		r.requireEven(workers)
+		busiest, beside := r.busiest(workers, r.m.LeaseOf)
+		r.run(time.Minute)
 		times := map[int]int{}
 		for _, n := range r.moves {
 			times[n]++
 		}
-		busiest, beside := r.busiest(workers, r.m.LeaseOf)
 		if r.tb.Logf("shards by their moves: %v; busiest %.2f, beside a hot shard %.2f", times, busiest, beside); slices.Max(slices.Collect(maps.Keys(times))) > 2 {
 			r.tb.Fail()
 		}
-		clear(r.moves)
-		r.run(40 * time.Second)
-		r.tb.Logf("%d shards moved once the turnover was over", len(r.moves))
+		r.requireStill(time.Minute)
 		r.requireEven(workers)
 	})
 }

@@ -31,7 +31,8 @@ type rig struct {
 	behind   []*session
 	holders  map[wire.ShardID]*session
 	moves    map[wire.ShardID]int
-	cameBack int // grants to the session that had the shard last
+	cutOff   bool // no renewal arrives
+	cameBack int  // grants to the session that had the shard last
 
 	rates   []float64 // by shard
 	picks   int       // in a span
@@ -127,7 +128,7 @@ func (r *rig) run(d time.Duration) {
 		r.apply(wire.TickEntry(tick))
 		if r.now += tick; r.now%Span == 0 {
 			for _, s := range r.sessions {
-				if s.number++; !s.closed {
+				if s.number++; !s.closed && !r.cutOff {
 					r.do(&pb.Request{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Session: s.id, Number: s.number, Heard: s.number - 1, Have: s.have}}})
 				}
 			}

@@ -76,7 +76,7 @@ func (f *fleet) weigh() {
 		}
 		f.surveyBlocks(p, numbers, measure)
 	}
-	if f.picks >= fewestOfFleet {
+	if f.warm && f.picks >= fewestOfFleet {
 		parts := f.chooseHeavy()
 		f.adopt(parts, f.measureOrdinary(parts))
 	}

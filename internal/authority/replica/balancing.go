@@ -11,7 +11,7 @@ import (
 	"github.com/driftproof/driftproof/internal/version"
 )
 
-// balancing is a server's measure of the pools' load. Every server keeps one, so that it can describe a pool, and plan as soon as it leads.
+// balancing is a server's measure of the pools' load. Every server keeps one, so that it can describe a pool.
 type balancing struct {
 	meter   atomic.Pointer[balance.Meter]
 	hottest hottest

@@ -123,7 +123,7 @@ func (m *Machine) balance(p *pool, budget int) int {
 		case p.mustAdmit():
 			m.admit(p)
 		case p.canDeal(m.clock.now) && p.freeMarks.Len() > 0:
-			budget -= grantCost * m.dealMarked(p)
+			budget -= m.dealMarked(p)
 		case p.canDeal(m.clock.now):
 			budget -= m.dealShare(p)
 		case m.recallsNow(p):

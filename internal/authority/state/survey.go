@@ -14,10 +14,12 @@ type PoolSurvey struct {
 	Name string
 	// BlockShards is the size of a block.
 	Blocks, BlockShards int
-	// Members counts those that are fit to work.
-	Members int
+	// Members counts those of the Joined that are fit to work.
+	Joined, Members int
 	// ByLoad says that the pool is dealt, and not by count alone. Calm says that no block is being handed on, or about to be.
 	ByLoad, Calm bool
+	// InTurnover says that members have left lately, so that some blocks may not move.
+	InTurnover   bool
 	OrdinaryPart uint32
 	// Group is nil unless it is a consumer group. WideFirst and WideCount are then its WidestRange.
 	Group     *Group
@@ -31,8 +33,9 @@ func (m *Machine) SurveyPools() (pools []PoolSurvey) {
 		if p.members == 0 {
 			continue
 		}
-		s := PoolSurvey{Name: p.named().name, Blocks: p.blocksOf(int(p.size)), BlockShards: int(p.named().block), Members: p.mostLoaded.Len(),
-			ByLoad: p.active() && !p.byCount, Calm: m.clock.now >= p.settling.ends && p.underWay == 0 && !p.canDeal(large), OrdinaryPart: p.ordinaryPart}
+		s := PoolSurvey{Name: p.named().name, Blocks: p.blocksOf(int(p.size)), BlockShards: int(p.named().block), Joined: p.members, Members: p.mostLoaded.Len(),
+			ByLoad: p.active() && !p.byCount, Calm: m.clock.now >= p.settling.ends && p.underWay == 0 && !p.canDeal(large),
+			InTurnover: m.clock.now < p.turnover.ends, OrdinaryPart: p.ordinaryPart}
 		if p.group != nil {
 			s.Group = new(*p.group)
 			s.WideFirst, s.WideCount = m.WidestRange(p.name)
@@ -125,6 +128,16 @@ func (m *Machine) SurveyMembers(members []MemberSurvey, from, n int) (_ []Member
 		}
 	}
 	return members, from+n < len(m.sessions)
+}
+
+// Settled estimates how many of a member's ordinary blocks may not move for now.
+func (m *Machine) Settled(pool string, session uint32) int {
+	if p := m.poolsBy[pool]; p != nil {
+		if h := m.holdingAt(p.dealt(), session); h != nil {
+			return m.settled(h)
+		}
+	}
+	return 0
 }
 
 // SpareBlock returns one of a member's latest blocks that is ordinary and movable, if it has one.

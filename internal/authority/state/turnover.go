@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -23,6 +24,8 @@ const (
 	movedTwice = 1 << 31
 	// A turn of recalls looks past at most so many shards that have moved twice.
 	maxPassedOver = 8192
+	// The search for room looks at so many newcomers, and so many shards of each.
+	maxCandidates, settledSample = 64, 32
 )
 
 // noteDeparture comes just before a member leaves.
@@ -65,14 +68,57 @@ func (m *Machine) moves(p *pool, id wire.ShardID) int {
 	return 0
 }
 
+// settled estimates how many of a member's ordinary blocks have moved twice, so that it cannot give them up to make room for a heavy one.
+func (m *Machine) settled(h *holding) int {
+	looks, twice := min(h.kept, settledSample), 0
+	for i := range looks {
+		twice += one(m.moves(h.pool, h.shards[(2*i+1)*h.kept/(2*looks)]) == 2)
+	}
+	return h.indexed.ordinary * twice / max(looks, 1)
+}
+
+// keptClear says whether the member is among the last to get a block that cannot move again. It can then make room for a very heavy one.
+func (h *holding) keptClear() bool { return h.pool.heavy > 0 && scatter(uint64(h.session.id))%4 == 0 }
+
+// candidates returns some of the least loaded newcomers.
+func (p *pool) candidates() []*holding {
+	return p.newcomers.items[:min(p.newcomers.Len(), maxCandidates)]
+}
+
 // takerOf returns who gets a free block that the given member is due.
 func (m *Machine) takerOf(p *pool, block uint32, due *holding) *holding {
-	if p.newcomers.Len() > 0 && !due.indexed.newcomer && m.moves(p, p.id(block*p.block)) > 0 {
-		if each, _ := p.share(); p.newcomers.top().indexed.load < max(each+each/slackPerShare, due.indexed.load+1) {
-			return p.newcomers.top()
+	if p.newcomers.Len() == 0 || m.moves(p, p.id(block*p.block)) == 0 {
+		return due
+	}
+	each, _ := p.share()
+	if !due.indexed.newcomer && p.newcomers.top().indexed.load < max(each+each/slackPerShare, due.indexed.load+1) {
+		due = p.newcomers.top()
+	}
+	if due.keptClear() {
+		for _, h := range p.candidates() {
+			if !h.keptClear() && h.indexed.load < each {
+				return h
+			}
 		}
 	}
 	return due
+}
+
+// heavyTaker is takerOf for a marked block. In a turnover the leader may be unable to move it on, so it goes where there is room or room can be made.
+func (m *Machine) heavyTaker(p *pool, k *mark) (taker *holding, cost int) {
+	taker = m.takerOf(p, k.block, p.leastLoaded.top())
+	if each, _ := p.share(); m.clock.now < p.turnover.ends && taker.indexed.load+int(k.weight) > each {
+		least := math.MaxInt
+		for _, h := range p.candidates() {
+			if fixed := h.weight + h.elsewhere + m.settled(h); fixed < least {
+				taker, least = h, fixed
+			}
+			if cost += settledSample; least == 0 || least+int(k.weight) <= each {
+				break
+			}
+		}
+	}
+	return taker, cost
 }
 
 // grantBlock returns the number of shards granted.
@@ -98,17 +144,23 @@ func (m *Machine) surplusBlock(h *holding, passed *int) (block uint32, ok bool) 
 		_, index := m.poolOf(h.shards[pos])
 		return index / p.block
 	}
+	each, _ := p.share()
+	// Weights are rough, so a pool that has some is even enough within the slack, also once the turnover is over.
+	evenEnough := p.heavy > 0 && h.indexed.load <= max(each, h.weight+h.elsewhere)+each/slackPerShare &&
+		p.leastLoaded.Len() > 0 && p.leastLoaded.top().indexed.load >= each-each/slackPerShare
 	tooOften := 2
-	if each, _ := p.share(); each >= slackPerShare && p.newcomers.Len() > 0 && p.newcomers.top().indexed.load >= each {
+	if each >= slackPerShare && p.newcomers.Len() > 0 && p.newcomers.top().indexed.load >= each {
 		tooOften = 1 // it would go to a newcomer, and none lacks any
 	}
 	for ; *passed < min(h.kept, maxPassedOver+h.heavy*int(p.block)); *passed++ {
-		if pos := h.kept - 1 - *passed; m.moves(p, h.shards[pos]) < tooOften && !p.isHeavy(blockAt(pos)) {
+		pos := h.kept - 1 - *passed
+		stays := m.moves(p, h.shards[pos]) >= tooOften || evenEnough && m.shard(h.shards[pos]).granted&movedTwice != 0
+		if !stays && !p.isHeavy(blockAt(pos)) {
 			return blockAt(pos), true
 		}
 	}
 	count := p.blocksOf(h.kept)
-	if each, _ := p.share(); count-h.heavy > each+each/slackPerShare || count > p.maxLoad() {
+	if count-h.heavy > each+each/slackPerShare || count > p.maxLoad() {
 		for pos := h.kept - 1; pos >= 0; pos-- {
 			if !p.isHeavy(blockAt(pos)) || pos == 0 && count > p.maxLoad() {
 				return blockAt(pos), true

@@ -186,16 +186,16 @@ func (m *Machine) rebalance(r *pb.Rebalance) {
 	}
 }
 
-// dealMarked deals the heaviest free block, so that the ordinary ones can fill in around it. It returns the block's size.
-func (m *Machine) dealMarked(p *pool) (shards int) {
+// dealMarked deals the heaviest free block, so that the ordinary ones can fill in around it. It returns the cost of that.
+func (m *Machine) dealMarked(p *pool) (cost int) {
 	k := p.freeMarks.top()
 	h := m.holdingAt(p, uint32(k.to))
 	if h == nil || !h.indexed.hasRoom {
-		h = m.takerOf(p, k.block, p.leastLoaded.top())
+		h, cost = m.heavyTaker(p, k)
 	}
-	shards = m.grantBlock(h, k.block)
+	cost += grantCost * m.grantBlock(h, k.block)
 	m.editMark(p, k.block, func(k *mark) { k.to = 0 })
-	return shards
+	return cost
 }
 
 func (m *Machine) appendWeights(b []byte) []byte {

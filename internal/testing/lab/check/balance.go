@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 const (
 	// loadSpan is the time over which a worker's load is counted. The timed part is cut into whole spans.
 	loadSpan = 5 * time.Second
-	// A pool gets settleTime to deal anew, from the start of the traffic and from each move of the hot shards.
+	// A pool gets settleTime to deal anew, from the start of the traffic, from each move of the hot shards, and from each restart of workers.
 	settleTime = 30 * time.Second
 	// A shard that alone has more than aloneTimesMean times a worker's mean load cannot be evened out.
 	aloneTimesMean = 1.5
@@ -75,6 +76,11 @@ func (t *tally) fillBalance(r *report.Report) {
 		changed := -s.Warmup.Duration // the last time before the span's end
 		if every := s.Traffic.HotMovesEvery.Duration; every > 0 && every < start+loadSpan {
 			changed = (start + loadSpan - 1).Truncate(every)
+		}
+		for _, f := range t.Faults {
+			if began := t.Epoch.Add(s.Warmup.Duration); f.Ends && f.Start.Sub(began) < start+loadSpan {
+				changed = max(changed, cmp.Or(f.End, f.Start).Sub(began))
+			}
 		}
 		if start >= changed+settleTime {
 			b.BusiestTimesMean, b.BesideHotTimesMean = max(b.BusiestTimesMean, busiest), max(b.BesideHotTimesMean, beside)
