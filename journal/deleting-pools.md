@@ -78,6 +78,11 @@ A resize gives each new share streams of every old one.
 A share that is in the middle of a round of the sets has passed only the round's start. Apply cannot read positions, and teaching it would tie the replay of old logs to their format. So the leader works
 out the new ones, and the command carries a hash of the old. No share may be held meanwhile. Revoking them in the same entry would save the pause, but cost a lease time and a repeated page each.
 
+**The chosen way first stopped groups for nothing.** Consumers often trim what they have handled. A new share that began further back then met those trims, and reported events as missed that
+another share had delivered. Ignoring every trim before the resize would have hidden the slowest share's real losses. So the group keeps the old cursors after all, up to 1,024 of them over its last resizes,
+and a feed consults them only when it meets a trim. For that, a storage node now says at which log index a mark of freed events ends. Events that are still kept come again as before: a mistake in
+the old cursors can thus cost a report, but never an event that could be delivered.
+
 A consumer that keeps its own positions has none for a new share, and "none" means the beginning. It would silently apply old events again, so a resized group refuses a request with no position.
 
 ## Sets

@@ -109,7 +109,8 @@ type PageQuery struct {
 type PageSink interface {
 	Event(wire.ShardID, Event)
 	// Gone says that the page passed over events of a stream, all below a number, whose space has been freed.
-	Gone(id wire.ShardID, before wire.Seq)
+	// None of them came after the log index.
+	Gone(id wire.ShardID, before wire.Seq, index uint64)
 	// Stretch says that what follows comes from the log indexes above after, so that the sink can end the page where it likes.
 	// If through is 0, it is one bundle. If not, it is the indexes through that one, in the order of (stream, number).
 	Stretch(after, through uint64, serviceMilli int64)

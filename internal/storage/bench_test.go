@@ -203,6 +203,6 @@ func benchMerge(b *testing.B, n *node) {
 
 type countingSink int
 
-func (c *countingSink) Event(wire.ShardID, Event)   { *c++ }
-func (*countingSink) Gone(wire.ShardID, wire.Seq)   {}
-func (*countingSink) Stretch(uint64, uint64, int64) {}
+func (c *countingSink) Event(wire.ShardID, Event)         { *c++ }
+func (*countingSink) Gone(wire.ShardID, wire.Seq, uint64) {}
+func (*countingSink) Stretch(uint64, uint64, int64)       {}

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -19,12 +20,14 @@ const (
 	itemEvent   = iota // shard, number, token, time label, log index, service time and wire.SizeWord
 	itemGone           // shard, before
 	itemStretch        // after, through and the service time
+	itemGoneBy         // shard, before, log index. From version 5 on, it takes the place of itemGone
 )
 
 // pageCoder is the PageSink of a node that answers a server.
 type pageCoder struct {
 	items, payloads, packed []byte
 	events                  int
+	atVersion5              bool
 }
 
 type labelCoder struct{ *pageCoder }
@@ -47,8 +50,12 @@ func (c *pageCoder) Event(id wire.ShardID, e Event) {
 	c.payloads, c.events = append(c.payloads, e.Data...), c.events+1
 }
 
-func (c *pageCoder) Gone(id wire.ShardID, before wire.Seq) {
-	c.items = varint.Append(c.items, itemGone, uint64(id), uint64(before))
+func (c *pageCoder) Gone(id wire.ShardID, before wire.Seq, index uint64) {
+	if c.atVersion5 {
+		c.items = varint.Append(c.items, itemGoneBy, uint64(id), uint64(before), index)
+	} else {
+		c.items = varint.Append(c.items, itemGone, uint64(id), uint64(before))
+	}
 }
 
 func (c *pageCoder) Stretch(after, through uint64, serviceMilli int64) {
@@ -79,6 +86,7 @@ func (c *historyCall) page(ctx context.Context) error {
 		}
 	}
 	coder := newPageCoder()
+	coder.atVersion5 = c.node.atVersion5()
 	var to PageSink = coder
 	if a.GetLabels() {
 		to = labelCoder{coder}
@@ -197,13 +205,17 @@ func (p *Fetched) replay(match func(wire.ShardID) bool, to PageSink, withPayload
 		if kind == itemEvent {
 			e.Token, e.UnixMilli, e.Index, e.ServiceMilli = wire.Token(r.Next()), int64(r.Next()), r.Next(), int64(r.Next())
 			e.TakeData(&data, r.Next())
+		} else if kind == itemGoneBy {
+			e.Index = r.Next()
 		}
 		switch {
 		case r.Bad || data.Bad || match != nil && !match(id):
 		case kind == itemEvent:
 			to.Event(id, e)
+		case kind == itemGoneBy:
+			to.Gone(id, seq, e.Index)
 		default:
-			to.Gone(id, seq)
+			to.Gone(id, seq, math.MaxUint64)
 		}
 	}
 	return errors.Join(err, garbledUnless(!r.Bad && !data.Bad))

@@ -52,9 +52,9 @@ func FuzzRead(f *testing.F) {
 
 type anySink struct{}
 
-func (anySink) Event(wire.ShardID, Event)     {}
-func (anySink) Gone(wire.ShardID, wire.Seq)   {}
-func (anySink) Stretch(uint64, uint64, int64) {}
+func (anySink) Event(wire.ShardID, Event)           {}
+func (anySink) Gone(wire.ShardID, wire.Seq, uint64) {}
+func (anySink) Stretch(uint64, uint64, int64)       {}
 
 // FuzzAnswer has a node answer every call with one frame and a result. The server that asks must neither panic nor hang.
 func FuzzAnswer(f *testing.F) {
@@ -87,7 +87,7 @@ func FuzzAnswer(f *testing.F) {
 
 	event := appendEvent(nil, &Event{Seq: 1, Data: []byte("scan")})
 	page := newPageCoder()
-	page.Gone(1, 2)
+	page.Gone(1, 2, 3)
 	page.Event(1, Event{Seq: 2, Data: []byte("scan")})
 	for call := range uint8(8) {
 		f.Add(call, call, []byte{}, event)
@@ -131,7 +131,7 @@ func FuzzAnswer(f *testing.F) {
 func FuzzFetched(f *testing.F) {
 	var seed pageCoder
 	seed.Stretch(1, 9, 5)
-	seed.Gone(1, 2)
+	seed.Gone(1, 2, 3)
 	seed.Event(1, Event{Seq: 2, Data: []byte("scan")})
 	f.Add(seed.items, seed.payloads)
 	fetched := func(items, payloads []byte) *Fetched {

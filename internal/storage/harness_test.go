@@ -411,7 +411,7 @@ func (c *consumer) Event(id wire.ShardID, e Event) {
 
 func (*consumer) Stretch(uint64, uint64, int64) {}
 
-func (c *consumer) Gone(id wire.ShardID, before wire.Seq) {
+func (c *consumer) Gone(id wire.ShardID, before wire.Seq, _ uint64) {
 	if before > c.history.first(id) {
 		c.t.Errorf("the feed passed over events of stream %d below %d, which are kept", id, before)
 	}

@@ -24,14 +24,14 @@ import (
 // gapWatcher is a consumer that is told of trimmed events as a server tells it, and fails if it passes any in silence.
 type gapWatcher struct{ *consumer }
 
-func (w gapWatcher) Gone(id wire.ShardID, before wire.Seq) {
-	w.consumer.Gone(id, before)
+func (w gapWatcher) Gone(id wire.ShardID, before wire.Seq, index uint64) {
+	w.consumer.Gone(id, before, index)
 	w.next[id] = max(w.next[id], w.history.first(id))
 }
 
 func (w gapWatcher) Event(id wire.ShardID, e Event) {
 	if e.Seq < w.history.first(id) {
-		w.Gone(id, e.Seq+1)
+		w.Gone(id, e.Seq+1, e.Index)
 	} else {
 		w.consumer.Event(id, e)
 	}

@@ -95,7 +95,7 @@ func (p *pager) look(shard wire.ShardID) bool {
 
 func (p *pager) deliver(shard wire.ShardID, e Event) bool {
 	if e.Token == rebuilt.GoneToken {
-		p.gone(shard, e.Seq+1)
+		p.gone(shard, e.Seq+1, e.Index)
 		return true
 	}
 	if !e.IsAbout(p.Subject) {
@@ -116,9 +116,9 @@ func (p *pager) deliver(shard wire.ShardID, e Event) bool {
 	return true
 }
 
-func (p *pager) gone(shard wire.ShardID, before wire.Seq) {
+func (p *pager) gone(shard wire.ShardID, before wire.Seq, index uint64) {
 	p.bytes += eventCost + wire.MaxNameBytes
-	p.to.Gone(shard, before)
+	p.to.Gone(shard, before, index)
 }
 
 // pass moves to the end of a log entry.
@@ -279,7 +279,7 @@ func (p *pager) takeSpan(spans run.Cursor) error {
 	if p.work++; span.LastIndex > p.at.After && !sameEntry && p.look(span.Shard) {
 		if span.Trimmed {
 			if !span.Gap || span.LastIndex <= p.at.Through { // or else events before the gap may be yet to come
-				p.gone(span.Shard, span.End)
+				p.gone(span.Shard, span.End, span.LastIndex)
 			}
 		} else if events, err := spans.Events(); err != nil {
 			return err

@@ -35,8 +35,8 @@ func (s *sought) Event(id wire.ShardID, e Event) {
 	s.events = append(s.events, rebuilt.Event{Shard: id, Event: e})
 }
 
-func (s *sought) Gone(wire.ShardID, wire.Seq) { s.gone++ }
-func (*sought) Stretch(uint64, uint64, int64) {}
+func (s *sought) Gone(wire.ShardID, wire.Seq, uint64) { s.gone++ }
+func (*sought) Stretch(uint64, uint64, int64)         {}
 
 func (n *node) feedAbout(subject string, fresh bool) (s sought, err error) {
 	q := PageQuery{Goal: n.applied.Load(), Subject: subject, Fresh: fresh}

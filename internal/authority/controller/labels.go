@@ -150,7 +150,7 @@ func (v *labelSurvey) Event(_ wire.ShardID, e storage.Event) {
 }
 
 // Gone implements storage.PageSink.
-func (*labelSurvey) Gone(wire.ShardID, wire.Seq) {}
+func (*labelSurvey) Gone(wire.ShardID, wire.Seq, uint64) {}
 
 // Stretch implements storage.PageSink.
 func (*labelSurvey) Stretch(uint64, uint64, int64) {}

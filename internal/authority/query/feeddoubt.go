@@ -80,7 +80,7 @@ func (d *doubts) probe(ctx context.Context, h storage.History, at storage.At) er
 }
 
 // Gone implements storage.PageSink.
-func (d *doubts) Gone(id wire.ShardID, before wire.Seq) { d.page.raise(id, before) }
+func (d *doubts) Gone(id wire.ShardID, before wire.Seq, _ uint64) { d.page.raise(id, before) }
 
 // Event implements storage.PageSink.
 func (*doubts) Event(wire.ShardID, storage.Event) {}
@@ -99,7 +99,7 @@ func (f *feedPage) tellDoubts() (all bool) {
 			return false
 		}
 		if f.start.Told = d.shard + 1; f.at.Share.Has(d.shard) {
-			f.Gone(d.shard, d.before)
+			f.Gone(d.shard, d.before, f.index)
 		}
 	}
 	return true

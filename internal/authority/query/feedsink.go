@@ -75,7 +75,7 @@ func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
 	switch {
 	case f.cut != nil || !f.look(id):
 	case e.Seq < f.kept:
-		f.Gone(id, e.Seq+1)
+		f.Gone(id, e.Seq+1, e.Index)
 	case f.limit > 0 && f.events == f.limit, f.pin && !f.from.fixes(f.at.Set, e.Index):
 		f.cutBefore(id, e)
 	case f.group != nil && f.group.Skips(id, e.Seq):
@@ -110,8 +110,12 @@ func (f *feedPage) cutBefore(id wire.ShardID, e storage.Event) {
 
 // Gone implements storage.PageSink. If the stream has been trimmed since the feed began, that trim took either these
 // events or later ones, and the feed has delivered neither. If it has not, they were gone before, and are not missed.
-func (f *feedPage) Gone(id wire.ShardID, before wire.Seq) {
+func (f *feedPage) Gone(id wire.ShardID, before wire.Seq, index uint64) {
 	if f.cut != nil || !f.look(id) {
+		return
+	}
+	began, passed := f.beforeResizes(id, before, index)
+	if passed {
 		return
 	}
 	trim, list := f.lastTrimOf(id), &f.missed
@@ -122,7 +126,7 @@ func (f *feedPage) Gone(id wire.ShardID, before wire.Seq) {
 	if f.group != nil && f.group.SkipsTrim(trim) {
 		list = &f.skipped
 	}
-	if lost || trim > f.at.Began {
+	if lost || trim > began {
 		list.raise(id, max(before, f.kept))
 	}
 }

@@ -201,7 +201,7 @@ func (s *timeSearch) Event(_ wire.ShardID, e storage.Event) {
 }
 
 // Gone implements storage.PageSink.
-func (*timeSearch) Gone(wire.ShardID, wire.Seq) {}
+func (*timeSearch) Gone(wire.ShardID, wire.Seq, uint64) {}
 
 // Stretch implements storage.PageSink.
 func (*timeSearch) Stretch(uint64, uint64, int64) {}

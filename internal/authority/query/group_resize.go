@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -16,20 +17,20 @@ func SplitGroup(m *state.Machine, cluster string, key uint64, r *pb.ResizeGroupR
 	if err != nil || group.Shares == r.GetShares() {
 		return split
 	}
-	from, began := place{After: math.MaxUint64}, uint64(math.MaxUint64)
+	from := place{After: math.MaxUint64}
 	for cursor := range m.Positions(r.GetName()) {
 		old, ok := passedBy(group, cursor, newPosition(cluster, &pb.FeedRequest{}).Cluster, log)
 		if !ok {
 			return split
 		}
-		if began = min(began, old.Began); old.At.After < from.After {
+		if old.At.After < from.After {
 			from = old.At
 		}
 	}
 	first, count := m.WidestRange(r.GetName())
 	for share := range r.GetShares() {
 		p := newPosition(cluster, &pb.FeedRequest{Prefix: group.Prefix, Part: share, Parts: r.GetShares()})
-		p.Share.WideFirst, p.Share.WideCount, p.Began, p.At = uint32(first), count, began, from
+		p.Share.WideFirst, p.Share.WideCount, p.At = uint32(first), count, from
 		reached := log.MarkAt(p.highest())
 		p.Epoch, p.Lineage, p.OwnPrefix = reached.GetEpoch(), reached.GetLineage(), true
 		split.Positions = append(split.Positions, p.encode())
@@ -37,17 +38,41 @@ func SplitGroup(m *state.Machine, cluster string, key uint64, r *pb.ResizeGroupR
 	return split
 }
 
+// beforeResizes returns the log index at which the feed of a stream began, or else that a share had passed some of its events before a resize.
+func (f *feedPage) beforeResizes(id wire.ShardID, before wire.Seq, index uint64) (began uint64, passed bool) {
+	if f.at.Began != 0 || f.group == nil {
+		return f.at.Began, false
+	}
+	split := f.at.Share
+	for _, cursors := range f.group.Earlier {
+		split.Of = uint32(len(cursors))
+		if old, ok := positionOf(f.group, cursors[split.ShareOf(id)]); !ok {
+			break
+		} else if passed := old.passed(f.at.Set, id, before, index); passed || old.Began != 0 {
+			return old.Began, passed
+		}
+	}
+	return f.group.Index, false
+}
+
 // passedBy returns in At the last log index through which a share has had every set's events.
 func passedBy(group *state.Group, cursor []byte, cluster uint32, log state.LogView) (p position, ok bool) {
+	p, ok = positionOf(group, cursor)
+	ok = ok && (p.Version == 0 || p.Cluster == cluster && log.Fits(p.mark()))
+	if p.At = (place{After: p.At.After, Milli: p.oldestMilli()}); p.To.Index != 0 {
+		p.At.After = p.From.Index
+	}
+	return p, ok
+}
+
+// positionOf returns where a share's cursor is in the log. That of a share which has yet to read a page has no Version.
+func positionOf(group *state.Group, cursor []byte) (p position, ok bool) {
 	start, sought := state.ParseStart(cursor)
 	if len(cursor) == 0 {
 		start = group.Start()
 	} else if !sought {
-		ok = p.read(cursor) == nil && p.Cluster == cluster && log.Fits(p.mark())
-		if p.At = (place{After: p.At.After, Milli: p.oldestMilli()}); p.To.Index != 0 {
-			p.At.After = p.From.Index
-		}
-		return p, ok
+		err := p.read(cursor)
+		return p, err == nil
 	}
 	if p.Began, p.At.After = start.Index, state.Origin; start.FromNow {
 		p.At = place{After: start.Index, Milli: start.Time.Milliseconds()}

@@ -62,6 +62,17 @@ func (p *position) fixes(set wire.SetID, index uint64) bool {
 	return set == p.Set && index <= p.At.Through
 }
 
+// passed reports whether the feed has had a stream's events below a number, of which the last is in a set at a log index.
+func (p *position) passed(set wire.SetID, id wire.ShardID, before wire.Seq, index uint64) bool {
+	switch {
+	case set < p.Set:
+		return index <= p.To.Index
+	case set > p.Set && p.To.Index != 0:
+		return index <= p.From.Index
+	}
+	return index <= p.At.After || p.fixes(set, index) && (id < p.At.Shard || id == p.At.Shard && before <= p.At.Seq)
+}
+
 // mark is a log index, and a service time that the feed has reached once it is there.
 type mark struct {
 	Index uint64
@@ -81,6 +92,7 @@ type positionHead struct {
 	Version uint8
 	Cluster uint32 // the CRC-32 of its id
 	// Began is the log index at which the feed began. Events that were trimmed before then are not reported as missed.
+	// It is 0 for a share that a resize has made, whose streams each have that of their old share.
 	Began  uint64
 	Prefix [8]byte // see prefixSum
 	// Share is InBlocks if the position is of version 1, or its feed asked for that version's split.

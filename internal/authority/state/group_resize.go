@@ -50,6 +50,10 @@ func (m *Machine) splitGroup(key uint64, r *pb.SplitGroup) error {
 		return err
 	}
 	p, shares := m.poolsBy[r.GetResize().GetName()], r.GetResize().GetShares()
+	var old [][]byte
+	for cursor := range m.Positions(p.name) {
+		old = append(old, slices.Clone(cursor))
+	}
 	switch {
 	case shares == p.size:
 		return nil
@@ -77,8 +81,19 @@ func (m *Machine) splitGroup(key uint64, r *pb.SplitGroup) error {
 	if p.group.firstShares == 0 {
 		p.group.firstShares = p.group.Shares
 	}
-	p.group.Shares = shares
+	p.group.Shares, p.group.Earlier = shares, latestCursors(append([][][]byte{old}, p.group.Earlier...))
 	return nil
+}
+
+// latestCursors drops the oldest resizes, so that a group keeps no more old cursors than it may have shares.
+func latestCursors(earlier [][][]byte) [][][]byte {
+	room := maxShares
+	for i, cursors := range earlier {
+		if room -= len(cursors); room < 0 {
+			return earlier[:i]
+		}
+	}
+	return earlier
 }
 
 // Resized says whether the group has another number of shares than at its creation.
@@ -87,7 +102,13 @@ func (g *Group) Resized() bool { return g.firstShares != 0 && g.firstShares != g
 func (m *Machine) appendResizes(b []byte) []byte {
 	for _, p := range m.pools {
 		if p.group != nil {
-			b = varint.Append(b, uint64(p.group.firstShares))
+			b = varint.Append(b, uint64(p.group.firstShares), uint64(len(p.group.Earlier)))
+			for _, cursors := range p.group.Earlier {
+				b = varint.Append(b, uint64(len(cursors)-1))
+				for _, cursor := range cursors {
+					b = appendBytes(b, cursor)
+				}
+			}
 		}
 	}
 	return b
@@ -97,6 +118,13 @@ func (m *Machine) readResizes(d *decoder) {
 	for _, p := range m.pools {
 		if p.group != nil {
 			p.group.firstShares = uint32(d.upTo(maxShares))
+			for range d.upTo(maxShares) {
+				cursors := make([][]byte, 1+d.below(maxShares))
+				for i := range cursors {
+					cursors[i] = slices.Clone(d.bytes(wire.MaxCursorBytes))
+				}
+				p.group.Earlier = append(p.group.Earlier, cursors)
+			}
 		}
 	}
 }

@@ -32,6 +32,8 @@ type Group struct {
 	widest *idRange
 	// firstShares is what Shares was before the first resize, or 0.
 	firstShares uint32
+	// Earlier has the cursors of its shares before each of its last resizes, the latest first. It is never changed in place.
+	Earlier [][][]byte
 }
 
 // Start returns where a share begins that has no position. Whatever is trimmed after the group's creation counts as missed.

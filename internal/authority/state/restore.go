@@ -93,7 +93,15 @@ func (ts *setTable) RestoredHolds(node uint64, set wire.SetID) bool {
 // RestorePositions replaces the cursor of each consumer group's share by what move makes of it.
 func (m *Machine) RestorePositions(move func(cursor []byte) []byte) {
 	for _, p := range m.pools {
-		for share := range p.size * uint32(one(p.group != nil)) {
+		if p.group == nil {
+			continue
+		}
+		for _, cursors := range p.group.Earlier {
+			for i := range cursors {
+				cursors[i] = move(cursors[i]) // nobody else has this state yet
+			}
+		}
+		for share := range p.size {
 			if cursor := m.Cursor(p.id(share)); len(cursor) > 0 {
 				m.cursors.set(m.editShard(p.id(share)), move(slices.Clone(cursor)))
 			}

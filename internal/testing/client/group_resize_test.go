@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/driftprooftest"
+	"github.com/driftproof/driftproof/internal/storage"
 )
 
 func TestAResizeSkipsNothing(t *testing.T) {
@@ -77,4 +78,44 @@ func TestAResizeSkipsNothing(t *testing.T) {
 	if again.await(total); must(client.Describe(ctx, "g/0"))(t).Token <= token {
 		t.Errorf("the new group's token is not above %d", token)
 	}
+}
+
+func TestAResizedGroupMissesOnlyWhatNoShareHadHandled(t *testing.T) {
+	t.Run("trimmed", func(t *testing.T) { trimAroundResizes(t, false) })
+	t.Run("freed", func(t *testing.T) { trimAroundResizes(t, true) })
+}
+
+func trimAroundResizes(t *testing.T, freed bool) {
+	d := newDock(t)
+	admin := d.client.Admin()
+	check(t, admin.ResizeGroup(d.ctx, "g", 2))
+	d.write(4)
+	ctx, stop := context.WithCancel(d.ctx)
+	check(t, d.client.Consume(ctx, "g", func(s *driftproof.Share) error {
+		if uint32(s.Index()) != (storage.Share{Of: 2}).ShareOf(1) { // the id of the dock. The other share stays at the start
+			<-s.Draining().Done()
+			return nil
+		}
+		for page, err := range s.Pages(driftproof.PageOptions{}) {
+			if err != nil || page.CaughtUp {
+				stop()
+				<-s.Draining().Done()
+			}
+		}
+		return nil
+	}))
+	stop()
+	d.write(2)
+	check(t, admin.ResizeGroup(d.ctx, "g", 3))
+	check(t, admin.ResizeGroup(d.ctx, "g", 1))
+	if d.trim(4); freed {
+		check(t, admin.Erase(d.ctx))
+	}
+	d.want(4, 5, 6)
+
+	d.write(2)
+	check(t, admin.ResizeGroup(d.ctx, "g", 2))
+	d.trim(8)
+	check(t, admin.ResizeGroup(d.ctx, "g", 1))
+	d.wantTrimmed()
 }
