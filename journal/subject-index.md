@@ -50,4 +50,24 @@ On paper a lookup then takes 0.15 s from memory and 3 s from a cold disk, and 0.
 | Bytes in a merged one | 74.0 | 85.3 |
 | Sort, check, merge and its check, ns | 1,451, 393, 1,446, 555 | 1,694, 479, 1,639, 604 |
 
-So the disk grows by 15.0 and 15.2%, of which three quarters is the subject itself. Storage takes about 0.7 µs more, which is 4% of the servers' CPU.
+So the disk grew by 15.0 and 15.2%, of which three quarters is the subject itself. Storage takes about 0.7 µs more, which is 4% of the servers' CPU.
+
+## A column of subjects
+
+That was just over the limit. These subjects have ten random digits, or 4.2 bytes of entropy, so with the index the floor is 7.3 bytes, or 9.8% of a merged run. Among the payloads each took 8.2 bytes in zstd,
+whose one table of symbols must also serve the JSON, and 11.4 in MinLZ, which has no such table.
+
+| Option | Gain |
+| --- | --- |
+| Fewer bits in the index | An eighth of a byte for each doubling of the lookups in vain |
+| Pack each position of the subjects into as few bits as its range needs | 5.2 bytes for a subject on paper, but nothing for subjects that repeat, and a format of our own |
+| **A block's subjects in a zstd frame of their own, less their common prefix** | 4.9 bytes, measured |
+
+| | Without | With | Growth |
+| --- | --- | --- | --- |
+| Bytes in an unmerged run | 96.5 | 104.3 | 8.0% |
+| Bytes in a merged one | 74.2 | 82.3 | 10.8% |
+| Sort, check, merge and its check, ns, on a busy machine | 2,011, 419, 1,731, 464 | 2,314, 499, 2,009, 587 | 0.8 µs, where it was 0.6 |
+
+zstd's fastest level leaves input with no matches as it is, unless it is told otherwise. A reader joins each subject to its payload again, which copies the block once, so that no other code knows of the column.
+Real payloads often repeat their subject, which then costs only a match where it is. Such a block gets no column. Nor does one without subjects, so the main job's bytes are unchanged.

@@ -34,14 +34,16 @@ func isQuick(codec byte) bool         { return codec == codecMinLZ || codec == c
 func isFingerprinted(codec byte) bool { return codec >= codecFingerprinted }
 
 var (
-	zstdEncoders = sync.Pool{New: func() any {
-		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithWindowSize(128<<10)))
-	}}
-	zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
+	zstdEncoders = sync.Pool{New: func() any { return newZstdEncoder() }}
+	zstdDecoder  = sync.OnceValue(func() *zstd.Decoder {
 		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxBlock)))
 	})
 )
+
+func newZstdEncoder(options ...zstd.EOption) *zstd.Encoder {
+	return must(zstd.NewWriter(nil, append(options, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderCRC(false), zstd.WithWindowSize(128<<10))...))
+}
 
 // must is for calls that fail only on options or sizes that are constants here.
 func must[T any](v T, err error) T {
@@ -63,16 +65,16 @@ func compress(buf, raw []byte, codec byte) []byte {
 	return append(buf, must(minlz.Encode(buf[1:cap(buf)], raw, minlz.LevelFastest))...)
 }
 
-// decompress undoes compress.
-func decompress(buf, block []byte) ([]byte, error) {
+// decompress undoes compress, given the block's first byte and the others.
+func decompress(buf []byte, codec byte, body []byte) ([]byte, error) {
 	switch {
-	case len(block) > 0 && (block[0] == codecZstd || block[0] == codecFingerprinted):
-		return zstdDecoder().DecodeAll(block[1:], buf[:0])
-	case len(block) > 0 && isQuick(block[0]):
-		if n, err := minlz.DecodedLen(block[1:]); err != nil || n > maxBlock {
+	case codec == codecZstd || codec == codecFingerprinted:
+		return zstdDecoder().DecodeAll(body, buf[:0])
+	case isQuick(codec):
+		if n, err := minlz.DecodedLen(body); err != nil || n > maxBlock {
 			return nil, errors.New("its length is out of range")
 		}
-		return minlz.Decode(buf[:cap(buf)], block[1:])
+		return minlz.Decode(buf[:cap(buf)], body)
 	}
 	return nil, errors.New("its codec is unknown")
 }

@@ -37,6 +37,7 @@ type FileCursor struct {
 	loaded                bool // events holds the group's block
 	events                []Event
 	pageBuf, packed, data []byte
+	subjects              columnReader
 
 	// stretches are those that LookUp found and that have not been passed, the last one first.
 	stretches []int64
@@ -63,7 +64,7 @@ func (r *Reader) Seek(blocks io.ReaderAt, shard wire.ShardID, seq wire.Seq) *Fil
 
 // Close implements Cursor.
 func (c *FileCursor) Close() {
-	*c = FileCursor{events: c.events, pageBuf: c.pageBuf, packed: c.packed, data: c.data}
+	*c = FileCursor{events: c.events, pageBuf: c.pageBuf, packed: c.packed, data: c.data, subjects: c.subjects}
 	cursors.Put(c)
 }
 
@@ -174,7 +175,16 @@ func (c *FileCursor) Events() ([]Event, error) {
 }
 
 func (c *FileCursor) unpack() (err error) {
-	if c.data, err = decompress(c.data, c.packed); err != nil {
+	if len(c.packed) == 0 {
+		return damaged("a block is empty")
+	}
+	codec, apart, body := c.packed[0]&^withColumn, c.packed[0]&withColumn != 0, c.packed[1:]
+	if apart {
+		if body, err = c.subjects.open(body); err != nil {
+			return damaged("a block's subjects do not decompress: %v", err)
+		}
+	}
+	if c.data, err = decompress(c.data, codec, body); err != nil {
 		return damaged("a block does not decompress: %v", err)
 	}
 	payloads := varint.Reader{Rest: c.data}
@@ -182,14 +192,18 @@ func (c *FileCursor) unpack() (err error) {
 	c.events = c.events[:0]
 	for h := (head{}); len(heads.Rest) > 0; {
 		h = head{h.size + heads.Signed(), h.token + heads.Signed(), h.index + heads.Signed(), h.label + heads.Signed(), h.skew + heads.Signed(), h.batch}
-		if isFingerprinted(c.packed[0]) {
+		if isFingerprinted(codec) {
 			h.batch = wire.Fingerprint{Save: h.batch.Save + uint64(heads.Signed()), Sum: h.batch.Sum ^ uint32(heads.Next())}
 		}
 		c.events = append(c.events, Event{Token: wire.Token(h.token), UnixMilli: h.label, Index: uint64(h.index),
 			ServiceMilli: h.label + h.skew, Batch: h.batch})
-		c.events[len(c.events)-1].TakeData(&payloads, uint64(h.size))
+		if e := &c.events[len(c.events)-1]; apart {
+			c.subjects.takeData(e, &payloads, uint64(h.size))
+		} else {
+			e.TakeData(&payloads, uint64(h.size))
+		}
 	}
-	if heads.Bad || payloads.Bad || len(payloads.Rest) > 0 {
+	if heads.Bad || payloads.Bad || len(payloads.Rest) > 0 || apart && !c.subjects.usedUp() {
 		return damaged("a block's heads do not match its payloads")
 	}
 	return nil

@@ -38,7 +38,7 @@
 // From version 4 of the cluster, a trimmed span with 1 for its payload bytes is a gap.
 //
 // Version 3 comes with version 5 of the cluster. It adds the subject index, which keys.go describes, a summary at the end
-// of the top, and a quick codec for blocks with fingerprints.
+// of the top, a quick codec for blocks with fingerprints, and the column of subjects in column.go.
 package run
 
 import (

@@ -218,7 +218,7 @@ func FuzzRun(f *testing.F) {
 	r, _ := Open(info, bytes.NewReader(file))
 	page, _ := r.readPage(nil, r.spans.at(0))
 	ranges, _ := r.readPage(nil, r.ended.at(0))
-	block, _ := decompress(nil, file[:r.IndexOffset()])
+	block, _ := decompress(nil, file[0], file[1:r.IndexOffset()])
 	group := varint.Reader{Rest: page}
 	group.Next()
 	group.Uint32()

@@ -237,7 +237,7 @@ func TestOnlyASubjectOrAskingMakesARunOfVersion3(t *testing.T) {
 		}
 		c := windowOf(0, list)
 		c.Version3 = false
-		if o := writeOpened(t, c); o.Version3() != subjects || isQuick(o.file[0]) != subjects || writeOpened(t, mergedFrom(o)).Version3() != subjects {
+		if o := writeOpened(t, c); o.Version3() != subjects || isQuick(o.file[0]&^withColumn) != subjects || writeOpened(t, mergedFrom(o)).Version3() != subjects {
 			t.Errorf("with subjects %v, version 3 is %v and the codec %d", subjects, o.Version3(), o.file[0])
 		}
 	}

@@ -108,6 +108,7 @@ type writer struct {
 	spans           []Span
 	heads, payloads []byte
 	hashes          []uint64 // of its subjects and marks
+	subjects        []cut
 	previous        head
 	fingerprinted   bool
 
@@ -155,7 +156,7 @@ func (w *writer) recycle() {
 	}
 	w.out.Reset(nil)
 	*w = writer{out: w.out, streams: w.streams[:0], copied: w.copied[:0], spans: w.spans[:0], heads: w.heads[:0], payloads: w.payloads[:0],
-		pages: w.pages[:0], top: w.top[:0], hashes: w.hashes[:0], sorter: keySorter{keys: w.sorter.keys[:0], spare: w.sorter.spare}}
+		pages: w.pages[:0], top: w.top[:0], hashes: w.hashes[:0], subjects: w.subjects[:0], sorter: keySorter{keys: w.sorter.keys[:0], spare: w.sorter.spare}}
 	writers.Put(w)
 }
 
@@ -260,6 +261,9 @@ func (w *writer) addEvent(shard wire.ShardID, e *Event) {
 	if w.fingerprinted {
 		w.heads = binary.AppendUvarint(binary.AppendVarint(w.heads, int64(h.batch.Save-p.batch.Save)), uint64(h.batch.Sum^p.batch.Sum))
 	}
+	if e.SubjectLen > 0 {
+		w.subjects = append(w.subjects, cut{len(w.payloads), len(w.payloads) + int(e.SubjectLen)})
+	}
 	w.previous, w.payloads = h, append(w.payloads, e.Data...)
 	w.footer.Events++
 	w.hashes = w.note(w.hashes, shard, e)
@@ -292,7 +296,10 @@ func (w *writer) endGroup() {
 	// Each event goes through zstd once: in its merge, unless that will take over its block as it is.
 	quick := w.footer.Level == 0 && (!w.footer.chained() || w.footer.version3 && !fillsBlock(len(w.spans), w.spans[0]))
 	g.codec, g.hashes, w.hashes = codecOf(quick, w.fingerprinted), append(g.hashes, w.hashes...), w.hashes[:0]
-	w.spans, w.heads, w.payloads, w.previous, w.fingerprinted = w.spans[:0], w.heads[:0], w.payloads[:0], head{}, false
+	if wantsColumn(w.payloads, w.subjects) {
+		g.subjects = append(g.subjects, w.subjects...)
+	}
+	w.spans, w.heads, w.payloads, w.subjects, w.previous, w.fingerprinted = w.spans[:0], w.heads[:0], w.payloads[:0], w.subjects[:0], head{}, false
 	if w.err == nil {
 		w.err = w.ctx.Err()
 	}
