@@ -46,3 +46,15 @@ func TestAGroupIsResizedWhileItsConsumerRuns(t *testing.T) {
 	eventually(t, "the deletion", func() bool { return s.succeeds("group", "delete", "g") })
 	s.start("group", "delete", "g").exits(1, "no consumer group")
 }
+
+func TestAMistypedInboxIsNamedAndDeleted(t *testing.T) {
+	s, _ := newCluster(t, 1)
+	s.ok("inbox", "create", "in", "--partitions", "2")
+	s.ok("pool", "create", "p", "--shards", "2")
+	s.pipe("scan\n", "publish", "in/0").exits(1, `publish to "in"`)
+	s.pipe("scan\n", "publish", "in/").exits(1, `publish to "in"`)
+	s.start("inbox", "delete", "p").exits(1, "no inbox")
+	s.ok("inbox", "delete", "in")
+	s.start("inbox", "delete", "in").exits(1, "no inbox")
+	s.start("group", "resize", "in", "--shares", "2").exits(1, "no consumer group")
+}

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/driftproof/driftproof"
@@ -10,10 +12,11 @@ import (
 type inboxCmd struct {
 	Create inboxCreateCmd `cmd:"" help:"Create an inbox, or let one remember more producers."`
 	List   inboxListCmd   `cmd:"" help:"List the inboxes."`
+	Delete inboxDeleteCmd `cmd:"" help:"Delete an inbox that never stored an event."`
 }
 
 func (inboxCmd) Help() string {
-	return `An inbox is the streams NAME/0 and on, which have no holder. Any key that may write there can publish to it, and each event's subject chooses its stream. "pool delete" deletes an inbox that never stored an event.
+	return `An inbox is the streams NAME/0 and on, which have no holder. Any key that may write there can publish to it, and each event's subject chooses its stream.
 
 Examples:
 
@@ -51,6 +54,24 @@ type inboxView struct {
 
 func (v inboxView) cells() []any {
 	return []any{v.Name, v.Partitions, v.Producers, v.NamedProducers, v.ProducersLimit}
+}
+
+type inboxDeleteCmd struct {
+	Name string `arg:"" help:"The inbox's name."`
+}
+
+func (c inboxDeleteCmd) Run(a *app) error {
+	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		info, err := client.Admin().Pool(ctx, c.Name)
+		if errors.Is(err, driftproof.ErrNotFound) || err == nil && !isInbox(info) {
+			return fmt.Errorf("there is no inbox %q", c.Name)
+		} else if err != nil {
+			return err
+		} else if err = client.Admin().DeletePool(ctx, c.Name); err == nil {
+			a.out.printf("The inbox %s is deleted.\n", c.Name)
+		}
+		return err
+	})
 }
 
 type inboxListCmd struct{ format }

@@ -16,7 +16,9 @@ import (
 // CheckResize says why a consumer group cannot be resized now, or else returns a hash of its positions.
 func (m *Machine) CheckResize(key uint64, r *pb.ResizeGroupRequest) (positions []byte, err error) {
 	p, err := m.findPool(key, pb.Role_ROLE_ADMIN, r.GetName())
-	if err != nil {
+	if pb.CodeOf(err) == pb.Code_CODE_NOT_FOUND {
+		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no consumer group %q", r.GetName())
+	} else if err != nil {
 		return nil, err
 	} else if p.group == nil {
 		return nil, invalid("%q is not a consumer group", p.name)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"path"
 
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -142,7 +143,9 @@ func (m *Machine) screenPublish(p *pool, a *wire.Append) wire.Status {
 
 func (m *Machine) findInbox(key uint64, r *pb.FindInboxRequest) (*pb.Response, error) {
 	p, err := m.findPool(key, pb.Role_ROLE_WRITE, r.GetInbox())
-	switch {
+	switch whole, _ := m.findPool(key, pb.Role_ROLE_WRITE, path.Dir(r.GetInbox())); {
+	case pb.CodeOf(err) == pb.Code_CODE_NOT_FOUND && whole != nil && whole.inbox != nil:
+		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no inbox %q: publish to %q, where the subject chooses the partition", r.GetInbox(), whole.name)
 	case pb.CodeOf(err) == pb.Code_CODE_NOT_FOUND:
 		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no inbox %q: create it with `driftproof inbox create`", r.GetInbox())
 	case err != nil:
