@@ -17,6 +17,9 @@ const (
 	// A load is steady once so many rounds in a row have come less than two gaps apart. Callers who wait for each answer
 	// look the same, until a round is held and nothing more comes. The number doubles each time that this happens at once.
 	leastStreak, mostStreak = 16, 4096
+	// A busy machine makes a steady load pause too, just when spacing is needed most. So each spaced round earns a credit,
+	// a pause costs some, and spacing goes on after it while any are left. A pause of longPause gaps costs them all.
+	pauseCost, mostCredit, longPause = 3, 48, 20
 )
 
 // rounds decides when a leader proposes. The zero value spaces nothing yet.
@@ -27,6 +30,7 @@ type rounds struct {
 	spaced  bool
 	// streak counts the close rounds since spaced last changed, and doubts the doublings of leastStreak.
 	streak, doubts int
+	credit         int
 	owesCommit     bool // the followers have not been sent the latest
 }
 
@@ -39,9 +43,12 @@ func (r *rounds) holds(c *Core, now clock.Instant) bool {
 	if running && since < 2*c.limits.RoundGap && c.canPropose() {
 		return !arrived || since < c.limits.RoundGap
 	}
+	if r.credit = max(r.credit-pauseCost, 0); !running {
+		r.credit = 0
+	}
 	if r.streak >= leastStreak {
 		r.doubts = 0
-	} else if leastStreak<<r.doubts < mostStreak {
+	} else if r.credit == 0 && leastStreak<<r.doubts < mostStreak {
 		r.doubts++
 	}
 	if r.spaced, r.streak = false, 0; r.owesCommit && c.leading() {
@@ -52,12 +59,18 @@ func (r *rounds) holds(c *Core, now clock.Instant) bool {
 
 // begin precedes a round's proposal.
 func (r *rounds) begin(c *Core, now clock.Instant) {
-	if since := now.Sub(r.beganAt); since < 0 || since >= 2*c.limits.RoundGap {
+	since := now.Sub(r.beganAt)
+	if since >= longPause*c.limits.RoundGap {
+		r.credit = 0
+	}
+	if since < 0 || since >= 2*c.limits.RoundGap {
 		r.streak = 0
 	} else if since > 0 { // a clock that stands still would never end a wait
 		r.streak++
 	}
-	if !r.spaced && r.streak >= leastStreak<<r.doubts {
+	if r.spaced {
+		r.credit = min(r.credit+1, mostCredit)
+	} else if r.credit > 0 || r.streak >= leastStreak<<r.doubts {
 		r.spaced, r.streak = true, 0
 	}
 	if r.beganAt, r.owesCommit = now, false; r.spaced {

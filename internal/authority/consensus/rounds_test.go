@@ -35,6 +35,22 @@ func TestASteadyLoadSharesRoundsWhichCarryTheCommits(t *testing.T) {
 	}
 }
 
+func TestALoadThatStuttersStaysSpaced(t *testing.T) {
+	w, rounds, _ := spacedWorld(t)
+	w.run(20 * testGap)
+	*rounds = 0
+	for range 50 {
+		load := w.load
+		w.load = 0
+		w.run(3 * testGap)
+		w.load = load
+		w.run(6 * testGap)
+	}
+	if *rounds > 50*7 {
+		t.Errorf("50 bursts of six gaps took %d rounds", *rounds)
+	}
+}
+
 func TestFollowersHearOfTheLastCommitWhenTheLoadPauses(t *testing.T) {
 	w, _, _ := spacedWorld(t)
 	w.until("a heartbeat has just gone", func() bool { c := w.leader().core; return c.election.beatAt == c.time.age })
