@@ -92,10 +92,24 @@ func (e Entry) Check(cluster uint8) ([]*pb.Request, error) {
 	if ParseMessage(e.Body, &commands) != nil {
 		return nil, nil //nolint:nilerr // no release can read it, so all pass over it alike
 	}
+	if cluster == version.Newest && hasOnlyKnownRenewals(&commands) {
+		return commands.GetRequests(), nil
+	}
 	if what := Unknown(&commands, cluster); what != "" && !exempt {
 		return nil, fmt.Errorf("%w: version %d has no %s", ErrVersion, cluster, what)
 	}
 	return commands.GetRequests(), nil
+}
+
+// hasOnlyKnownRenewals spares nearly all entries the reflection, which takes longer than applying them. A renewal has no enum and no other message.
+func hasOnlyKnownRenewals(commands *pb.Commands) bool {
+	known := func(m proto.Message) bool { return len(m.ProtoReflect().GetUnknown()) == 0 }
+	for _, req := range commands.GetRequests() {
+		if renew := req.GetRenew(); renew == nil || !known(req) || !known(renew) || !known(renew.GetSession()) {
+			return false
+		}
+	}
+	return known(commands)
 }
 
 // Unknown names a field or an enum value in the message that a cluster of the given version does not know.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -30,6 +31,35 @@ func TestALaterFieldIsUnknownUntilTheClusterHasItsVersion(t *testing.T) {
 		}
 		delete(addedIn, name)
 	}
+}
+
+// Check has a short cut for renewals, which must know of every message and enum that one can have.
+func TestAnUnknownFieldIsFoundAnywhereInARenewal(t *testing.T) {
+	req := &pb.Request{Body: &pb.Request_Renew{Renew: new(pb.RenewRequest)}}
+	check := func() error {
+		e, _ := ParseEntry(CommandsEntry(KindRenewals, 0, req))
+		_, err := e.Check(version.Newest)
+		return err
+	}
+	var spoil func(m protoreflect.Message)
+	spoil = func(m protoreflect.Message) {
+		if m.SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 9999, protowire.VarintType), 1)); !errors.Is(check(), ErrVersion) {
+			t.Errorf("an unknown field in %s passed", m.Descriptor().Name())
+		}
+		if m.SetUnknown(nil); check() != nil {
+			t.Error(check())
+		}
+		for fields, i := m.Descriptor().Fields(), 0; i < fields.Len(); i++ {
+			switch field := fields.Get(i); {
+			case m == req.ProtoReflect() && field.ContainingOneof() != nil && !m.Has(field):
+			case field.Enum() != nil:
+				t.Errorf("nothing checks the value of %s", field.FullName())
+			case field.Message() != nil:
+				spoil(m.Mutable(field).Message())
+			}
+		}
+	}
+	spoil(req.ProtoReflect())
 }
 
 // Without this, a release that forgot addedIn would log what the release before it cannot apply.
