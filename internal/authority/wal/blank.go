@@ -13,7 +13,8 @@ const (
 	blankStep = 256 << 10
 	blankLead = 1 << 20
 	// Zeros spare each sync the file's metadata, and double the bytes. Once writes are this large that
-	// costs more than it saves, and a blank is left as a hole.
+	// costs more than it saves, and a blank is left as a hole. That is read instead, so that the log's writes
+	// need not wait for new pages of the cache, which on a virtual machine can take longer than a sync.
 	largeWrite = 96 << 10
 )
 
@@ -52,13 +53,16 @@ func (l *Log) extendBlank(size int64) (whole bool, err error) {
 		return false, err
 	}
 	if hole {
-		written, err = size, file.Truncate(size)
+		l.holeStep, err = slices.Grow(l.holeStep, blankStep), file.Truncate(max(due, written))
 	}
 	for written < due && err == nil {
-		step := zeros[:min(due-written, blankStep)]
-		if _, err = file.WriteAt(step, written); err == nil {
-			written, err = written+int64(len(step)), file.WriteBack(written, int64(len(step)))
+		step := min(due-written, blankStep)
+		if hole {
+			_, _ = file.ReadAt(l.holeStep[:step], written) // it only saves time
+		} else if _, err = file.WriteAt(zeros[:step], written); err == nil {
+			err = file.WriteBack(written, step)
 		}
+		written += step
 	}
 	if err == nil && written >= size {
 		err = file.Sync()

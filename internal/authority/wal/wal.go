@@ -106,7 +106,8 @@ type Log struct {
 	receipt        disk.File // nil until it is first written
 	smallWrites    int       // in a row, that needed little of buffer
 
-	free []freeSegment
+	free     []freeSegment
+	holeStep []byte // extendBlank's buffer
 
 	// Guarded by mu.
 	state          State
