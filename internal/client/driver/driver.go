@@ -18,7 +18,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
 const (
@@ -119,11 +118,9 @@ func (d *Driver) Lock() {
 // costs a system call. It only delays a suspension by less than a write to the socket can take
 // anyway. Whether an append is stored depends on no clock, and Held never comes this way.
 func (d *Driver) LockToAppend() {
-	prefetch.Of(d).Fetch()
 	d.Mu.Lock()
 	if now := d.cfg.Clock.Now(); now.Sub(d.burstAt) >= burst {
 		d.burstAt = now
-		d.prefetchForAppend()
 		d.Core.Advance(d.cfg.Clock.Boot())
 	}
 }

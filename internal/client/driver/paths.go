@@ -8,7 +8,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/sys/prefetch"
 )
 
 // The caller of a lone append writes its packet, which is quicker than waking a thread. Those
@@ -85,11 +84,7 @@ func (h pathHost) PathOpened(link *datagram.Link) {
 }
 
 func (h pathHost) PathPacket(link *datagram.Link, packet []byte) {
-	link.Prefetch()
-	prefetch.Of(h.Driver).Fetch()
-	h.Mu.Lock()
-	h.Core.Prefetch()
-	h.Core.Advance(h.cfg.Clock.Boot())
+	h.Lock()
 	if link == h.paths.link {
 		if reply, ok := link.OpenReply(packet); ok {
 			if h.Core.PathReply(reply); link.Worn() {
@@ -121,15 +116,6 @@ func (p *paths) flush() {
 		p.link.Write(p.link.SealAppends(p.staged))
 		requests.Put(p.staged)
 		p.staged = nil
-	}
-}
-
-// prefetchForAppend needs the lock.
-func (d *Driver) prefetchForAppend() {
-	if link := d.paths.link; link != nil {
-		prefetch.Of(link).Fetch()
-		d.Core.Prefetch()
-		link.Prefetch()
 	}
 }
 

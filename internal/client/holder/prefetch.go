@@ -2,11 +2,14 @@ package holder
 
 import "github.com/driftproof/driftproof/internal/sys/prefetch"
 
-// Prefetch asks for the memory that a quiet client's next append or answer will touch.
-func (c *Core) Prefetch() {
-	prefetch.Of(c).Fetch()
-	if w := &c.window; len(w.flows) > 0 && len(w.batches) > 1 {
-		prefetch.Of(&w.batches[max(w.firstFree, 1)]).Fetch()
-		prefetch.Of(w.flows[0]).Fetch()
+// Footprint adds the memory that a quiet client's appends and their answers touch.
+func (c *Core) Footprint(set *prefetch.Set) {
+	set.Add(c, "", "window.batches")
+	if len(c.sessions) > 0 {
+		set.Add(c.sessions[0], "", "Owner")
+	}
+	if len(c.window.flows) > 0 {
+		set.Add(&c.window.flows)
+		set.Add(c.window.flows[0], "", "arena.current", "arena.current.bytes")
 	}
 }

@@ -25,15 +25,9 @@ func Behind(pointer any) Span {
 	return Span{v.UnsafePointer(), v.Type().Elem().Size()}
 }
 
-const cacheLine = 64
-
-// Fetch loads a byte from each of the span's cache lines. The result means nothing: it only keeps the compiler from dropping the loads.
-//
-//go:norace
-//go:noinline
-func (s Span) Fetch() (sum byte) {
-	for at := uintptr(0); s.start != nil && at < s.size; at += cacheLine {
-		sum += *(*byte)(unsafe.Add(s.start, at))
+// Fetch asks for each of the span's cache lines.
+func (s Span) Fetch() {
+	if s.start != nil {
+		fetch(s.start, s.size)
 	}
-	return sum
 }

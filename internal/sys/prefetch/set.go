@@ -8,7 +8,7 @@ import (
 // Set has objects that are used together. It ignores those that it has no room for.
 type Set struct {
 	n     int
-	spans [14]Span
+	spans [15]Span
 }
 
 // bufferHead is how much of a buffer counts, which is what a small message fills.

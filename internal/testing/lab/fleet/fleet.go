@@ -104,7 +104,9 @@ func (p *process) connect(ctx context.Context, cfg driftproof.Config) *driftproo
 		cfg.Addrs = p.Addrs
 	}
 	cfg.Dialer, cfg.TLS, cfg.Key, cfg.IgnoreEnv = p.Dial, p.TLS, p.Key, !p.ReadsEnv
-	cfg.DatagramDialer = p.DialDatagrams
+	if cfg.DatagramDialer == nil {
+		cfg.DatagramDialer = p.DialDatagrams
+	}
 	for {
 		client, err := driftproof.Dial(ctx, cfg)
 		if err == nil {

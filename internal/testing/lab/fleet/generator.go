@@ -126,21 +126,13 @@ func (g *generator) flush() {
 	}
 }
 
-// offerDue first asks for the memory of all the shards that are due. A real worker has only its own in its cache.
 func (g *generator) offerDue(now time.Duration) {
 	g.wheel.expire(now, func(h *holding) {
 		g.due = append(g.due, h)
 		prefetch.Of(h.lease).Fetch()
 		prefetch.Of(h.worker).Fetch()
 	})
-	for _, h := range g.due {
-		prefetch.Of(h.worker.conn).Fetch()
-		prefetch.Of(h.worker.client).Fetch()
-		prefetch.Of(h.lease.Session()).Fetch()
-	}
-	for _, h := range g.due {
-		g.offer(h, now)
-	}
+	inTurn(len(g.due), func(i int) *connection { return g.due[i].worker.conn }, func(i int) { g.offer(g.due[i], now) })
 	g.due = g.due[:0]
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/sys/prefetch"
 	"github.com/driftproof/driftproof/internal/testing/lab/record"
 )
 
@@ -25,6 +26,7 @@ type sampler struct {
 	watches []watch
 	turn    int
 	due     record.Time // of the watch whose turn it is
+	asked   []*watch    // during sample
 	near    []*watch
 	nearDue record.Time
 }
@@ -58,12 +60,23 @@ func (s *sampler) sample(now record.Time) {
 	period := s.lease / samplesPerLease
 	step := max(period/time.Duration(len(s.watches)), 1)
 	for s.due = max(s.due, now.Add(-period)); s.due < now; s.due = s.due.Add(step) {
-		if w := &s.watches[s.turn]; !w.near && s.ask(w, now) {
+		w := &s.watches[s.turn]
+		prefetch.Of(w.worker).Fetch()
+		prefetch.Of(w.holding).Fetch()
+		s.asked, s.turn = append(s.asked, w), (s.turn+1)%len(s.watches)
+	}
+	for _, w := range s.asked {
+		if w.holding != nil {
+			prefetch.Of(w.holding.lease).Fetch()
+		}
+	}
+	inTurn(len(s.asked), func(i int) *connection { return s.asked[i].worker.conn }, func(i int) {
+		if w := s.asked[i]; !w.near && s.ask(w, now) {
 			w.near = true
 			s.near = append(s.near, w)
 		}
-		s.turn = (s.turn + 1) % len(s.watches)
-	}
+	})
+	s.asked = s.asked[:0]
 }
 
 // pause returns the longest time that may pass before the next call of sample.
@@ -87,6 +100,7 @@ func (s *sampler) ask(w *watch, now record.Time) (near bool) {
 	}
 	w.holding, w.seen = h, now
 	if now >= w.looks {
+		w.worker.findFootprint()
 		spare := h.lease.Remaining() - 2*s.lease/samplesPerLease
 		if spare <= 0 {
 			w.looks = now.Add(s.lease / samplesPerLease)

@@ -20,15 +20,20 @@ type sharedPort struct {
 	fd    int
 	first uint32 // the address of the first stand-in
 	in    socket.Batch
-	due   []func([]byte)
+	due   []taker
 
 	mu        sync.Mutex
-	takers    []func([]byte) // by address
+	takers    []taker // by address
 	free      []uint32
 	gathering bool
 	out       socket.Batch
 	packets   []socket.Packet
 	data      []byte
+}
+
+type taker struct {
+	take func([]byte) // or nil
+	conn *connection
 }
 
 // The stand-ins have addresses in 127.128.0.0/9, which no other process of the lab dials from.
@@ -51,7 +56,7 @@ func openSharedPort(machine int) *sharedPort {
 }
 
 // dial leaves a door that is not on loopback to other.
-func (p *sharedPort) dial(other dialFunc) dialFunc {
+func (p *sharedPort) dial(conn *connection, other dialFunc) dialFunc {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		to, err := netip.ParseAddrPort(addr)
 		if err != nil || !to.Addr().Is4() || !to.Addr().IsLoopback() {
@@ -60,10 +65,10 @@ func (p *sharedPort) dial(other dialFunc) dialFunc {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if len(p.free) == 0 {
-			p.free, p.takers = append(p.free, uint32(len(p.takers))), append(p.takers, nil)
+			p.free, p.takers = append(p.free, uint32(len(p.takers))), append(p.takers, taker{})
 		}
 		s := &standIn{port: p, index: p.free[0]}
-		p.free = p.free[1:]
+		p.free, p.takers[s.index].conn = p.free[1:], conn
 		s.peer = socket.Peer{Addr: to, Asked: netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, p.first+s.index)))}
 		return s, nil
 	}
@@ -76,7 +81,7 @@ func (p *sharedPort) receive() {
 		p.mu.Lock()
 		p.gathering, p.due, more = true, p.due[:0], len(packets) == socket.BatchSize
 		for _, packet := range packets {
-			var take func([]byte)
+			var take taker
 			to := packet.Peer.Asked.As4()
 			if index := binary.BigEndian.Uint32(to[:]) - p.first; index < uint32(len(p.takers)) {
 				take = p.takers[index]
@@ -84,11 +89,11 @@ func (p *sharedPort) receive() {
 			p.due = append(p.due, take)
 		}
 		p.mu.Unlock()
-		for i, take := range p.due {
-			if take != nil {
+		inTurn(len(p.due), func(i int) *connection { return p.due[i].conn }, func(i int) {
+			if take := p.due[i].take; take != nil {
 				take(packets[i].Data)
 			}
-		}
+		})
 	}
 }
 
@@ -116,7 +121,7 @@ type standIn struct {
 func (s *standIn) Notify(take func([]byte)) {
 	s.port.mu.Lock()
 	defer s.port.mu.Unlock()
-	s.port.takers[s.index] = take
+	s.port.takers[s.index].take = take
 }
 
 func (s *standIn) WriteNow(packet []byte) int {
@@ -136,6 +141,6 @@ func (s *standIn) Close() error {
 	p := s.port
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.takers[s.index], p.free = nil, append(p.free, s.index)
+	p.takers[s.index], p.free = taker{}, append(p.free, s.index)
 	return nil
 }
