@@ -10,3 +10,6 @@ func advise(at, bytes uintptr, huge bool) {
 	}
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, bytes, advice)
 }
+
+// NoMore leaves the process the huge pages that it has. On a virtual machine, the first use of a new one can stop a thread for 5 ms.
+func NoMore() { _ = unix.Prctl(unix.PR_SET_THP_DISABLE, 1, 0, 0, 0) }

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
+
+	"github.com/driftproof/driftproof/internal/testing/lab/fleet"
 )
 
 // cores says where a host's processes may run.
@@ -45,6 +48,17 @@ func (c *cores) left(r role) []int {
 	return own[:min(max(left, 1), len(own))]
 }
 
+// coresOf spreads the machines that have many connections. Two that fall behind on one core never sleep again, and
+// Linux then leaves them together for hundreds of milliseconds. It needs h.cores.mu.
+func (h *host) coresOf(p *process) []int {
+	left, machines := h.cores.left(p.role), h.own(machineRole)
+	if p.role != machineRole || !fleet.HasManyConnections(h.scenario.Fleet) || len(machines) > len(left) {
+		return left
+	}
+	first := slices.Index(machines, p) * len(left) / len(machines)
+	return slices.Concat(left, left)[first:][:min(machineThreads(len(machines), false), len(left))]
+}
+
 // takeCores keeps every process off a share of its cores. They come back at the end of the timed part at the latest.
 func (h *host) takeCores(ctx context.Context, o *occurrence) error {
 	percent := int(math.Round(100 * o.Share))
@@ -59,7 +73,7 @@ func (h *host) shiftCores(percent int) error {
 	h.cores.taken += percent
 	return each(h.own(allRoles...), func(p *process) error {
 		if pid, _ := p.state(); pid != 0 {
-			return confine(pid, h.cores.left(p.role))
+			return confine(pid, h.coresOf(p))
 		}
 		return nil
 	})

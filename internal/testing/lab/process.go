@@ -2,6 +2,7 @@ package lab
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -122,7 +124,8 @@ func (p *process) start() error {
 		program = h.Program
 	}
 	h.cores.mu.Lock()
-	cores := h.cores.left(p.role)
+	cores := h.coresOf(p)
+	child.HostCores = cmp.Or(len(h.cores.left(p.role)), runtime.NumCPU())
 	h.cores.mu.Unlock()
 	if len(cores) < len(h.cores.all) {
 		child.Cores, child.Program, program = cores, program, self

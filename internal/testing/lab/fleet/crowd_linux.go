@@ -16,9 +16,9 @@ import (
 //
 // All are settings of a thread, which the runtime's own threads can only inherit. So on a crowded
 // host, the first call executes the program again. Call it before anything else.
-func MakeRoom(hostMachines int) error {
+func MakeRoom(hostMachines, hostCores int) error {
 	const slack, niceness = 3 * time.Millisecond, 5
-	if paceOf(hostMachines, runtime.NumCPU()) < 2*slack {
+	if paceOf(hostMachines, hostCores) < 2*slack {
 		return nil
 	}
 	runtime.LockOSThread()

@@ -3,4 +3,4 @@
 package fleet
 
 // MakeRoom does nothing outside Linux.
-func MakeRoom(int) error { return nil }
+func MakeRoom(_, _ int) error { return nil }

@@ -28,8 +28,8 @@ type Config struct {
 	Index    int      // of the machine, or of the process of readers
 	Addrs    []string // doors
 	Dir      string   // for the record; record.SetEpoch there starts the traffic
-	// HostMachines is how many machines share this host's cores. The default is all of them.
-	HostMachines int
+	// HostMachines is how many machines share this host's HostCores. The default is all of each.
+	HostMachines, HostCores int
 	// ReaderProcesses is how many processes run readers. The default is one.
 	ReaderProcesses int
 

@@ -59,7 +59,7 @@ type generator struct {
 }
 
 func newGenerator(m *machine) *generator {
-	pace := paceOf(cmp.Or(m.HostMachines, m.Scenario.Fleet.Machines), runtime.NumCPU())
+	pace := paceOf(cmp.Or(m.HostMachines, m.Scenario.Fleet.Machines), cmp.Or(m.HostCores, runtime.NumCPU()))
 	if m.lone() {
 		pace = lonePace
 	}
@@ -115,7 +115,11 @@ func (g *generator) run(ctx context.Context) {
 		default:
 			wait = max(wait, g.wheel.idle(now, idle))
 		}
-		nap.sleep(start.Add(wait).Sub(record.Now()))
+		if left := start.Add(wait).Sub(record.Now()); g.port != nil {
+			nap.sleepDeeply(left)
+		} else {
+			nap.sleep(left)
+		}
 	}
 }
 
