@@ -31,3 +31,5 @@ func (d *Driver) onDatagram(about datagram.Renewal, response *pb.Response) {
 	defer d.Unlock()
 	d.Core.Datagram(about.Secret, about.Number, response)
 }
+
+func (h pathHost) RenewOnPath(r *pb.RenewRequest) { h.paths.link.Renew(r) }

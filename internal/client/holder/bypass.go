@@ -43,6 +43,8 @@ type bypass struct {
 	// vain counts the copies since a confirmation last came promptly, and copiedAt is when the latest went.
 	vain     int
 	copiedAt clock.Instant
+	// lateAt is when a copy was last due, and boundAt when the present connection last brought a confirmation.
+	lateAt, boundAt clock.Instant
 }
 
 // UseDatagrams gives the core a way to send renewals outside of the connection. send has the rules of
@@ -107,7 +109,11 @@ func (s *Session) copyIfLate(r renewal, request *pb.RenewRequest, late bool) {
 
 func (s *Session) sendCopy() {
 	c, b := s.core, &s.validity.bypass
-	if !s.mayBypass() {
+	if b.lateAt = c.now; !s.mayBypass() {
+		return
+	}
+	if c.connected && len(s.validity.unanswered) == 0 { // it went only on the path
+		s.renew()
 		return
 	}
 	if !s.copiesAreInVain() && !s.mayAwaitAnswer() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -28,6 +29,8 @@ type Paths interface {
 	// SendOnPath is SendAppend, and returns the number of the packet that has the item.
 	SendOnPath(item []byte, slot wire.WindowSlot) (packet uint32)
 	ProbePath()
+	// RenewOnPath sends a renewal through the path's socket. Its answer goes to Core.Datagram.
+	RenewOnPath(*pb.RenewRequest)
 }
 
 type path struct {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // pathHarness also plays the door's end of a path, with a packet for each append.
@@ -14,6 +15,7 @@ type pathHarness struct {
 	asked              []bool // whether each request for a path was to the connection's door
 	packets            uint32
 	onPath             []wire.Ack
+	renewals           []*pb.RenewRequest
 	pathProbes, closes int
 }
 

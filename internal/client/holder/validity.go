@@ -94,10 +94,14 @@ func (s *Session) renew() {
 	r := s.stamp(v.number)
 	request := &pb.RenewRequest{Session: s.id, Number: v.number, Heard: v.heard, Have: s.have, Flushing: s.isFlushing(),
 		ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
+	onPath := !late && s.renewsOnPath()
+	if onPath {
+		c.path.host.RenewOnPath(request)
+	}
 	if s.mayBypass() {
 		s.copyIfLate(r, request, late)
 	}
-	if blocked {
+	if blocked || onPath {
 		return
 	}
 	r.call = s.call(&pb.Request{Body: &pb.Request_Renew{Renew: request}}, func(u *pb.SessionUpdate) bool {
@@ -132,6 +136,7 @@ func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
 		c.Cancel(v.unanswered[0].call)
 		v.unanswered = slices.Delete(v.unanswered, 0, 1)
 	}
+	v.bypass.boundAt = c.now
 	s.confirm(r, u)
 }
 
@@ -212,6 +217,6 @@ func (s *Session) dropRenewals() {
 	for _, r := range s.validity.unanswered {
 		s.core.Cancel(r.call)
 	}
-	s.validity.unanswered = nil
+	s.validity.unanswered, s.validity.bypass.boundAt = nil, 0
 	s.core.stop(&s.validity.detour.timer)
 }

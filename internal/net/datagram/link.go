@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -31,6 +32,7 @@ type Link struct {
 	quick  socket.NowWriter // nil if a write may block
 	opened bool             // for the reader alone
 
+	sender  *Sender
 	Addr    string
 	AskedAt clock.Instant // for the owner to set
 	offer   offer
@@ -49,7 +51,7 @@ func (s *Sender) Open(addr string, owner LinkOwner) *Link {
 	}
 	s.openings++
 	ctx, stop := context.WithCancel(context.Background())
-	l, permitted, number := &Link{owner: owner, Addr: addr, stop: stop}, s.permitted, s.openings
+	l, permitted, number := &Link{owner: owner, sender: s, Addr: addr, stop: stop}, s.permitted, s.openings
 	go func() {
 		conn, err := s.config.Dial(ctx, addr)
 		if err != nil {
@@ -83,7 +85,9 @@ func (l *Link) writeBacklog(ctx context.Context, conn net.Conn) {
 }
 
 func (l *Link) take(packet []byte) {
-	if l.opened {
+	if len(packet) > 0 && packet[0] == version {
+		l.sender.receive(nil, packet)
+	} else if l.opened {
 		l.owner.PathPacket(l, packet)
 	} else if path, err := l.offer.finish(packet); err == nil {
 		l.Path, l.opened = path, true
@@ -106,6 +110,14 @@ func (l *Link) ask() {
 	if packet := l.opening.Load(); packet != nil {
 		l.Write(*packet)
 	}
+}
+
+// Renew sends a renewal to the link's door. It is sealed and answered like any other.
+func (l *Link) Renew(r *pb.RenewRequest) {
+	l.sender.mu.Lock()
+	packet := l.sender.pass.sealRequest(r)
+	l.sender.mu.Unlock()
+	l.Write(packet)
 }
 
 // Write sends a packet or loses it, without blocking.

@@ -189,13 +189,14 @@ func (s *Sender) setRefused(r *route) {
 	r.refused = true
 }
 
+// receive takes nil for the route of a packet that came on a Link.
 func (s *Sender) receive(r *route, packet []byte) {
 	s.mu.Lock()
 	about, response, err := s.pass.openReply(packet)
 	if err != nil {
 		about, response, err = s.previous.openReply(packet)
 	}
-	if i := slices.Index(s.order, r.addr); err == nil && i >= 0 {
+	if i := slices.IndexFunc(s.order, func(addr string) bool { return r != nil && addr == r.addr }); err == nil && i >= 0 {
 		s.order[0], s.order[i], r.refused = s.order[i], s.order[0], false
 	}
 	s.mu.Unlock()

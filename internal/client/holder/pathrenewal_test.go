@@ -1,0 +1,62 @@
+package holder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+func (h *pathHarness) RenewOnPath(r *pb.RenewRequest) { h.renewals = append(h.renewals, r) }
+
+// appendFor has an append stored in each 50 ms, and returns the way of each renewal: p for the path, and c for the connection.
+func (h *pathHarness) appendFor(l *Lease, d time.Duration, pathRenews bool) (ways string) {
+	for ; d > 0; d -= 50 * time.Millisecond {
+		h.send(l, 1)
+		h.tell(nil, h.datagrams()...)
+		h.pass(50 * time.Millisecond)
+		for _, r := range h.renewals {
+			if ways += "p"; pathRenews {
+				update := &pb.SessionUpdate{Version: h.version, HoldMs: uint32(testHold.Milliseconds())}
+				h.core.Datagram(7, r.Number, &pb.Response{Body: &pb.Response_Update{Update: update}})
+			}
+		}
+		h.renewals = nil
+		for _, r := range takeAll(h.harness, (*pb.Request).GetRenew) {
+			ways += "c"
+			h.reply(r, testHold)
+		}
+	}
+	h.want("no suspension", h.count(Suspended) == 0)
+	return ways
+}
+
+func renewingOnPath(t *testing.T) (*pathHarness, *Lease) {
+	h, l := withPath(t)
+	h.core.UseDatagrams(func(*pb.RenewRequest, int) { t.Error("a copy went to another door") })
+	return h, l
+}
+
+func TestMostRenewalsGoBesideTheAppends(t *testing.T) {
+	h, l := renewingOnPath(t)
+	ways := h.appendFor(l, connectionEvery, true)
+	h.want("only the path at first", ways == "pppp" || ways == "ppppp", ways)
+	ways = h.appendFor(l, 2*testLease/3, true)
+	h.want("one on the connection, and the path again", ways == "cp" || ways == "cpp", ways)
+}
+
+func TestARenewalThatThePathLosesGoesOnTheConnectionWithThoseAfterIt(t *testing.T) {
+	h, l := renewingOnPath(t)
+	ways := h.appendFor(l, testLease/3+testLease/firstCopyShare+50*time.Millisecond, false)
+	h.want("a prompt second try", ways == "pc", ways)
+	ways = h.appendFor(l, testLease, false)
+	h.want("only the connection", ways == "ccc" || ways == "cccc", ways)
+}
+
+func TestANewConnectionGetsTheNextRenewal(t *testing.T) {
+	h, l := renewingOnPath(t)
+	h.core.Connected()
+	h.core.PathOpened(true)
+	ways := h.appendFor(l, 50*time.Millisecond, true)
+	h.want("one that tells the door where notices go", ways == "c", ways)
+}
