@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/rebuilt"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/window"
+	"github.com/driftproof/driftproof/internal/sys/turns"
 )
 
 // A page ends once it holds its bytes, pageBytes by default, where an event counts for its payload and eventCost, and each
@@ -20,6 +21,8 @@ const (
 	pageBytes, maxPageBytes = 1 << 20, 4 << 20
 	eventCost               = 32
 	pageWork                = 1 << 16
+	// After this much, which takes under a millisecond, a page lets short reads pass.
+	yieldWork = 1 << 11
 	// Unpacking counts for one piece of work for so many bytes.
 	bytesPerWork = 64
 	// A share unpacks for the others too, and would get a small page for it. So it may do up to this many times as much.
@@ -48,6 +51,7 @@ type pager struct {
 
 	at          *pb.FeedPlace // always exactly after what has been yielded
 	bytes, work int
+	yieldedAt   int // in work
 
 	// What is known of the stream looked at last.
 	shard          wire.ShardID
@@ -79,6 +83,12 @@ func (s *set) page(ctx context.Context, latest uint64, q PageQuery, to PageSink)
 }
 
 func (p *pager) full() bool {
+	if p.work-p.yieldedAt >= yieldWork {
+		p.yieldedAt = p.work
+		if turns.Yield(p.ctx) != nil { // nobody wants the page any more
+			p.work, p.yieldedAt = pageWork, pageWork
+		}
+	}
 	return p.bytes >= p.Bytes || p.work >= pageWork || p.Full != nil && p.Full()
 }
 

@@ -7,6 +7,7 @@ import (
 	"container/list"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -135,6 +136,22 @@ func ForDisk(ctx context.Context, wait func() error) error {
 	return wait()
 }
 
+// Yield lets a flow that has used less time go first, if one waits. Long work calls it now and then, so that short work never waits long.
+func Yield(ctx context.Context) error {
+	if t, ok := ctx.Value(turnInContext{}).(interface{ keepsOthersWaiting() bool }); ok && t.keepsOthersWaiting() {
+		return ForDisk(ctx, func() error { return nil })
+	}
+	return nil
+}
+
+func (t *turn[K]) keepsOthersWaiting() bool {
+	took := t.clock.Now().Sub(t.began)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	const leastTwo = 3 // of a heap are among so many
+	return t.running && slices.ContainsFunc(t.waiting[:min(len(t.waiting), leastTwo)], func(f *flow) bool { return f != t.flow && f.used < t.flow.used+took })
+}
+
 // Held reports whether ctx has a turn.
 func Held(ctx context.Context) bool { return ctx.Value(turnInContext{}) != nil }
 
@@ -152,6 +169,7 @@ type turn[K comparable] struct {
 	flow    *flow
 	nested  bool
 	running bool
+	hasRun  bool
 	began   clock.Instant
 }
 
@@ -196,6 +214,9 @@ func (t *turn[K]) resume(ctx context.Context) error {
 	f, granted := t.flow, make(chan struct{})
 	t.mu.Lock()
 	place := f.waiters.PushBack(granted)
+	if t.hasRun { // it may hold a page
+		f.waiters.MoveToFront(place)
+	}
 	if f.waiters.Len() == 1 {
 		f.used = max(f.used, t.now)
 		heap.Push(&t.waiting, f)
@@ -217,7 +238,7 @@ func (t *turn[K]) resume(ctx context.Context) error {
 		}
 		return ctx.Err()
 	}
-	t.running, t.began = true, t.clock.Now()
+	t.running, t.hasRun, t.began = true, true, t.clock.Now()
 	return nil
 }
 
