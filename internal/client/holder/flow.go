@@ -14,6 +14,8 @@ import (
 const (
 	// queueingFrom is how much slower than the quickest answer one must be to show a queue.
 	queueingFrom = 40 * time.Millisecond
+	// Behind a queue of less than deepQueue, a flow waits only for the excess over that. Jitter would otherwise cost a far client a whole round trip.
+	deepQueue = 200 * time.Millisecond
 	// With this many bytes in flight the packets are large already, and waiting would only empty the pipeline.
 	largeFlight = 64 << 10
 	// A new door may be this much farther away than the last. Beyond farthest, any delay is a queue.
@@ -100,9 +102,20 @@ func (f *flow) answered(b *batch, stored bool, now clock.Instant) {
 }
 
 // maySend reports whether one more append may go now.
-func (f *flow) maySend(now clock.Instant) bool {
-	lingers := f.queued >= queueingFrom && f.inFlight < largeFlight && f.sentAt != now
-	return !f.turnedBack && (f.inFlight == 0 || f.inFlight < min(f.credit, f.flight.bound()) && !lingers)
+func (c *Core) maySend(f *flow) bool {
+	return !f.turnedBack && (f.inFlight == 0 || f.inFlight < min(f.credit, f.flight.bound()) && !c.lingers(f))
+}
+
+// lingers reports whether the flow's appends should gather, and if so sets the timer that ends that.
+func (c *Core) lingers(f *flow) bool {
+	until, deep := f.sentAt.Add(f.queued-queueingFrom), f.queued >= deepQueue
+	if c.now >= until && !deep || f.inFlight >= largeFlight || f.sentAt == c.now {
+		return false
+	}
+	if t := &c.window.nextPacket; !deep && (!t.isSet() || t.at > until) {
+		c.set(t, until)
+	}
+	return true
 }
 
 // fits reports whether the pending batches fill less than so many quarters of the flow's room. That is twice the

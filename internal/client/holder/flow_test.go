@@ -35,7 +35,15 @@ func TestAppendsGatherOnlyWhileAnswersShowAQueue(t *testing.T) {
 		h.pass(distance)
 		h.ack(wire.Stored, sent...)
 
-		h.roundTrip(a, distance+2*queueingFrom)
+		h.roundTrip(a, distance+queueingFrom+distance/2)
+		sent = trickle()
+		h.want("a short queue holds them back for less than a round trip", len(sent) > 1, distance, sent)
+		h.pass(distance)
+		sent = append(sent, h.copies()...)
+		h.pass(distance)
+		h.ack(wire.Stored, sent...)
+
+		h.roundTrip(a, distance+deepQueue)
 		sent = trickle()
 		h.want("behind a queue, one goes", len(sent) == 1, distance, sent)
 		h.pass(2 * queueingFrom)

@@ -134,7 +134,7 @@ func (c *Core) send(l *Lease) {
 		}
 		return
 	}
-	for l.unsent != none && f.maySend(c.now) && !c.paced(f) {
+	for l.unsent != none && c.maySend(f) && !c.paced(f) {
 		wasIdle := w.inFlight == 0 // before wayFor takes any copies back
 		by := c.wayFor(l, f)
 		if by == noWay {
@@ -169,7 +169,7 @@ func (w *window) enlist(l *Lease) {
 
 func (c *Core) sendReady() {
 	for _, f := range c.window.flows {
-		for len(f.ready) > 0 && f.maySend(c.now) && !c.paced(f) {
+		for len(f.ready) > 0 && c.maySend(f) && !c.paced(f) {
 			l := f.ready[0]
 			f.ready[0], f.ready = nil, f.ready[1:]
 			l.queued = false
