@@ -39,7 +39,7 @@ func TestStarvedLeadersAreNotReplacedAgainAndAgain(t *testing.T) {
 		w.settle()
 
 		w.load = 0
-		w.run(4 * forgetAfter)
+		w.run(2 * stallMemory)
 		if took := w.stall(time.Second); took > 320*ms {
 			t.Errorf("after a calm time, a failover took %v", took)
 		}

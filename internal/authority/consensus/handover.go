@@ -9,10 +9,9 @@ import (
 )
 
 const (
-	// No proposal is taken during a handover, so it is given up after handoverLimit and two round trips.
+	// No proposal is taken during a handover, so it is given up after handoverLimit and the time of two probes. Those
+	// wait behind the entries that the successor lacks, as clients do anyway.
 	handoverLimit = 300 * time.Millisecond
-	// A slow leader must first get its queue of entries to the successor, and clients wait for that queue anyway.
-	slowHandoverLimit = time.Second
 	// A handover that an operator asks for is tried this often.
 	handoverTries = 15
 	// A leader that has stalled has the longest log, and would win the election. So it does not campaign for abstainFor,
@@ -31,6 +30,7 @@ type handover struct {
 	to        uint64       // zero unless one is under way
 	cause     health.Cause // unless it was asked for
 	startedAt time.Duration
+	trip      time.Duration // of the last probe to the successor before then
 	retiring  bool
 	gaveUpAt  time.Duration // when this server last stepped down for a stall, or zero
 
@@ -65,11 +65,7 @@ func (h *handover) gaveUpWithin(c *Core, d time.Duration) bool {
 
 // tick does what the judge says.
 func (h *handover) tick(c *Core) {
-	limit := handoverLimit
-	if h.cause == health.Slow {
-		limit = slowHandoverLimit
-	}
-	if h.to != 0 && c.time.since(h.startedAt) >= limit+2*c.distance(h.to) {
+	if h.to != 0 && c.time.since(h.startedAt) >= handoverLimit+2*h.trip {
 		h.abort(c)
 	}
 	if h.to != 0 {
@@ -131,6 +127,7 @@ func (c *Core) eligible(id uint64) bool {
 
 func (h *handover) start(c *Core, to uint64, cause health.Cause) {
 	h.to, h.cause, h.startedAt = to, cause, c.time.age
+	h.trip = c.distance(to) + min(c.peer(to).speed.meter.Latest(), awayAfter/2)
 	c.raft.TransferLeader(to)
 	c.drain()
 }

@@ -95,6 +95,5 @@ func (c *Core) pass(d time.Duration) {
 		c.promote()
 		c.announceMembers()
 		c.founders.tick(c)
-		c.churn.forget(c.time.age)
 	}
 }
