@@ -38,6 +38,7 @@ type flow struct {
 	flight flight
 
 	sentAt   clock.Instant // of the latest append
+	readyAt  clock.Instant // when one first waited since, or 0
 	quickest time.Duration // answer
 	queued   time.Duration // how much longer the latest answer took
 	// A door answers a set's appends in order. It holds no copy that was sent before passedUpTo.

@@ -104,7 +104,8 @@ func (p *pacing) noteTrip(trip time.Duration) {
 // paced reports whether the flow's appends must wait for the next packet, and if so sets the timer for that.
 func (c *Core) paced(f *flow) bool {
 	w, p := &c.window, &c.window.pacing
-	if c.now >= p.nextAt || c.now == p.sentAt || f.pending >= min(largeBacklog, f.credit) {
+	leftBehind := f.readyAt != 0 && f.readyAt <= p.sentAt // by another flow's packet, which could happen again and again
+	if c.now >= p.nextAt || c.now == p.sentAt || leftBehind || f.pending >= min(largeBacklog, f.credit) {
 		return false
 	}
 	if !w.nextPacket.isSet() || w.nextPacket.at > p.nextAt {

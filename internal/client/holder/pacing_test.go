@@ -124,3 +124,22 @@ func TestLostDatagramsSpacePacketsThoughNoQueueShows(t *testing.T) {
 	}
 	h.want("two in a row do", h.pacedTrip(l, time.Millisecond, 0) > 0)
 }
+
+func TestAFlowThatMissedAnothersPacketDoesNotWaitForTheNext(t *testing.T) {
+	h := newHarness(t)
+	h.twoSets()
+	first, second := h.acquire("A"), h.acquire("a")
+	h.pacedTrip(second, time.Millisecond, 0)
+	for range 3 {
+		h.pacedTrip(second, 60*time.Millisecond, deepQueue)
+	}
+	awaited := h.send(second, 1)
+	h.pass(time.Millisecond)
+	h.want("the next gathers", len(awaited) == 1 && len(h.send(second, 1)) == 0)
+	h.pass(h.core.window.pacing.spacing)
+	h.want("the other set's goes alone", len(h.send(first, 1)) == 1)
+	h.pass(time.Millisecond)
+	h.want("the frame", h.core.Frame(wire.TypeHeld, wire.AppendHeld(nil, 0)) == nil)
+	h.ack(wire.Stored, awaited...)
+	h.want("it goes with the answer", len(h.copies()) == 1)
+}

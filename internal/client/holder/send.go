@@ -134,6 +134,9 @@ func (c *Core) send(l *Lease) {
 		}
 		return
 	}
+	if l.unsent != none && f.readyAt == 0 {
+		f.readyAt = c.now
+	}
 	for l.unsent != none && c.maySend(f) && !c.paced(f) {
 		wasIdle := w.inFlight == 0 // before wayFor takes any copies back
 		by := c.wayFor(l, f)
@@ -147,7 +150,7 @@ func (c *Core) send(l *Lease) {
 		}
 		at, b := l.unsent, &w.batches[l.unsent]
 		b.everSent, b.inFlight, b.sentAt, b.sentBy = true, true, c.now, set
-		f.sentAt = c.now
+		f.sentAt, f.readyAt = c.now, 0
 		c.noteSent()
 		l.unsent = b.next
 		l.inFlight++
