@@ -39,6 +39,38 @@ class StreamsIT extends Live {
   }
 
   @Test
+  void aFollowerMissesNothingAsPushesBeginAndEnd() throws Exception {
+    Lease lease = client.acquire("pushed");
+    try (Results<Event> events = client.read("pushed", ReadOptions.fromStart().follow())) {
+      for (long seq = 1; seq <= 400; seq++) {
+        // The reader is mostly behind, at times by more than a push may keep.
+        while (lease.next() <= (seq + 199) / 200 * 200) {
+          lease.send(Message.of(new byte[150_000]));
+        }
+        assertEquals(seq, events.next().seq());
+        if (seq % 150 == 20) {
+          Thread.sleep(300);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aFeedHasNotCaughtUpWithoutWhatItsReaderHasAppended() throws Exception {
+    Lease lease = client.acquire("early");
+    for (int i = 0; i < 40; i++) {
+      lease.send(Message.of(new byte[500_000]));
+    }
+    long stored = lease.flush() - 1;
+    long seen = 0;
+    for (FeedPage page : client.feed(FeedOptions.prefix("early"))) {
+      seen += page.events().size();
+      stored = page.caughtUp() ? stored : lease.append(Message.of("more"));
+    }
+    assertEquals(stored, seen);
+  }
+
+  @Test
   void aLaterProducerStoresNothingTwice() throws Exception {
     try (Client earlier = builder().connect()) {
       earlier.producer("single", "gate", 1).send(Message.of("a"));

@@ -112,12 +112,13 @@ public final class Door {
       Consumer<byte[]> answered,
       Consumer<RuntimeException> failed) {
     new Call(scope, rpc.path(), rpc.bulk(), rpc == Rpc.RENEW, false, answered, failed)
-        .send(() -> request);
+        .sendLast(request);
   }
 
-  /** Opens a stream of appends. */
-  public Call stream(Scope scope, Consumer<byte[]> answered, Consumer<RuntimeException> failed) {
-    return new Call(scope, Rpc.APPEND_STREAM.path(), true, false, true, answered, failed);
+  /** Opens a call that has many replies. */
+  public Call stream(
+      Scope scope, Rpc<?> rpc, Consumer<byte[]> answered, Consumer<RuntimeException> failed) {
+    return new Call(scope, rpc.path(), rpc.bulk(), false, true, answered, failed);
   }
 
   /**
@@ -133,7 +134,7 @@ public final class Door {
     Consumer<RuntimeException> failed =
         failure -> then.accept(failure instanceof NoAnswer ? Health.DEAD : Health.WELL);
     new Call(scope, HEALTH_CHECK, false, false, false, answered, failed)
-        .send(Done::getDefaultInstance);
+        .sendLast(Done.getDefaultInstance());
   }
 
   /**
@@ -272,7 +273,11 @@ public final class Door {
 
     /** Sends a request, which is built and coded outside the lock. */
     public void send(Supplier<? extends MessageLite> request) {
-      loop.io(() -> exchange.send(request, !streams));
+      loop.io(() -> exchange.send(request, false));
+    }
+
+    public void sendLast(MessageLite request) {
+      loop.io(() -> exchange.send(() -> request, true));
     }
 
     private void replied(byte[] message) {

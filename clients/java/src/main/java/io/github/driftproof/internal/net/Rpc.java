@@ -36,6 +36,7 @@ public record Rpc<T>(String name, Parser<T> reply, boolean bulk) {
   public static final Rpc<PublishResponse> PUBLISH =
       new Rpc<>("Publish", PublishResponse.parser(), true);
   public static final Rpc<ReadResponse> READ = new Rpc<>("Read", ReadResponse.parser(), true);
+  public static final Rpc<ReadResponse> FOLLOW = new Rpc<>("Follow", ReadResponse.parser(), true);
   public static final Rpc<FeedResponse> FEED = new Rpc<>("Feed", FeedResponse.parser(), true);
   public static final Rpc<AppendManyResponse> APPEND_MANY =
       new Rpc<>("AppendMany", AppendManyResponse.parser(), true);

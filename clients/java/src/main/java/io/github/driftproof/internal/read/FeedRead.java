@@ -4,6 +4,7 @@ import io.github.driftproof.Cursor;
 import io.github.driftproof.Event;
 import io.github.driftproof.FeedPage;
 import io.github.driftproof.internal.doors.Doors;
+import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.net.Rpc;
 import io.github.driftproof.v1.FeedRequest;
 import io.github.driftproof.v1.FeedResponse;
@@ -19,6 +20,10 @@ public final class FeedRead implements Pull<FeedPage> {
   private final Pager<FeedResponse> pager;
   private final FeedRequest.Builder request;
   private final boolean follow;
+  private double handedAt = Double.NEGATIVE_INFINITY;
+
+  /** The page under way was asked for before the program had handled the last. */
+  private boolean early;
 
   public FeedRead(Doors doors, FeedRequest request, boolean follow) {
     this.request = request.toBuilder();
@@ -36,25 +41,29 @@ public final class FeedRead implements Pull<FeedPage> {
     if (pager.isClosed()) {
       return null;
     }
-    if (!pager.isAsking()) {
+    boolean quick = Loop.now() - handedAt < Pager.QUICK;
+    if (!pager.isAsking() || (early && !quick)) {
+      early = false;
       ask();
     }
     FeedResponse page = pager.take(timeoutNanos);
-    if (page == null) {
-      return null;
-    }
+    return page == null ? null : moveOn(page, quick);
+  }
+
+  private FeedPage moveOn(FeedResponse page, boolean quick) {
+    // The program may have appended since an early page was asked for.
+    boolean caughtUp = page.getCaughtUp() && !early;
     // No wait may delay the news that the feed has caught up.
-    request
-        .setPosition(page.getPosition())
-        .setFromNow(false)
-        .setWaitMs(page.getCaughtUp() ? Rpc.POLL_MS : 0);
-    if (page.getCaughtUp() && !follow) {
-      close();
-    } else if (request.getGroup().isEmpty()) {
-      // A share may ask only once it has handled the last page.
+    request.setPosition(page.getPosition()).setFromNow(false).setWaitMs(caughtUp ? Rpc.POLL_MS : 0);
+    // A share may ask only once it has handled the last page.
+    early = quick && !page.getCaughtUp() && request.getGroup().isEmpty();
+    if (early) {
       ask();
+    } else if (caughtUp && !follow) {
+      close();
     }
-    return toPage(page);
+    handedAt = Loop.now();
+    return toPage(page, caughtUp);
   }
 
   /** Asks for the next page ahead of its use. */
@@ -62,7 +71,7 @@ public final class FeedRead implements Pull<FeedPage> {
     pager.ask(request.build(), request.getWaitMs());
   }
 
-  private static FeedPage toPage(FeedResponse page) {
+  private static FeedPage toPage(FeedResponse page, boolean caughtUp) {
     List<Event> events = new ArrayList<>();
     for (StreamEvents stream : page.getStreamsList()) {
       stream
@@ -77,7 +86,7 @@ public final class FeedRead implements Pull<FeedPage> {
         Collections.unmodifiableList(events),
         missed,
         Cursor.of(page.getPosition().toByteArray()),
-        page.getCaughtUp(),
+        caughtUp,
         Duration.ofMillis(page.getLagMs()));
   }
 

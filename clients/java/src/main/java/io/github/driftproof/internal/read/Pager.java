@@ -9,11 +9,14 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 
-/**
- * Keeps the request for one page under way, so that it can travel while the program handles the
- * page before.
- */
+/** Keeps the request for one page under way, also while nobody waits for it. */
 final class Pager<T> {
+  /**
+   * A page that comes early grows old while it waits, so only a reader that takes less time than
+   * this gets one.
+   */
+  static final double QUICK = 0.25;
+
   /** This lets events gather between the polls of a reader that has caught up. */
   private static final double POLL_GAP = 0.003;
 
@@ -36,6 +39,7 @@ final class Pager<T> {
   }
 
   void ask(MessageLite request, int waitMs) {
+    withdraw();
     asked =
         doors
             .loop()
@@ -67,6 +71,10 @@ final class Pager<T> {
 
   void close() {
     closed = true;
+    withdraw();
+  }
+
+  private void withdraw() {
     CompletableFuture<byte[]> last = asked;
     if (last != null) {
       last.cancel(false);

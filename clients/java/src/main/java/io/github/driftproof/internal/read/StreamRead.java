@@ -2,6 +2,7 @@ package io.github.driftproof.internal.read;
 
 import io.github.driftproof.Event;
 import io.github.driftproof.internal.doors.Doors;
+import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.net.Rpc;
 import io.github.driftproof.v1.ReadRequest;
 import io.github.driftproof.v1.ReadResponse;
@@ -12,6 +13,7 @@ import java.util.concurrent.TimeoutException;
 
 /** Yields one stream's events. */
 public final class StreamRead implements Pull<Event> {
+  private final Doors doors;
   private final Pager<ReadResponse> pager;
   private final boolean follow;
   private final String shard;
@@ -24,8 +26,12 @@ public final class StreamRead implements Pull<Event> {
   private long end;
 
   private boolean lastPage;
+  private double askedAt;
+  private boolean mayPush;
+  private volatile Push push;
 
   public StreamRead(Doors doors, ReadRequest request, boolean follow) {
+    this.doors = doors;
     this.request = request;
     this.follow = follow;
     pager = new Pager<>(doors, Rpc.READ);
@@ -65,35 +71,51 @@ public final class StreamRead implements Pull<Event> {
   }
 
   private void turnPage(long timeoutNanos) throws InterruptedException, TimeoutException {
-    if (!pager.isAsking()) {
-      pager.ask(request, 0);
+    if (mayPush && Loop.now() - askedAt < Pager.QUICK) {
+      push = new Push(doors, request.toBuilder().clearWaitMs().build());
     }
-    ReadResponse page = pager.take(timeoutNanos);
+    mayPush = false;
+    if (push == null && !pager.isAsking()) {
+      askedAt = Loop.now();
+      pager.ask(request, request.getWaitMs());
+    }
+    ReadResponse page = push == null ? pager.take(timeoutNanos) : push.take(timeoutNanos);
     if (page == null) {
-      return;
+      push = null;
+    } else {
+      open(page);
     }
+  }
+
+  private void open(ReadResponse page) {
     events = page.getEventsList().iterator();
     end = end == 0 ? page.getEnd() : end;
     mark = page.getMark().isEmpty() ? mark : page.getMark();
     lastPage = !follow && page.getNext() >= end;
-    if (!lastPage) {
-      int waitMs = page.getNext() >= page.getEnd() ? Rpc.POLL_MS : 0;
-      // A stale server's end may lie before the position that another has reached.
-      long from = Math.max(request.getFrom(), page.getNext());
-      request =
-          request.toBuilder()
-              .clearLast()
-              .clearSinceUnixMs()
-              .setFrom(from)
-              .setMark(mark)
-              .setWaitMs(waitMs)
-              .build();
-      pager.ask(request, waitMs);
+    if (lastPage && push != null) {
+      push.close();
     }
+    mayPush = push == null && events.hasNext() && !request.getStale();
+    // The request after a push does not wait, so that it soon shows whether the door has failed.
+    int waitMs = push == null && page.getNext() >= page.getEnd() ? Rpc.POLL_MS : 0;
+    // A stale server's end may lie before the position that another has reached.
+    long from = Math.max(request.getFrom(), page.getNext());
+    request =
+        request.toBuilder()
+            .clearLast()
+            .clearSinceUnixMs()
+            .setFrom(from)
+            .setMark(mark)
+            .setWaitMs(waitMs)
+            .build();
   }
 
   @Override
   public void close() {
     pager.close();
+    Push running = push;
+    if (running != null) {
+      running.close();
+    }
   }
 }

@@ -124,7 +124,7 @@ final class Sender {
   }
 
   private void open() {
-    stream = visit.door().stream(attempt, this::replied, this::broken);
+    stream = visit.door().stream(attempt, Rpc.APPEND_STREAM, this::replied, this::broken);
     closeWhenIdle();
     send();
   }

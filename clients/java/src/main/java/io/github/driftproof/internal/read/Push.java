@@ -1,0 +1,85 @@
+package io.github.driftproof.internal.read;
+
+import io.github.driftproof.internal.doors.Doors;
+import io.github.driftproof.internal.loop.Loop;
+import io.github.driftproof.internal.loop.Scope;
+import io.github.driftproof.internal.net.Rpc;
+import io.github.driftproof.v1.ReadRequest;
+import io.github.driftproof.v1.ReadResponse;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Pages of a stream that the door sends unasked. Anything may end a push, and the reader then asks
+ * for its next page. So only that request meets errors, and only it tells a door that has failed.
+ * See journal/features-in-other-languages.md.
+ */
+final class Push {
+  /**
+   * No header comes with a pushed page, so the reader would not hear the door's advice to leave.
+   */
+  private static final double LONGEST = 3;
+
+  private static final long SILENCE_NANOS = 500_000_000;
+
+  /**
+   * The push then ends. To hold it back would use up the connection's window, which the answers to
+   * appends need too.
+   */
+  private static final int MOST_WAITING_BYTES = 16 << 20;
+
+  private static final byte[] END = {};
+
+  private final BlockingQueue<byte[]> pages = new LinkedBlockingQueue<>();
+  private final AtomicLong waitingBytes = new AtomicLong();
+  private final CompletableFuture<Void> running;
+  private double takenAt = Loop.now();
+
+  Push(Doors doors, ReadRequest request) {
+    running = doors.loop().submit(Loop.DIRECT, (scope, done) -> follow(doors, scope, request));
+    running.whenComplete((unused, ended) -> pages.add(END));
+  }
+
+  private void follow(Doors doors, Scope scope, ReadRequest request) {
+    Consumer<byte[]> keep =
+        page -> {
+          pages.add(page);
+          if (waitingBytes.addAndGet(page.length) > MOST_WAITING_BYTES) {
+            scope.cancel();
+          }
+        };
+    scope.after(LONGEST, scope::cancel);
+    doors.atDoor(
+        scope,
+        visit ->
+            visit.door().stream(scope, Rpc.FOLLOW, keep, failure -> scope.cancel())
+                .sendLast(request));
+  }
+
+  /** Returns the next page, or null once the push has ended. */
+  ReadResponse take(long timeoutNanos) throws InterruptedException, TimeoutException {
+    byte[] page =
+        Loop.now() - takenAt > Pager.QUICK
+            ? END
+            : pages.poll(Math.min(timeoutNanos, SILENCE_NANOS), TimeUnit.NANOSECONDS);
+    if (page == null && timeoutNanos <= SILENCE_NANOS) {
+      throw new TimeoutException();
+    }
+    if (page == null || page == END) {
+      close();
+      return null;
+    }
+    takenAt = Loop.now();
+    waitingBytes.addAndGet(-page.length);
+    return Rpc.FOLLOW.parse(page);
+  }
+
+  void close() {
+    running.cancel(false);
+  }
+}
