@@ -67,3 +67,27 @@ The socket has a path, so it is seen across network namespaces. The file's heade
 A socket also refuses between its `bind` and its `listen`, so the header, which is written later, is read before the test.
 
 The other clients find a Java client's file unlocked. Its header differs from theirs, so they take it for no proof. The price is that nobody takes over across that border.
+
+## Speed
+
+The target was 300,000 events/s to 1,000 shards, with TLS and every answer checked. `bench/languages -flood` ran on ten cores, which the seven nodes shared,
+with the data on tmpfs and payloads that do not compress. The machine's other cores were overloaded. Steal time was 0.6% in run 3 and 0.1% in run 4, and was not noted in the others.
+
+| Thousands of events of 200 bytes a second | Run 1 | 2 | 3 | 4 | The client's µs for each | MB/s at 64 KiB | at 1 MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A future for each append, whose number is checked, from a cold JVM | 462 | 483 | 375 | 535 | 6.4 to 9.8, with the JIT | 187 | 210 |
+| `send` and `flush`, 1,000 shards | 985 | 1,338 | 874 | 1,155 | 1.3 to 1.8 | 288 | 366 |
+| The same with a handler's thread for each | 739 | 895 | 604 | 982 | 1.5 to 2.4 | 209 | 274 |
+| The same, one shard | 1,224 | 1,470 | 1,106 | 1,482 | 0.8 to 1.0 | 245 | 361 |
+| A read | 514 | 1,105 | 861 | 1,278 | 0.7 to 1.1 | 131 | 195 |
+| The feed | 258 | 288 | 206 | 302 | 2.2 to 5.1 | 92 | 120 |
+| A group of 8 shares | 1,056 | 1,265 | 597 | 1,203 | 1.1 to 2.4 | 368 | 400 |
+| One producer, with subjects | 346 | 349 | 300 | 406 | 1.5 to 1.7 | 129 | 160 |
+
+The first version met the target, so the generated coders stayed. The one later change was [pushed reads](features-in-other-languages.md). Run 1 and the large events
+only asked for one page ahead, and pushing doubled a read.
+
+The feed and the producer mostly wait, since each has one call under way. The feed's next request needs the last reply. A publish that overtakes another is put off for 25 ms
+and may be refused, so more in flight would need a streaming call at the door. Shares and further producers get around both limits.
+
+With 80 workers on four gateways, the longest wait was 46 ms when a gateway was killed, and 478 to 490 ms when one was paused or cut off (one run).

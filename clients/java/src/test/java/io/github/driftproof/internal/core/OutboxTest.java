@@ -89,10 +89,10 @@ class OutboxTest {
       long end = 10;
       for (int step = 0; step < 60; step++) {
         int choice = random.nextInt(8);
-        if (choice < 3 || !outbox.isSendable()) {
-          add(outbox, "", entry(0, "parcel-" + step));
-        } else if (choice == 3) {
+        if (choice == 3) {
           outbox.rewind();
+        } else if (choice < 3 || !outbox.isSendable()) {
+          add(outbox, "", entry(0, "parcel-" + step));
         } else {
           Joined joined = outbox.take();
           Batch batch = joined.toMessage();
