@@ -84,7 +84,7 @@ with the data on tmpfs and payloads that do not compress. The machine's other co
 | A group of 8 shares | 1,056 | 1,265 | 597 | 1,203 | 1.1 to 2.4 | 368 | 400 |
 | One producer, with subjects | 346 | 349 | 300 | 406 | 1.5 to 1.7 | 129 | 160 |
 
-The first version met the target, so the generated coders stayed. The one later change was [pushed reads](features-in-other-languages.md). Run 1 and the large events
+The first version met the target, so the generated coders stayed. The one later change was pushed reads, as in Python. Run 1 and the large events
 only asked for one page ahead, and pushing doubled a read.
 
 The feed and the producer mostly wait, since each has one call under way. The feed's next request needs the last reply. A publish that overtakes another is put off for 25 ms
