@@ -188,7 +188,7 @@ func (c *conn) handleFrame(t wire.Type, body []byte) error {
 		if c.door.upstream.Carrying() && wire.AsksAboutAppends(body) {
 			c.sayReceiving() // or else the client would take the door for stuck, and send its appends again through another
 		}
-		hasLeader, late := c.door.upstream.Touch()
+		hasLeader, late := c.door.touch()
 		answer := wire.Probed{HasLeader: hasLeader, HoldsAppends: wire.AsksAboutAppends(body) && c.door.bundler.Holds(c)}
 		answer.LeaderIsLate = late && wire.AsksAboutAppends(body)
 		c.out.Send(wire.TypeProbed, answer.AppendTo)

@@ -16,9 +16,9 @@ import (
 // ServeDatagrams takes renewals and appends from a port, in the background, until the door closes. What is not
 // authenticated gets no answer.
 func (d *Door) ServeDatagrams(port socket.Port) {
-	d.port, d.paths.openings = port, make(chan opening, maxOpenings)
+	d.port = port
 	context.AfterFunc(d.ctx, port.Close)
-	d.tasks.Go(d.acceptPaths)
+	d.startOpeners()
 	d.tasks.Go(func() {
 		port.Serve(d.poller, func(inRounds bool) socket.PacketReader { return d.newDatagramReader(inRounds).arrive })
 	})
@@ -105,10 +105,7 @@ func (r *datagramReader) findPaths(packets []socket.Packet) {
 // readOther takes a packet that is on no path.
 func (d *Door) readOther(p socket.Packet) {
 	if o, err := d.passes.Opening(p.Data); err == nil {
-		select {
-		case d.paths.openings <- opening{o, p.Peer}:
-		default:
-		}
+		d.paths.enqueue(opening{o, p.Peer})
 	} else if r, err := d.passes.Open(p.Data); err == nil {
 		d.datagrams.Add(1)
 		d.onRenewal(r, p.Peer)

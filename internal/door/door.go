@@ -108,6 +108,7 @@ type Door struct {
 	untold    []*conn       // those that have yet to be sent the latest welcome
 	// toldSpreadMs is the least spread that a client may have been told last.
 	toldSpreadMs uint32
+	calledSlow   atomic.Bool   // by the leader
 	leaveMs      atomic.Uint32 // see LeaveWithin
 }
 
@@ -190,8 +191,8 @@ func (d *Door) onLeader(t *pb.Topology) {
 
 func (d *Door) onBeat() {
 	now := d.beats.Add(1)
-	d.upstream.OnBeat(now)
 	d.bundler.OnBeat()
+	d.upstream.OnBeat(now) // which passes on what the bundler has just measured
 	d.unread.recount()
 	d.tellMore()
 	if d.handshakes != nil {

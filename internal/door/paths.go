@@ -1,7 +1,6 @@
 package door
 
 import (
-	"crypto/ecdh"
 	"sync"
 	"sync/atomic"
 
@@ -12,14 +11,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-const (
-	// A door has at most so many paths, of about 1.5 KiB each. Further clients use their connections.
-	maxPaths = 1 << 17
-	// So many openings can wait, which is a quarter of a second's work. Clients repeat those that are dropped.
-	maxOpenings = 4096
-	// A door draws a new key for X25519 this often, so that its memory soon holds nothing that opens old traffic.
-	pathKeyBeats = 600 * beatsPerSecond
-)
+// A door has at most so many paths, of about 1.5 KiB each. Further clients use their connections.
+const maxPaths = 1 << 17
 
 // path is the door's end of one client's path for appends.
 type path struct {
@@ -47,71 +40,13 @@ type pathOrigin struct {
 
 // paths has one path for each ticket at most, so copies of an opening cannot fill it.
 type paths struct {
-	openings chan opening
-	appends  atomic.Uint64 // requests
+	openings []chan opening // each ticket's go to one of these
+	appends  atomic.Uint64  // requests
 
 	mu       sync.RWMutex
 	byHandle []*path
 	free     []uint32
 	byTicket map[datagram.Ticket]*path
-}
-
-type opening struct {
-	*datagram.Opening
-	from socket.Peer
-}
-
-// acceptPaths answers openings until the door closes. They take too long for a round of reading.
-func (d *Door) acceptPaths() {
-	var key *ecdh.PrivateKey
-	for drawnAt := int64(0); ; {
-		select {
-		case <-d.ctx.Done():
-			return
-		case o := <-d.paths.openings:
-			if now := d.beats.Load(); key == nil || now > drawnAt+pathKeyBeats {
-				key, drawnAt = datagram.NewKey(), now
-			}
-			if answer := d.acceptPath(o, key); answer != nil {
-				d.sendDatagrams([]socket.Packet{{Data: answer, Peer: o.from}})
-			}
-		}
-	}
-}
-
-func (d *Door) acceptPath(o opening, key *ecdh.PrivateKey) (answer []byte) {
-	if !d.InTouch() || d.refusesPath(o.Ticket.KeyID(), o.Permit) {
-		return nil
-	}
-	t := &d.paths
-	t.mu.Lock()
-	old := t.byTicket[o.Ticket]
-	if old != nil && o.Number <= old.number {
-		t.mu.Unlock()
-		return old.opened // which the sender of an earlier opening cannot read
-	}
-	handle, ok := t.reserve()
-	t.mu.Unlock()
-	if !ok {
-		return nil
-	}
-
-	p := &path{usedAt: d.beats.Load(), keyID: o.Ticket.KeyID(), permit: o.Permit, peer: o.from,
-		pathOrigin: &pathOrigin{ticket: o.Ticket, handle: handle, number: o.Number}}
-	var err error
-	p.Path, p.opened, err = o.Accept(key, handle)
-
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if err != nil {
-		t.free = append(t.free, handle)
-		return nil
-	}
-	if old := t.byTicket[o.Ticket]; old != nil {
-		t.remove(old)
-	}
-	t.byHandle[handle], t.byTicket[o.Ticket] = p, p
-	return p.opened
 }
 
 func (d *Door) refusesPath(keyID uint64, permit datagram.Permit) bool {

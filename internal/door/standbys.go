@@ -6,11 +6,13 @@ package door
 // inUse returns the number of all other connections. d.mu is held.
 func (d *Door) inUse() int { return len(d.conns) - d.standbys.Len() }
 
-// admitStandby leaves the last quarter of the door's places alone, so that standbys do not push each other out.
+// takesStandbys leaves the last quarter of the door's places alone, so that standbys do not push each other out. d.mu is held.
+func (d *Door) takesStandbys() bool { return len(d.conns) <= d.maxConns*3/4 }
+
 func (d *Door) admitStandby(c *conn) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if _, admitted := d.conns[c]; !admitted || len(d.conns) > d.maxConns*3/4 {
+	if _, admitted := d.conns[c]; !admitted || !d.takesStandbys() {
 		return false
 	}
 	c.standby = d.standbys.PushBack(c)

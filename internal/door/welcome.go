@@ -51,7 +51,7 @@ func (d *Door) announce(t *pb.Topology) {
 // Telling a crowd is work that makes a door slow, or keeps it so. So the word must first stand for a quarter of the time that they take to leave.
 func (d *Door) followSlowness(passed time.Duration) (changed bool) {
 	was := d.leaveMs.Load() > 0
-	if !slices.Contains(d.slowDoors, d.welcome.GetSelf()) {
+	if d.calledSlow.Store(slices.Contains(d.slowDoors, d.welcome.GetSelf())); !d.calledSlow.Load() {
 		d.slowFor = 0
 		d.leaveMs.Store(0)
 		return was
@@ -104,6 +104,7 @@ func (d *Door) tellMore() {
 // currentWelcome adds what changes too often to be worth a packet to every client. d.mu is held.
 func (d *Door) currentWelcome() *pb.Welcome {
 	w := proto.CloneOf(d.welcome)
+	w.NoStandbys = !d.takesStandbys()
 	if w.Slow, w.SpreadMs = d.slowDoors, uint32(d.spread().Milliseconds()); d.leaveMs.Load() == 0 {
 		w.Slow = slices.DeleteFunc(slices.Clone(w.Slow), func(addr string) bool { return addr == w.GetSelf() })
 	}
@@ -127,3 +128,9 @@ func (d *Door) greet(c *conn) {
 
 // LeaveWithinMs returns the time over which clients should leave this door for being slow, or 0 if they should stay.
 func (d *Door) LeaveWithinMs() uint32 { return d.leaveMs.Load() }
+
+// touch is Upstream.Touch. A door also counts as late while it alone gets nothing stored on a set, so that clients which wait fail over at once.
+func (d *Door) touch() (inTouch, late bool) {
+	inTouch, late = d.upstream.Touch()
+	return inTouch, late || inTouch && d.calledSlow.Load() && len(d.upstream.Blocked().Lasting(wire.LeftBehindBeats)) > 0
+}

@@ -122,7 +122,9 @@ type Welcome struct {
 	// The zone of each of `doors` and `servers` that has one.
 	Zones map[string]string `protobuf:"bytes,40,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The cluster's version. A door of an earlier release than 5 gives none.
-	Version       uint32 `protobuf:"varint,42,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,42,opt,name=version,proto3" json:"version,omitempty"`
+	// The door has too few open files left to take standbys. Its peers are as full, so the client keeps its own at a server.
+	NoStandbys    bool `protobuf:"varint,43,opt,name=no_standbys,json=noStandbys,proto3" json:"no_standbys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +241,13 @@ func (x *Welcome) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Welcome) GetNoStandbys() bool {
+	if x != nil {
+		return x.NoStandbys
+	}
+	return false
 }
 
 // Shed is the leader's request that a busy door send one of its connections to another door.
@@ -4148,7 +4157,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\x06R\bfounding\x12\x18\n" +
-	"\astandby\x18\x04 \x01(\bR\astandby\"\x95\x03\n" +
+	"\astandby\x18\x04 \x01(\bR\astandby\"\xb6\x03\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
@@ -4162,7 +4171,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\bfounding\x18\n" +
 	" \x01(\x06R\bfounding\x12=\n" +
 	"\x05zones\x18( \x03(\v2'.driftproof.internal.Welcome.ZonesEntryR\x05zones\x12\x18\n" +
-	"\aversion\x18* \x01(\rR\aversion\x1a8\n" +
+	"\aversion\x18* \x01(\rR\aversion\x12\x1f\n" +
+	"\vno_standbys\x18+ \x01(\bR\n" +
+	"noStandbys\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sets"
@@ -13,6 +15,51 @@ type doorReach struct {
 	addr    string
 	server  uint64       // or 0 for a gateway
 	blocked wire.Blocked // nil if it is of a release that does not say
+	storing []wire.SetID // see storeTimes.brisk
+}
+
+// storeTimes has the beats in which a door last brought a set's receipts, and last waited long for them.
+type storeTimes struct {
+	mu             sync.Mutex
+	heads          wire.Heads
+	stored, waited map[wire.SetID]int64
+}
+
+func (s *storeTimes) noteEntry(entry []byte, beat int64) {
+	if e, _ := wire.ParseEntry(entry); e.Kind == wire.KindHeads {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.stored == nil {
+			s.stored = map[wire.SetID]int64{}
+		}
+		if s.heads.Parse(e.Body) == nil {
+			s.stored[s.heads.Set] = beat
+		}
+	}
+}
+
+func (s *storeTimes) noteBlocked(blocked wire.Blocked, beat int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waited == nil {
+		s.waited = map[wire.SetID]int64{}
+	}
+	for _, set := range blocked.Lasting(wire.LeftBehindBeats - 1) {
+		s.waited[set] = beat
+	}
+}
+
+// brisk returns the sets on which the door has just had a bundle stored, and has not waited for a second. So a set that is
+// slow for all doors, or has just ended a pause, is not among them. An idle door has none.
+func (s *storeTimes) brisk(now int64) (found []wire.SetID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for set, beat := range s.stored {
+		if waited, has := s.waited[set]; now-beat <= 1 && (!has || now-waited > int64(time.Second/wire.Beat)) {
+			found = append(found, set)
+		}
+	}
+	return found
 }
 
 // doorsReach leaves out the doors that are silent, and those that take no clients.
@@ -21,7 +68,7 @@ func (r *Replica) doorsReach() (all []doorReach) {
 	r.doors.mu.RLock()
 	defer r.doors.mu.RUnlock()
 	for _, l := range r.doors.links {
-		d := doorReach{addr: l.gateway, server: l.server}
+		d := doorReach{addr: l.gateway, server: l.server, storing: l.stores.brisk(r.beats.Load())}
 		for _, m := range members {
 			if m.GetId() == l.server {
 				d.addr = m.GetDoorAddr()
@@ -55,7 +102,10 @@ func (r *Replica) blockedDoors() []blockedDoor {
 
 func findBlocked(doors []doorReach, works func(wire.SetID) bool) (found []blockedDoor) {
 	for _, d := range doors {
-		stuck := slices.DeleteFunc(d.blocked.Lasting(wire.BlockedBeats), func(set wire.SetID) bool { return !works(set) })
+		stuck := slices.DeleteFunc(d.blocked.Lasting(wire.LeftBehindBeats), func(set wire.SetID) bool {
+			othersStore := slices.ContainsFunc(doors, func(other doorReach) bool { return slices.Contains(other.storing, set) })
+			return !works(set) || !othersStore && d.blocked[set] < wire.BlockedBeats
+		})
 		if len(stuck) == 0 {
 			continue
 		}

@@ -50,6 +50,7 @@ type doorLink struct {
 	meter   health.Meter                 // belongs to judgeDoors
 	load    atomic.Uint64                // see wire.LinkProbe
 	blocked atomic.Pointer[wire.Blocked] // nil until the door has said
+	stores  storeTimes
 	sighting
 }
 
@@ -253,12 +254,14 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 			}
 			if blocked := wire.ParseBlocked(body); blocked != nil {
 				l.blocked.Store(&blocked)
+				l.stores.noteBlocked(blocked, beats)
 			}
 			answeredIn = beats
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return append(b, body...) })
 		case wire.TypeBundle:
 			term, entry, err := wire.SplitID(body)
 			if err == nil && !r.turnBackErased(l, entry) {
+				l.stores.noteEntry(entry, r.beats.Load())
 				err = r.enqueue(link, term, entry)
 			}
 			if err != nil {

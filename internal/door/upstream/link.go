@@ -96,7 +96,8 @@ func (l *link) onBeat() {
 	}
 	u := l.upstream
 	probe := wire.LinkProbe{SentAt: int64(u.cfg.Clock.Now()), LastTrip: time.Duration(l.lastTrip.Load()), Load: u.load.Load()}
-	l.bundles.Send(wire.TypeProbe, func(b []byte) []byte { return u.Blocked().AppendTo(probe.AppendTo(b)) })
+	blocked := u.Blocked().Less(u.cfg.Net.Distance(l.id))
+	l.bundles.Send(wire.TypeProbe, func(b []byte) []byte { return blocked.AppendTo(probe.AppendTo(b)) })
 }
 
 func (l *link) dial(ctx context.Context, service transport.Service) (net.Conn, error) {

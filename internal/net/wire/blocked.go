@@ -42,10 +42,22 @@ func ParseBlocked(probe []byte) Blocked {
 	return s
 }
 
-// BlockedBeats is how long a door must be blocked before its clients are sent away.
-const BlockedBeats = int(3 * time.Second / Beat)
+// A door's clients are sent away once it has been blocked for BlockedBeats, or for LeftBehindBeats while another door keeps storing on that set.
+const (
+	BlockedBeats    = int(3 * time.Second / Beat)
+	LeftBehindBeats = 3
+)
 
 // Lasting returns the sets that have been blocked for at least so many beats, in order.
 func (s Blocked) Lasting(beats int) []SetID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(set SetID) bool { return s[set] < beats })
+}
+
+// Less takes off the time that a door's distance explains.
+func (s Blocked) Less(distance time.Duration) Blocked {
+	rest := Blocked{}
+	for _, set := range s.Lasting(int(distance/Beat) + 1) {
+		rest[set] = s[set] - int(distance/Beat)
+	}
+	return rest
 }
