@@ -114,7 +114,10 @@ func (f *Finder) learn(w *pb.Welcome, now clock.Instant) {
 	f.cluster, f.founding = cmp.Or(f.cluster, w.Cluster), cmp.Or(w.Founding, f.founding)
 	f.version.Store(max(f.version.Load(), w.Version))
 	f.plan.learn(w, now)
-	f.plan.spread = max(time.Duration(w.SpreadMs)*time.Millisecond, wire.MinSpread)
+	if slices.Contains(f.plan.listed, w.Self) { // any other does not know yet how many have fled to it
+		f.plan.spread = 0
+	}
+	f.plan.spread = max(f.plan.spread, time.Duration(w.SpreadMs)*time.Millisecond, wire.MinSpread)
 	if f.config.Dialer == nil { // a dial that loses its time to a slow name server may cost a lease
 		for _, addr := range f.plan.serversOrGiven() {
 			socket.Prepare(addr)
@@ -178,6 +181,8 @@ func (f *Finder) Dial(ctx context.Context, step Step) (conn *Conn, refusal error
 	})
 	if err == nil {
 		how = welcomed
+	} else if step.standby && pb.IsDoorFull(err) {
+		how = noRoom
 	}
 	tells := ctx.Err() == nil && how != abandoned
 	f.locked(func(now clock.Instant) {

@@ -134,15 +134,7 @@ func (p *planner) improve(s State, now clock.Instant) Step {
 	}
 	at, beside := p.addrOf(s.Active), p.addrOf(s.Standby)
 	ranked := p.rank(s.Active, s.Standby, now)
-	first := func(except ...string) candidate {
-		for _, c := range ranked {
-			if !c.ejected && !slices.Contains(except, c.addr) {
-				return c
-			}
-		}
-		return candidate{tier: unknown}
-	}
-	best, other := first(), first(at, beside)
+	best, other := firstOf(ranked, func(string) bool { return true }), p.forStandby(ranked, at, beside, now)
 	// A client avoids the leader's door when it comes, but does not leave it, or else each election would move a third of the fleet.
 	stays := best.addr == at || best.tier >= unlisted ||
 		at == p.spared && best.addr != p.sentTo && best.tier == ranked[slices.IndexFunc(ranked, is(at))].tier ||
@@ -183,6 +175,28 @@ func (p *planner) improve(s State, now clock.Instant) Step {
 	return step
 }
 
+func firstOf(ranked []candidate, fits func(addr string) bool) candidate {
+	for _, c := range ranked {
+		if !c.ejected && fits(c.addr) {
+			return c
+		}
+	}
+	return candidate{tier: unknown}
+}
+
+func (p *planner) forStandby(ranked []candidate, at, beside string, now clock.Instant) candidate {
+	free := func(addr string) bool {
+		fullTo := p.history[addr].fullTo
+		return addr != at && addr != beside && (fullTo == 0 || now >= fullTo)
+	}
+	if server := firstOf(ranked, func(addr string) bool {
+		return p.crowded && slices.Contains(p.servers, addr) && (free(addr) || addr == beside)
+	}); server.tier < unknown {
+		return server
+	}
+	return firstOf(ranked, free)
+}
+
 // jitter returns the time over which a door's clients spread their dials, if all have this need at once.
 func (p *planner) jitter(need Need) time.Duration {
 	switch need {
@@ -208,6 +222,9 @@ func (p *planner) reconnect(s State, now clock.Instant) Step {
 	}
 	jitter := p.jitter(s.Need)
 	wait := max(p.pursue(anyDoor, jitter, now), p.nextDial.Sub(now), p.backoffLeft(min(jitter, p.jitter(NeedDoor)), now))
+	if s.Need == NeedDoorLater && p.spread > wire.MinSpread && len(p.dialing) > 0 { // a crowd that can wait runs no races
+		wait = max(wait, p.nextDial.Add(promptBackoff).Sub(now))
+	}
 	if wait > 0 {
 		return Step{Wait: min(wait, laterGap)} // by when a session may be expiring
 	}
@@ -290,6 +307,7 @@ const (
 	unreached outcome = iota
 	abandoned         // at the word of connected
 	rejected
+	noRoom // for a standby
 	welcomed
 )
 
@@ -298,10 +316,16 @@ func (p *planner) ended(step Step, how outcome, took time.Duration, now clock.In
 	if how >= rejected {
 		countDown(p.greeting, step.Dial)
 	}
-	if how == unreached || how == rejected {
-		if p.eject(step.Dial, now); !step.Urgent && p.goal != anyDoor {
-			p.goal = content // so that the next try has its own jitter
-		}
+	switch how {
+	case noRoom:
+		p.crowded = true
+		p.update(step.Dial, func(h *history) { h.fullTo = now.Add(longestEjection) })
+	case unreached, rejected:
+		p.eject(step.Dial, now)
+	case abandoned, welcomed:
+	}
+	if how != welcomed && how != abandoned && !step.Urgent && p.goal != anyDoor {
+		p.goal = content // so that the next try has its own jitter
 	}
 	switch {
 	case took >= firstGap:

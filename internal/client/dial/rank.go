@@ -47,6 +47,9 @@ type directory struct {
 	spared                string // the leader's door, which is the last of its tier
 	sentTo                string // the door to which a busy one has sent this client, which is the first
 
+	// crowded says that a door has had no room for standbys. The client then keeps its own at a server.
+	crowded bool
+
 	peak    int // the most doors that were listed in the present spell of changes
 	resized clock.Instant
 
@@ -59,6 +62,7 @@ type history struct {
 	trip      time.Duration // or 0
 	ejection  time.Duration // the length of the latest
 	ejectedTo clock.Instant
+	fullTo    clock.Instant // until when it is not asked again to keep a standby, or 0
 }
 
 type candidate struct {
@@ -71,6 +75,7 @@ type candidate struct {
 // learn takes the active door's Welcome.
 func (d *directory) learn(w *pb.Welcome, now clock.Instant) {
 	d.slow, d.zones, d.toldAt, d.sentTo = w.Slow, w.Zones, now, cmp.Or(w.MoveTo, d.sentTo)
+	d.crowded = d.crowded || w.NoStandbys
 	listed := w.Doors
 	if d.serversOnly {
 		listed = w.Servers
@@ -138,6 +143,7 @@ func (d *directory) nextChange(now clock.Instant) (wait time.Duration) {
 	note(d.resized.Add(longestEjection), d.mostAreMissing(now))
 	for _, h := range d.history {
 		note(h.ejectedTo, h.ejection > 0)
+		note(h.fullTo, h.fullTo != 0)
 	}
 	return wait
 }

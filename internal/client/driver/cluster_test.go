@@ -41,6 +41,8 @@ type door struct {
 	lag   time.Duration // of answers, beyond that
 	zone  string
 	slow  bool
+	// full says that it takes no standbys, and saysFull that its Welcome tells so.
+	full, saysFull bool
 }
 
 func (d door) missed(beats time.Duration) bool {
@@ -121,7 +123,8 @@ func (c *cluster) set(to condition, addrs ...string) {
 }
 
 func (c *cluster) welcome(self string) *pb.Welcome {
-	w := &pb.Welcome{Cluster: "c", Self: self, Servers: c.servers, SpreadMs: uint32(c.spread.Milliseconds()), Zones: map[string]string{}}
+	w := &pb.Welcome{Cluster: "c", Self: self, Servers: c.servers, SpreadMs: uint32(c.spread.Milliseconds()), Zones: map[string]string{},
+		NoStandbys: c.doors[self].saysFull}
 	for _, addr := range c.gateways {
 		if d := c.doors[addr]; d.condition != killed {
 			w.Doors, w.Zones[addr] = append(w.Doors, addr), d.zone
@@ -196,7 +199,9 @@ func (c *cluster) serve(conn net.Conn, addr string) {
 }
 
 func (c *cluster) answer(out *wire.Outbox, addr string, d door, f frame) {
-	switch {
+	switch hello := new(pb.Hello); {
+	case f.kind == wire.TypeHello && d.full && wire.ParseMessage(f.body, hello) == nil && hello.GetStandby():
+		out.SendMessage(wire.TypeError, pb.DoorFull(addr, 1))
 	case d.condition == foreign:
 		out.SendMessage(wire.TypeError, pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "this is another cluster"))
 	case f.kind == wire.TypeHello:

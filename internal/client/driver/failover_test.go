@@ -132,3 +132,17 @@ func TestAClientThatWaitsItsTurnToReturnStillHasAStandby(t *testing.T) {
 		c.want(took <= 500*time.Millisecond, "an append took %v", took)
 	})
 }
+
+func TestAClientKeepsItsStandbyAtAServerIfTheGatewaysHaveNoRoom(t *testing.T) {
+	for says, most := range map[bool]int{true: 1, false: 2} {
+		repeat(t, 3, 4, 3, func(c *cluster) {
+			c.change(func(d *door) { d.full, d.saysFull = true, says }, c.gateways...)
+			c.acquire()
+			time.Sleep(5 * time.Minute)
+			c.set(paused, c.door())
+			took := c.append()
+			dials, _ := c.count()
+			c.want(took <= 500*time.Millisecond && dials <= most, "an append took %v, after %d dials", took, dials)
+		})
+	}
+}
