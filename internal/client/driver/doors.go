@@ -58,6 +58,8 @@ func (d *Driver) mindDoors() {
 func (d *Driver) need() dial.Need {
 	c := d.Core
 	switch works := d.connection.conn != nil && (c.Door() == holder.DoorWell || d.doors.standby != nil && c.Standby() == holder.DoorWell); {
+	case c.Stranded() && (d.doors.standby == nil || c.Standby() != holder.DoorWell):
+		return dial.NeedDoorNow
 	case c.SharesAnOverload():
 		return dial.NeedNothing
 	case works && d.wantsStandby():

@@ -200,3 +200,17 @@ func TestAnIdleClientOfAnOverloadedCrowdKeepsItsLeaseWithoutDatagrams(t *testing
 		})
 	})
 }
+
+func TestDatagramsLeaveASecondFailedDoorBeforeTheClientHasDialled(t *testing.T) {
+	for name, fault := range faults {
+		repeat(t, 1, 3, 1, func(c *cluster) {
+			c.spread = time.Hour
+			c.startWithDatagrams()
+			c.set(killed, c.door())
+			c.append()
+			c.change(fault, c.client.paths.link.Addr)
+			took := c.append()
+			c.want(took <= 500*time.Millisecond, "%s: an append took %v", name, took)
+		})
+	}
+}

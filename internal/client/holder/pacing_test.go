@@ -143,3 +143,12 @@ func TestAFlowThatMissedAnothersPacketDoesNotWaitForTheNext(t *testing.T) {
 	h.ack(wire.Stored, awaited...)
 	h.want("it goes with the answer", len(h.copies()) == 1)
 }
+
+func TestAShortQueueThatStaysIsNotAddedUp(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	for range keptTrips / 2 {
+		waited := h.pacedTrip(l, 2*shortQueue, 0)
+		h.want("the wait is short too", waited <= 2*shortQueue, waited)
+	}
+}

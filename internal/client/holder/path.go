@@ -89,7 +89,14 @@ func (c *Core) CanWait() bool {
 // doubtsDoor reports whether appends should keep off the connection, since they would have to wait there until the client has dialled another door.
 func (c *Core) doubtsDoor() bool {
 	p := &c.path
-	return c.doorHasFailed() || p.own && p.loss.unanswered > 1 || c.Rerouted() && c.watch.probing
+	return c.doorHasFailed() || p.own && p.loss.unanswered > 1 || c.hasLeftDoor()
+}
+
+func (c *Core) hasLeftDoor() bool { return c.Rerouted() && c.watch.inDoubt() }
+
+// Stranded reports whether the client has left its door for a path that cannot carry all that it has to send.
+func (c *Core) Stranded() bool {
+	return c.hasLeftDoor() && (c.path.stranded || c.window.inFlight > c.path.bytes)
 }
 
 func (c *Core) prefersConnection() bool { return c.now < c.path.busyUntil && !c.doubtsDoor() }
@@ -111,10 +118,13 @@ func (c *Core) wayFor(l *Lease, f *flow) way {
 		room := int(p.limit) - bits.OnesCount32(uint32(p.inFlight))
 		switch {
 		case f.pending > pathWindow && !c.doubtsDoor() && !p.rerouted: // a backlog goes in few packets, and is not begun here
+		case p.loss.unanswered > 1 && p.inFlight != 0: // it would only add to the door's queue, or be sent again
+			p.crowdedOut, p.stranded = true, p.stranded || f.pending > 2*pathWindow
+			return noWay
 		case room > 0 && p.bytes+size <= pathWindow:
 			return byPath
 		case !p.own && !c.doorTakesNoDatagrams() || c.doubtsDoor(), p.limit < wire.LastWindowSlot && f.pending < pathWindow:
-			p.crowdedOut, p.stranded = true, p.stranded || f.pending > 4*pathWindow
+			p.crowdedOut, p.stranded = true, p.stranded || f.pending > 2*pathWindow
 			return noWay
 		}
 		p.busyUntil = c.now.Add(busyFor)
@@ -123,7 +133,7 @@ func (c *Core) wayFor(l *Lease, f *flow) way {
 		p.stranded = p.stranded || size > datagram.MaxAppends
 		return noWay
 	}
-	if onPath {
+	if p.stranded = p.stranded && c.doubtsDoor(); onPath {
 		c.rewind(l)
 	}
 	if onPath || w.inFlight-p.bytes > pathWindow {

@@ -295,3 +295,22 @@ func TestALateReplyDoesNotSaveAPathThatHasFailedTwice(t *testing.T) {
 	h.tell(h.datagrams())
 	h.want("a copy on the connection", len(h.copies()) == 1 && h.closes == 1)
 }
+
+func TestAnAppendWhoseAnswerWasOvertakenIsNotLost(t *testing.T) {
+	h, l := withPath(t)
+	sent := h.sendOnPath(l)
+	h.pass(2 * overtakenFor)
+	h.tell(nil)
+	h.pass(time.Millisecond / 2)
+	h.tell(nil, sent...)
+	h.want("no further copy", len(h.onPath) == 0)
+}
+
+func TestASilentDoorGetsFewPackets(t *testing.T) {
+	h, l := withPath(t)
+	for range 20 {
+		h.send(l, 1)
+		h.pass(100 * time.Millisecond)
+	}
+	h.want("fewer than one that answers", h.packets <= 8, h.packets)
+}

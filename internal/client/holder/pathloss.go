@@ -16,13 +16,13 @@ const (
 	firstProbeAfter, longestProbePause = 40 * time.Millisecond, 2 * time.Second
 	// An unanswered probe is repeated after reprobeAfter and two round trips, or the delay. After silentProbes of them, the path is silent.
 	reprobeAfter, silentProbes = 80 * time.Millisecond, 3
-	// A missing append may only have been overtaken, so it gets this long from when it was sent.
+	// A missing append may only have been overtaken, so it gets this long from when it was sent. So may its answer, which gets up to as long.
 	overtakenFor = 15 * time.Millisecond
 	// A failure is a loss, or a probe that goes unanswered though the door has been heard on the connection. It takes so many
 	// answers to make up for one, and a path is closed once it owes for more than two. So it bears a few per cent of loss.
 	failureDebt, mostDebt = 8, 5 * failureDebt / 2
 	// A path whose door is not heard at all is closed after so many probes.
-	mostProbes = 25
+	mostProbes = 12
 	// So is one that loses one append this often, as when the MTU has shrunk and only smaller ones pass.
 	mostLosses = 8
 )
@@ -32,7 +32,10 @@ type loss struct {
 	missing    wire.WindowSlots // by the latest reply
 	unanswered uint8            // probes
 	debt       uint8
+	putOff     bool // the next probe has been
 	probeAt    clock.Instant
+	movedAt    clock.Instant // when an append was last answered, or the first was sent
+	missedAt   clock.Instant // since when something has been missing
 	pause      time.Duration // before the next probe, while the door answers them
 	// probedAt is the time of the latest probe, and silentSince that of the first unanswered one.
 	probedAt, silentSince clock.Instant
@@ -40,6 +43,16 @@ type loss struct {
 }
 
 func (s *loss) silent() bool { return s.unanswered > silentProbes }
+
+// pathWorks judges a door without a connection by its answers to appends, since no probe says whether it has a leader.
+func (c *Core) pathWorks() bool {
+	p := &c.path
+	return p.open && !p.loss.silent() && (p.own || p.inFlight == 0 || c.now < c.pathStallsAt())
+}
+
+func (c *Core) pathStallsAt() clock.Instant {
+	return c.path.loss.movedAt.Add(outageAfter + 3*c.delay.is)
+}
 
 // notePathTrip believes no distance that the delay of answers belies, since this one datagram may have been held up.
 func (c *Core) notePathTrip(sentAt clock.Instant) {
@@ -49,8 +62,8 @@ func (c *Core) notePathTrip(sentAt clock.Instant) {
 // awaitPath begins the wait for an answer on a path that had nothing in flight.
 func (c *Core) awaitPath() {
 	s := &c.path.loss
-	s.pause = c.stretch(firstProbeAfter)
-	s.probeAt = c.now.Add(s.pause)
+	s.pause, s.putOff = c.stretch(firstProbeAfter), false
+	s.movedAt, s.probeAt = c.now, c.now.Add(s.pause)
 	c.set(&s.timer, s.probeAt)
 }
 
@@ -73,7 +86,7 @@ func (c *Core) PathReply(r datagram.Reply) {
 		if t == wire.TypeAcks {
 			answers := len(body) / wire.AckSize
 			s.debt, s.pause = uint8(max(int(s.debt)-answers, 0)), c.stretch(firstProbeAfter)
-			s.probeAt = c.now.Add(s.pause)
+			s.movedAt, s.probeAt = c.now, c.now.Add(s.pause)
 			p.limit = min(p.limit+float32(answers)/p.limit, wire.LastWindowSlot)
 		}
 		_ = c.take(t, body) // what it cannot read is as good as lost
@@ -81,6 +94,9 @@ func (c *Core) PathReply(r datagram.Reply) {
 	if p.crowdedOut {
 		p.crowdedOut = false
 		c.sendWaiting()
+	}
+	if s.missing == 0 {
+		s.missedAt = c.now
 	}
 	s.missing = 0
 	for slots := p.inFlight &^ r.Held; slots != 0; slots &= slots - 1 {
@@ -93,12 +109,16 @@ func (c *Core) PathReply(r datagram.Reply) {
 
 // lostAt returns when the append in the lowest of the slots counts as lost, if it stays missing.
 func (c *Core) lostAt(slots wire.WindowSlots) clock.Instant {
-	return c.batchIn(slots).sentAt.Add(overtakenFor + c.path.loss.roundTrip)
+	s := &c.path.loss
+	return max(c.batchIn(slots).sentAt.Add(overtakenFor+s.roundTrip), s.missedAt.Add(min(time.Millisecond+c.delay.is/2, overtakenFor)))
 }
 
 func (c *Core) watchPath() {
 	if s := &c.path.loss; c.path.inFlight != 0 {
 		at := s.probeAt
+		if stallsAt := c.pathStallsAt(); !c.path.own && stallsAt > c.now {
+			at = min(at, stallsAt)
+		}
 		for slots := s.missing; slots != 0; slots &= slots - 1 {
 			at = min(at, c.lostAt(slots))
 		}
@@ -127,7 +147,9 @@ func (c *Core) checkPath() {
 		if p.limit = max(p.limit/2, 1); !c.overloaded() { // a full door drops datagrams, and the connection would cost it more
 			s.debt += failureDebt
 		}
-	} else if c.now >= s.probeAt {
+	} else if late := c.now.Sub(s.probeAt); late > overtakenFor && !s.putOff {
+		s.putOff, s.probeAt = true, c.now.Add(min(2*late, probeTimeout)) // this process has not run, so the reply may lie unread
+	} else if late >= 0 {
 		c.probePath()
 	}
 	if s.debt > mostDebt || s.unanswered > mostProbes || losses >= mostLosses {
@@ -137,19 +159,23 @@ func (c *Core) checkPath() {
 	if lost != 0 {
 		c.sendAgain(lost)
 	}
+	if !c.pathWorks() {
+		c.reviewPath()
+	}
 	c.watchPath()
 }
 
 func (c *Core) probePath() {
 	p, s := &c.path, &c.path.loss
-	if heard := c.watch.heardAt; s.unanswered == 0 {
+	heard, pause := c.watch.heardAt, max(reprobeAfter+2*s.roundTrip, c.delay.is)
+	if s.unanswered == 0 {
 		s.silentSince = c.now
-	} else if heard > s.silentSince && (heard < s.probedAt || s.silent()) {
+	} else if heard > s.silentSince && (heard < s.probedAt || s.silent()) && (!c.overloaded() || c.doorIsPrompt()) {
 		s.debt += failureDebt
 	}
-	s.unanswered++
-	s.probedAt, s.probeAt = c.now, c.now.Add(max(reprobeAfter+2*s.roundTrip, c.delay.is))
-	if p.host.ProbePath(); s.silent() {
-		c.reviewPath()
+	if s.unanswered++; (s.silent() || !c.connected && !p.rerouted) && (heard <= s.silentSince || !c.doorIsPrompt()) {
+		pause = max(pause, min(2*c.now.Sub(s.silentSince), c.stretch(longestProbePause/2)))
 	}
+	s.probedAt, s.probeAt, s.putOff = c.now, c.now.Add(pause), false
+	p.host.ProbePath()
 }

@@ -19,8 +19,9 @@ const (
 	firstReopen, longestReopen = 100 * time.Millisecond, time.Minute
 	// A path that has failed is not asked for again for this long, which doubles if they keep failing.
 	firstShun = 2 * time.Second
-	// A crowd spreads its return to a door over this time.
-	crowdReturnsOver = 4 * time.Second
+	// In a crowd, a late answer mostly means that all are asking. So each try waits this much longer than the last, and
+	// the return to a door is spread over the second time.
+	crowdReopen, crowdReturnsOver = 400 * time.Millisecond, 4 * time.Second
 )
 
 type pathOpening struct {
@@ -62,12 +63,12 @@ func (c *Core) reviewPath() {
 
 func (c *Core) tryOpening() {
 	p, o := &c.path, &c.path.opening
-	own := !c.doorHasFailed() && (!p.own || !p.loss.silent())
-	works := p.open && !p.loss.silent()
+	own := !c.doorHasFailed() && !c.hasLeftDoor() && (!p.own || !p.loss.silent())
+	works := c.pathWorks()
 	idle := !slices.ContainsFunc(c.window.flows, func(f *flow) bool { return f.pending > 0 })
 	// A crowd leaves a door one by one, each client with its next append.
 	if !c.wantsPath() || !own && idle && c.overload.inCrowd || works && (own && p.own || !own && p.rerouted) {
-		o.tries = 0
+		o.own, o.tries = own, 0
 		return
 	}
 	if own != o.own && c.overload.datagramsPass {
@@ -78,7 +79,7 @@ func (c *Core) tryOpening() {
 	o.own = own
 	due, gap := o.shunUntil, max(firstReopen, 4*c.delay.is)
 	if c.overload.inCrowd {
-		gap = max(gap, overloadFrom+firstReopen)
+		gap = max(gap, crowdReopen*time.Duration(min(o.tries, quickTries)))
 	}
 	if o.tries > 0 {
 		due = max(due, o.triedAt.Add(min(gap<<min(max(o.tries-quickTries, 0), 16), longestReopen)))
@@ -87,6 +88,7 @@ func (c *Core) tryOpening() {
 		due = max(due, c.now.Add(c.delay.is))
 	}
 	if c.now >= due {
+		o.proven = o.proven && (p.open || !c.doorTakesNoDatagrams())
 		p.host.OpenPath(own, o.tries)
 		o.tries, o.triedAt, due = o.tries+1, c.now, c.now.Add(firstReopen)
 	}
@@ -98,6 +100,9 @@ func (c *Core) PathOpened(own bool) {
 	p, unanswered := &c.path, c.path.inFlight
 	if c.overload.datagramsPass = true; !own && p.opening.tries == 1 {
 		c.answeredElsewhere(p.opening.triedAt)
+	}
+	if p.open && !p.loss.silent() && !c.pathWorks() { // all doors may be as slow, so the next gets longer
+		c.delay.atLeast(max(2*c.delay.is, firstProbeAfter), c.now)
 	}
 	p.open, p.own, p.limit, p.opening.tries, p.opening.proven = true, own, wire.LastWindowSlot, 0, true
 	p.rerouted, p.loss.unanswered = !own, 0
@@ -123,7 +128,7 @@ func (c *Core) PathWorn() {
 // TakesPath reports whether a path that took so long to open should replace the present one. A door that was left must be prompt again,
 // and one that has recovered meanwhile is not left.
 func (c *Core) TakesPath(own bool, took time.Duration) bool {
-	works := c.path.open && !c.path.loss.silent()
+	works := c.pathWorks()
 	if own {
 		return !works || !c.path.rerouted || took < c.stretch(probeTimeout)
 	}
@@ -137,6 +142,11 @@ func (c *Core) doorTakesNoDatagrams() bool {
 
 func (c *Core) failPath() {
 	o := &c.path.opening
+	if c.connected && !c.path.own && !c.path.rerouted { // it leads to a door that the client has left, so datagrams are not to blame
+		c.path.loss.debt = 0
+		c.PathWorn()
+		return
+	}
 	if c.now.Sub(o.shunUntil) > longestReopen {
 		o.shun = 0
 	}

@@ -12,9 +12,10 @@ const (
 	afterLateRenewal = 30 * time.Second
 )
 
-// renewsOnPath is for a renewal that is not late.
-func (s *Session) renewsOnPath() bool {
+// renewsOnPath also holds while the path has taken the place of a connection that is gone or late.
+func (s *Session) renewsOnPath(late bool) bool {
 	c, b := s.core, &s.validity.bypass
-	calm := c.path.open && c.path.own && c.Door() == DoorWell && c.now.Sub(c.path.usedAt) < s.duration && c.now.Sub(b.lateAt) > afterLateRenewal
-	return calm && len(c.bySecret) == 1 && len(b.copied) == 0 && c.now.Sub(b.boundAt) < connectionEvery && s.mayBypass()
+	calm := !late && c.path.open && c.path.own && c.Door() == DoorWell && c.now.Sub(c.path.usedAt) < s.duration && c.now.Sub(b.lateAt) > afterLateRenewal
+	rerouted := c.Rerouted() && c.doubtsDoor() && !c.path.loss.silent()
+	return (calm && c.now.Sub(b.boundAt) < connectionEvery || rerouted) && len(c.bySecret) == 1 && len(b.copied) == 0 && s.mayBypass()
 }

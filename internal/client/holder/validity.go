@@ -94,12 +94,12 @@ func (s *Session) renew() {
 	r := s.stamp(v.number)
 	request := &pb.RenewRequest{Session: s.id, Number: v.number, Heard: v.heard, Have: s.have, Flushing: s.isFlushing(),
 		ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
-	onPath := !late && s.renewsOnPath()
+	onPath := s.renewsOnPath(late)
 	if onPath {
 		c.path.host.RenewOnPath(request)
 	}
 	if s.mayBypass() {
-		s.copyIfLate(r, request, late)
+		s.copyIfLate(r, request, late && !onPath)
 	}
 	if blocked || onPath {
 		return

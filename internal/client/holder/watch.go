@@ -116,6 +116,9 @@ func (c *Core) probed(answer wire.Probed) {
 		if answer.HasLeader {
 			c.window.storingAt = c.now
 		}
+		if c.watch.probing { // a slow link delivers in bursts, and a move would throw away all that has crossed it
+			c.delay.atLeast(min(c.now.Sub(c.watch.probedAt), probeTimeout), c.now)
+		}
 		c.carrying()
 		return
 	}

@@ -196,3 +196,13 @@ func TestALoneAppendMovesOnlyTheWatch(t *testing.T) {
 	watch, rest = h.core.Wakes()
 	h.want("and stopped", !watch.Set && rest == renewal)
 }
+
+func TestALargeAppendThatArrivesInBurstsIsNotGivenUp(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	for _, gap := range []time.Duration{260, 260, 400, 260, 700} {
+		h.pass(gap * time.Millisecond)
+		h.want("well", h.core.Door() == DoorWell, gap)
+		h.core.probed(wire.Probed{HasLeader: true, Receiving: true})
+	}
+}
