@@ -39,9 +39,9 @@ make_golang_image
 tr ' ' '\n' <<<"$stages" >trial/stages
 mkfs.ext4 -q -F -d trial trial.img 4G >/dev/null
 
-# Emulated AVX2 is slower than the code that does without it.
-timeout --foreground 3600 qemu-system-x86_64 -accel tcg,thread=multi -cpu max,-avx2 -smp 4 -m 8G \
+# A newer CPU has AVX2 and fast copies of bytes, which are slow to emulate. So is every clock but the TSC.
+timeout --foreground 3600 qemu-system-x86_64 -accel tcg,thread=multi -cpu Westmere,+rdtscp -smp 4 -m 8G \
 	-nic none -display none -monitor none -serial stdio -kernel kernel -initrd initrd \
-	-append 'root=/dev/vda rw console=ttyS0 quiet mitigations=off' \
+	-append 'root=/dev/vda rw console=ttyS0 quiet mitigations=off tsc=reliable' \
 	-drive file=system.img,format=raw,if=virtio,snapshot=on -drive file=trial.img,format=raw,if=virtio,cache=unsafe </dev/null | tee console.log
 grep -q '^=== .* all stages passed' console.log

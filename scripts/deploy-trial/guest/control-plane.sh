@@ -41,25 +41,30 @@ clusterDNS: [$machine]
 clusterDomain: cluster.local
 resolvConf: ""
 END
-api() { curl -fsS --cacert /root/k8s/certs/apiserver.crt -H "Authorization: Bearer $token" "https://$machine:6443/$1"; }
+api() { curl -fsSN --cacert /root/k8s/certs/apiserver.crt -H "Authorization: Bearer $token" "https://$machine:6443/$1"; }
 
 etcd --data-dir /dev/shm/etcd >etcd.log 2>&1 &
+# Debian's etcd is too old for the estimate of costs, which would keep trying.
 kube-apiserver --etcd-servers http://127.0.0.1:2379 --cert-dir certs --advertise-address $machine --token-auth-file tokens \
 	--service-account-key-file accounts.key --service-account-signing-key-file accounts.key --service-account-issuer https://localhost \
-	--service-cluster-ip-range 203.0.113.0/24 >api.log 2>&1 &
+	--service-cluster-ip-range 203.0.113.0/24 --feature-gates SizeBasedListCostEstimate=false >api.log 2>&1 &
 eventually api readyz
-kube-controller-manager --kubeconfig config --leader-elect=false --secure-port 0 --node-monitor-grace-period 5m >controllers.log 2>&1 &
+kube-controller-manager --kubeconfig config --leader-elect=false --secure-port 0 --node-monitor-grace-period 5m \
+	--controllers '*,-garbagecollector,-resourcequota' >controllers.log 2>&1 &
 kube-scheduler --kubeconfig config --leader-elect=false --secure-port 0 >scheduler.log 2>&1 &
 kubelet --kubeconfig config --config kubelet.yaml --node-ip $machine >kubelet.log 2>&1 &
 
 # This stands in for the cluster's DNS, and answers from the endpoints of the headless Services.
 dnsmasq --conf-file=/dev/null --no-resolv --no-hosts --hostsdir="$PWD/hosts" --listen-address=$machine --bind-interfaces --local=/#/ --user=root
 echo "nameserver $machine" >/etc/resolv.conf
-while sleep 2; do
-	api api/v1/namespaces/default/endpoints | jq -r '.items[] | .metadata.name as $service | .subsets[]?.addresses[]? | select(.hostname) |
-		"\(.hostname).\($service).default.svc" as $name | "\(.ip) \($name).cluster.local \($name)"' >names || continue
-	cmp -s names hosts/pods || { cp names hosts/pods && kill -HUP "$(cat /run/dnsmasq.pid)"; }
-done &
+while sleep 1; do api 'api/v1/namespaces/default/endpoints?watch=1&resourceVersion=0' || true; done |
+	jq --unbuffered -r '.object | (.metadata.name // empty) as $service |
+		[$service, (.subsets[]?.addresses[]? | select(.hostname) | .ip, "\(.hostname).\($service)")] | join(" ")' |
+	while read -r -a words; do
+		for ((i = 1; i < ${#words[@]}; i += 2)); do echo "${words[i]}" "${words[i + 1]}".default.svc{.cluster.local,}; done >names
+		mv names "hosts/${words[0]}"
+		kill -HUP "$(</run/dnsmasq.pid)"
+	done &
 
 for n in {1..13}; do
 	mkdir -p "/volumes/$n"

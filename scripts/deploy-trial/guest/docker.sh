@@ -14,7 +14,7 @@ install -D /bin/busybox /trial/shell/bin/sh
 install -d -m 1777 /trial/{shell,distroless}/tmp
 stand_in $golang /trial/shell 'ENV PATH=/usr/local/go/bin:/bin GOPATH=/go GOPROXY=off GOCACHE=/cache'
 stand_in $distroless /trial/distroless 'USER 65532'
-for image in $golang $distroless; do buildah pull -q docker-daemon:$image; done
+for image in $golang $distroless; do buildah pull -q "docker-daemon:$image"; done
 # Emulation takes nine minutes to hash Go and its caches. So they are added to Docker's layer afterward, and buildah mounts them.
 cp -a /trial/golang/. "$(docker image inspect -f '{{.GraphDriver.Data.UpperDir}}' $golang)"
 go_mounts=(-v /trial/golang/usr:/usr -v /trial/golang/go:/go -v /trial/golang/cache:/cache)
