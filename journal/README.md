@@ -122,6 +122,7 @@ The last column marks each entry whose design has been replaced since.
 | [typescript-client](typescript-client.md) | The TypeScript client | |
 | [java-client](java-client.md) | The Java client: its transport, its threads, and takeover without `flock` | |
 | [doors-in-other-languages](doors-in-other-languages.md) | Python and TypeScript answer a delay with a probe, and never with a resend | |
+| [features-in-other-languages](features-in-other-languages.md) | Each feature timed through each interface, and pushed pages for Python and TypeScript | |
 | [blocks-in-other-languages](blocks-in-other-languages.md) | Saves, blocks and consumer groups in Python and TypeScript | |
 | [stopped-sets-and-clients](stopped-sets-and-clients.md) | Keeping a stopped set from holding up a client's other shards | For Go, by [credit](credit.md) |
 | **Operating** | | |
@@ -129,6 +130,9 @@ The last column marks each entry whose design has been replaced since.
 | [run-guard](run-guard.md) | Keeping every process of `run` within the lease | |
 | [caught-up](caught-up.md) | When a server may say that it is healthy and ready | |
 | [monitoring](monitoring.md) | Metrics and alerts | |
+| [hottest-shards](hottest-shards.md) | Ranking shards by events and by bytes | |
+| [typed-input](typed-input.md) | Config, key and input files as people save them | |
+| [deployment-trial](deployment-trial.md) | Running the deployment files in a guest, and how a unit learns that a start has failed | |
 | [deployment-files](deployment-files.md) | The files for systemd, Docker and Kubernetes, read against those tools | |
 | [fresh-reports](fresh-reports.md) | Making "healthy", "ready" and "can be stopped" true | |
 | [rolling-upgrades](rolling-upgrades.md) | A version committed in the log, so that nodes upgrade one at a time and can go back | In part, by [opening-and-serving](opening-and-serving.md): which versions a program opens |

@@ -2,7 +2,7 @@
 
 None of the files in `deploy/` had been run. Reading them against what systemd, Docker, Kubernetes and Prometheus do found the faults below.
 The Kubernetes ones were then tried on a real API server, scheduler and controller manager (1.34.3), with five made-up nodes and a
-script in the kubelets' place. No container ran. The units and the image have still not been run.
+script in the kubelets' place. No container ran until [later](deployment-trial.md).
 
 ## Kubernetes
 
