@@ -304,7 +304,7 @@ func BenchmarkSpan(b *testing.B) {
 	r.picks = picksPerSpan
 	r.skew(2_000_000)
 	r.run(Span)
-	for _, d := range []time.Duration{30 * time.Second, time.Minute, time.Minute} {
+	for _, d := range []time.Duration{30 * time.Second, 10 * time.Minute} {
 		clear(r.moves)
 		r.run(d)
 		b.Logf("%d shards moved in %v, and %d are heavy", len(r.moves), d, len(r.m.HeavyBlocks("p")))
