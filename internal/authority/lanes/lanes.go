@@ -15,6 +15,8 @@ const (
 	// One step of dealing follows another at once when that is applied. If commits are slow, a few go
 	// side by side, this far apart, or a million grants would wait for 500 round trips.
 	dealSpacing, maxDeals, mostTravelling = 3 * time.Millisecond, 3, 32
+	// After this long with no append, as when a fleet starts, so many steps go at once. See journal/pool-dealing.md.
+	quietAfter, quietDeals = time.Second, 8
 	// maxQueued bounds all waiting entries, and renewals have reserved more, which nothing else can take.
 	// Doors push back long before this.
 	maxQueued, reserved = 1 << 30, 256 << 20
@@ -32,8 +34,8 @@ type Lanes struct {
 	// What was proposed in this term and is not yet applied.
 	appendBytes, deals, batches int // the last are of commands
 
-	depth depth         // bounds appendBytes
-	dealt clock.Instant // when the last step of dealing entered the log
+	depth           depth         // bounds appendBytes
+	dealt, appended clock.Instant // when the last step of dealing, and the last append, entered the log
 
 	// ShortestLease is at most that of any session, or 0 if there are none. Lead clears it.
 	ShortestLease time.Duration
@@ -109,13 +111,14 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 	out = l.renewals.take(out)
 	for len(l.appends) > 0 && l.appendBytes < l.depth.bytes {
 		entry := l.pop(&l.appends)
-		l.appendBytes += len(entry)
+		l.appendBytes, l.appended = l.appendBytes+len(entry), now
 		out = append(out, entry)
 	}
 	for ; len(l.commands) > 0 && l.batches <= l.travelling(); l.batches++ {
 		out = append(out, l.pop(&l.commands))
 	}
-	if dealing && (l.deals == 0 || l.deals < maxDeals+l.travelling() && now.Sub(l.dealt) >= dealSpacing) {
+	quiet := l.deals < quietDeals && now.Sub(l.appended) > quietAfter && l.appendBytes == 0
+	if dealing && (l.deals == 0 || quiet || l.deals < maxDeals+l.travelling() && now.Sub(l.dealt) >= dealSpacing) {
 		l.deals, l.dealt = l.deals+1, now
 		out = append(out, wire.BeginEntry(nil, wire.KindDeal, 0))
 	}

@@ -74,6 +74,20 @@ func TestStepsOfDealingOverlapOnlyWhenCommitsAreSlow(t *testing.T) {
 	}
 }
 
+func TestDealingIsQuickerWhileNobodyAppends(t *testing.T) {
+	for idle, want := range map[time.Duration]int{quietAfter: 1, quietAfter + 1: quietDeals} {
+		var l Lanes
+		l.Lead(1)
+		l.appended = clock.Instant(time.Hour)
+		for range 2 * quietDeals {
+			l.Next(l.appended.Add(idle), true)
+		}
+		if l.deals != want {
+			t.Errorf("%v after an append, %d steps are in the log, and not %d", idle, l.deals, want)
+		}
+	}
+}
+
 func TestTicksCountOnlyCappedTimeAsLeader(t *testing.T) {
 	var l Lanes
 	for i, step := range []struct {
