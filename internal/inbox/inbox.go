@@ -96,6 +96,7 @@ type Coder struct {
 	partitions uint64
 	items      []wire.Item
 	save       []byte
+	headRoom   [48]byte
 }
 
 // NewCoder takes what a server has said of the inbox to the key that will publish.
@@ -103,8 +104,8 @@ func NewCoder(to *pb.Inbox, from Producer) *Coder {
 	return &Coder{head: Head{Key: to.GetKeyId(), Producer: from, Shape: to.GetShape()}, first: wire.ShardID(to.GetFirstShard()), partitions: uint64(max(to.GetPartitions(), 1))}
 }
 
-// Code returns a publish as one item of an Appends frame. The messages have passed wire.CheckMessages.
-func (c *Coder) Code(mark wire.ErasureMark, number uint64, messages []wire.Message) []byte {
+// Code returns a publish as one item of an Appends frame, in buf if it fits. The messages have passed wire.CheckMessages.
+func (c *Coder) Code(buf []byte, mark wire.ErasureMark, number uint64, messages []wire.Message) []byte {
 	items := c.items[:0]
 	for _, m := range messages {
 		hash := c.head.Producer.Sum // a producer's events without a subject thus stay in order
@@ -115,11 +116,10 @@ func (c *Coder) Code(mark wire.ErasureMark, number uint64, messages []wire.Messa
 	}
 	slices.SortStableFunc(items, func(a, b wire.Item) int { return cmp.Compare(a.Shard, b.Shard) })
 	c.head.FirstSum, c.head.LastSum = sum(messages[0]), sum(messages[len(messages)-1])
-	var head [48]byte
-	a := wire.Save{Number: number, Cursor: c.head.appendTo(head[:0])}.Head(c.save[:0], items)
+	a := wire.Save{Number: number, Cursor: c.head.appendTo(c.headRoom[:0])}.Head(c.save[:0], items)
 	a.Shard, a.Token = c.first, Token
 	const mostBeforeCursor = wire.MarkSize + 48
-	coded := wire.AppendTagged(mark.AppendTo(make([]byte, 0, mostBeforeCursor+len(a.Cursor)+int(a.Size))), 0, &a)
+	coded := wire.AppendTagged(mark.AppendTo(slices.Grow(buf[:0], mostBeforeCursor+len(a.Cursor)+int(a.Size))), 0, &a)
 	for _, item := range items {
 		coded = wire.AppendAbout(coded, item.Subject, item.Data)
 	}

@@ -18,7 +18,7 @@ func FuzzPublish(f *testing.F) {
 			return
 		}
 		var a wire.Append
-		_, events, _, err := wire.ParseTagged(NewCoder(&pb.Inbox{Partitions: partitions, KeyId: 9, Shape: 5}, from).Code(0, 4, messages), &a)
+		_, events, _, err := wire.ParseTagged(NewCoder(&pb.Inbox{Partitions: partitions, KeyId: 9, Shape: 5}, from).Code(nil, 0, 4, messages), &a)
 		if err != nil || a.CheckEvents(events) != nil {
 			t.Fatalf("a door would refuse the publish: %v, %v", err, a.CheckEvents(events))
 		}

@@ -25,7 +25,7 @@ func publishOf(to *pb.Inbox, from inbox.Producer, number, count uint64) (a wire.
 	for n := range count {
 		messages = append(messages, wire.Message{Subject: fmt.Sprint(number + n)})
 	}
-	_, _, _, _ = wire.ParseTagged(inbox.NewCoder(to, from).Code(0, number, messages), &a)
+	_, _, _, _ = wire.ParseTagged(inbox.NewCoder(to, from).Code(nil, 0, number, messages), &a)
 	return a
 }
 

@@ -41,10 +41,11 @@ type Producer struct {
 	coder *inbox.Coder
 
 	// unconfirmed are the events from the number `stored` on. Those below `sent` are in calls.
-	unconfirmed  []wire.Message
+	unconfirmed  backlog
 	weight       int
 	stored, sent uint64
-	calls        []call
+	calls, idle  []*call
+	coded        spares
 	allowed      int // calls at a time; it is 0 while the producer waits after a refusal
 	pause        time.Duration
 	err          error
@@ -53,12 +54,6 @@ type Producer struct {
 	flying int // the weight of the calls
 	// The events from this number on were added after the credit's mark had come.
 	markedFrom uint64
-}
-
-type call struct {
-	*holder.Call
-	end    uint64
-	weight int
 }
 
 // New takes a request that names the inbox and the producer, its answer, and the number for the first event.
@@ -77,7 +72,7 @@ func New(host Host, find *pb.FindInboxRequest, found *pb.Inbox, first uint64) (*
 func (p *Producer) Stored() uint64 { return p.stored }
 
 // Next returns the number that the next event gets.
-func (p *Producer) Next() uint64 { return p.stored + uint64(len(p.unconfirmed)) }
+func (p *Producer) Next() uint64 { return p.stored + uint64(len(p.unconfirmed.all())) }
 
 // Full reports whether Add must wait.
 func (p *Producer) Full() bool { return p.weight >= windowWeight }
@@ -90,8 +85,8 @@ func weight(m wire.Message) int { return wire.Cost(len(m.Subject)+len(m.Data), 1
 // Add copies and numbers events that have passed wire.CheckMessages.
 func (p *Producer) Add(messages []wire.Message) {
 	for _, m := range messages {
-		m.Data = slices.Clone(m.Data)
-		p.unconfirmed, p.weight = append(p.unconfirmed, m), p.weight+weight(m)
+		p.unconfirmed.add(m)
+		p.weight += weight(m)
 	}
 	if p.stored < p.known.GetNext() { // an earlier process has come further
 		p.skipStored()
@@ -100,7 +95,7 @@ func (p *Producer) Add(messages []wire.Message) {
 }
 
 func (p *Producer) skipStored() {
-	if count, err := inbox.Stored(p.known, p.stored, p.unconfirmed); err != nil {
+	if count, err := inbox.Stored(p.known, p.stored, p.unconfirmed.all()); err != nil {
 		p.fail(err)
 	} else if count > 0 {
 		p.confirm(p.stored + uint64(count))
@@ -109,7 +104,7 @@ func (p *Producer) skipStored() {
 
 func (p *Producer) send() {
 	for len(p.calls) < p.allowed && p.sent+uint64(len(p.calls)/callsPerEvent) < p.Next() && (p.flying == 0 || p.flying < p.credit.Bytes) {
-		waiting, count, total := p.unconfirmed[p.sent-p.stored:], 0, 0
+		waiting, count, total := p.unconfirmed.all()[p.sent-p.stored:], 0, 0
 		for room := min(callWeight, max(p.credit.Bytes-p.flying, 1)); count < len(waiting) && total < room; count++ {
 			total += weight(waiting[count])
 		}
@@ -117,11 +112,11 @@ func (p *Producer) send() {
 		if p.sent >= p.markedFrom {
 			mark = p.credit.Mark
 		}
-		request := &pb.Request{Body: &pb.Request_Publish{Publish: p.coder.Code(mark, p.sent, waiting[:count])}}
-		end := p.sent + uint64(count)
-		p.sent = end
-		if sent := p.host.Call(request, 0, func(r *pb.Response, err error) { p.answered(end, r, err) }); p.err == nil {
-			p.calls, p.flying = append(p.calls, call{sent, end, total}), p.flying+total
+		c := p.newCall()
+		c.body.Publish, c.end, c.weight = p.coder.Code(p.coded.take(), mark, p.sent, waiting[:count]), p.sent+uint64(count), total
+		p.sent = c.end
+		if c.Call = p.host.Call(&c.request, 0, c.done); p.err == nil {
+			p.calls, p.flying = append(p.calls, c), p.flying+total
 		}
 	}
 }
@@ -149,12 +144,12 @@ func (p *Producer) answered(end uint64, r *pb.Response, err error) {
 }
 
 func (p *Producer) confirm(end uint64) {
-	done := p.unconfirmed[:end-p.stored]
+	done := p.unconfirmed.all()[:end-p.stored]
 	for _, m := range done {
 		p.weight -= weight(m)
 	}
-	clear(done)
-	p.unconfirmed, p.stored, p.sent, p.pause = p.unconfirmed[len(done):], end, max(p.sent, end), 0
+	p.unconfirmed.drop(len(done))
+	p.stored, p.sent, p.pause = end, max(p.sent, end), 0
 	p.cancelThrough(end)
 	p.host.Changed()
 }
@@ -162,8 +157,8 @@ func (p *Producer) confirm(end uint64) {
 func (p *Producer) cancelThrough(end uint64) {
 	count := 0
 	for ; count < len(p.calls) && p.calls[count].end <= end; count++ {
-		p.host.Cancel(p.calls[count].Call)
 		p.flying -= p.calls[count].weight
+		p.endCall(p.calls[count])
 	}
 	p.calls = slices.Delete(p.calls, 0, count)
 }

@@ -116,7 +116,7 @@ func (s publisher) publishAs(ctx context.Context, name string, from numbered, me
 				return repeated, err
 			}
 		}
-		status, err := s.door.Publish(ctx, keyOf(ctx), inbox.NewCoder(found, id).Code(0, from.number+uint64(repeated), messages[repeated:]))
+		status, err := s.door.Publish(ctx, keyOf(ctx), inbox.NewCoder(found, id).Code(nil, 0, from.number+uint64(repeated), messages[repeated:]))
 		switch {
 		case err != nil || status == wire.Stored:
 			return repeated, err

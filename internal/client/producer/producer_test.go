@@ -1,0 +1,57 @@
+package producer
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// fakeHost keeps each request until it is answered, as the client does in order to send it again.
+type fakeHost struct {
+	requests []*pb.Request
+	dones    []func(*pb.Response, error)
+}
+
+func (h *fakeHost) Call(r *pb.Request, _ time.Duration, done func(*pb.Response, error)) *holder.Call {
+	h.requests, h.dones = append(h.requests, r), append(h.dones, done)
+	return nil
+}
+func (*fakeHost) Cancel(*holder.Call)         {}
+func (*fakeHost) After(time.Duration, func()) {}
+func (*fakeHost) Changed()                    {}
+
+func TestMemoryIsUsedAgainOnlyOnceItsPublishIsAnswered(t *testing.T) {
+	h, stored := new(fakeHost), &pb.Response{Body: &pb.Response_Published{Published: uint32(wire.Stored)}, Credit: wire.Credit{Bytes: callWeight}.AppendTo(nil)}
+	p, err := New(h, &pb.FindInboxRequest{Producer: "p"}, &pb.Inbox{Partitions: 4, Next: 1}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var data []byte
+	event := func(number uint64) []byte {
+		data = strconv.AppendUint(append(data[:0], "event "...), 1e6+number, 10)
+		return data
+	}
+	step := func() {
+		for len(h.requests) < 3 {
+			p.Add([]wire.Message{{Subject: "s", Data: event(p.Next())}})
+		}
+		for i, r := range h.requests {
+			want := event(p.Stored() + uint64(i))
+			if !bytes.HasSuffix(r.GetPublish(), want) || !bytes.Equal(p.unconfirmed.all()[i].Data, want) {
+				t.Fatalf("%q has been overwritten", want)
+			}
+		}
+		done := h.dones[0]
+		h.requests, h.dones = slices.Delete(h.requests, 0, 1), slices.Delete(h.dones, 0, 1)
+		done(stored, nil)
+	}
+	if n := testing.AllocsPerRun(200, step); n > 0 || p.Stored() < 200 {
+		t.Errorf("each of %d publishes took %v allocations", p.Stored(), n)
+	}
+}
