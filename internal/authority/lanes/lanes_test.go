@@ -155,6 +155,7 @@ func TestGrantsAndCommandsDoNotWaitForRoundTripsToFarFollowers(t *testing.T) {
 		for range 40 {
 			l.Add(wire.KindCommands, wire.BeginEntry(nil, wire.KindCommands, 0))
 			now = now.Add(dealSpacing)
+			l.appended = now // the other regions' workers go on
 			for _, data := range l.Next(now, true) {
 				e, _ := wire.ParseEntry(data)
 				logged[e.Kind]++

@@ -71,12 +71,13 @@ type call struct {
 	done    func(*pb.Response, error)
 }
 
-func (p *Producer) newCall() (c *call) {
+func (p *Producer) newCall() *call {
 	if n := len(p.idle) - 1; n >= 0 {
-		c, p.idle = p.idle[n], p.idle[:n]
+		c := p.idle[n]
+		p.idle = p.idle[:n]
 		return c
 	}
-	c = new(call)
+	c := new(call)
 	c.request.Body, c.done = &c.body, func(r *pb.Response, err error) { p.answered(c.end, r, err) }
 	return c
 }
