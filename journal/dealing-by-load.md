@@ -95,12 +95,26 @@ Asking for a 512th of the whole load left 21 heavy blocks, and 883 and 98 moves 
 One span's measuring and planning took 42 to 125 ms on a busy machine, or 1 to 3% of a core. It reads the state in 420 steps, of 17 to 23 µs at the median and 77 to 118 at p99.
 Half of it is listing the members and matching their labels, which an index in the state could save.
 
-In `harborline` over TLS on 32 cores, three runs of 20 s each way, in turn, show no difference beyond their noise. No shard moved.
+In `harborline` over TLS on 32 cores, three runs of 16 s each way, in turn, show no difference beyond their noise. No shard moved. The profiles are more exact: sampling and planning took 0.4 and 0.6% of the leader's CPU, and 1% in the run that the host disturbed.
 
 | | The leader's µs for an event | p99, ms | Steal, % |
 | --- | --- | --- | --- |
-| With no measuring or planning | 5.93, 4.41, 5.11 | 139, 43, 33 | 0.26, 0.07, 0.04 |
-| With them | 4.46, 4.58, 5.04 | 51, 32, 31 | 0.13, 0.06, 0.02 |
+| With no measuring or planning | 4.41, 4.77, 4.55 | 17.8, 14.7, 15.4 | 0.35, 0.14, 0.11 |
+| With them | 4.77, 4.66, 4.50 | 1,163, 14.6, 15.5 | 10.6, 0.11, 0.19 |
+
+In ten minutes none of the 2 million shards moved, neither in `BenchmarkSpan` nor in driftlab's `balance-large`. That run was starved of CPU for most of its time, and had seven elections.
+
+**The time until all shards are held** had risen from 9.2 s to between 10.3 and 11, and we blamed dealing by load. It has no part in that: without it the time is the same. A profile of the join on ten cores has 233 s of CPU, of which
+TLS handshakes take 91 s, and dealing 1.1 s on each server. On 32 cores the workers join at 5,500 a second, so the pool's first deal begins at its limit of 7 s, beside the last handshakes. Those slow the commits, and
+the deal's 800 entries went three at a time. Now eight go at a time while nobody appends.
+
+| | All held after, s | Of which dealing |
+| --- | --- | --- |
+| Three steps, 3 ms apart | 10.7, 9.2, 9.1 | 3.4, 2.0, 1.9 |
+| Eight steps, in turn with those | 8.8, 9.2, 8.8 | 1.6, 1.9, 1.5 |
+| The same, in the runs above | 8.8, 8.9, 8.6, 8.6, 8.6, and 14.6 with a steal of 10.6% | |
+
+Each second off the limit of 7 s would gain a second, but have a seventh of the shards move again. Handshakes without ML-KEM would save about 20 s of CPU, and weaken every connection. We did neither.
 
 ## A fault that this uncovered
 

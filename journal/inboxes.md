@@ -60,8 +60,16 @@ A record takes 40 bytes and a map's entry. Opening a snapshot copies the table, 
 The guess had been that a window of 8 adds an eighth of a round trip. But answers come in bunches, so the window fills in the first half of a round trip, and the other half's events wait
 for it. Now the next publish waits for one more event for each four that are on their way, up to 64. That needs no timer.
 
-The first rule missed the target of 1.5 times the appends' p99, at 1.55 to 1.67 times. **The new one has not been timed on a quiet machine.** At a fifth of the load, on a machine whose load average was 150,
-its p99 was 1.06, 1.53 and 1.22 times that of appends, with the same CPU at the servers. Those waits are mostly the machine's.
+The first rule missed the target of 1.5 times the appends' p99, at 1.55 to 1.67 times. The new one missed it by more, at 1.89, 1.89 and 2.01 times, so the window had been a wrong guess too.
+The cause was garbage. A publish left 960 bytes of it beyond what the benchmark makes, and an append none: a copy of the event, its coded form, and a request. With a heap of
+15 MB, the sending process collected 28 times a second, where the appending one did so 3 times. A producer now keeps its answered calls, and up to 128 KiB of each kind of buffer.
+
+| Runs of 5 or 6 s, in turn | Publishing's p99, ms | Appends' p99 | Ratio |
+| --- | --- | --- | --- |
+| With the garbage | 24.1, 26.4, 26.5 | 12.8, 13.9, 13.2 | 1.89 to 2.01 |
+| With 140 bytes of it | 18.7, 15.1, 15.5, 15.1, 15.2 | 15.9, 11.7, 11.8, 11.9, 12.0 | 1.18 to 1.31 |
+
+The host stole at most 1.3 s of CPU in each. A sixth pair is left out, in which it stole 52 s from the appends. The medians are now 5.9 and 5.2 ms, and a publish costs the servers 9% more CPU than an append.
 
 ## Handing a parcel over
 

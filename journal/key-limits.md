@@ -20,8 +20,8 @@ A batch is taken whole on debt, or one that is larger than the allowance could n
 The meter is found by the key's binding, which comes with every append, also in a datagram to a door that has never seen the key. The leader's topology has the limits, so a change holds at once on open
 connections. An append of a key with no limit pays one atomic addition.
 
-`bench/inbox -ways append,beside` has a tenant flood beside other workers. With a limit of 10 MB/s it stored 6 to 9 MB/s of payloads, and with none 129. **Its effect on the others' p99 is not yet measured.** On an
-overloaded machine that was 0.75 to 1.25 times their p99 alone, but a tenant with no limit looked no worse there. In all three clients, a lease of 2 s outlived appends that the limit held back for 3 to 5 s each.
+`bench/inbox -ways append,beside` has a tenant flood beside other workers. With a limit of 10 MB/s it stored 6 to 9 MB/s of payloads, and with none 129. On 32 cores the others, at 500,000 events/s, had a p99 of
+14.1, 18.8 and 14.1 ms beside it, and 12.8, 13.9 and 13.2 alone. That is 1.07 to 1.35 times, and the host stole 8 s of CPU in the worst run. A tenant with no limit was not timed there. In all three clients, a lease of 2 s outlived appends that the limit held back for 3 to 5 s each.
 
 ## New streams
 

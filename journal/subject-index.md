@@ -69,5 +69,9 @@ whose one table of symbols must also serve the JSON, and 11.4 in MinLZ, which ha
 | Bytes in a merged one | 74.2 | 82.3 | 10.8% |
 | Sort, check, merge and its check, ns, on a busy machine | 2,011, 419, 1,731, 464 | 2,314, 499, 2,009, 587 | 0.8 µs, where it was 0.6 |
 
+In `bench/inbox`, whose 200 streams compress better, the runs grow from 58.5 to 65.3 bytes, or 11.6%. The servers' CPU for an event was 18.1, 18.0 and 18.6 µs with subjects, and 18.3, 18.3 and 17.4 without.
+`BenchmarkParcels` on ten quiet cores gave a p50 and p99 of 7.9 and 13.8 ms among 20 million, and 9.1 and 15.9 among 200 million. Its medians have thus risen by 5 ms. Its blocks of zeros are now so small that a stretch has
+about twenty, all of which a lookup unpacks, which we take for the cause. With the lab's payloads a stretch has two, and the median was 2.5 ms on a busy machine.
+
 zstd's fastest level leaves input with no matches as it is, unless it is told otherwise. A reader joins each subject to its payload again, which copies the block once, so that no other code knows of the column.
 Real payloads often repeat their subject, which then costs only a match where it is. Such a block gets no column. Nor does one without subjects, so the main job's bytes are unchanged.

@@ -99,3 +99,6 @@ In `crash-restart`, a machine with 20 of 200 workers is killed and started again
 
 The scenario's first version also paused another machine meanwhile, and missed its bound of 2 s with 3.0 s. The paused one was not taken for dead. But it was dealt some of the freed shards, as any worker
 is until it has been silent for half a lease, and those waited for it to wake. That case is now `crash-beside-pause`, whose bound allows for the pause.
+
+With the roll call, the same scenario gave 1.34 s at the median and 1.63 s at most, on a busy machine. A pool's only worker was also killed and started again at once, without waiting for its death. It was at work again after
+0.35 to 0.42 s in Python, 0.44 to 0.54 s in TypeScript and 0.34 to 0.43 s with `run`, in 10, 10 and 25 tries, of which none missed.
