@@ -39,8 +39,10 @@ type Outbox struct {
 const (
 	// Extend starts a new frame past this size, so that the reader can begin its work.
 	extendUpTo = 256 << 10
-	// Larger buffers are dropped after use.
+	// Larger buffers are given back after use.
 	keepBuffer = 4 << 20
+	// A queue of this size borrows room for as much again. Growing by append would make five times a backlog in garbage, each time.
+	backlogFrom = 1 << 20
 	// A shared outbox writes so much at a time, so that Progress shows a slow reader to be alive.
 	writePiece = 128 << 10
 )
@@ -108,7 +110,7 @@ func (o *Outbox) writeNow() {
 	} else {
 		o.inWrite = 0
 	}
-	if n == len(out) || !o.shared { // or another connection might get the buffer before the rest is written
+	if n == len(out) || !o.borrows(out) { // or another connection might get the buffer before the rest is written
 		o.keep(out)
 	}
 	if o.writing = false; n < len(out) || len(o.queue) > 0 || o.closing {
@@ -190,6 +192,9 @@ func (o *Outbox) add(t Type, size int, body func([]byte) []byte, mode addMode) {
 	}
 	if likely := max(FrameHeader+size, min(o.lastSize, LargeFrame)); o.shared && len(o.queue) == 0 && likely > ownBuffer {
 		o.queue = borrow(likely)
+	} else if old := o.queue; !o.shared && len(old) >= backlogFrom && cap(old)-len(old) < backlogFrom {
+		o.queue = append(borrow(len(old)+backlogFrom), old...)
+		giveBack(old)
 	}
 	if mode&extend == 0 || o.open < 0 || Type(o.queue[o.open+1]) != t || len(o.queue)-o.open > extendUpTo {
 		o.endFrame()
@@ -236,10 +241,14 @@ func (o *Outbox) take() []byte {
 	return out
 }
 
+func (o *Outbox) borrows(buffer []byte) bool {
+	return cap(buffer) > keepBuffer || o.shared && cap(buffer) > ownBuffer
+}
+
 func (o *Outbox) keep(written []byte) {
-	if o.shared && cap(written) > ownBuffer {
+	if o.borrows(written) {
 		giveBack(written)
-	} else if cap(written) <= keepBuffer {
+	} else {
 		o.spare = written
 	}
 }
