@@ -224,7 +224,10 @@ func (m *Machine) finishEntry() {
 
 func (m *Machine) applyCommands(commands []*pb.Request) {
 	m.pageRoom = maxChangesPerEntry
-	for _, r := range commands {
+	for i, r := range commands {
+		if i%renewalsAhead == 0 {
+			m.fetchRenewers(commands[i:min(i+renewalsAhead, len(commands))])
+		}
 		r.KeyId = m.KeyOf(r)
 		response, err := m.command(r)
 		if wire.IsStamped(r) || r.GetErase() != nil {

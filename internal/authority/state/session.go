@@ -35,7 +35,7 @@ func newSessionTable() sessionTable {
 		writers:  []writer{{}},
 		bySecret: map[wire.Secret]*session{},
 		freeIDs:  heap[sessionID]{less: func(a, b sessionID) bool { return a < b }},
-		schedule: heap[wakeup]{less: comesFirst, place: func(a wakeup) *int { return &a.session.scheduleAt }},
+		schedule: heap[wakeup]{less: comesFirst, place: func(a wakeup) *int { return a.at }},
 		ended:    heap[*session]{less: wakesFirst, place: func(s *session) *int { return &s.endedAt }},
 	}
 }
@@ -79,21 +79,22 @@ type session struct {
 	timers   heap[timer]
 
 	// The rest is not part of the record.
-	wake                time.Duration // the key in the schedule, or in the heap of ended sessions
-	scheduleAt, endedAt int
-	places              int  // the tickets in waiting
-	odd                 bool // counted in oddClocks
-	listed              bool // counted in byLease
-	edited, noticed     bool
+	wake            time.Duration // the key in the schedule, or in the heap of ended sessions
+	scheduleAt      *int          // lies apart, close to the others, since each renewal moves a dozen
+	endedAt         int
+	places          int  // the tickets in waiting
+	odd             bool // counted in oddClocks
+	listed          bool // counted in byLease
+	edited, noticed bool
 }
 
 func newSession(at sessionID) *session {
-	s := &session{id: at, timers: heap[timer]{less: firesFirst}}
+	s := &session{id: at, scheduleAt: new(int), timers: heap[timer]{less: firesFirst}}
 	s.holdings = []*holding{{session: s}}
 	return s
 }
 
-func (s *session) wakeup() wakeup { return wakeup{s.wake, s.id, s} }
+func (s *session) wakeup() wakeup { return wakeup{s.wake, s.id, s, s.scheduleAt} }
 
 func wakesFirst(a, b *session) bool { return comesFirst(a.wakeup(), b.wakeup()) }
 
@@ -103,6 +104,7 @@ type wakeup struct {
 	wake    time.Duration
 	id      sessionID
 	session *session
+	at      *int
 }
 
 func comesFirst(a, b wakeup) bool {
