@@ -190,7 +190,9 @@ func (c *Core) Connected() {
 	for _, s := range c.sessions {
 		s.dropRenewals()
 	}
-	c.path.stranded, c.path.rerouted = false, false
+	if c.path.stranded, c.path.rerouted = false, false; c.prefersConnection() && c.path.inFlight != 0 {
+		c.PathWorn() // it leads to the old door, and no new one will take its place
+	}
 	c.reviewPath()
 	c.resendCalls()
 	for _, s := range c.sessions {

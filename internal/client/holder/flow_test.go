@@ -174,3 +174,11 @@ func TestAWriterIsWokenOnceItsLeaseHasNothingPending(t *testing.T) {
 	h.want("the writer is woken", h.count(Writable) == 1)
 	h.want("and has room", waiter.Append(0, nil, events) == nil)
 }
+
+func TestABusyClientThatMovesLeavesNothingOnThePathToItsOldDoor(t *testing.T) {
+	h, l := withPath(t)
+	h.ack(wire.Stored, h.send(l, 2*wire.LastWindowSlot)...)
+	h.want("it has outgrown the path", len(h.send(l, 2)) == 2)
+	h.core.Swapped(nil)
+	h.want("both go to the new door at once", len(h.copies()) == 2)
+}
