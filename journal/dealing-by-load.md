@@ -116,6 +116,13 @@ the deal's 800 entries went three at a time. Now eight go at a time while nobody
 
 Each second off the limit of 7 s would gain a second, but have a seventh of the shards move again. Handshakes without ML-KEM would save about 20 s of CPU, and weaken every connection. We did neither.
 
+## Renewals beside the appends
+
+Once busy clients sent most renewals as datagrams, `balance-hot-moves` moved no shard at all, and its busiest worker had 2.19 times the mean. Apply takes a session that only datagrams have renewed for half a lease
+for one that has lost its connection, and deals it nothing. So at most times none of 50 healthy workers was fit, for dead workers' shards either. No short test noticed, since they all deal before their traffic begins.
+A renewal's datagram now says whether its client has a working connection. Sending every other renewal on the connection would have cost a third of the gain, and a door cannot tell by itself, since its end of a dead connection stays open.
+The figures of `harborline` above were taken with this fault, so the planner saw only a part of the workers there. With all of them a span takes 25 ms on a quiet machine, which is 0.3% of that leader's CPU.
+
 ## A fault that this uncovered
 
 With other shards at other workers, a test of failing shards failed. A shard that was on trial at a second worker went back to the least loaded after its next failure, and

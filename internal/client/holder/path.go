@@ -30,7 +30,8 @@ type Paths interface {
 	SendOnPath(item []byte, slot wire.WindowSlot) (packet uint32)
 	ProbePath()
 	// RenewOnPath sends a renewal through the path's socket. Its answer goes to Core.Datagram.
-	RenewOnPath(*pb.RenewRequest)
+	// Unless the client says that it is connected, the service soon takes it for unreachable, and deals it nothing.
+	RenewOnPath(r *pb.RenewRequest, connected bool)
 }
 
 type path struct {

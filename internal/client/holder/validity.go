@@ -96,7 +96,7 @@ func (s *Session) renew() {
 		ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
 	onPath := s.renewsOnPath(late)
 	if onPath {
-		c.path.host.RenewOnPath(request)
+		c.path.host.RenewOnPath(request, !late && c.Door() == DoorWell)
 	}
 	if s.mayBypass() {
 		s.copyIfLate(r, request, late && !onPath)

@@ -113,9 +113,9 @@ func (l *Link) ask() {
 }
 
 // Renew sends a renewal to the link's door. It is sealed and answered like any other.
-func (l *Link) Renew(r *pb.RenewRequest) {
+func (l *Link) Renew(r *pb.RenewRequest, connected bool) {
 	l.sender.mu.Lock()
-	packet := l.sender.pass.sealRequest(r)
+	packet := l.sender.pass.sealRequest(r, connected)
 	l.sender.mu.Unlock()
 	l.Write(packet)
 }
