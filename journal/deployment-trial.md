@@ -25,7 +25,7 @@ Docker's older builder has no `$BUILDPLATFORM`. We tried the default `linux`, wh
 ## The guest
 
 - Only Kubernetes 1.35 copies a machine's zone to its pods. The script builds it from Go modules, and so needs no other source than those and Debian.
-- Importing Go and its caches as an image, 740 MB, took nine minutes of emulated hashing. They are now copied into the layer, in about three.
+- Importing Go and its caches as an image, 740 MB, took nine minutes of emulated hashing. They are now copied into the layer, in one to three.
 - With under two real cores, five pods never became ready: the API server timed out, and so did the handshakes between nodes. We did not find out whether their redials made that worse.
   We then trusted the TSC, chose an older CPU, watched the endpoints in place of polling them, and turned off two controllers. From the first secret to the first append now took 62 s.
   That run also had over three cores, so we cannot say what each change gained.
