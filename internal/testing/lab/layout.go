@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/fault"
+	"github.com/driftproof/driftproof/internal/testing/lab/fleet"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 )
 
@@ -150,6 +151,9 @@ func (h *host) prepare(p *process) (err error) {
 	if p.role == machineRole {
 		p.env = append(p.env, fmt.Sprint("GOMAXPROCS=", machineThreads(machines, h.scenario.Fleet.ShareConnection)))
 	}
+	if p.role == serverRole && machines > 0 && fleet.HasManyConnections(h.scenario.Fleet) && len(h.with(gatewayRole)) > 0 {
+		p.env = append(p.env, fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), serverThreads)))
+	}
 
 	path := filepath.Join(h.memory, p.name+".clock")
 	if p.clock, err = clock.CreateControl(path); err != nil {
@@ -177,8 +181,9 @@ func (h *host) prepareInjector(p *process) (err error) {
 	return nil
 }
 
-// readerThreads keeps the readers' garbage collector, which takes every idle thread, from filling the host.
-const readerThreads = 4
+// These keep a garbage collector, which takes every idle thread, from filling a host that others need. A server
+// behind gateways gets the cores that the manual gives it.
+const readerThreads, serverThreads = 4, 8
 
 // machineThreads is the most that a machine may use. It keeps many machines on one host from spending its cores on waking threads. A
 // machine with one connection has work for only one.

@@ -16,6 +16,8 @@ const (
 	nearSamplesPerLease = 2000
 	// recordsPerLease is how often in that time a sample is recorded while nothing changes.
 	recordsPerLease = 4
+	// A client's memory settles within so many looks at its deadline, and is then looked for as seldom.
+	footprintEvery = 4
 )
 
 // sampler finds out until when each worker's Held() is true. It asks the workers in turn, and asks
@@ -38,6 +40,7 @@ type watch struct {
 	recorded record.Time
 	near     bool
 	looks    record.Time // when to look at its deadline again
+	looked   int
 }
 
 func newSampler(m *machine) sampler {
@@ -100,7 +103,9 @@ func (s *sampler) ask(w *watch, now record.Time) (near bool) {
 	}
 	w.holding, w.seen = h, now
 	if now >= w.looks {
-		w.worker.findFootprint()
+		if w.looked++; w.looked <= footprintEvery || w.looked%footprintEvery == 0 {
+			w.worker.findFootprint()
+		}
 		spare := h.lease.Remaining() - 2*s.lease/samplesPerLease
 		if spare <= 0 {
 			w.looks = now.Add(s.lease / samplesPerLease)
