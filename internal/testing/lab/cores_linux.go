@@ -2,6 +2,7 @@ package lab
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"runtime"
 
@@ -51,8 +52,11 @@ func confine(pid int, cores []int) error {
 func execOn(cores []int, program string, env []string) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	if err := unix.SchedSetaffinity(0, setOf(cores)); err != nil { // a container can lose cores during a run
+		fmt.Fprintf(os.Stderr, "driftlab: cannot keep to cores %v: %v\n", cores, err)
+	}
 	// The order to die with the parent belongs to the first thread, which may not be this one.
-	if err := errors.Join(unix.SchedSetaffinity(0, setOf(cores)), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0)); err != nil {
+	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
 		return err
 	}
 	return unix.Exec(program, os.Args, env)
