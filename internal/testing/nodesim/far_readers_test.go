@@ -47,3 +47,25 @@ func TestReadersAtADistanceGetManyPagesInARoundTrip(t *testing.T) {
 		})
 	})
 }
+
+// A feed cannot tell this from a service that has become busy.
+func TestAFeedKeepsItsPaceWhenItsRoundTripGrows(t *testing.T) {
+	const roundTrip, events, eventBytes = 20 * time.Millisecond, 600, 100 << 10 // 30 pages
+	tellWith(t, func(s *setup) { s.WindowBytes, s.SnapshotBytes, s.PathTrouble = 1<<30, 1<<30, 0 }, func(w *world, _ dice) {
+		ctx, leader := context.Background(), w.leader()
+		c := w.cluster.connectTo(leader)
+		l := w.acquire(c, probeShard, time.Minute)
+		for range events {
+			w.must(l.Send(ctx, nil, make([]byte, eventBytes)), "sending")
+		}
+		_, err := l.Flush(ctx)
+		w.must(err, "flushing")
+		began, got := w.now(), 0
+		for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: probeShard}) {
+			w.must(err, "reading")
+			w.locked(func() { w.setup.RoundTrip, w.observer.host.zone = roundTrip, (leader.zone+1)%zones })
+			got += len(page.Events)
+		}
+		w.assert(got == events && w.now()-began < 24*roundTrip, "reading %d events took %v", got, w.now()-began)
+	})
+}
