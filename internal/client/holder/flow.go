@@ -14,7 +14,7 @@ import (
 const (
 	// queueingFrom is how much slower than the quickest answer one must be to show a queue.
 	queueingFrom = 40 * time.Millisecond
-	// Behind a queue of less than deepQueue, a flow waits only for the excess over that. Jitter would otherwise cost a far client a whole round trip.
+	// Behind a queue of less than deepQueue, a flow waits only for most of the excess over that. Jitter would otherwise cost a far client a whole round trip.
 	deepQueue = 200 * time.Millisecond
 	// With this many bytes in flight the packets are large already, and waiting would only empty the pipeline.
 	largeFlight = 64 << 10
@@ -109,7 +109,7 @@ func (c *Core) maySend(f *flow) bool {
 
 // lingers reports whether the flow's appends should gather, and if so sets the timer that ends that.
 func (c *Core) lingers(f *flow) bool {
-	until, deep := f.sentAt.Add(f.queued-queueingFrom), f.queued >= deepQueue
+	until, deep := f.sentAt.Add((f.queued-queueingFrom)*3/4), f.queued >= deepQueue
 	if c.now >= until && !deep || f.inFlight >= largeFlight || f.sentAt == c.now {
 		return false
 	}
