@@ -104,6 +104,7 @@ The last column marks each entry whose design has been replaced since.
 | [readers-between-machines](readers-between-machines.md) | Payloads that pass no voter, several pages in flight, and 1,024 shares that keep up | |
 | [steady-state-between-machines](steady-state-between-machines.md) | Thirty minutes of the ordinary day, 5 million events/s and 1,000 nodes, on separate machines | |
 | [pushing-pages](pushing-pages.md) | Pushing pages to readers, and readers at a distance | |
+| [readers-that-catch-up](readers-that-catch-up.md) | A feed on a busy machine, and short reads beside a group | |
 | [page-sizes](page-sizes.md) | Pages that a recalled consumer can finish, and three silent skips | |
 | [moving-positions](moving-positions.md) | Seeing and freeing a stuck share or block, and saves that need no storage set | |
 | [abusive-readers](abusive-readers.md) | Readers that hurt writers | |
@@ -148,6 +149,7 @@ The last column marks each entry whose design has been replaced since.
 | [draining-a-backlog](draining-a-backlog.md) | Pacing that ends with its cause, and a crowd that stays at a door which is only full | |
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
 | [placement](placement.md) | Zones' names, checked placement, the leader's home, and catching up at a distance | |
+| [round-trips](round-trips.md) | Dealing, windows and gathering at a distance, and the longest wait behind a slow gateway | |
 | [one-judge](one-judge.md) | Telling distance from illness, how soon a verdict comes, and one rest between moves of the lead | |
 | [slow-doors](slow-doors.md) | Moving clients off a door that is slower than the others | |
 | [spreading-busy-connections](spreading-busy-connections.md) | Moving a large connection from a busy door to an idle one | |

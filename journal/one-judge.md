@@ -67,6 +67,35 @@ We tried to think of one rest for all causes. A few handovers for slowness would
 So there are fewer rules, but no fewer lines. The change deleted 658 and added 943, of which distance and the leader's home are new. The files that it touched
 had 104 named constants before, and have 104 now.
 
+## A second pass
+
+Two more pairs became one. Needless elections and harmless silences each stretched the limit on silence, with a memory of its own, and now such an election counts as a stall. A handover had two
+time limits, and now has one, which grows with the measured delay to the successor.
+
+| The files that say whether a node is slow or stuck | Files | Lines | Constants | Causes for which a leader gives up |
+| --- | --- | --- | --- | --- |
+| At 038032ff, which knew no distance and no home | 21 | 1,644 | 64 | 11 |
+| With the judge | 23 | 2,017 | 65 | 8: Raft's two, and the judge's six |
+| Now | 22 | 1,997 | 63 | 8 |
+
+One of the six has four triggers: a hung disk, a frozen clock, a damaged log and an inherited backlog. So this is still hardly less than before. What else we looked at would have cost users something:
+
+- One cause for a full disk and an unreachable set would make the first wait 3 s in place of 1.
+- Without the allowance for a leader's own work, each rise of the load would cost a handover.
+- One limit for a follower's backlog and a new leader's would make followers unfit under an ordinary load.
+
+## It cannot flap
+
+`health/flap_test.go` gives each of three or five servers a judge of its own, and draws their faults, zones and distances. It runs the real rules, which a Spin model would only have copied.
+
+| Faults | What holds |
+| --- | --- |
+| They all show, and none changes | The lead never returns to a server, even if every rest is over. So the causes cannot undo each other |
+| Some show only in a leader | After half an hour, there is at most one move for each server in ten minutes |
+| Slowness, distance and the preferred zone change every 4 s to 9 minutes | There are at most 26 moves in the first hour |
+
+The first fails if the lead may go home to a server that is worse off, and the others fail without the rests. They assume that servers hear of each other's moves, and that none restarts.
+
 ## In the simulation
 
 With 80 ms between zones, no slow leader stayed in the 24 of the first 400 seeds that have a slow node. Four had before. Once groups' pages had been fixed too, 137 of 138 seeds passed,

@@ -97,7 +97,7 @@ connections that are within the share B, so that one client's flood does not shu
 | Claims under way | 128 at a door, and 8 in a client, each on a connection of its own | the door refuses, and the feed's payloads go through a server for 2 s; in the client they wait |
 | Pages that a client has asked for early | 4 for each feed or one for each 5 ms of a round trip, and 16 in all | a page is asked for when it is wanted |
 | Pushed pages that wait in a door for callers of `Follow` | 4 MiB and a page for each, and 32 MiB in all | the push ends, and the door asks for each page |
-| Pages that a server pushes ahead of a reader | 256 KiB and what the reader has used in three round trips, up to 32 MiB, and one page more | the server waits 1 s for room, and then ends the push |
+| Pages that a server pushes ahead of a reader | 256 KiB and what the reader has used in three round trips or 60 ms, up to 32 MiB, and one page more | the server waits 1 s for room, and then ends the push |
 | What one connection's followers get in a pass | 4 MiB | the rest take turns like other reads |
 | Early pages that a server remembers, to confirm them | 64 MiB, each for 3 s | the client asks for the page again |
 | The verdicts of a set's sealed windows, for a node that may have only their bundles | 1,024 windows, 524,288 verdicts or 64 MiB of their lists | later windows are not kept |
