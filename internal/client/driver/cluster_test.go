@@ -64,6 +64,7 @@ type cluster struct {
 	doors             map[string]*door
 	conns             map[*wire.Outbox]string
 	dials, handshakes int
+	standbys          int // of all handshakes so far, those that were for one
 }
 
 // repeat runs a test several times, since each client ranks the doors and draws its jitter at random.
@@ -189,9 +190,11 @@ func (c *cluster) serve(conn net.Conn, addr string) {
 		if err != nil {
 			return
 		}
-		if kind == wire.TypeHello {
+		if hello := new(pb.Hello); kind == wire.TypeHello && wire.ParseMessage(body, hello) == nil {
 			c.mu.Lock()
-			c.handshakes++
+			if c.handshakes++; hello.GetStandby() {
+				c.standbys++
+			}
 			c.mu.Unlock()
 		}
 		frames <- frame{kind, slices.Clone(body), time.Now()}

@@ -25,9 +25,10 @@ func (c *cluster) untilAt(addrs ...string) time.Duration {
 	return c.until(func() bool { return slices.Contains(addrs, c.client.Door()) })
 }
 
-func TestLosingMostGatewaysAndThenAllCostsAClientFewDials(t *testing.T) {
-	repeat(t, 50, 16, 5, func(c *cluster) {
+func TestLosingMostGatewaysAndThenAllCostsAClientFiveDialsAndThreeStandbys(t *testing.T) {
+	repeat(t, 200, 16, 5, func(c *cluster) {
 		c.start()
+		c.standbys = 0
 		for _, stage := range []struct {
 			dead  int
 			lasts time.Duration
@@ -39,8 +40,7 @@ func TestLosingMostGatewaysAndThenAllCostsAClientFewDials(t *testing.T) {
 		c.set(well, c.gateways...)
 		time.Sleep(5 * time.Second)
 		dials, _ := c.count()
-		const forMoves, forStandbys = 5, 3
-		c.want(dials <= forMoves+forStandbys && slices.Contains(c.gateways, c.door()), "the client is at %s after %d dials", c.door(), dials)
+		c.want(dials-c.standbys <= 5 && c.standbys <= 3 && slices.Contains(c.gateways, c.door()), "the client is at %s after %d dials, %d for standbys", c.door(), dials, c.standbys)
 	})
 }
 
