@@ -35,9 +35,10 @@ func (h pathHost) OpenPath(own bool, try int) {
 	if !own {
 		if try == 0 || len(p.doors) == 0 {
 			servers, gateways := h.cfg.Finder.Known()
-			p.doors = slices.DeleteFunc(append(gateways, servers...), func(door string) bool {
-				return door == addr || p.link != nil && door == p.link.Addr
-			})
+			left := func(door string) bool { return door == addr || p.link != nil && door == p.link.Addr }
+			servers, gateways = slices.DeleteFunc(servers, left), slices.DeleteFunc(gateways, left)
+			first, second := min(len(gateways), 1), min(len(servers), 1) // gateways fail in groups
+			p.doors = slices.Concat(gateways[:first], servers[:second], gateways[first:], servers[second:])
 		}
 		if len(p.doors) == 0 {
 			return
