@@ -160,6 +160,8 @@ The last column marks each entry whose design has been replaced since.
 | [front-doors](front-doors.md) | Bundles, resending and backpressure | In part, by [storage-sets-authority](storage-sets-authority.md) and [credit](credit.md) |
 | [connections](connections.md) | A goroutine for each connection, or an event loop | By [packets](packets.md) |
 | [append-datagrams](append-datagrams.md) | Small appends as sealed datagrams, and how their loss is found | |
+| [ten-milliseconds](ten-milliseconds.md) | What holds the p99 of the whole fleet on one machine | |
+| [datagrams-between-machines](datagrams-between-machines.md) | Datagrams with real processes on a real network | |
 | [packets](packets.md) | The cost of a packet, with a process for each worker | |
 | [cold-connections](cold-connections.md) | Cache misses on the TLS path, and what Python and TypeScript workers cost | |
 | [rounds](rounds.md) | The cost of each bundle, and making bundles larger under load | In part, by [events-in-the-log](events-in-the-log.md): the spacing of bundles |

@@ -81,7 +81,7 @@ Of a gateway's 12.5 µs, the kernel's UDP takes 4.3, which is the floor. Renewal
 | The kernel's scheduler | Six threads in a server, short slices for the nodes, `SCHED_BATCH` for the fleet, and separate cores, each from outside | Five runs had 5 to 17% steal and show nothing. The one with all four had 0.2%, and a p99 of 21 ms and a longest wait of 57 |
 
 **Every 5 s, all of the lab's machines stand still together for about 20 ms,** at any load, on tmpfs too, and on cores of their own. An idle VM of the same kind does not. That is 0.4% of the time before any backlog,
-so it may decide the p99 by itself. We have not found its cause.
+so it may decide the p99 by itself. It turned out to be [the lab's false clock](ten-milliseconds.md).
 
 ## Failures
 

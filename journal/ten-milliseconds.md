@@ -1,0 +1,61 @@
+# From 30 ms toward 10
+
+## Problem
+
+With [datagrams](append-datagrams.md), `harborline` had a p99 of 31 to 51 ms on a quiet host, and at times of 200 to 600 for no reason that we could see. Its cores were three quarters busy, at which 32 of them should hardly queue.
+
+## How we looked
+
+A throwaway build kept a histogram of each stage for each second, and read its settings from a file. So one run of a minute tried ten variants on the same VM, for 5 s each. We also read how long each thread had waited for a core.
+
+| Stage, p50 / p99 in ms | A quarter of the load on ten cores, data in memory | All of it, in memory | All of it, on ext4 |
+| --- | --- | --- | --- |
+| Between two passes of a lab machine. An event meets half of this twice | 0.9 / 1.8 | 1.1 / 3.6 | 1.2 / 3.9 to 9.3 |
+| Between two reads of a gateway's socket. It meets half of this once | 0.9 / 1.8 | 1.2 / 5.5 | 1.0 to 1.5 / 5.1 to 15.7 |
+| From the gateway to the servers and back | 1.2 / 2.8 | 2.1 / 6.6 | 3.0 to 5.1 / 7.8 to 17.1 |
+| Sending the answers | 0.35 / 0.8 | 0.5 / 2.3 | 0.4 to 0.6 / 1.8 to 4.7 |
+| The wait's p99 | 6.1 | 11 to 12 | 12 to 30 |
+
+**No stage holds the tail. Each of a dozen wake-ups waits for a core,** and threads wait 0.5 to 0.8 times as long as they run. On a busy machine Linux looks at only a few cores for an idle one. As a bound, we gave all threads a real-time policy,
+which looks at every core: with data in memory, the p99 was then 7 to 9 ms. On ext4 it was 25 to 71, probably since the disk's own threads starved. That needs privileges too, so it is not used.
+
+So the p99 follows the cores in use, and steeply. The same build on ext4, on hosts whose cores ran slower or quicker, with steal under 0.5%:
+
+| Cores busy, of 32 | 22.4 | 24 to 24.6 | 24.7 to 25.3 |
+| --- | --- | --- | --- |
+| Each second's p99, ms | 12 to 13 | 14 to 53 | 21 to 79 |
+
+## What gained
+
+All but the last row are **the lab's gain, and not the product's.**
+
+| Cause | Change | Gain by itself |
+| --- | --- | --- |
+| Every 5 s all machines stood still for 10 to 20 ms. The false clock waited on a futex with that timeout, and each new wait kept a machine's only processor until Go's monitor took it back | No timeout | At a quarter of the load, the worst seconds' gaps between passes fell from 11 to 19 ms to under 5 |
+| Two machines that fell behind on one core never slept again. Linux chooses a core when a thread wakes, so they stayed together | Each machine has two cores, and shares each with at most one other | This was the unexplained p99. In one run it was 87 to 702 ms without fixed cores, and 28 to 49 with them |
+| The first use of a huge page takes 4.7 ms on these VMs, and a machine's garbage kept filling new ones | No new huge pages in the timed part | Not timed alone |
+| Answers on connections and timers woke a machine twice in each pass | It sleeps through them, and polls once | 0.4 cores of the fleet's 10, in one noisy pair |
+| Fetching memory ahead used loads, which wait, and followed pointers | The processor's own instruction, on a flat list for each client | 6 to 10% of the fleet's CPU. Gateways use the instruction too: about 0.4 µs an event |
+| A server's collector took all 32 cores | Eight threads for a server that shares the host with a large fleet | With six: 0.3 cores, and the servers waited a third less for cores |
+| A renewal on an idle connection took three packets, two wake-ups and cold TLS state | Four renewals of five go beside the appends, in the datagram that late ones always had | About 0.7 cores at the gateways and 0.6 in the fleet, in one noisy pair |
+
+A frame on the path would have saved the door 0.1 µs more for each event, but needed a new format. Some renewals stay on the connection, since they keep it open, tell the door where notices go, and bring new passes.
+
+**That change had a fault.** The service took a session that renews only by datagram for one that cannot reach a door, and so dealt healthy workers no shards. A renewal now says whether its client has a connection.
+
+## What did not
+
+| Trial | Result |
+| --- | --- |
+| Short slices for the nodes or the fleet, or `SCHED_BATCH` for the fleet | No change |
+| Twelve or fourteen cores for the fleet, and the rest for the nodes | As good as two cores for each machine, but leaves no room for a burst of handshakes |
+| One core for each machine | 12 to 16 ms against 11 to 12 |
+| Rounds of 500 or 1,000 µs at the door, and not 750 | No change |
+| The door's loop sleeps in a raw system call | Its gap is 0.1 ms shorter. The p99 is the same |
+| The goroutine that reads the results sends all answers itself, to save a wake-up | **Twice the p99.** Later results queue behind it |
+| It sends none itself | The wait moves from one stage to the next |
+
+## What is left
+
+On a quick host an event costs 11 µs in the servers, 10.3 in the gateways, 12.5 in the fleet and 1.6 in the readers. The kernel's UDP is 4 of the gateways' and 4.3 of the fleet's, and no other item is over 1.
+About 25 busy clients use their connections, for some 0.7 µs more than datagrams would cost. They would need appends that span several datagrams, which we did not build.
