@@ -29,3 +29,5 @@ Docker's older builder has no `$BUILDPLATFORM`. We tried the default `linux`, wh
 - With under two real cores, five pods never became ready: the API server timed out, and so did the handshakes between nodes. We did not find out whether their redials made that worse.
   We then trusted the TSC, chose an older CPU, watched the endpoints in place of polling them, and turned off two controllers. From the first secret to the first append now took 62 s.
   That run also had over three cores, so we cannot say what each change gained.
+- **One of the two runs that reached the storage set failed there.** Just after `set add`, all eight pods became unready, and handshakes between nodes were reset. They were still so a minute later, when the trial ended.
+  The host was overloaded, so we suspect the same starvation. We have not shown that.
