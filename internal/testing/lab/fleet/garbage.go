@@ -12,6 +12,9 @@ import (
 // garbageRoom lasts a machine of 2,000 workers for about ten minutes.
 const garbageRoom = 1 << 30
 
+// readersBallast is never touched. Without it, the garbage of hundreds of readers in one small heap stops them all 20 times a second.
+const readersBallast = 128 << 20
+
 // collectSeldom puts off garbage collection once the traffic has begun. A real worker collects its own small heap within a
 // millisecond. Thousands in one heap would all be held up together, for hundreds of times as long. So would they
 // by each new huge page that the garbage fills.

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,7 @@ const (
 func RunReaders(ctx context.Context, cfg Config) error {
 	return runProcess(ctx, cfg, record.Readers, func(ctx context.Context, p *process) {
 		r := &readers{process: p}
+		defer runtime.KeepAlive(make([]byte, readersBallast))
 		for i, block := range p.Scenario.Readers {
 			if block.Kind == scenario.Group || p.Index == 0 {
 				r.start(ctx, i, block)
