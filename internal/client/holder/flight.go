@@ -17,6 +17,9 @@ const (
 	firstFlight, leastFlight = 64 << 10, 8 << 10
 	// A flow has so much pending beyond what the distance to the service takes. It is thus all that a flood adds to others' queue.
 	sendBufferBytes = 3584 << 10
+	// A crowd's queue would then cap a hot shard's rate, though its events cost least of all. So the flow also has room for this many bytes
+	// for each second of that queue. A flood is far quicker, so its own queue adds little room.
+	crowdRate = 32 << 20
 	// Doubling would take a far client seconds. So its bound follows the rate of the latest round trip alone, but only up to this many
 	// times what that carried: a link may let a burst through, and no more.
 	farGrowth = 6
@@ -77,6 +80,6 @@ func (f *flight) bound() int {
 }
 
 // ceiling bounds all that is pending. It has room for three times the present rate over the distance, so that the rate can grow quickly.
-func (f *flight) ceiling(distance time.Duration) int {
-	return min(sendBufferBytes+int(3*int64(f.stored)*distance.Microseconds()/flightTime.Microseconds()), wire.MaxCredit)
+func (f *flight) ceiling(distance, behindCrowd time.Duration) int {
+	return min(sendBufferBytes+int(crowdRate*behindCrowd.Seconds())+int(3*int64(f.stored)*distance.Microseconds()/flightTime.Microseconds()), wire.MaxCredit)
 }

@@ -90,3 +90,24 @@ func TestAFarClientOpensItsWindowInAFewRoundTrips(t *testing.T) {
 		h.want("each flight is so many times the last", flights[2] > (growth-1)*flights[1] && flights[2] <= growth*flights[1]+1, distance, flights)
 	}
 }
+
+func TestAHotShardKeepsItsRateBehindTheQueueOfACrowd(t *testing.T) {
+	const queue = 500 * time.Millisecond
+	for crowd, least := range map[bool]int{true: 16 << 20, false: 0} {
+		h := newHarness(t)
+		h.core.InCrowd(crowd)
+		l := h.acquire("a")
+		h.roundTrip(l, time.Millisecond)
+		var flight int
+		for range 14 {
+			for l.Append(0, nil, [][]byte{make([]byte, 128<<10)}) == nil {
+				continue
+			}
+			sent := h.copies()
+			flight = h.core.InFlight()
+			h.pass(queue)
+			h.ack(wire.Stored, sent...)
+		}
+		h.want("the bytes in each round trip", flight > least && flight < least+2*sendBufferBytes, crowd, flight)
+	}
+}

@@ -37,10 +37,11 @@ type flow struct {
 	credit int
 	flight flight
 
-	sentAt   clock.Instant // of the latest append
-	readyAt  clock.Instant // when one first waited since, or 0
-	quickest time.Duration // answer
-	queued   time.Duration // how much longer the latest answer took
+	sentAt      clock.Instant // of the latest append
+	readyAt     clock.Instant // when one first waited since, or 0
+	quickest    time.Duration // answer
+	queued      time.Duration // how much longer the latest answer took
+	behindCrowd time.Duration // the same, or 0 if the door has few clients
 	// A door answers a set's appends in order. It holds no copy that was sent before passedUpTo.
 	passedUpTo clock.Instant
 
@@ -125,7 +126,7 @@ func (c *Core) lingers(f *flow) bool {
 // except for a lease's first batch: a program that sends one from each grant's hook cannot wait.
 // A batch of any size is taken while there is room, so a large one cannot starve.
 func (f *flow) fits(quarters int, first bool) bool {
-	ceiling := f.flight.ceiling(f.quickest)
+	ceiling := f.flight.ceiling(f.quickest, f.behindCrowd)
 	room := min(2*f.credit, ceiling)
 	if f.flight.slow && !first {
 		room = min(room, 2*f.flight.bound())

@@ -80,6 +80,9 @@ func (c *Core) Ack(ack wire.Ack) {
 	f, latest := w.flows[b.sentBy], slot == b.slot
 	if latest && b.inFlight && ack.Status != wire.Busy && ack.Status != wire.DiskFull && ack.Status != wire.SetStopped { // those skip the door's queue
 		f.answered(b, ack.Status == wire.Stored, c.now)
+		if f.behindCrowd = 0; c.overload.inCrowd {
+			f.behindCrowd = f.queued
+		}
 		c.delay.answered(b.sentAt, c.now)
 		c.path.loss.roundTrip = min(c.path.loss.roundTrip, c.now.Sub(b.sentAt))
 		w.pacing.answered(b.sentAt, c.now)
