@@ -306,6 +306,16 @@ func TestAnAppendWhoseAnswerWasOvertakenIsNotLost(t *testing.T) {
 	h.want("no further copy", len(h.onPath) == 0)
 }
 
+func TestAnAnswerThatIsKnownToBeOvertakenGetsLongerWhileAnswersAreSlow(t *testing.T) {
+	h, l := overloadedCrowd(t)
+	h.sendOnPath(l)
+	h.core.PathReply(datagram.Reply{Highest: h.packets, Early: true})
+	h.pass(400 * time.Millisecond)
+	h.want("no copy yet", len(h.onPath) == 0)
+	h.pass(200 * time.Millisecond)
+	h.want("a copy", len(h.onPath) == 1)
+}
+
 func TestASilentDoorGetsFewPackets(t *testing.T) {
 	h, l := withPath(t)
 	for range 20 {

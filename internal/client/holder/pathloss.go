@@ -16,7 +16,7 @@ const (
 	firstProbeAfter, longestProbePause = 40 * time.Millisecond, 2 * time.Second
 	// An unanswered probe is repeated after reprobeAfter and two round trips, or the delay. After silentProbes of them, the path is silent.
 	reprobeAfter, silentProbes = 80 * time.Millisecond, 3
-	// A missing append may only have been overtaken, so it gets this long from when it was sent. So may its answer, which gets up to as long.
+	// A missing append may only have been overtaken, so it gets this long from when it was sent.
 	overtakenFor = 15 * time.Millisecond
 	// A failure is a loss, or a probe that goes unanswered though the door has been heard on the connection. It takes so many
 	// answers to make up for one, and a path is closed once it owes for more than two. So it bears a few per cent of loss.
@@ -35,7 +35,7 @@ type loss struct {
 	putOff     bool // the next probe has been
 	probeAt    clock.Instant
 	movedAt    clock.Instant // when an append was last answered, or the first was sent
-	missedAt   clock.Instant // since when something has been missing
+	dueAt      clock.Instant // when an answer to what is missing should have come, if it was only overtaken
 	pause      time.Duration // before the next probe, while the door answers them
 	// probedAt is the time of the latest probe, and silentSince that of the first unanswered one.
 	probedAt, silentSince clock.Instant
@@ -96,7 +96,11 @@ func (c *Core) PathReply(r datagram.Reply) {
 		c.sendWaiting()
 	}
 	if s.missing == 0 {
-		s.missedAt = c.now
+		grace := time.Millisecond + c.delay.is/2
+		if !r.Early {
+			grace = min(grace, overtakenFor)
+		}
+		s.dueAt = c.now.Add(grace)
 	}
 	s.missing = 0
 	for slots := p.inFlight &^ r.Held; slots != 0; slots &= slots - 1 {
@@ -110,7 +114,7 @@ func (c *Core) PathReply(r datagram.Reply) {
 // lostAt returns when the append in the lowest of the slots counts as lost, if it stays missing.
 func (c *Core) lostAt(slots wire.WindowSlots) clock.Instant {
 	s := &c.path.loss
-	return max(c.batchIn(slots).sentAt.Add(overtakenFor+s.roundTrip), s.missedAt.Add(min(time.Millisecond+c.delay.is/2, overtakenFor)))
+	return max(c.batchIn(slots).sentAt.Add(overtakenFor+s.roundTrip), s.dueAt)
 }
 
 func (c *Core) watchPath() {

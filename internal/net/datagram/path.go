@@ -3,6 +3,7 @@ package datagram
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"math"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -51,7 +52,7 @@ func newPath(key []byte, handle uint32) (Path, error) {
 		return Path{}, err
 	}
 	aead, err := cipher.NewGCM(block)
-	return Path{cipher: aead, keys: prefetch.Behind(aead), handle: handle, seen: 1}, err
+	return Path{cipher: aead, keys: prefetch.Behind(aead), handle: handle, seen: math.MaxUint64}, err
 }
 
 // Prefetch asks for the memory that sealing and opening need. It may overlap any other call.
@@ -178,6 +179,8 @@ type Reply struct {
 	Highest uint32
 	Held    wire.WindowSlots
 	Frames  []byte
+	// Early says that one of the replies just before it has not come.
+	Early bool
 }
 
 // OpenReply authenticates a reply, and decrypts it in place.
@@ -186,7 +189,7 @@ func (p *Path) OpenReply(packet []byte) (Reply, bool) {
 	if !ok {
 		return Reply{}, false
 	}
-	return Reply{le.Uint32(plain), wire.WindowSlots(le.Uint32(plain[4:])), plain[8:]}, true
+	return Reply{le.Uint32(plain), wire.WindowSlots(le.Uint32(plain[4:])), plain[8:], uint8(p.seen) != math.MaxUint8}, true
 }
 
 // NextFrame splits off the reply's next frame, if it has one.
