@@ -61,6 +61,7 @@ type node struct {
 	*voter
 	fs      disk.FS
 	options Options
+	clock   clock.Clock // or nil
 	member  *pb.SetMember
 	net     *transport.Network
 	remote  *Remote
@@ -118,7 +119,7 @@ func (v *voter) add(fs disk.FS, options Options) *node {
 
 func (n *node) open() {
 	n.t.Helper()
-	opened, err := Open(Config{ID: n.member.GetId(), FS: n.fs, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Net: n.net, Cores: 16,
+	opened, err := Open(Config{ID: n.member.GetId(), FS: n.fs, Clock: cmp.Or[clock.Clock](n.clock, clock.System{}), Logger: slog.New(slog.DiscardHandler), Net: n.net, Cores: 16,
 		Options: n.options})
 	must(n.t, err)
 	n.down, n.sent = false, 0

@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (
@@ -32,6 +33,7 @@ type estimate struct {
 	// dead counts the sample's trimmed events, as of the trim with the log index lastTrim, or of none if that is zero.
 	dead     int
 	lastTrim uint64
+	trimming trimming
 	// turn says when the sample was last looked at.
 	turn uint64
 	// half says that the index showed the run to be half trimmed, when dead was countedAt.
@@ -67,6 +69,9 @@ func (r round) reclaim() error {
 	failure := r.estimate(runs, short)
 	dead := func(in catalog.Run) int { return r.estimates.byRun[in.Info].dead }
 	due := slices.DeleteFunc(runs, func(in catalog.Run) bool { return !r.estimates.byRun[in.Info].isDue(short && !in.Archived) })
+	if !short && !r.cramped.Load() {
+		due = r.withoutExpiring(due)
+	}
 	// The runs that keep the least go first: they free space soonest, and their rewrites need the least.
 	slices.SortStableFunc(due, func(a, b catalog.Run) int { return cmp.Compare(dead(b), dead(a)) })
 	var turn uploadTurn
@@ -123,7 +128,7 @@ func (r round) estimate(runs catalog.Runs, all bool) (failure error) {
 	}
 	for _, in := range stale {
 		e := known.byRun[in.Info]
-		e.count(r.Trims)
+		e.count(r.Trims, clock.Steady(r.cfg.Clock).Now())
 		failure = cmp.Or(failure, r.countIfClose(in, e))
 	}
 	return failure
@@ -152,7 +157,8 @@ func (r round) drawSample(in catalog.Run, e *estimate) error {
 	})
 }
 
-func (e *estimate) count(trims Trims) {
+func (e *estimate) count(trims Trims, now clock.Instant) {
+	before := e.dead
 	if e.dead, e.lastTrim = 0, trims.Last; e.sample == nil {
 		e.lastTrim = 0 // the run was replaced before it could be read
 	}
@@ -162,6 +168,11 @@ func (e *estimate) count(trims Trims) {
 		} else if event.Seq < first {
 			e.dead++
 		}
+	}
+	if before == 0 {
+		e.trimming = trimming{now, now}
+	} else if e.dead > before {
+		e.trimming.latest = now
 	}
 }
 
