@@ -59,6 +59,8 @@ The first version had only three checks. Whoever forks a running VM would sensib
 The close is answered at once, and the schedule ends the session. We first meant the successor to ask again until then. But a pool that has lost its last member holds its next deal for 400 ms,
 so a lone worker would have needed over 1 s. Now the successor joins during the call. An acquire that would not wait is told to try again meanwhile, so `run --no-wait` still gets its shard.
 
+The first roll call ignored [an answer whose number the copy had used](bugs/roll-call-ignores-an-answer-with-a-used-number.md), and was too short [during a failover](bugs/roll-call-ends-a-living-worker-in-a-failover.md).
+
 **What is left, no system can see.** Take any service that gives a restarted worker's shards away within a time D that is shorter than a lease, and any client whose `Held()` needs no message.
 Let H be a history in which a worker renews at time 0, is killed at t and is started again, with t + D inside its lease. The shard is held anew by t + D.
 Now make H′ from H. Just before t the VM is copied with its memory. The copy takes the original's place in the network, and the original is cut off. In the copy all goes on as in H.

@@ -13,6 +13,9 @@ import (
 // rollCallLasts is time for two round trips across a continent. A takeover has one second in all.
 const rollCallLasts = 200 * time.Millisecond
 
+// findingADoorTakes is time for an idle client to notice that its door has fallen silent, and to move to another.
+const findingADoorTakes = 5 * time.Second
+
 // called says whether the session ends soon unless it is renewed.
 func (s *session) called() bool { return s.calledUntil != 0 }
 
@@ -33,6 +36,22 @@ func (m *Machine) callRoll(s *session, lastRenewal uint64) error {
 	m.setCalledUntil(s, m.clock.now+rollCallLasts)
 	m.noteSilence(s) // or a worker that crashes in a loop would get its shards back for ever
 	return nil
+}
+
+// noteAnswer ends a roll call that a renewal has acknowledged, whatever its number: the dead copy may have used that already.
+func (m *Machine) noteAnswer(s *session) {
+	if s.called() && !slices.ContainsFunc(s.log.changes, func(c change) bool { return c.kind == pb.Change_KIND_ROLL_CALL }) {
+		m.setCalledUntil(s, 0)
+	}
+}
+
+// endRollCall ends a session that has stayed silent, unless a failure of the service since its last renewal may be the cause.
+func (m *Machine) endRollCall(s *session) {
+	if gap := m.clock.gap; gap > 0 && gap >= s.renewed && m.clock.now < gap+findingADoorTakes {
+		m.setCalledUntil(s, gap+findingADoorTakes)
+	} else {
+		m.endSession(s)
+	}
 }
 
 // awaitsRollCall says whether an acquire would find a shard busy that is probably about to be free.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -36,6 +37,52 @@ func TestATakeoverEndsOnlyASessionThatStaysSilent(t *testing.T) {
 		r.deal()
 		if got := r.must(try).GetUpdate().GetChanges()[0].GetKind(); got != want || r.m.fit(s) != answers {
 			t.Errorf("the worker answers: %v; the acquire got %v", answers, got)
+		}
+	}
+}
+
+// A clone that has to connect again uses up more numbers than its original.
+func TestARollCallIsAnsweredByARenewalWhoseNumberADeadCopyHasUsed(t *testing.T) {
+	for have, ends := range map[uint64]bool{0: true, 1: false} { // with 0, it is a late request of the dead copy's
+		r := newRig(t)
+		r.m.version = version.V5
+		id := r.must(&pb.OpenSessionRequest{Secret: 1, LeaseMs: 10_000}).GetUpdate().GetSession()
+		s := r.m.bySecret[1]
+		r.must(&pb.RenewRequest{Session: id, Number: 3})
+		r.must(&pb.CloseSessionRequest{Session: id, LastRenewal: new(uint64(3))})
+		r.must(&pb.RenewRequest{Session: id, Number: 1, Have: have})
+		r.apply(wire.TickEntry(rollCallLasts))
+		if r.deal(); s.ended != ends {
+			t.Errorf("after a renewal that has %d changes, the session has ended: %v", have, s.ended)
+		}
+	}
+}
+
+func TestARollCallWaitsForAWorkerThatAFailoverMayHaveCutOff(t *testing.T) {
+	for order, waits := range map[string]bool{"call fail": true, "fail call": true, "fail renew call": false} {
+		r := newRig(t)
+		r.m.version = version.V5
+		id := r.must(&pb.OpenSessionRequest{Secret: 1, LeaseMs: 10_000}).GetUpdate().GetSession()
+		s := r.m.bySecret[1]
+		for step := range strings.FieldsSeq(order) {
+			switch r.apply(wire.TickEntry(time.Millisecond)); step {
+			case "call":
+				r.must(&pb.CloseSessionRequest{Session: id, LastRenewal: new(uint64(1))})
+			case "fail":
+				r.apply(nil) // a new leader's first entry
+			case "renew":
+				r.must(&pb.RenewRequest{Session: id, Number: 1})
+			}
+		}
+		r.twin = reload(t, snapshotOf(r.m))
+		if r.apply(wire.TickEntry(rollCallLasts)); s.ended == waits {
+			t.Errorf("%s: the session has ended: %v", order, s.ended)
+		}
+		for range findingADoorTakes / rollCallLasts {
+			r.apply(wire.TickEntry(rollCallLasts))
+		}
+		if !s.ended {
+			t.Errorf("%s: the call has not ended", order)
 		}
 	}
 }

@@ -270,6 +270,7 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 	if !byDatagram { // even if its copy came first
 		s.bypassed = 0
 	}
+	m.noteAnswer(s)
 	if r.GetNumber() > s.number {
 		if !s.hears(min(r.GetHeard(), r.GetNumber()-1), m.clock.now) {
 			return m.update(s, r.GetHave(), 0), nil

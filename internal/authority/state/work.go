@@ -60,7 +60,7 @@ func (m *Machine) runSchedule(budget int) int {
 			m.totals.Expired++
 			m.endSession(s)
 		} else if s.called() && s.calledUntil <= now {
-			m.endSession(s)
+			m.endRollCall(s)
 		} else if s.overdueAt() <= now {
 			m.setOverdue(s, true)
 			m.noteSilence(s)
