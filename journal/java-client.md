@@ -18,6 +18,7 @@ The library had to be in Debian too, since CI cannot reach Maven Central.
 
 Only the last was built. Messages are generated by `protoc` at each build. Debian's Surefire has a version that Central lacks, and its Netty
 is too old to recommend, so a profile of the one `pom.xml` switches three versions where Debian's packages are installed. **The other profile has never been run.**
+Each version that it names was looked up, and exists.
 
 ## Threads
 
@@ -25,8 +26,11 @@ One Netty loop runs a client's connections and timers. One lock guards all state
 inside its call, with no hop to another thread, and the loop codes and encrypts outside the lock. Java 17 has no coroutines, so a `Scope` stands in for
 asyncio's task: cancelling it withdraws its calls and timers, and none of its steps runs afterward.
 
-- The program's code never runs on the loop. Blocking calls wait on private futures, and public ones are completed by a `ForkJoinPool` of one thread.
-  With a plain executor, a callback that joins another future would wait for itself.
+- The program's code never runs on the loop. Blocking calls wait on private futures, and public ones are completed by one thread.
+  A callback that joins a later future would wait for itself. A `ForkJoinPool` prevented that, but [added a thread for every other wait too](bugs/java-callbacks-run-together-late-and-backward.md).
+  To refuse the join would break `acquireAsync(...).thenAccept(...)` with work inside. So the client's futures have the thread give way to a new one. That misses
+  the result of `allOf`, so a thread that waits for any future also gives way, once its callback has taken a second or two.
+- The readers of a JVM share 32 MiB for pushed pages, and a push drops its pages when it ends. With 16 MiB each, 24 readers that had stalled kept a heap of 408 MB, and now 71 to 79.
 - `append` numbers its batch at once, even on an interrupted thread. The first version could be interrupted before that, and a `flush` then succeeded without the batch.
   `send` waits first, so an interrupt means that nothing was sent. Python's line of waiting calls is not needed, since a thread makes one call at a time.
 - Replies are matched to requests by their order. An `OutOfMemoryError` that dropped one request or reply would shift all later answers, and Netty logs such an

@@ -64,8 +64,8 @@ public final class Block extends Holding {
    */
   public CompletableFuture<Long> appendAsync(List<Item> items, Cursor cursor)
       throws InterruptedException {
-    loop.awaitCallbacks();
-    return add(items, cursor, true, () -> grant.outcome(grant.outbox().made(), loop::callBack));
+    loop.callbacks().awaitRoom();
+    return add(items, cursor, true, () -> grant.outcome(grant.outbox().made(), loop.callbacks()));
   }
 
   private <T> T add(List<Item> items, Cursor cursor, boolean waitForRoom, Supplier<T> then)
@@ -109,7 +109,7 @@ public final class Block extends Holding {
 
   /** Is like {@link #flush}, but does not wait. */
   public CompletableFuture<Long> flushAsync() {
-    return loop.get(() -> grant.flush(loop::callBack));
+    return loop.get(() -> grant.flush(loop.callbacks()));
   }
 
   /**

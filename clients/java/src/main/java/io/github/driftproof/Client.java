@@ -111,7 +111,7 @@ public final class Client implements AutoCloseable {
    * on it, leaves the queue.
    */
   public CompletableFuture<Lease> acquireAsync(String shard) {
-    return claim(shard, true, loop::callBack);
+    return claim(shard, true, loop.callbacks());
   }
 
   /**
@@ -222,7 +222,7 @@ public final class Client implements AutoCloseable {
 
   /** Is like {@link #describe}, but does not wait. */
   public CompletableFuture<ShardInfo> describeAsync(String shard) {
-    return lookUp(shard, loop::callBack);
+    return lookUp(shard, loop.callbacks());
   }
 
   private CompletableFuture<ShardInfo> lookUp(String shard, Executor via) {
@@ -248,7 +248,8 @@ public final class Client implements AutoCloseable {
 
   /**
    * Stops all work, flushes and releases every lease, flushes every producer, and disconnects. Any
-   * number of threads may call it, and each waits for the end.
+   * number of threads may call it, and each waits for the end, and then up to a lease time for the
+   * code that is attached to futures.
    *
    * <p>If the cluster is out of reach for a whole lease, it gives up with {@link
    * ErrorCode#UNAVAILABLE}. An interrupt from before the call is kept for afterward, and one during
@@ -265,6 +266,7 @@ public final class Client implements AutoCloseable {
       loop.locked(parts::abort);
       loop.close();
       setup.identity().close();
+      loop.callbacks().awaitAll(setup.lease());
       if (interrupted) {
         Thread.currentThread().interrupt();
       }

@@ -80,8 +80,8 @@ public final class Lease extends Holding implements AutoCloseable {
    */
   public CompletableFuture<Long> appendAsync(List<Message> events, Cursor cursor)
       throws InterruptedException {
-    loop.awaitCallbacks();
-    return add(events, cursor, true, seq -> grant.outcome(seq, loop::callBack));
+    loop.callbacks().awaitRoom();
+    return add(events, cursor, true, seq -> grant.outcome(seq, loop.callbacks()));
   }
 
   private <T> T add(List<Message> events, Cursor cursor, boolean waitForRoom, LongFunction<T> then)
@@ -102,7 +102,7 @@ public final class Lease extends Holding implements AutoCloseable {
 
   /** Is like {@link #flush}, but does not wait. Use it to put a bound on the wait. */
   public CompletableFuture<Long> flushAsync() {
-    return loop.get(() -> grant.flush(loop::callBack));
+    return loop.get(() -> grant.flush(loop.callbacks()));
   }
 
   /**

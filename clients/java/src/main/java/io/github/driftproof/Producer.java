@@ -63,7 +63,7 @@ public final class Producer {
    * together. An interrupt does not withdraw them: {@link #flush} then gives their outcome.
    */
   public long publish(List<Message> events) throws InterruptedException {
-    return await(publisher.add(events, false, first -> outcome(first, false)));
+    return await(publisher.add(events, false, first -> publisher.outcome(first, Loop.DIRECT)));
   }
 
   /** Sends one event, and returns its outcome. */
@@ -76,22 +76,18 @@ public final class Producer {
    * first number once the events are durable.
    */
   public CompletableFuture<Long> publishAsync(List<Message> events) throws InterruptedException {
-    loop.awaitCallbacks();
-    return publisher.add(events, true, first -> outcome(first, true));
+    loop.callbacks().awaitRoom();
+    return publisher.add(events, true, first -> publisher.outcome(first, loop.callbacks()));
   }
 
   /** Waits for every event so far, and returns the next number. */
   public long flush() throws InterruptedException {
-    return await(loop.get(() -> outcome(publisher.next(), false)));
+    return await(loop.get(() -> publisher.outcome(publisher.next(), Loop.DIRECT)));
   }
 
   /** Is like {@link #flush}, but does not wait. */
   public CompletableFuture<Long> flushAsync() {
-    return loop.get(() -> outcome(publisher.next(), true));
-  }
-
-  private CompletableFuture<Long> outcome(long result, boolean forProgram) {
-    return publisher.flush(forProgram).thenApply(stored -> result);
+    return loop.get(() -> publisher.outcome(publisher.next(), loop.callbacks()));
   }
 
   private long await(CompletableFuture<Long> outcome) throws InterruptedException {

@@ -8,6 +8,7 @@ import io.github.driftproof.internal.core.Patience;
 import io.github.driftproof.internal.core.Pauses;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Scope;
+import io.github.driftproof.internal.loop.Turns;
 import io.github.driftproof.internal.loop.Waits;
 import io.github.driftproof.internal.net.Network;
 import io.github.driftproof.internal.net.NoAnswer;
@@ -30,9 +31,13 @@ public final class Doors {
   private static final double DISCOVER_EVERY = 30;
   private static final double WIDE_PROBE_PAUSE = 0.5;
 
+  /** More at once would keep the renewals from the loop. Those that wait for news do not count. */
+  private static final int MOST_READS = 1024;
+
   private final Network network;
   private final Directory directory;
   private final Watch watch;
+  private final Turns reads = new Turns(MOST_READS);
 
   /** A session was given up, and no large request has been answered since. */
   private boolean narrow;
@@ -113,7 +118,16 @@ public final class Doors {
       boolean told;
 
       void send() {
-        atDoor(scope, visit -> ask(scope, visit, rpc, request, waitMs, answered, this::pause));
+        Scope turn = scope.child();
+        Consumer<byte[]> replied = reply -> turn.finish(() -> answered.accept(reply));
+        Consumer<NoAnswer> failed = why -> turn.finish(() -> pause(why));
+        Runnable go =
+            () -> atDoor(turn, visit -> ask(turn, visit, rpc, request, waitMs, replied, failed));
+        if (waitMs == 0 && (rpc == Rpc.READ || rpc == Rpc.FEED || rpc == Rpc.DESCRIBE)) {
+          reads.take(turn, go);
+        } else {
+          go.run();
+        }
       }
 
       void pause(NoAnswer why) {

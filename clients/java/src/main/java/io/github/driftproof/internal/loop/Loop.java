@@ -10,14 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -36,20 +33,15 @@ public final class Loop {
   /** Completes a future at once. It is only for those that the program cannot attach code to. */
   public static final Executor DIRECT = Runnable::run;
 
-  private static final int MOST_DUE_FUTURES = 1 << 18;
   private static final long ORIGIN = System.nanoTime();
 
-  private final AtomicLong dueFutures = new AtomicLong();
   private final ReentrantLock lock = new ReentrantLock();
   private final EventLoopGroup group = new NioEventLoopGroup(1, daemons("driftproof-loop"));
   private final EventLoop thread = group.next();
   private final ExecutorService helpers =
       Executors.newCachedThreadPool(daemons("driftproof-helper"));
   private final ExecutorService waker = oneAtATime("driftproof-waker");
-  // This kind of pool adds a thread when one waits for a future, so a callback may wait for
-  // another.
-  private final ExecutorService callbacks =
-      new ForkJoinPool(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+  private final Callbacks callbacks = new Callbacks();
   private final Scope root =
       new Scope(this, failure -> LOG.log(Level.ERROR, "a part of the client failed", failure));
 
@@ -116,7 +108,11 @@ public final class Loop {
 
   /** Runs something that may block, such as a lookup or a write to a file. */
   public void help(Runnable action) {
-    runOn(helpers, action);
+    try {
+      helpers.execute(action);
+    } catch (RejectedExecutionException closed) {
+      action.run();
+    }
   }
 
   /**
@@ -127,43 +123,29 @@ public final class Loop {
     waker.execute(action);
   }
 
-  /** Runs something that may call the program's code. */
-  public void callBack(Runnable action) {
-    callBack(1, action);
-  }
-
-  /** Runs something that completes so many of the program's futures. */
-  public void callBack(int futures, Runnable action) {
-    dueFutures.addAndGet(futures);
-    runOn(
-        callbacks,
-        () -> {
-          dueFutures.addAndGet(-futures);
-          action.run();
-        });
-  }
-
-  /**
-   * Holds back a thread that makes futures faster than the program's callbacks take them. It needs
-   * no lock.
-   */
-  public void awaitCallbacks() throws InterruptedException {
-    while (dueFutures.get() > MOST_DUE_FUTURES && ForkJoinTask.getPool() != callbacks) {
-      Thread.sleep(1);
-    }
+  public Callbacks callbacks() {
+    return callbacks;
   }
 
   /** Returns a copy of a future, to which the program may attach code. */
   public <T> CompletableFuture<T> forProgram(CompletableFuture<T> future) {
-    return future.whenCompleteAsync((result, failure) -> {}, this::callBack);
+    return relay(future, callbacks, unwanted -> {});
   }
 
-  private static void runOn(Executor pool, Runnable action) {
-    try {
-      pool.execute(action);
-    } catch (RejectedExecutionException closed) {
-      action.run();
-    }
+  private <T> CompletableFuture<T> relay(
+      CompletableFuture<T> outcome, Executor via, Consumer<T> undo) {
+    CompletableFuture<T> told = Callbacks.futureFor(via);
+    outcome.whenComplete(
+        (result, failure) ->
+            via.execute(
+                () -> {
+                  if (failure != null) {
+                    told.completeExceptionally(failure);
+                  } else if (!told.complete(result)) {
+                    locked(() -> undo.accept(result));
+                  }
+                }));
+    return told;
   }
 
   /** Starts work in a scope of its own, which ends when the future is completed or cancelled. */
@@ -175,17 +157,7 @@ public final class Loop {
   public <T> CompletableFuture<T> submit(
       Executor via, BiConsumer<Scope, Consumer<T>> work, Consumer<T> undo) {
     var outcome = new CompletableFuture<T>();
-    var told = new CompletableFuture<T>();
-    outcome.whenComplete(
-        (result, failure) ->
-            via.execute(
-                () -> {
-                  if (failure != null) {
-                    told.completeExceptionally(failure);
-                  } else if (!told.complete(result)) {
-                    locked(() -> undo.accept(result));
-                  }
-                }));
+    CompletableFuture<T> told = relay(outcome, via, undo);
     locked(
         () -> {
           Scope scope = root.child(outcome::completeExceptionally);
@@ -206,6 +178,5 @@ public final class Loop {
     locked(root::cancel);
     io(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS));
     helpers.shutdown();
-    callbacks.shutdown();
   }
 }

@@ -3,6 +3,7 @@ package io.github.driftproof.internal.loop;
 import io.github.driftproof.DriftproofException;
 import io.github.driftproof.ErrorCode;
 import io.github.driftproof.internal.core.Errors;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 
 /** Lets the program's threads wait for the loop. */
@@ -54,6 +56,23 @@ public final class Waits {
   public static DriftproofException interrupted(InterruptedException interrupt) {
     Thread.currentThread().interrupt();
     return new DriftproofException(ErrorCode.INTERRUPTED, "the thread was interrupted", interrupt);
+  }
+
+  /**
+   * Says whether a thread, which may be null, is in {@code System.exit}. It then waits for the
+   * shutdown hooks, and never returns.
+   */
+  public static boolean isExiting(Thread thread) {
+    // A look at a stack stops all threads, so most are ruled out first.
+    return thread != null
+        && thread.getState() != Thread.State.RUNNABLE
+        && thread.getState() != Thread.State.TIMED_WAITING
+        && LockSupport.getBlocker(thread) == null
+        && Arrays.stream(thread.getStackTrace())
+            .anyMatch(
+                frame ->
+                    frame.getClassName().equals("java.lang.Runtime")
+                        && frame.getMethodName().equals("exit"));
   }
 
   /** Starts a step for each item, and runs {@code then} once all have said that they are done. */

@@ -6,12 +6,8 @@ import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.net.Rpc;
 import io.github.driftproof.v1.ReadRequest;
 import io.github.driftproof.v1.ReadResponse;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -27,37 +23,31 @@ final class Push {
 
   private static final long SILENCE_NANOS = 500_000_000;
 
-  /**
-   * The push then ends. To hold it back would use up the connection's window, which the answers to
-   * appends need too.
-   */
-  private static final int MOST_WAITING_BYTES = 16 << 20;
-
-  private static final byte[] END = {};
-
-  private final BlockingQueue<byte[]> pages = new LinkedBlockingQueue<>();
-  private final AtomicLong waitingBytes = new AtomicLong();
+  private final PushedPages pages = new PushedPages();
   private final CompletableFuture<Void> running;
   private double takenAt = Loop.now();
 
   Push(Doors doors, ReadRequest request) {
     running = doors.loop().submit(Loop.DIRECT, (scope, done) -> follow(doors, scope, request));
-    running.whenComplete((unused, ended) -> pages.add(END));
   }
 
   private void follow(Doors doors, Scope scope, ReadRequest request) {
+    Scope call = scope.child();
+    call.onCancel(() -> pages.add(PushedPages.END));
+    // To hold the door back would use up the connection's window, which the answers to appends
+    // need too.
     Consumer<byte[]> keep =
         page -> {
-          pages.add(page);
-          if (waitingBytes.addAndGet(page.length) > MOST_WAITING_BYTES) {
-            scope.cancel();
+          if (!pages.add(page)) {
+            call.cancel();
           }
         };
+    scope.onCancel(pages::drop);
     scope.after(LONGEST, scope::cancel);
     doors.atDoor(
-        scope,
+        call,
         visit ->
-            visit.door().stream(scope, Rpc.FOLLOW, keep, failure -> scope.cancel())
+            visit.door().stream(call, Rpc.FOLLOW, keep, failure -> call.cancel())
                 .sendLast(request));
   }
 
@@ -65,17 +55,16 @@ final class Push {
   ReadResponse take(long timeoutNanos) throws InterruptedException, TimeoutException {
     byte[] page =
         Loop.now() - takenAt > Pager.QUICK
-            ? END
-            : pages.poll(Math.min(timeoutNanos, SILENCE_NANOS), TimeUnit.NANOSECONDS);
+            ? PushedPages.END
+            : pages.poll(Math.min(timeoutNanos, SILENCE_NANOS));
     if (page == null && timeoutNanos <= SILENCE_NANOS) {
       throw new TimeoutException();
     }
-    if (page == null || page == END) {
+    if (page == null || page == PushedPages.END) {
       close();
       return null;
     }
     takenAt = Loop.now();
-    waitingBytes.addAndGet(-page.length);
     return Rpc.FOLLOW.parse(page);
   }
 

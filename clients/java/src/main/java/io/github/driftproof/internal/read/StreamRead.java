@@ -71,7 +71,7 @@ public final class StreamRead implements Pull<Event> {
   }
 
   private void turnPage(long timeoutNanos) throws InterruptedException, TimeoutException {
-    if (mayPush && Loop.now() - askedAt < Pager.QUICK) {
+    if (mayPush && Loop.now() - askedAt < Pager.QUICK && PushedPages.haveRoom()) {
       push = new Push(doors, request.toBuilder().clearWaitMs().build());
     }
     mayPush = false;

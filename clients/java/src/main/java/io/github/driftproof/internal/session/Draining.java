@@ -1,6 +1,7 @@
 package io.github.driftproof.internal.session;
 
 import io.github.driftproof.Holding;
+import io.github.driftproof.internal.loop.Callbacks;
 import io.github.driftproof.internal.loop.Loop;
 import java.io.InterruptedIOException;
 import java.nio.channels.ClosedByInterruptException;
@@ -42,7 +43,10 @@ public final class Draining {
 
   public synchronized CompletableFuture<Void> future() {
     if (told == null) {
-      told = hasBegun() ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
+      told =
+          hasBegun()
+              ? CompletableFuture.completedFuture(null)
+              : Callbacks.futureFor(loop.callbacks());
     }
     return told.copy();
   }
@@ -60,7 +64,7 @@ public final class Draining {
     toInterrupt.forEach(Thread::interrupt);
     CompletableFuture<Void> future = told;
     if (future != null) {
-      loop.callBack(() -> future.complete(null));
+      loop.callbacks().execute(() -> future.complete(null));
     }
   }
 

@@ -8,9 +8,12 @@ import io.github.driftproof.internal.core.Restarts;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.loop.Signal;
+import io.github.driftproof.internal.loop.Waits;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -20,6 +23,8 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** Runs the program's handler for each lease of a worker, on a thread of its own. */
 public final class Handlers {
+  private static final double EXIT_LOOK_PAUSE = 0.25;
+
   private final Loop loop;
   private final ThreadFactory threads;
   private final Handler<Grant> handler;
@@ -115,7 +120,30 @@ public final class Handlers {
    * worker.
    */
   void excuseCaller() {
-    if (running.values().remove(Thread.currentThread()) && running.isEmpty()) {
+    excuse(Thread.currentThread());
+  }
+
+  /**
+   * Keeps looking for handlers that have called {@code System.exit}, for which a shutdown hook
+   * would wait for ever.
+   */
+  void excuseExiting(Scope scope) {
+    scope.after(
+        EXIT_LOOK_PAUSE,
+        () -> {
+          List<Thread> left = new ArrayList<>(running.values());
+          loop.help(
+              () -> {
+                left.stream()
+                    .filter(Waits::isExiting)
+                    .forEach(thread -> scope.soon(() -> excuse(thread)));
+                scope.soon(() -> excuseExiting(scope));
+              });
+        });
+  }
+
+  private void excuse(Thread thread) {
+    if (running.values().remove(thread) && running.isEmpty()) {
       allReturned.fire();
     }
   }

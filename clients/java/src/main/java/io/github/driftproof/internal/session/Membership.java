@@ -76,6 +76,7 @@ public final class Membership {
     session.holdings.all().forEach(Grant::drain);
     // A handler that is stuck gives up its shard after a lease time, as it would after a recall.
     scope.after(setup.lease(), handlers::evict);
+    handlers.excuseExiting(scope);
     handlers.await(scope, () -> sessions.close(scope, this::finish));
   }
 

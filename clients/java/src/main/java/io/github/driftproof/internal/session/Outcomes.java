@@ -3,6 +3,7 @@ package io.github.driftproof.internal.session;
 import io.github.driftproof.AppendException;
 import io.github.driftproof.Outcome;
 import io.github.driftproof.internal.core.Outbox;
+import io.github.driftproof.internal.loop.Callbacks;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,7 @@ final class Outcomes {
 
   /** Gives the result once the appends from {@code first} to the latest are stored. */
   CompletableFuture<Long> await(long first, long result, AppendException refusal, Executor via) {
-    var future = new CompletableFuture<Long>();
+    CompletableFuture<Long> future = Callbacks.futureFor(via);
     // A caller that keeps giving up on its waits leaves none behind.
     if (!waits.isEmpty() && waits.getLast().future.isDone()) {
       waits.removeLast();

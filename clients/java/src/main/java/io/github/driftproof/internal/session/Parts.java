@@ -2,6 +2,7 @@ package io.github.driftproof.internal.session;
 
 import io.github.driftproof.ErrorCode;
 import io.github.driftproof.internal.core.Errors;
+import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.loop.Waits;
 import io.github.driftproof.v1.JoinPoolRequest;
@@ -88,10 +89,12 @@ public final class Parts {
                 Errors.of(
                     ErrorCode.UNAVAILABLE, "the client closed before all events were published")));
     awaitAll(
-        scope, busyPublishers.stream().map(publisher -> publisher.flush(false)).toList(), then);
+        scope,
+        busyPublishers.stream().map(publisher -> publisher.outcome(0, Loop.DIRECT)).toList(),
+        then);
   }
 
-  private void awaitAll(Scope scope, List<CompletableFuture<Void>> futures, Runnable then) {
+  private <T> void awaitAll(Scope scope, List<CompletableFuture<T>> futures, Runnable then) {
     Waits.forAll(
         futures,
         (future, done) ->

@@ -6,6 +6,7 @@ import io.github.driftproof.internal.core.Checks;
 import io.github.driftproof.internal.core.Entry;
 import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.doors.Doors;
+import io.github.driftproof.internal.loop.Callbacks;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.net.Rpc;
 import io.github.driftproof.v1.PublishRequest;
@@ -16,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Condition;
 import java.util.function.LongFunction;
 
@@ -33,15 +35,19 @@ public final class Publisher {
   private static final int JOINED_BYTES = 2 << 20;
   private static final int WINDOW_BYTES = 4 << 20;
 
+  private record Wait(long result, Executor via, CompletableFuture<Long> future) {
+    void tell(DriftproofException failure) {
+      via.execute(
+          failure == null
+              ? () -> future.complete(result)
+              : () -> future.completeExceptionally(failure));
+    }
+  }
+
   private static final class Call {
     final List<Entry> entries = new ArrayList<>();
-    final CompletableFuture<Void> answered = new CompletableFuture<>();
-
-    /** The program may attach code to this one. */
-    final CompletableFuture<Void> told = new CompletableFuture<>();
-
+    final List<Wait> waits = new ArrayList<>();
     int size;
-    int futures;
   }
 
   private final Doors doors;
@@ -122,18 +128,15 @@ public final class Publisher {
     }
   }
 
-  /**
-   * Returns what completes once every event so far is stored. With {@code forProgram}, that happens
-   * off the loop.
-   */
-  public CompletableFuture<Void> flush(boolean forProgram) {
+  /** Gives the result once every event so far is stored. */
+  public CompletableFuture<Long> outcome(long result, Executor via) {
+    var wait = new Wait(result, via, Callbacks.futureFor(via));
     if (calls.isEmpty()) {
-      return failure == null
-          ? CompletableFuture.completedFuture(null)
-          : CompletableFuture.failedFuture(failure);
+      wait.tell(failure);
+    } else {
+      calls.getLast().waits.add(wait);
     }
-    calls.getLast().futures += forProgram ? 1 : 0;
-    return forProgram ? calls.getLast().told : calls.getLast().answered;
+    return wait.future;
   }
 
   /** Notes that the program has heard of the failure. Otherwise closing the client reports it. */
@@ -166,17 +169,14 @@ public final class Publisher {
       send();
     }
     room.signalAll();
-    loop.callBack(call.futures, () -> call.told.complete(null));
-    call.answered.complete(null);
+    call.waits.forEach(wait -> wait.tell(null));
   }
 
   private void fail(DriftproofException why) {
     failure = why;
     room.signalAll();
     while (!calls.isEmpty()) {
-      Call call = calls.remove();
-      loop.callBack(() -> call.told.completeExceptionally(why));
-      call.answered.completeExceptionally(why);
+      calls.remove().waits.forEach(wait -> wait.tell(why));
     }
   }
 }
