@@ -1,12 +1,13 @@
 """Pushed and early pages, with a made-up door and clock."""
 
+import asyncio
 import contextlib
 import unittest
 from collections.abc import AsyncIterator
 from typing import Any
 from unittest import mock
 
-from driftproof import _pages
+from driftproof import _doors, _pages
 from driftproof._door import NoAnswerError
 from driftproof.v1 import driftproof_pb2 as pb
 
@@ -41,6 +42,21 @@ class Service:
         start = getattr(request, "from")
         self.asked.append(f"Follow {start} {request.mark}")
         yield mock.Mock(read=mock.AsyncMock(side_effect=[self.page(start), self.page(start + 1), NoAnswerError()]))
+
+
+class Bursts(unittest.IsolatedAsyncioTestCase):
+    async def test_reads_take_turns_and_hold_up_no_other_call(self) -> None:
+        with mock.patch.multiple(_doors, Directory=mock.Mock(), Watch=lambda *_: Service()):
+            doors: Any = _doors.Doors(mock.Mock(), False, 10)
+        answer: asyncio.Future[bytes] = asyncio.Future()
+        doors.ask = mock.Mock(return_value=answer)
+        calls = [("Read", 0), ("Feed", 0), ("Describe", 0)] * 500 + [("Read", 1), ("Release", 0)]
+        done = asyncio.gather(*(doors.call(name, pb.Done(), pb.Done, wait_ms) for name, wait_ms in calls))
+        await asyncio.sleep(0)
+        self.assertEqual(doors.ask.call_count, 1024 + 2)
+        answer.set_result(b"")
+        await done
+        self.assertEqual(doors.ask.call_count, len(calls))
 
 
 class Pages(unittest.IsolatedAsyncioTestCase):

@@ -2,6 +2,7 @@ import { Directory } from "./directory.js";
 import type { Door, Request, RequestOptions } from "./door.js";
 import { NoAnswerError, PostponedError } from "./errors.js";
 import type { Settings } from "./settings.js";
+import { Turns } from "./turns.js";
 import { jitter, pause } from "./waiting.js";
 import { Watch } from "./watch.js";
 
@@ -11,6 +12,8 @@ export const LONGEST_PAUSE_MS = 500;
 export const POLL_MS = 3000;
 /** A call that is postponed for longer asks again meanwhile, since an operator can shorten the wait. */
 const LONGEST_POSTPONEMENT_MS = 3000;
+/** More at once would keep the renewals from the event loop. Those that wait for news do not count. */
+const MOST_READS = 1024;
 
 /** Calls one cluster, at whichever of its doors works. */
 export class Doors {
@@ -18,6 +21,7 @@ export class Doors {
   readonly watch: Watch;
   /** A session was given up, and no large request has been answered since. */
   narrow = false;
+  readonly #reads = new Turns(MOST_READS);
 
   constructor(settings: Settings) {
     this.directory = new Directory(settings);
@@ -44,9 +48,10 @@ export class Doors {
 
   /** Sends a request, unchanged, until it is answered. Every call of the service is safe to repeat. */
   async call<T>(request: Request<T>, options: RequestOptions = {}): Promise<T> {
+    const once = async () => this.ask(await this.watch.door(options.signal), request, options);
     for (let pauseMs = FIRST_PAUSE_MS, told = false; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       try {
-        return await this.ask(await this.watch.door(options.signal), request, options);
+        return await (options.traffic === "reads" && !options.waitMs ? this.#reads.run(once, options.signal) : once());
       } catch (error) {
         options.signal?.throwIfAborted(); // whatever else has gone wrong since
         if (error instanceof PostponedError) {

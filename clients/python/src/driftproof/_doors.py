@@ -20,6 +20,8 @@ FIRST_PAUSE, LONGEST_PAUSE = 0.01, 0.5  # between the tries of a call that fails
 _IDENTIFY_LIMIT, _LONGEST_IDENTIFY_PAUSE = 10.0, 2.0
 _LONGEST_POSTPONEMENT = 3.0  # a call then asks again, since an operator can shorten the wait
 _DISCOVER_EVERY = 30.0
+# More at once would keep the renewals from the event loop. Those that wait for news do not count.
+_READS, _MOST_READS = ("Read", "Feed", "Describe"), 1024
 _DOORS = pb.StatusRequest(doors_only=True)
 
 Reply = TypeVar("Reply", bound=Message)
@@ -29,6 +31,7 @@ class Doors:
     def __init__(self, access: Access, discover: bool, lease: float) -> None:
         self._directory, self._tasks = Directory(access, discover), Tasks()
         self.watch = Watch(self._directory, lease)
+        self._reads = asyncio.Semaphore(_MOST_READS)
         self.narrow = False  # a session was given up, and no large request has been answered since
 
     @property
@@ -58,9 +61,9 @@ class Doors:
         """Send a request, unchanged, until it is answered. Every call is safe to repeat."""
         pause, told = FIRST_PAUSE, False
         while True:
-            door = await self.watch.door()
             try:
-                return reply.FromString(await self.ask(door, name, request, wait_ms))
+                async with self._reads if name in _READS and not wait_ms else contextlib.nullcontext():
+                    return reply.FromString(await self.ask(await self.watch.door(), name, request, wait_ms))
             except NoAnswerError:
                 pass
             except PostponedError as why:
