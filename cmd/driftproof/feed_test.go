@@ -2,6 +2,8 @@ package main
 
 import (
 	"os"
+	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -75,4 +77,21 @@ func TestAFeedsReaderCanSaveThePositions(t *testing.T) {
 	s.equal(s.script(reader).exits(0), "s\t1\tfirst\n")
 	s.pipe("second\n", "append", "s").exits(0)
 	s.equal(s.script(reader).exits(0), "s\t2\tsecond\n")
+}
+
+func TestTheManualsPipelineKeepsThePositionOnlyIfItSucceeds(t *testing.T) {
+	bash, err := exec.LookPath("bash")
+	if err != nil {
+		t.Skip(err)
+	}
+	s, _ := newCluster(t, 1)
+	pipeline := string(regexp.MustCompile("set -o pipefail[^`]*").Find(must(os.ReadFile("../../docs/cli.md"))))
+	handleWith := func(handler string) *command {
+		return s.startProgram(bash, "-c", `driftproof() { "$0" "$@"; }; handle() { `+handler+"; }; "+pipeline, must(os.Executable()))
+	}
+	s.pipe("first\n", "append", "s").exits(0)
+	s.equal(handleWith("cat").exits(0), "s\t1\tfirst\n")
+	s.pipe("second\n", "append", "s").exits(0)
+	handleWith("cat; false").exits(1)
+	s.equal(handleWith("cat").exits(0), "s\t2\tsecond\n")
 }
