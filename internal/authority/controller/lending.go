@@ -8,7 +8,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // lendLedgers has a server that knows no leader give its ledgers to the storage nodes that have none, so that they can answer
@@ -36,7 +35,7 @@ func (c *Controller) lendLedgers() {
 }
 
 func (c *Controller) lendTo(n *Node) {
-	ctx, cancel := clock.WithTimeout(n.ctx, c.cfg.Clock, reportTimeout)
+	ctx, cancel := c.Nodes.withReportTimeout(n.ctx, c.cfg.Clock, n)
 	defer cancel()
 	report, _ := n.Report(ctx) // or else the next round asks again
 	var updates []*pb.LedgerUpdate

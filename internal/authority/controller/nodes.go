@@ -53,6 +53,7 @@ type Node struct {
 	silent       atomic.Bool  // from a question that it left unanswered until it answers a probe
 	questions    atomic.Int32 // unanswered
 	timedOut     atomic.Bool  // it kept the leader waiting for its last report
+	polled       atomic.Bool  // as in HeardAll
 	recovering   atomic.Bool
 	ledgers      ledgerSender
 	speed        nodeSpeed
@@ -226,7 +227,7 @@ func (ns *Nodes) learnSpeed(n *Node) {
 	}
 	go func() {
 		defer n.speed.asking.Store(false)
-		ctx, cancel := clock.WithTimeout(n.ctx, ns.cfg.Clock, reportTimeout)
+		ctx, cancel := ns.withReportTimeout(n.ctx, ns.cfg.Clock, n)
 		defer cancel()
 		asked := ns.cfg.Clock.Now()
 		if report, err := n.Report(ctx); err == nil {

@@ -10,7 +10,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const reportTimeout = sets.ReportTimeout
@@ -86,6 +85,7 @@ func (c *Controller) watchNode(s *RaftView, n *Node, m *pb.SetMember, isServer b
 	n.watched = s.Term
 	n.report.Store(nil)
 	n.timedOut.Store(false)
+	n.polled.Store(false)
 	n.speed.meter = health.Meter{}
 	ctx, cancel := context.WithCancel(s.Ctx)
 	stop := context.AfterFunc(n.ctx, cancel)
@@ -123,7 +123,7 @@ func (c *Controller) poll(leading context.Context, s *RaftView, n *Node) {
 	}); err != nil {
 		return
 	}
-	ctx, cancel := clock.WithTimeout(leading, c.cfg.Clock, reportTimeout)
+	ctx, cancel := c.Nodes.withReportTimeout(leading, c.cfg.Clock, n)
 	defer cancel()
 	asked := c.cfg.Clock.Now()
 	var due []*pb.SetReport
@@ -133,7 +133,8 @@ func (c *Controller) poll(leading context.Context, s *RaftView, n *Node) {
 		c.noteSpeed(n, report.NodeReport, c.cfg.Clock.Now().Sub(asked))
 		n.timedOut.Store(report.NodeReport == nil && ctx.Err() != nil)
 		report.Follow(n.report.Load(), open)
-		n.report.Store(&report)
+		isFirst := n.report.Swap(&report) == nil
+		n.polled.Store(!isFirst || !n.timedOut.Load())
 		c.news.Ring()
 	}
 }

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,17 +65,19 @@ func (c *Controller) pollAfresh(ctx context.Context) (findings, error) {
 
 // askAll gets a report from each of the sets' nodes. It does not wait again for one that left the last call unanswered.
 func (c *Controller) askAll(views []sets.View) map[uint64]sets.Report {
-	ctx, cancel := clock.WithTimeout(c.ctx, clock.Steady(c.cfg.Clock), reportTimeout)
-	defer cancel()
 	reports, awaited := map[uint64]sets.Report{}, map[*Node]*answer{}
 	for _, v := range views {
 		for _, m := range sets.Nodes(v) {
 			reports[m.GetId()] = sets.Report{}
 			if n := c.Nodes.Of(m); awaited[n] == nil && !n.timedOut.Load() {
 				awaited[n] = &answer{final: make(chan struct{})}
-				go c.askUntilCaughtUp(ctx, n, views, awaited[n])
 			}
 		}
+	}
+	ctx, cancel := c.Nodes.withReportTimeout(c.ctx, clock.Steady(c.cfg.Clock), slices.Collect(maps.Keys(awaited))...)
+	defer cancel()
+	for n, a := range awaited {
+		go c.askUntilCaughtUp(ctx, n, views, a)
 	}
 	for n, a := range awaited {
 		select {

@@ -17,8 +17,8 @@ import (
 // record may. So the first leader after any start logs nothing until it has asked them, and any leader halts the
 // cluster when it is shown a commit that its log lacks.
 
-// longestInquiry bounds the first leader's wait.
-const longestInquiry = 2 * sets.ReportTimeout
+// longestInquiry bounds the first leader's wait. It covers two polls, of which the second may be that of a far node.
+const longestInquiry = 3 * sets.ReportTimeout
 
 // halting is a leader's check of its log against what others have seen.
 type halting struct {

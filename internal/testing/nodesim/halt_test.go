@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/sets"
 )
 
 // leaderWatch learns of an election from the story, which is sooner than a status could.
@@ -27,8 +28,28 @@ func (l *leaderWatch) Write(line []byte) (int, error) {
 	return l.Writer.Write(line)
 }
 
-// All servers go back, and only the storage nodes know. The first leader ends before it has heard them.
 func TestTheNextLeaderTakesUpAnUnfinishedInquiry(t *testing.T) {
+	tellOfAHalt(t, func(w *world, firstLeader *node) {
+		servers := w.cluster.serversNow()
+		w.sleep(100 * time.Millisecond)
+		w.locked(func() {
+			for _, n := range servers {
+				if n == firstLeader || w.seed >= 2 { // these keep their witnesses
+					n.kill(false)
+				}
+			}
+		})
+		w.sleep(600 * time.Millisecond)
+	})
+}
+
+// Handshakes with a node on another continent take that long.
+func TestAnInquiryOutlastsAFirstPollThatTimesOut(t *testing.T) {
+	tellOfAHalt(t, func(w *world, _ *node) { w.sleep(sets.ReportTimeout + 200*time.Millisecond) })
+}
+
+// tellOfAHalt has all servers go back. Only the storage nodes know, and they are silent until meanwhile has returned.
+func tellOfAHalt(t *testing.T, meanwhile func(w *world, firstLeader *node)) {
 	tell(t, func(w *world, d dice) {
 		nodes, servers, h := w.withASet(d), w.cluster.serversNow(), w.nextHolder(time.Minute, 1)
 		w.locked(func() {
@@ -64,15 +85,7 @@ func TestTheNextLeaderTakesUpAnUnfinishedInquiry(t *testing.T) {
 			err := w.cluster.connectTo(servers[first%len(servers)]).Admin().PutPool(context.Background(), driftproof.Pool{Name: "new", Shards: 1})
 			w.assert(err != nil, "a command was confirmed on the old disks")
 		}()
-		w.sleep(100 * time.Millisecond)
-		w.locked(func() {
-			for i, n := range servers {
-				if i == first-1 || w.seed >= 2 { // these keep their witnesses
-					n.kill(false)
-				}
-			}
-		})
-		w.sleep(600 * time.Millisecond)
+		meanwhile(w, servers[first-1])
 		all(heals...)()
 		w.within("a halt", func() {
 			for !strings.Contains(w.cluster.lastStatus(), "has seen a commit") {
