@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -29,6 +30,8 @@ type bars struct {
 	// generation is that of the bars in force. newSecretAt is when to give the secret of passes that generation, or 0.
 	generation  uint64
 	newSecretAt int64
+	// dropSecretsAt is when to forget those of earlier generations, or 0. A door that restarts needs them until then.
+	dropSecretsAt int64
 }
 
 // keepBars applies the bars that the server knows of, before it admits anyone, and then keeps them up to date.
@@ -36,7 +39,7 @@ func (r *Replica) keepBars() {
 	b := &bars{Replica: r, listedAt: map[uint64]int64{}, toldAt: -tellBarsBeats}
 	b.update()
 	if b.newSecretAt = 0; b.generation != 0 { // nobody has been admitted yet
-		r.passes.replace(b.generation)
+		b.replaceSecret()
 	}
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, beat, b.update) })
 }
@@ -91,9 +94,17 @@ func (b *bars) apply(barred []uint64, generation uint64, now int64) {
 		b.generation, b.newSecretAt = generation, now+newSecretBeats
 	} else if b.newSecretAt != 0 && now >= b.newSecretAt {
 		b.newSecretAt = 0
-		b.passes.replace(generation)
+		b.replaceSecret()
 		b.announce()
+	} else if b.dropSecretsAt != 0 && now >= b.dropSecretsAt {
+		b.dropSecretsAt = 0
+		b.passes.dropOutdated()
 	}
+}
+
+func (b *bars) replaceSecret() {
+	b.passes.replace(b.generation)
+	b.dropSecretsAt = b.beats.Load() + int64(datagram.OutdatedFor/beat)
 }
 
 // decide is the leader's part. What fails is tried again at the next beat.

@@ -51,9 +51,15 @@ func (p *passSecrets) replace(generation uint64) {
 	secret := datagram.NewSecretOf(generation)
 	p.mu.Lock()
 	p.own = secret
-	p.kept = slices.DeleteFunc(p.kept, p.isOutdated)
 	p.mu.Unlock()
 	p.keep(secret)
+}
+
+func (p *passSecrets) dropOutdated() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.kept = slices.DeleteFunc(p.kept, p.isOutdated)
+	p.changed.Ring()
 }
 
 func (p *passSecrets) isOutdated(secret []byte) bool {

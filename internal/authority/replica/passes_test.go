@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,6 +40,16 @@ func TestANewPassSecretFollowsABar(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.until("there is a new secret", func() bool { return !bytes.Equal(r.passes.current(), known) && len(r.passes.all()) > 0 })
+	isTold := func() bool {
+		return slices.ContainsFunc(r.passes.all(), func(s []byte) bool { return bytes.Equal(s, known) })
+	}
+	if !isTold() {
+		t.Fatal("a door that restarts would refuse the old passes at once")
+	}
+	r.until("the old secret is gone", func() bool {
+		r.beats.Add(int64(datagram.OutdatedFor / beat))
+		return !isTold()
+	})
 	r.passes.keep(known)
 	r.passes.keep(datagram.NewSecretOf(math.MaxUint64))
 	if told := r.passes.all(); len(told) != 1 || datagram.GenerationOf(told[0]) <= datagram.GenerationOf(known) {

@@ -34,12 +34,12 @@ func (t Ticket) generation() uint32 { return le.Uint32(t[16:]) }
 func (i *Issuer) Age(by time.Duration) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	for n := range i.secrets {
-		if s := &i.secrets[n]; s.generation < i.current.generation {
-			s.outdated += by
-		}
-	}
-	i.secrets = slices.DeleteFunc(i.secrets, func(s secret) bool { return s.outdated > OutdatedFor })
+	i.age += by
+	i.secrets = slices.DeleteFunc(i.secrets, i.hasRunOut)
+}
+
+func (i *Issuer) hasRunOut(s secret) bool {
+	return s.generation < i.current.generation && i.age > OutdatedFor
 }
 
 // Knows reports whether the door has the secret of a pass.

@@ -20,3 +20,11 @@ func TestAPassFromBeforeABarGetsNoSuccessorAndRunsOut(t *testing.T) {
 	}
 	must(door.Open(issue(newDoor(after)).sealRequest(renewal, false)))
 }
+
+func TestADoorThatRestartsAfterABarTakesAnOldSecretFromAnyServer(t *testing.T) {
+	before, door := NewSecret(), newDoor(NewSecretOf(1))
+	door.Learn(before, false)
+	if _, err := door.Open(issue(newDoor(before)).sealRequest(renewal, false)); err != nil {
+		t.Error(err)
+	}
+}

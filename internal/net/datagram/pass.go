@@ -138,13 +138,13 @@ type Issuer struct {
 	mu      sync.RWMutex
 	secrets []secret // the most recently learned last
 	current secret
+	age     time.Duration // of the current generation, as far as this door has seen it
 }
 
 type secret struct {
 	id         uint64 // never 0
 	bytes      []byte
 	generation uint64
-	outdated   time.Duration // for which the leader's has been of a later one
 }
 
 func (s secret) derive(from []byte) []byte {
@@ -162,7 +162,9 @@ func (i *Issuer) Learn(bytes []byte, leading bool) {
 	s.id = le.Uint64(s.derive(nil)) | 1
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if !leading && s.generation < i.current.generation {
+	if leading && s.generation != i.current.generation {
+		i.age = 0
+	} else if i.hasRunOut(s) {
 		return
 	}
 	i.secrets = append(slices.DeleteFunc(i.secrets, func(known secret) bool { return known.id == s.id }), s)

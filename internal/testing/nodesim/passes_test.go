@@ -1,0 +1,36 @@
+package nodesim
+
+import (
+	"context"
+	"crypto/x509"
+	"net/url"
+	"testing"
+	"time"
+)
+
+func TestDatagramsKeepALeaseThroughABarAndARestartOfAllDoors(t *testing.T) {
+	const lease = 10 * time.Second
+	tell(t, func(w *world, d dice) {
+		h := w.nextHolder(lease, 1)
+		w.sleep(lease / 2)
+		w.locked(func() {
+			h.p.host.noTCP = true
+			storm{w, d}.reset(h.p.host, 1)
+		})
+		c := w.cluster.connectTo(w.leader())
+		cert := &x509.Certificate{URIs: []*url.URL{{Scheme: "driftproof", Host: "server", Path: "/99/" + c.Cluster()}}}
+		w.must(c.Admin().RevokeCertificate(context.Background(), cert), "barring a certificate")
+		w.sleep(3 * time.Second)
+		w.locked(func() {
+			for _, n := range w.cluster.nodesThat((*node).isDoor) {
+				n.kill(false)
+			}
+		})
+		w.sleep(lease * 3 / 2)
+		w.within("datagrams alone to keep the lease", func() {
+			for !h.Held() {
+				w.sleep(100 * time.Millisecond)
+			}
+		})
+	})
+}
