@@ -14,7 +14,8 @@ looked for each cause in a smaller run on ten cores. Unless a row says otherwise
 | `three-zones` | A p50 of 11.4 ms (8), and a p99 of 22.8 (20) | The machine's CPU |
 
 An earlier run of `region-dies` had been flagged under promise 2, since its hot reader never caught up. The lab says that of any reader that is still behind at
-the end. It checks each event's number and bytes as it comes, and had found none wrong. That run was from before [pages were pushed](pushing-pages.md), and the reader has caught up in every run since.
+the end. A wrong number or byte has a message of its own, and our notes of that run have none. It was from before [pages were pushed](pushing-pages.md), when a far reader got 15,000 of that shard's 50,000
+events a second. In every run since, the reader has had each event, in order.
 
 ## Dealing
 
