@@ -11,7 +11,7 @@ A page of 2 MiB has about 8,000 events. The server needs 1.0 µs for each, and t
 
 - **Its window was three of its quickest round trips,** which is 6 ms nearby, or less than a page. On a busy machine each page then waited for a real round trip of 10 to 30 ms. A round trip now counts as at least 20 ms.
 - **It confirmed three pages at a time,** and handled none meanwhile. It now fetches one page ahead for each 2 ms that the latest confirmation took, up to 15. Always fetching 15 would let one share take all of its client's early pages.
-- **A server went through all 2 million names for a new prefix,** under the state's lock. Each feed began with two seconds at a tenth of its rate, and had them again at each new server. It now passes over whole pools.
+- **A server went through all 2 million names for a new prefix,** under the state's lock. It now passes over whole pools.
 
 | A feed that starts 7 s late at 400,000 events/s, on ten full cores; one run each | Events a second until it has caught up |
 | --- | --- |
@@ -19,7 +19,13 @@ A page of 2 MiB has about 8,000 events. The server needs 1.0 µs for each, and t
 | The window | 511,000 |
 | And the pages ahead | 578,000, and up to 950,000 in a second |
 
-We did not time the third change by itself. Unpacking bundles ahead on other cores would take a third off the server's part, and was not built.
+With the third, the feed's second second had 230,000 to 370,000 events where it had 90,000 to 160,000. The whole was no quicker, at 572,000.
+
+**At full size the feed still falls behind,** by up to 13 s, while the lab and five servers keep 26 of 32 hardware threads busy. It read least while shards were being dealt, so we blamed the
+state's lock, which it takes for each event. We had early pages name a pool's shards by themselves, and check for trims only at their end. That gained nothing, with 572,000 against 572,000 and 337,000 against 337,000, and we dropped it.
+
+Timers in a small run on full cores then showed the cause. Each of a feed's two serial parts gets only half of its speed there: the server took 2.0 µs of real time for an event, and the lab's own check 1.65.
+So one feed needs a free core at each end, and beyond that it needs shares. Unpacking bundles ahead on other cores, or not compressing for a near reader, would each take a third off the server's part. Neither was built.
 
 **The scenario's bound cannot be met.** It wants a p99 of 5 s for `feed_lag_ms`, which counts from when an event was due. But two fifths of the shards wait for a lease of 10 s to run out,
 so the p99 of the appends' own wait is 8.5 s. The lab now also reports `feed_delay_ms`, which counts from when an event was stored.

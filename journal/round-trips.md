@@ -77,3 +77,14 @@ flood links of 0.8 MB/s a socket with appends of up to 3 MB, under leases of 1 o
 ## Three zones
 
 With a seventh of its workers and rate, `three-zones` has a p50 of 7.8 ms and a p99 of 11.5. Two round trips and a sync are 5 ms of that. At full size the lab and the nodes keep 23 of the 32 hardware threads busy.
+
+## At full size
+
+One run each on 32 cores with TLS, at 2f05866d. None broke a promise, lost a healthy lease or left an event unconfirmed.
+
+| Scenario | Steal | Kept | Missed, with the bound |
+| --- | --- | --- | --- |
+| `region-dies` | 4.5% | Takeovers of 12.0 s, and a longest healthy wait of 938 ms | A healthy p50 of 137 ms (135) |
+| `zone-returns` | 1.8% | Takeovers of 11.5 s | A longest healthy wait of 1,281 ms (1,000), and the feed's lag of 12.5 s (5) |
+| `thousand-nodes` | 0.2% | The longest gap | Takeovers of 14.1 s (13). The p99 rose to 7 s after the gateway was killed, and to 9 s when the killed workers returned |
+| `leader-slows`, before these changes | 0% | All, with a longest wait of 337 ms | |
