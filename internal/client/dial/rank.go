@@ -3,7 +3,6 @@ package dial
 import (
 	"cmp"
 	"hash/maphash"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +16,10 @@ const (
 	firstEjection, longestEjection = 4 * time.Second, time.Minute
 	// A door is far if its round trip is over twice the nearest one's, and this much more.
 	sameSite = time.Millisecond
+	// A client whose nearest door is farther than this tries each new door, which may be in its own site.
+	otherSite = 10 * time.Millisecond
+	// The round trips of doors that are gone are kept while the client knows no more doors than this.
+	keptDoors = 256
 )
 
 // A tier sums up what speaks against a door. Each reason outweighs all those before it.
@@ -89,9 +92,15 @@ func (d *directory) learn(w *pb.Welcome, now clock.Instant) {
 		}
 		d.peak, d.resized = max(d.peak, len(d.listed)), now
 	}
-	maps.DeleteFunc(d.history, func(addr string, _ history) bool {
-		return !slices.Contains(listed, addr) && !slices.Contains(w.Servers, addr) && !slices.Contains(d.given, addr)
-	})
+	for addr, h := range d.history {
+		switch {
+		case slices.Contains(listed, addr) || slices.Contains(w.Servers, addr) || slices.Contains(d.given, addr):
+		case len(d.history) > keptDoors:
+			delete(d.history, addr)
+		default:
+			d.history[addr] = history{trip: h.trip}
+		}
+	}
 	d.listed, d.servers = listed, w.Servers
 }
 
@@ -168,12 +177,22 @@ func (d *directory) addrOf(c *Conn) string {
 func (d *directory) rank(active, standby *Conn, now clock.Instant) []candidate {
 	all := d.candidates(active)
 	at, beside := d.addrOf(active), d.addrOf(standby)
-	nearest := map[tier]time.Duration{} // a door that has yet to be timed may be the nearest
+	nearest := map[tier]time.Duration{}
+	var untimed []tier
 	for i, c := range all {
 		h := d.history[c.addr]
 		all[i].ejected = h.ejection > 0 && now < h.ejectedTo && c.addr != at
-		if least, known := nearest[c.tier]; !all[i].ejected && (!known || h.trip < least) {
-			nearest[c.tier] = h.trip
+		switch {
+		case all[i].ejected:
+		case h.trip == 0:
+			untimed = append(untimed, c.tier)
+		default:
+			nearest[c.tier] = min(cmp.Or(nearest[c.tier], h.trip), h.trip)
+		}
+	}
+	for _, t := range untimed {
+		if nearest[t] > otherSite {
+			nearest[t] = 0
 		}
 	}
 	for i := range all {

@@ -157,3 +157,16 @@ func TestAClientFarFromAllDoorsUsesTheNearest(t *testing.T) {
 		c.want(c.door() == c.servers[2], "the client is at %s", c.door())
 	})
 }
+
+func TestOnlyANewDoorsShareOfClientsDialsItAcrossASlowSite(t *testing.T) {
+	repeat(t, 20, 3, 1, func(c *cluster) {
+		added := c.gateways[2]
+		c.change(func(d *door) { d.trip = 3 * time.Millisecond }, c.all()...)
+		c.set(killed, added)
+		c.start()
+		c.set(well, added)
+		time.Sleep(5 * time.Second)
+		dials, _ := c.count()
+		c.want(dials == 0 || c.door() == added, "a client that stays has dialled %d times", dials)
+	})
+}
