@@ -136,6 +136,7 @@ var failures = [...]dial.Failure{holder.DoorWell: dial.Ended, holder.DoorSilent:
 // promote makes the standby the active connection. The old one becomes the standby, so that going back takes no handshake either.
 func (d *Driver) promote() {
 	old, next, why := d.connection.conn, d.doors.standby, d.Searching()
+	rerouted := d.Core.Rerouted()
 	var probe func()
 	if old != nil {
 		if d.Core.ShouldFailOver() {
@@ -158,7 +159,9 @@ func (d *Driver) promote() {
 	d.doors.standby, d.doors.onTrial, d.doors.replan = old, false, true
 	d.cfg.Finder.Adopt(next)
 	d.heed(next.Welcome())
-	d.Core.Swapped(probe)
+	if d.Core.Swapped(probe); d.paths.link != nil && d.paths.link.Addr == next.Addr && rerouted {
+		d.Core.PathIsOwn()
+	}
 }
 
 // welcomed takes a later Welcome on either connection.

@@ -214,3 +214,15 @@ func TestDatagramsLeaveASecondFailedDoorBeforeTheClientHasDialled(t *testing.T) 
 		})
 	}
 }
+
+func TestAClientKeepsItsPathWhenItsConnectionFollows(t *testing.T) {
+	repeat(t, 3, 3, 1, func(c *cluster) {
+		c.startWithDatagrams()
+		c.set(paused, c.door())
+		c.append()
+		link := c.client.paths.link
+		c.untilAt(link.Addr)
+		c.stream(100*time.Millisecond, time.Second)
+		c.want(c.client.paths.link == link, "it has opened another path")
+	})
+}

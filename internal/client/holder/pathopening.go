@@ -118,6 +118,9 @@ func (c *Core) PathOpened(own bool) {
 	c.reviewPath()
 }
 
+// PathIsOwn says that the new connection leads to the door at which the path is open.
+func (c *Core) PathIsOwn() { c.path.own = c.pathWorks() }
+
 // PathWorn has the path replaced.
 func (c *Core) PathWorn() {
 	c.closePath()
