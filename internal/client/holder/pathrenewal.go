@@ -4,7 +4,8 @@ import "time"
 
 // A renewal costs both ends a third as much in a datagram as on a connection that is otherwise idle. So while a client's
 // appends go well on a path, most renewals of its one session go beside them. Some still go on the connection, which keeps
-// that open and watched. See journal/ten-milliseconds.md.
+// that open and watched. Between those, a worker that has lost it can still be dealt shards, so only a crowd makes this saving.
+// See journal/ten-milliseconds.md.
 const (
 	// connectionEvery is well short of the time after which a firewall forgets a connection.
 	connectionEvery = 15 * time.Second
@@ -15,7 +16,7 @@ const (
 // renewsOnPath also holds while the path has taken the place of a connection that is gone or late.
 func (s *Session) renewsOnPath(late bool) bool {
 	c, b := s.core, &s.validity.bypass
-	calm := !late && c.path.open && c.path.own && c.Door() == DoorWell && c.now.Sub(c.path.usedAt) < s.duration && c.now.Sub(b.lateAt) > afterLateRenewal
+	calm := !late && c.overload.inCrowd && c.path.open && c.path.own && c.Door() == DoorWell && c.now.Sub(c.path.usedAt) < s.duration && c.now.Sub(b.lateAt) > afterLateRenewal
 	rerouted := c.Rerouted() && c.doubtsDoor() && !c.path.loss.silent()
 	return (calm && c.now.Sub(b.boundAt) < connectionEvery || rerouted) && len(c.bySecret) == 1 && len(b.copied) == 0 && s.mayBypass()
 }

@@ -7,7 +7,10 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-func (h *pathHarness) RenewOnPath(r *pb.RenewRequest, _ bool) { h.renewals = append(h.renewals, r) }
+func (h *pathHarness) RenewOnPath(r *pb.RenewRequest, connected bool) {
+	h.want("it says whether the client is connected", connected == h.core.connected)
+	h.renewals = append(h.renewals, r)
+}
 
 // appendFor has an append stored in each 50 ms, and returns the way of each renewal: p for the path, and c for the connection.
 func (h *pathHarness) appendFor(l *Lease, d time.Duration, pathRenews bool) (ways string) {
@@ -33,6 +36,7 @@ func (h *pathHarness) appendFor(l *Lease, d time.Duration, pathRenews bool) (way
 
 func renewingOnPath(t *testing.T) (*pathHarness, *Lease) {
 	h, l := withPath(t)
+	h.core.InCrowd(true)
 	h.core.UseDatagrams(func(*pb.RenewRequest, int) { t.Error("a copy went to another door") })
 	return h, l
 }
@@ -59,4 +63,12 @@ func TestANewConnectionGetsTheNextRenewal(t *testing.T) {
 	h.core.PathOpened(true)
 	ways := h.appendFor(l, 50*time.Millisecond, true)
 	h.want("one that tells the door where notices go", ways == "c", ways)
+}
+
+func TestAClientWithNoConnectionRenewsOnItsPath(t *testing.T) {
+	h, l := renewingOnPath(t)
+	h.core.Disconnected()
+	h.core.PathOpened(false)
+	ways := h.appendFor(l, testLease, true)
+	h.want("only the path", ways == "ppp" || ways == "pppp", ways)
 }
