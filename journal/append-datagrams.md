@@ -90,4 +90,4 @@ With 10,000 workers, one run with 0.1% of loss each way had a p99 of 36 ms and a
 No run of `doors-fail` with datagrams had a quiet host. With 17 and 30% steal its longest wait was 9.4 and 16 s, and nothing was lost. With UDP blocked and under 0.4% steal, it was 6.7, 8.1 and 9.5 s, before a fix to standbys.
 
 In `doors-short` one gateway carried 500,000 events/s, and had worked off the loss of the other three within 7 s. But in two runs that were short of CPU, the cluster confirmed only about 400,000 a second while the gateways used under two cores,
-and the hot shard fell 43 and 54 s behind. We suspect that sorting, which now gives way to other work, then brakes the doors. That is not checked.
+and the hot shard fell 43 and 54 s behind. We suspect that sorting, which now gives way to other work, then brakes the doors. [It does not](losing-a-door.md#the-hot-shard-that-fell-behind).

@@ -55,7 +55,7 @@ connections that are within the share B, so that one client's flood does not shu
 | Pages that all of a door's clients have not read | 128 MiB; 256 MiB, beyond at most about 100 KiB for each connection | at the first limit, pages shrink to 32 KiB, and a connection with any unread gets none; at the second, larger ones are unavailable |
 | A write that the client does not take | 60 s, or over HTTP 2 minutes | closed |
 | The Go client's calls in flight | 98,304 that wait for events or changes, and 16,384 others | the rest wait their turn |
-| The Go client's unanswered appends | For each storage set, 3.5 MiB and three times what the distance takes, up to 32 MiB, or twice the door's credit if that is less, and one append more | `Send` waits, and `TrySend` returns `ErrWindowFull` |
+| The Go client's unanswered appends | For each storage set, 3.5 MiB and three times what the distance takes, and 32 MiB for each second of a crowd's queue, up to 32 MiB, or twice the door's credit if that is less, and one append more | `Send` waits, and `TrySend` returns `ErrWindowFull` |
 | The Python or TypeScript client's appends to a stopped storage set, which are counted separately | The client's usual limit once more, plus what was unanswered when the set stopped, plus one append for each lease | only those leases' sends wait |
 
 | Over HTTP and gRPC | Limit | Past it |

@@ -52,7 +52,7 @@ Node cannot ask the kernel for a round trip, so it takes the least of three timi
 | The longest wait, which [was 4,475 to 4,896](measuring.md) at 038032ff | 9,542 | 8,106 | 6,664 |
 
 Without datagrams this load fills the machine before any fault. The pause shows what a standby gives even so. We put the partition's waits down to clients that had none: once the killed door was back, its
-clients waited up to 26 s for their turn to return, and dialled nothing meanwhile. A test in virtual time showed that fault. They now dial at a standby's pace and move in their turn. **The scenario has not been run since.**
+clients waited up to 26 s for their turn to return, and dialled nothing meanwhile. A test in virtual time showed that fault. They now dial at a standby's pace and move in their turn. [The main cause](losing-a-door.md#without-udp) was another.
 
 | 5,000 idle standbys at one gateway, with TLS, on a busy machine | Each |
 | --- | --- |

@@ -62,3 +62,8 @@ The last of 10,000 clients hears of a change of doors after 4 s, and they begin 
 `TestCopiesThatDoNotHelpAnOverloadedServiceAlmostStop` in `internal/client/holder`. `TestACrowdIsToldOfAChangeLittleByLittle`,
 `TestACrowdIsNotToldOfABriefSlowness`, `TestHandshakesRestWhileTheProcessIsShortOfCPU` and `TestAHandshakeThatHasWaitedTooLongIsDropped` in `internal/door`, and the tests in
 `internal/client/holder/overload_test.go`. The expected failure `overload/lost-gateway-starts-an-overload-that-feeds-itself` shows the slow recovery.
+
+## Since then
+
+[The trial passes](../losing-a-door.md#what-could-not-go), with and without UDP, and has been deleted. `TestASilentDoorGetsFewPackets` in `internal/client/holder`, and the tests in
+`internal/client/driver/paths_test.go`, hold the rules that ended it.
