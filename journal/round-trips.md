@@ -62,6 +62,9 @@ That was not enough. We then logged how each append of over 300 ms had been sent
 | The lab's `slow_net` keeps datagrams in order | 7 | 350 |
 | A busy client that changes doors no longer sends its appends once more on the path to the old one | not counted | 297, with all four faults |
 
+These rows still gathered for the whole excess. With three quarters of it, eight runs with only the gateway had longest waits of 245 to 277 ms. Two with all four faults, at the scenario's
+full load and on tmpfs, had 283 and **355**. We did not catch that last case.
+
 **The third row mends the lab and not the product.** Each delayed datagram passed in a goroutine of its own, which shuffled every burst. Two appends of one shard that swap places cost a second round trip,
 so behind a gateway that is slow and also reorders, some appends still wait for over 800 ms.
 
@@ -77,6 +80,20 @@ flood links of 0.8 MB/s a socket with appends of up to 3 MB, under leases of 1 o
 ## Three zones
 
 With a seventh of its workers and rate, `three-zones` has a p50 of 7.8 ms and a p99 of 11.5. Two round trips and a sync are 5 ms of that. At full size the lab and the nodes keep 23 of the 32 hardware threads busy.
+
+## Regions on real TCP
+
+Three sites, 80 ms apart, with TLS and Linux's default buffers.
+
+| | At 038032ff | Now |
+| --- | --- | --- |
+| Round trips for an append beside the leader, and elsewhere | 3, and 2 to 3 | 1.1 and 2.1 |
+| More for another set | 1 | 1 |
+| One shard, events/s | 48,000 | 569,000 to 690,000, and 180,000 to 190,000 through a door in another site |
+| Its follower and a group | 12,000 to 28,000 events/s | They keep up with 200,000, and are 0.13 and 0.6 s behind |
+| The longest wait when the leader's site is lost, with five servers | 3.5 s | 1.1, 1.1 and 1.5 s. On shared cores it was 2.1 and 3.0 |
+
+Workers in a site with no gateways, some of whose doors were in the lost site, waited 2.2 and 2.9 s. `three-zones` sent 265 bytes between zones for an event at its full rate, and 404 at a seventh of it.
 
 ## At full size
 
