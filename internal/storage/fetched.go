@@ -202,10 +202,11 @@ func (p *Fetched) replay(match func(wire.ShardID) bool, to PageSink, withPayload
 		}
 		id, seq := wire.ShardID(r.Next()), wire.Seq(r.Next())
 		e := Event{Seq: seq}
-		if kind == itemEvent {
+		switch kind {
+		case itemEvent:
 			e.Token, e.UnixMilli, e.Index, e.ServiceMilli = wire.Token(r.Next()), int64(r.Next()), r.Next(), int64(r.Next())
 			e.TakeData(&data, r.Next())
-		} else if kind == itemGoneBy {
+		case itemGoneBy:
 			e.Index = r.Next()
 		}
 		switch {
