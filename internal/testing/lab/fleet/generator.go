@@ -89,6 +89,10 @@ func (g *generator) run(ctx context.Context) {
 		g.catchUp(now)
 		if g.port != nil {
 			g.port.send()
+			// A pass takes a third of the pace. What has come or fallen due meanwhile need not wait for the rest.
+			g.port.receive()
+			g.offerDue(g.elapsed(record.Now()))
+			g.port.send()
 		}
 		g.passed.Store(int64(start))
 

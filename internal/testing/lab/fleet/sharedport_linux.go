@@ -15,7 +15,7 @@ import (
 
 // sharedPort is one UDP socket that stands in for those of all of a machine's workers, towards doors on loopback. Each
 // worker's datagrams are its own in number, size, key and source address, but they take a system call for each pass and
-// not for each datagram. Answers are read once in a pass, which adds to the measured wait. See journal/measuring.md.
+// not for each datagram. Answers are read only in a pass, which adds to the measured wait. See journal/measuring.md.
 type sharedPort struct {
 	fd    int
 	first uint32 // the address of the first stand-in
