@@ -11,7 +11,8 @@ func (d *Driver) takePass(pass *pb.Pass) {
 		return
 	}
 	if d.connection.datagrams == nil {
-		d.connection.datagrams = datagram.NewSender(datagram.Config{Dial: d.cfg.DialDatagrams, Doors: d.cfg.Finder.Known, Answered: d.onDatagram, Clock: d.cfg.Clock})
+		d.connection.datagrams = datagram.NewSender(datagram.Config{Dial: d.cfg.DialDatagrams, Doors: d.cfg.Finder.Known, Reorder: d.cfg.Finder.AcrossZones,
+			Answered: d.onDatagram, Clock: d.cfg.Clock})
 	}
 	if d.connection.datagrams.DropOutdated(pass) {
 		d.paths.close()

@@ -26,6 +26,8 @@ type Config struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Doors returns the addresses to try, in a random order.
 	Doors func() (servers, others []string)
+	// Reorder, if set, has the last word on their order.
+	Reorder func(addrs []string)
 	// Answered takes each authenticated reply, which may be a late or repeated one.
 	Answered func(Renewal, *pb.Response)
 	Clock    clock.Clock
@@ -128,6 +130,9 @@ func (s *Sender) learnDoors() {
 				s.order = append(s.order, group[i])
 			}
 		}
+	}
+	if s.config.Reorder != nil {
+		s.config.Reorder(s.order)
 	}
 }
 
