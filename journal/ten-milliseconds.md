@@ -37,11 +37,14 @@ All but the last row are **the lab's gain, and not the product's.**
 | Answers on connections and timers woke a machine twice in each pass | It sleeps through them, and polls once | 0.4 cores of the fleet's 10, in one noisy pair |
 | Fetching memory ahead used loads, which wait, and followed pointers | The processor's own instruction, on a flat list for each client | 6 to 10% of the fleet's CPU. Gateways use the instruction too: about 0.4 µs an event |
 | A server's collector took all 32 cores | Eight threads for a server that shares the host with a large fleet | With six: 0.3 cores, and the servers waited a third less for cores |
+| An answer that came during a pass waited for the next | A second look at the end of each pass | About 0.3 ms off the median, at a quarter of the load |
+| With zones, each worker had its own socket | The shared socket goes through the fault injector | In a smaller `three-zones`, 15.4 µs an event in the fleet against 25.9, and a p99 of 12.5 ms against 14.7 |
 | A renewal on an idle connection took three packets, two wake-ups and cold TLS state | Four renewals of five go beside the appends, in the datagram that late ones always had | About 0.7 cores at the gateways and 0.6 in the fleet, in one noisy pair |
 
 A frame on the path would have saved the door 0.1 µs more for each event, but needed a new format. Some renewals stay on the connection, since they keep it open, tell the door where notices go, and bring new passes.
 
 **That change had a fault.** The service took a session that renews only by datagram for one that cannot reach a door, and so dealt healthy workers no shards. A renewal now says whether its client has a connection.
+But a client can then take 15 s to notice that its connection is cut, and is dealt shards meanwhile. A conformance rule caught that. Only clients in a crowd, where the saving matters, now renew on the path, and they keep this delay.
 
 ## What did not
 
@@ -54,6 +57,20 @@ A frame on the path would have saved the door 0.1 µs more for each event, but n
 | The door's loop sleeps in a raw system call | Its gap is 0.1 ms shorter. The p99 is the same |
 | The goroutine that reads the results sends all answers itself, to save a wake-up | **Twice the p99.** Later results queue behind it |
 | It sends none itself | The wait moves from one stage to the next |
+| The door reads its ports a second time in each round, or sends a bundle at the end of every round | No change |
+
+## Result
+
+`harborline` with TLS on ext4, 15 timed seconds. Each commit ran under its own lab, in turn, and kept every promise. The servers' own changes of this time are included.
+
+| | Steal | p50 ms | p99 ms | Longest | Followers' lag, p99 | Cores of the nodes, and of the fleet |
+| --- | --- | --- | --- | --- | --- | --- |
+| 038032ff | about 4, 0, 0% | 129, 76, 75 | 530, 385, 371 | 2,139 to 2,779 | 513, 226, 200 | 14.1 to 14.4, 11.2 to 11.9 |
+| 10700829 | 0.1, 0, 0% | 6.9, 5.8, 6.3 | **15.8, 11.0, 12.5** | 28 to 42 | 30, 30, 55 | 13.0 to 13.6, 8.8 to 9.3 |
+
+That is 30 to 35 times lower, and still **misses 10 ms, and the followers' 20.** The gateways spent 12.9 to 13.3 µs on an event, against an aim of 9.
+
+With two gateways on four cores, single runs of 8 s had a p99 of 7.6 ms at 200,000 events/s, 12.6 at 250,000 and 12.4 at 300,000. The release [reached 96,000 to 105,000](measuring.md).
 
 ## What is left
 

@@ -38,7 +38,42 @@ func (inj *Injector) Datagrams(dial func() (net.Conn, error), far Side) (net.Con
 	if to, ok := socket.RemoteAddr().(*net.UDPAddr); ok && to.IP.To4() == nil {
 		c.headers = ipv6Headers
 	}
+	if under, ok := socket.(notifier); ok {
+		return notifying{c, under}, nil
+	}
 	return c, nil
+}
+
+// A notifier is a socket that hands over what arrives, one datagram at a time. Its address must not be made to change.
+type notifier interface{ Notify(take func([]byte)) }
+
+type notifying struct {
+	*datagrams
+	under notifier
+}
+
+func (c notifying) Notify(take func([]byte)) {
+	var taking sync.Mutex
+	inTurn := func(packet []byte) {
+		taking.Lock()
+		defer taking.Unlock()
+		take(packet)
+	}
+	c.under.Notify(func(packet []byte) {
+		if c.arrives(packet, inTurn) {
+			inTurn(packet)
+		}
+	})
+}
+
+// arrives reports whether a datagram comes in at once. If it is held up, later gets a copy when that is due.
+func (c *datagrams) arrives(packet []byte, later func([]byte)) bool {
+	delay, passes := c.fate(len(packet), false)
+	if passes && delay > 0 {
+		kept := append([]byte{}, packet...)
+		after(delay, func() { later(kept) })
+	}
+	return passes && delay == 0
 }
 
 type datagrams struct {
@@ -125,13 +160,8 @@ func (c *datagrams) Read(p []byte) (int, error) {
 			}
 			return n, err
 		}
-		switch delay, passes := c.fate(n, false); {
-		case !passes:
-		case delay == 0:
+		if c.arrives(p[:n], c.deliver) {
 			return n, nil
-		default:
-			packet := append([]byte{}, p[:n]...)
-			after(delay, func() { c.deliver(packet) })
 		}
 	}
 }

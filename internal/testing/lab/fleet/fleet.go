@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/sys/fault"
 	"github.com/driftproof/driftproof/internal/testing/lab/record"
 	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
 	"github.com/driftproof/driftproof/internal/testing/lab/source"
@@ -37,8 +38,9 @@ type Config struct {
 	Dial, DialDatagrams func(ctx context.Context, addr string) (net.Conn, error)
 	TLS                 *tls.Config
 	Key                 string
-	// PlainDatagrams says that DialDatagrams injects no faults, so that a machine may send them in its own way.
-	PlainDatagrams bool
+	// SharesPort lets a machine send datagrams in its own way, through Injector, which may be nil.
+	SharesPort bool
+	Injector   *fault.Injector
 	// ReadsEnv lets the clients take their defaults, such as their zone, from an environment that the lab has set.
 	ReadsEnv bool
 }

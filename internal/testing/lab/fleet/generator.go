@@ -119,7 +119,7 @@ func (g *generator) run(ctx context.Context) {
 		default:
 			wait = max(wait, g.wheel.idle(now, idle))
 		}
-		if left := start.Add(wait).Sub(record.Now()); g.port != nil {
+		if left := start.Add(wait).Sub(record.Now()); g.port != nil && g.Injector == nil { // whose delays need their timers
 			nap.sleepDeeply(left)
 		} else {
 			nap.sleep(left)

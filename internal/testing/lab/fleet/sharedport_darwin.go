@@ -5,6 +5,6 @@ type sharedPort struct{}
 
 func openSharedPort(int) *sharedPort { return nil }
 
-func (*sharedPort) dial(_ *connection, other dialFunc) dialFunc { return other }
-func (*sharedPort) receive()                                    {}
-func (*sharedPort) send()                                       {}
+func (*sharedPort) dial(_ *connection, cfg *Config) dialFunc { return cfg.DialDatagrams }
+func (*sharedPort) receive()                                 {}
+func (*sharedPort) send()                                    {}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/net/socket"
+	"github.com/driftproof/driftproof/internal/sys/fault"
 )
 
 // sharedPort is one UDP socket that stands in for those of all of a machine's workers, towards doors on loopback. Each
@@ -55,23 +56,27 @@ func openSharedPort(machine int) *sharedPort {
 	return &sharedPort{fd: fd, first: sharedNet + uint32(machine%sharedBlocks*sharedBlock)}
 }
 
-// dial leaves a door that is not on loopback to other.
-func (p *sharedPort) dial(conn *connection, other dialFunc) dialFunc {
+// dial leaves a door that is not on loopback to cfg.
+func (p *sharedPort) dial(conn *connection, cfg *Config) dialFunc {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		to, err := netip.ParseAddrPort(addr)
 		if err != nil || !to.Addr().Is4() || !to.Addr().IsLoopback() {
-			return other(ctx, addr)
+			return cfg.DialDatagrams(ctx, addr)
 		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if len(p.free) == 0 {
-			p.free, p.takers = append(p.free, uint32(len(p.takers))), append(p.takers, taker{})
-		}
-		s := &standIn{port: p, index: p.free[0]}
-		p.free, p.takers[s.index].conn = p.free[1:], conn
-		s.peer = socket.Peer{Addr: to, Asked: netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, p.first+s.index)))}
-		return s, nil
+		return cfg.Injector.Datagrams(func() (net.Conn, error) { return p.newStandIn(conn, to), nil }, fault.Servers)
 	}
+}
+
+func (p *sharedPort) newStandIn(conn *connection, to netip.AddrPort) *standIn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.free) == 0 {
+		p.free, p.takers = append(p.free, uint32(len(p.takers))), append(p.takers, taker{})
+	}
+	s := &standIn{port: p, index: p.free[0]}
+	p.free, p.takers[s.index].conn = p.free[1:], conn
+	s.peer = socket.Peer{Addr: to, Asked: netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, p.first+s.index)))}
+	return s
 }
 
 // receive hands over all that has arrived, and gathers what is written from now until send.
@@ -136,6 +141,8 @@ func (s *standIn) WriteNow(packet []byte) int {
 }
 
 func (s *standIn) Write(packet []byte) (int, error) { return s.WriteNow(packet), nil }
+
+func (s *standIn) RemoteAddr() net.Addr { return net.UDPAddrFromAddrPort(s.peer.Addr) }
 
 func (s *standIn) Close() error {
 	p := s.port
