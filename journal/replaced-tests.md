@@ -90,3 +90,22 @@ These tests were changed after a failure. The reader had written neither them no
 | `TestManyLostRuns…` (1f243ab0) | As strict. The wait makes the lost stretch longer, and no demand changed |
 | `TestANodeRefusesADamagedCopy…` (a7dbdbef) | As strict. It had stopped the peers before the node claimed to have the open window. It now also demands that claim |
 | `TestATrimFreesSpaceOnADiskThatHasNone` (51bf5598) | Weaker, because the product does less: punching a run that keeps events [could lose them](bugs/recovery-sets-a-punched-run-aside.md). The old input has a test of its own, which demands that the run stay sound. The stall is a known issue |
+
+## A fourth check
+
+This covers every change to a test or a scenario after 3faa9030, and two of the last table again. Those that are not listed only follow an interface, or add demands.
+
+| Change | Verdict |
+| --- | --- |
+| `slow_net` keeps datagrams in order (9cd384b0) | Weaker, with reason: the fault is defined as a delay. But the shuffling had shown real waits, which are now a known issue, and which no scenario bounds. The simulation still reorders datagrams and checks the answers |
+| `TestAppendsGatherOnlyWhileAnswersShowAQueue` | It follows the new rule. Its old demand now needs a queue of 200 ms and not 80, and a new one covers a short queue |
+| `TestStarvedLeadersAreNotReplacedAgainAndAgain` | Stricter. A failover must be quick again after 10 s of calm, and not 2 minutes |
+| `…PaceOfMerging`, `…ReadersAtADistance…` | As strict. They now state the setting that they had |
+| `…BatchesInFlight…`, `…ClientsLeaveADoor…` | Stricter. The old runs keep their exact demands, and the looser ones are for added runs with loss |
+| `vouchAtVersion3` | Stricter. Its servers now say how far they have applied, so a wrong majority can form |
+| `TestANewPassSecretFollowsABar` (4419ef9f) | Stricter, but it demanded [a fault](bugs/bar-and-restart-end-a-lease-kept-by-datagrams.md). Whoever made this check then changed it |
+| `cut.pml` counts a note as freed (80cec8f1) | Coarser. The model with a variable for the note is safe too, in 11 million states, and both reject `NO_NOTE` |
+| `crash-restart` and `crash-beside-pause` | The earlier verdict stands. With a pause, the bound of 4 s also covers the shards that went to sound machines, which only the first scenario holds to 2 s |
+| `TestATrimFreesSpaceOnADiskThatHasNone` | The earlier verdict stands |
+| `…RenewsBesideItsAppends…` | It could not fail once only a crowd renewed that way. It now has a crowd |
+| The rolling deploy, a client's dials, tiny events, and four scenarios without `by_count` | As strict or stricter |

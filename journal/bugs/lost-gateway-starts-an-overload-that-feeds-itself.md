@@ -61,7 +61,7 @@ The last of 10,000 clients hears of a change of doors after 4 s, and they begin 
 
 `TestCopiesThatDoNotHelpAnOverloadedServiceAlmostStop` in `internal/client/holder`. `TestACrowdIsToldOfAChangeLittleByLittle`,
 `TestACrowdIsNotToldOfABriefSlowness`, `TestHandshakesRestWhileTheProcessIsShortOfCPU` and `TestAHandshakeThatHasWaitedTooLongIsDropped` in `internal/door`, and the tests in
-`internal/client/holder/overload_test.go`. The expected failure `overload/lost-gateway-starts-an-overload-that-feeds-itself` shows the slow recovery.
+`internal/client/holder/overload_test.go`.
 
 ## Since then
 
