@@ -30,4 +30,4 @@ Docker's older builder has no `$BUILDPLATFORM`. We tried the default `linux`, wh
   We then trusted the TSC, chose an older CPU, watched the endpoints in place of polling them, and turned off two controllers. From the first secret to the first append now took 62 s.
   That run also had over three cores, so we cannot say what each change gained.
 - **One of the two runs that reached the storage set failed there.** Just after `set add`, all eight pods became unready, and handshakes between nodes were reset. They were still so a minute later, when the trial ended.
-  The host was overloaded, so we suspect the same starvation. We have not shown that.
+  The host was overloaded, so we suspect the same starvation. We have not shown that. The next run, of 4bb8fb29, had priority on four cores, and passed every stage in one piece.
