@@ -15,6 +15,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash"
 	"slices"
 	"sync"
 	"time"
@@ -142,13 +143,15 @@ type Issuer struct {
 }
 
 type secret struct {
-	id         uint64 // never 0
-	bytes      []byte
+	id         uint64     // never 0
+	macs       *sync.Pool // of hash.Hash, with the secret as their key
 	generation uint64
 }
 
 func (s secret) derive(from []byte) []byte {
-	mac := hmac.New(sha256.New, s.bytes)
+	mac := s.macs.Get().(hash.Hash)
+	defer s.macs.Put(mac)
+	mac.Reset()
 	mac.Write(from)
 	return mac.Sum(nil)
 }
@@ -158,7 +161,7 @@ func (i *Issuer) Learn(bytes []byte, leading bool) {
 	if len(bytes) == 0 {
 		return
 	}
-	s := secret{bytes: bytes, generation: GenerationOf(bytes)}
+	s := secret{macs: &sync.Pool{New: func() any { return hmac.New(sha256.New, bytes) }}, generation: GenerationOf(bytes)}
 	s.id = le.Uint64(s.derive(nil)) | 1
 	i.mu.Lock()
 	defer i.mu.Unlock()

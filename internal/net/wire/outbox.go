@@ -192,7 +192,11 @@ func (o *Outbox) add(t Type, size int, body func([]byte) []byte, mode addMode) {
 	}
 	if likely := max(FrameHeader+size, min(o.lastSize, LargeFrame)); o.shared && len(o.queue) == 0 && likely > ownBuffer {
 		o.queue = borrow(likely)
-	} else if old := o.queue; !o.shared && len(old) >= backlogFrom && cap(old)-len(old) < backlogFrom {
+	} else if old, needs := o.queue, len(o.queue)+FrameHeader+size; o.shared && size > 0 && needs > max(cap(old), ownBuffer) {
+		if o.queue = append(borrow(max(needs, 2*len(old))), old...); o.borrows(old) {
+			giveBack(old)
+		}
+	} else if !o.shared && len(old) >= backlogFrom && cap(old)-len(old) < backlogFrom {
 		o.queue = append(borrow(len(old)+backlogFrom), old...)
 		giveBack(old)
 	}
