@@ -58,6 +58,7 @@ But a client can then take 15 s to notice that its connection is cut, and is dea
 | The goroutine that reads the results sends all answers itself, to save a wake-up | **Twice the p99.** Later results queue behind it |
 | It sends none itself | The wait moves from one stage to the next |
 | The door reads its ports a second time in each round, or sends a bundle at the end of every round | No change |
+| The door keeps the ciphers of passes, in up to 32 MiB | It collects every 13 s and not every 10. Left out |
 
 ## Result
 
@@ -76,3 +77,5 @@ With two gateways on four cores, single runs of 8 s had a p99 of 7.6 ms at 200,0
 
 On a quick host an event costs 11 µs in the servers, 10.3 in the gateways, 12.5 in the fleet and 1.6 in the readers. The kernel's UDP is 4 of the gateways' and 4.3 of the fleet's, and no other item is over 1.
 About 25 busy clients use their connections, for some 0.7 µs more than datagrams would cost. They would need appends that span several datagrams, which we did not build.
+
+A gateway with 10,000 workers collects its garbage every 10 s, with 115 ms of CPU. Nearly all of that garbage is renewals', at 4 KB each. On two cores a collection lasts 200 ms, which is enough to show in the p99.
