@@ -105,3 +105,4 @@ is until it has been silent for half a lease, and those waited for it to wake. T
 With the roll call, the same scenario gave 1.34 s at the median and 1.63 s at most, on a busy machine. A pool's only worker was also killed and started again at once, without waiting for its death. It was at work again after
 0.35 to 0.42 s in Python, 0.44 to 0.54 s in TypeScript and 0.34 to 0.43 s with `run`, in 10, 10 and 25 tries, of which none missed.
 Java's example had stored an event after 0.90 to 1.17 s in 8 tries, and after 1.3 to 3.4 s on a busy machine. That includes the start of its JVM, and a pause of 50 ms in its handler.
+On ten free cores, a Java worker held its shard again 0.63 to 0.88 s after its process began, in 10 tries. Half a second of that passes before it has connected.
