@@ -208,3 +208,27 @@ func TestARebindingLosesWhatIsSentToTheOldAddress(t *testing.T) {
 		t.Errorf("the client moved from %v to %v, and got %q", old, fresh, got)
 	}
 }
+
+// handing is a socket that hands over what arrives.
+type handing struct {
+	net.Conn
+	take func([]byte)
+}
+
+func (h *handing) Notify(take func([]byte)) { h.take = take }
+
+func TestDatagramsThatAreHandedOverMeetTheSameFaults(t *testing.T) {
+	control, plain, _ := udpPair(t, true)
+	under, got := &handing{Conn: plain}, make(chan string, 2)
+	client := must(plain.(*datagrams).inj.Datagrams(func() (net.Conn, error) { return under, nil }, Servers))
+	client.(notifier).Notify(func(packet []byte) { got <- string(packet) })
+	control.SetNetwork(Network{CutIn: Servers})
+	under.take([]byte("cut"))
+	control.SetNetwork(Network{})
+	began, packet := time.Now(), []byte("far")
+	under.take(packet)
+	clear(packet)
+	if first := <-got; first != "far" || time.Since(began) < roundTrip/2 {
+		t.Errorf("%q came after %v", first, time.Since(began))
+	}
+}
