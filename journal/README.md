@@ -50,6 +50,8 @@ The last column marks each entry whose design has been replaced since.
 | **Replication** | | |
 | [consensus-core](consensus-core.md) | A Raft core that never touches the disk | |
 | [spacing-rounds](spacing-rounds.md) | One round of Raft a millisecond, and the servers' CPU and tail | |
+| [lone-append](lone-append.md) | Tracing one append through its wake-ups, and answering before telling of the commit | |
+| [servers-tail](servers-tail.md) | An append's stages in the servers, and three loops in which a delay made work | |
 | [consensus-parts](consensus-parts.md) | Splitting that core by job | |
 | [elections](elections.md) | Elections, handover and timers | |
 | [unsure-servers](unsure-servers.md) | Keeping a server with an old disk from voting | What follows a vouch, by [epochs](epochs.md) |
@@ -81,6 +83,7 @@ The last column marks each entry whose design has been replaced since.
 | [abandoned-runs](abandoned-runs.md) | Runs whose log entries were lost, as after a vouch | [epochs-in-storage](epochs-in-storage.md) |
 | [deletion-gate](deletion-gate.md) | Every place that deletes events, the fact that allows it, and the losses that the list found | |
 | [merging-once](merging-once.md) | What sorting, checking and merging must cost: a quick codec, checks by sum, and one merge for a long history | |
+| [steady-state](steady-state.md) | Letting runs expire whole, a read-back that rests, real processes, and the peers with a connection for each worker | |
 | [pacing-background-work](pacing-background-work.md) | How sorts, copies and merges give way to appends, on the cores and on the disk | |
 | [subject-index](subject-index.md) | Finding one parcel in each run with two small reads, and no memory | |
 | [upkeep](upkeep.md) | The least that merging, reclaiming, retention and erasure can cost, and making each cost what it touches | |

@@ -6,8 +6,8 @@ One blocking `Append` on an idle cluster took 4 to 24% longer than in 038032ff, 
 
 ## Method
 
-Several clusters ran at once, and their clients took turns of 40 to 200 appends, through each kind of door, back to back and 3 ms apart. Two clusters of the *same* program differ by up to 3%
-back to back and 12% with pauses, so bisecting could show nothing. We traced instead. `perf record` on `raw_syscalls` and `sched_waking` gave each append's calls and wake-ups, and the median time of each call since the client's first.
+Several clusters ran at once, and their clients took turns of 40 to 200 appends, through each kind of door, back to back and 3 ms apart. Two clusters of the *same* program differ by up to 6%
+back to back and 13% with pauses, so bisecting could show nothing. We traced instead. `perf record` on `raw_syscalls` and `sched_waking` gave each append's calls and wake-ups, and the median time of each call since the client's first.
 
 With data in memory, an append takes about 500 µs, and is little but wake-ups. Each costs the waker 20 to 30 µs on this VM, and the woken thread starts 40 to 60 µs later. A send on loopback includes one.
 

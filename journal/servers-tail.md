@@ -7,7 +7,7 @@ In `harborline` the servers spent 14 µs on an event, against [a floor of about 
 ## Method
 
 A throwaway tracer noted 13 times for each bundle, across processes. `perf` samples with the same clock said what else ran. Variants took turns within one run, and so shared its noise.
-Their turns must be shuffled: five turns of 370 ms fell into step with the sorts, and showed a gain of 10% for a change that has none to speak of.
+Their turns must be shuffled: five turns of 370 ms fell into step with the sorts.
 
 | Mean µs, on 32 cores with 0.6% steal | `harborline` | `harborline-shared` |
 | --- | --- | --- |
@@ -47,9 +47,18 @@ The queue now borrows its large buffers. `BenchmarkBacklog` allocates 7 MB, in 0
 Those places now lie together, and the sessions are fetched 32 at a time. By turns, with 40,000 sessions, the fetching alone cut applies of over 1 ms from 4.0 to 1.6% of the time, and the p99 from 6.3 to 4.8 ms.
 Moving the places alone showed no gain. Renewals also skip the reflection that looks for unknown fields, which had 0.28 µs an event in a profile.
 
+## Result
+
+`harborline-shared` for 14 s, in turn, with the same lab and clients. **The aims of half the CPU and a p99 that is 1.5 times lower are both still missed.** These changes help a busy machine, and hardly a quiet one.
+
+| | Steal, % | Servers, µs an event | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 038032ff | 4.7, 1.9, 0.1 | 26.0, 27.9, 24.6 | 4.7, 3.6, 3.4 | 15.0, 8.3, 7.8 |
+| Now | 0.2, 0.1, 0 | 18.2, 17.8, 17.0 | 4.2, 4.0, 3.9 | 8.4, 7.9, 7.5 |
+
 ## What did not help
 
-Each was tried by turns. Differences of under 1 ms at p99 were within the noise.
+Each was tried by turns, most of them before the turns were shuffled. Differences of under 1 ms at p99 were within the noise.
 
 | Change | Result |
 | --- | --- |
@@ -57,7 +66,7 @@ Each was tried by turns. Differences of under 1 ms at p99 were within the noise.
 | Rounds 0.5 ms apart | 0.3 ms less at p50, nothing at p99, and 6% more CPU |
 | Six threads in a server | 3% less CPU, and 0.8 and 1.7 ms less at p99, in turns that were in step with the sorts. It would still [slow `triple`](tail-latency.md), so it stays a matter of `GOMAXPROCS` |
 | Turns of 100 µs from the kernel | Better in one run, and worse in three |
-| Background writes of 64 KiB | The same syncs |
+| Background writes of 64 KiB | The same syncs. Its turns had 3 to 10% less CPU, probably because the work moved to the others |
 | Waking a spare thread to poll the network, before a door reads or answers | 60 µs less in one stage, and nothing in all |
 | Starting the leader's write before its sends | Nothing |
 | At most 64 renewals in an entry | Almost no apply over 1 ms, and the same p99 |

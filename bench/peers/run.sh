@@ -42,7 +42,7 @@ case ${1:-} in
 build) ;;
 quick) exec "$PEERS_BIN/peers" --quick --seconds "${PEERS_SECONDS:-2}" "${@:2}" ;;
 fleet)
-  export PEERS_RATES=${PEERS_RATES:-1250,2500,5000,7500,10000,20000,40000,75000,100000}
+  export PEERS_RATES=${PEERS_RATES:-1250,2500,5000,7500,10000,25000,50000,75000}
   exec "$PEERS_BIN/peers" --per-worker 12.5 "${@:2}"
   ;;
 *) exec "$PEERS_BIN/peers" "$@" ;;
