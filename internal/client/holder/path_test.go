@@ -324,3 +324,14 @@ func TestASilentDoorGetsFewPackets(t *testing.T) {
 	}
 	h.want("fewer than one that answers", h.packets <= 8, h.packets)
 }
+
+func TestAStallOfTheClientDelaysItsFailoverByLittleMoreThanItsLength(t *testing.T) {
+	const stall = 300 * time.Millisecond
+	h, l := withPath(t)
+	h.core.InCrowd(true)
+	h.send(l, 1)
+	h.boot = h.boot.Add(stall)
+	h.pass(2 * stall)
+	h.pass(overdueAfter)
+	h.want("a request to another door", len(h.asked) > 0)
+}

@@ -40,6 +40,8 @@ type loss struct {
 	// probedAt is the time of the latest probe, and silentSince that of the first unanswered one.
 	probedAt, silentSince clock.Instant
 	roundTrip             time.Duration // to the door alone
+	// delay is that of answers as the silence began. A stall of this process since then must not count once for each probe.
+	delay time.Duration
 }
 
 func (s *loss) silent() bool { return s.unanswered > silentProbes }
@@ -62,7 +64,7 @@ func (c *Core) notePathTrip(sentAt clock.Instant) {
 // awaitPath begins the wait for an answer on a path that had nothing in flight.
 func (c *Core) awaitPath() {
 	s := &c.path.loss
-	s.pause, s.putOff = c.stretch(firstProbeAfter), false
+	s.pause, s.putOff, s.delay = c.stretch(firstProbeAfter), false, c.delay.is
 	s.movedAt, s.probeAt = c.now, c.now.Add(s.pause)
 	c.set(&s.timer, s.probeAt)
 }
@@ -91,7 +93,7 @@ func (c *Core) PathReply(r datagram.Reply) {
 		}
 		_ = c.take(t, body) // what it cannot read is as good as lost
 	}
-	if p.crowdedOut {
+	if s.delay = c.delay.is; p.crowdedOut {
 		p.crowdedOut = false
 		c.sendWaiting()
 	}
@@ -171,7 +173,7 @@ func (c *Core) checkPath() {
 
 func (c *Core) probePath() {
 	p, s := &c.path, &c.path.loss
-	heard, pause := c.watch.heardAt, max(reprobeAfter+2*s.roundTrip, c.delay.is)
+	heard, pause := c.watch.heardAt, max(reprobeAfter+2*s.roundTrip, min(c.delay.is, 2*s.delay+reprobeAfter))
 	if s.unanswered == 0 {
 		s.silentSince = c.now
 	} else if heard > s.silentSince && (heard < s.probedAt || s.silent()) && (!c.overloaded() || c.doorIsPrompt()) {

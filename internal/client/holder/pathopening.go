@@ -85,7 +85,11 @@ func (c *Core) tryOpening() {
 		due = max(due, o.triedAt.Add(min(gap<<min(max(o.tries-quickTries, 0), 16), longestReopen)))
 	}
 	if !own && c.overloaded() && c.Door() == DoorWell {
-		due = max(due, c.now.Add(c.delay.is))
+		until := c.now.Add(c.delay.is)
+		if s := &p.loss; s.delay < overloadFrom {
+			until = min(until, s.silentSince.Add(outageAfter+4*s.delay))
+		}
+		due = max(due, until)
 	}
 	if c.now >= due {
 		o.proven = o.proven && (p.open || !c.doorTakesNoDatagrams())
