@@ -194,10 +194,8 @@ func TestAnIdleClientOfAnOverloadedCrowdKeepsItsLeaseWithoutDatagrams(t *testing
 		p.blocked.Store(true)
 		home := c.door()
 		c.set(cutOff, home)
-		c.until(func() bool {
-			c.want(c.client.Core.Sessions()[0].Remaining() > 0, "the session is suspended")
-			return c.client.Door() != home
-		})
+		c.until(func() bool { return c.client.Door() != home || c.client.Core.Sessions()[0].Remaining() == 0 })
+		c.want(c.door() != home, "the session is suspended")
 	})
 }
 
