@@ -55,7 +55,7 @@ Java, Python and TypeScript do not have this rule.
 
 ## The hot shard that fell behind
 
-We had suspected that sorting braked the doors. It did not: no set's backlog reached the brake, even in a run that lost 14% of its CPU to the host and left the hot shard 11 s behind.
+We had suspected that sorting braked the doors. It did not: no set's backlog reached the brake, even in a run that lost 14% of its CPU to the host and left the hot shard 11 s behind. In `surge` it reached nine windows, which still allows a door over 700 MB/s.
 
 The hot shard's client had its 3.5 MiB pending all the time. Behind a crowd's queue of 150 to 350 ms, that carries about 45,000 to 100,000 events a second, so it hardly gained on its 50,000.
 
@@ -99,3 +99,33 @@ We meant to remove the gates that paths and standbys had made needless. The like
 | That, without the rule | 0 | not in 40 s |
 
 So it stays, and nothing else went either. The files that choose and leave a door have 25 constants, and those for paths 16 more. They had 23 and 14 before this work. Counted in the same way, 038032ff had 36, and seven reasons to move.
+
+## Two tests that had been eased
+
+The limit of five dials for losing most gateways had become eight in all, with standbys. It is five again, over 200 runs as before, and up to three standbys are counted apart.
+
+`AFailoverTakesNoHandshake` stays as it was changed. The change only makes its start stricter, by waiting for a standby that is still open. It still bars every new connection, and still needs the append to succeed.
+
+## At full size
+
+All runs had TLS and 32 cores. None lost an event or a healthy lease, or suspended a session, unless its row says so. Those before 153177cb had the counters built in. We had no time to run 038032ff in turn.
+It [had](measuring.md) a p99 of 1,130 to 1,323 ms in `doors-fail` and a longest wait of 4,475 to 4,896, under a costlier lab. Later rows also have other work on the servers and the lab.
+
+| Scenario | Code | Steal | p99, ms | Longest wait |
+| --- | --- | --- | --- | --- |
+| `doors-fail` | Before the hot shard's room | **14%** | 7,913 | 10,870 |
+| | 3f89a67c | 0.2, 0.1% | 427, 97 | **3,140, 1,737** |
+| The same with UDP blocked, for 40 s | Before standbys at servers; 44 sessions were suspended | about 0.3% | | over 9,000 |
+| | With them; 2 were suspended | **4.5%** | 4,653 | 13,404 |
+| That, whole | 3f89a67c | 0.1% | 1,176 | **4,395** |
+| `doors-short`, for 18 s | Before the hot shard's room | 0.3% | 316 | 2,680 |
+| `surge`, which recovered in 12 s and kept its bounds | 3f89a67c | 0.1% | 16,089 | 17,525 |
+
+At 3f89a67c, the lab's generator was up to 0.4 and 1.5 s late, probably in a machine whose 500 workers were changing doors. A late timer makes a client patient, and that patience counted once for each probe. 153177cb counts it once.
+
+## Left
+
+- **Without UDP this load fills the machine.** The p99 is 300 to 500 ms before any fault, and about a second while clients replace standbys and return. Every timeout grows with that.
+- `thousand-nodes` recovers from its gateway's death in 2 to 3 s at a third of its size. At full size it was still behind 9 to 11 s later in two runs, one of which was overloaded from its start. It has not run with the last changes.
+- In `surge`, the rate falls by half for seven seconds after the gateway dies. Its clients have backlogs, so all need connections at once.
+- A client that passed over a slow door at its start still moves there later, which costs a twentieth of a fleet one more handshake.
