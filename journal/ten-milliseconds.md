@@ -71,7 +71,12 @@ But a client can then take 15 s to notice that its connection is cut, and is dea
 
 That is 30 to 35 times lower, and still **misses 10 ms, and the followers' 20.** The gateways spent 12.9 to 13.3 µs on an event, against an aim of 9.
 
-With two gateways on four cores, single runs of 8 s had a p99 of 7.6 ms at 200,000 events/s, 12.6 at 250,000 and 12.4 at 300,000. The release [reached 96,000 to 105,000](measuring.md).
+At 54ed911c we ran the scenario unchanged, for 40 s. With 0.1% steal its p99 was **11.7 ms**, and it kept every bound but those on the two p99 waits: followers lagged by 18.9 ms. With 10 and 18% steal the p99 was 206 and 67 ms.
+
+**The lab's gain does nothing for the release.** Its nodes under this lab had a p99 of 805 ms, in one run with 0.3% steal. That is worse than under its own, whose machines wake for each answer on a connection.
+So the product's work was needed to get below the knee, and of the step from 31 ms to 12, most is the lab's.
+
+With two gateways on four cores, three runs at 212,500 events/s had a p99 of 7.1 to 7.5 ms. Earlier, single runs of 8 s had a p99 of 7.6 ms at 200,000 events/s, 12.6 at 250,000 and 12.4 at 300,000. The release [reached 96,000 to 105,000](measuring.md), on another VM and under an earlier lab.
 
 ## What is left
 
