@@ -115,16 +115,19 @@ It [had](measuring.md) a p99 of 1,130 to 1,323 ms in `doors-fail` and a longest 
 | --- | --- | --- | --- | --- |
 | `doors-fail` | Before the hot shard's room | **14%** | 7,913 | 10,870 |
 | | 3f89a67c | 0.2, 0.1% | 427, 97 | **3,140, 1,737** |
+| | 153177cb | 0.04% at most | **192, 130** | **2,151, 3,080** |
 | The same with UDP blocked, for 40 s | Before standbys at servers; 44 sessions were suspended | about 0.3% | | over 9,000 |
 | | With them; 2 were suspended | **4.5%** | 4,653 | 13,404 |
 | That, whole | 3f89a67c | 0.1% | 1,176 | **4,395** |
 | `doors-short`, for 18 s | Before the hot shard's room | 0.3% | 316 | 2,680 |
 | `surge`, which recovered in 12 s and kept its bounds | 3f89a67c | 0.1% | 16,089 | 17,525 |
 
-At 3f89a67c, the lab's generator was up to 0.4 and 1.5 s late, probably in a machine whose 500 workers were changing doors. A late timer makes a client patient, and that patience counted once for each probe. 153177cb counts it once.
+At 3f89a67c, the lab's generator was up to 0.4 and 1.5 s late, probably in a machine whose 500 workers were changing doors. A late timer makes a client patient, and that patience counted once for each probe. 153177cb counts it once, and that made no clear difference.
 
 ## Left
 
+- **`doors-fail` misses both of its bounds.** The worst second's p99 is about 200 ms after the kill, and 430 to 780 after a silent failure. In the last run, one more second stood out, 3 s after the pause, with a p99 of 940 ms.
+  So a few busy clients probably stayed at the paused door until then. We suspect that `SharesAnOverload` held them until their next renewal, and have not checked that.
 - **Without UDP this load fills the machine.** The p99 is 300 to 500 ms before any fault, and about a second while clients replace standbys and return. Every timeout grows with that.
 - `thousand-nodes` recovers from its gateway's death in 2 to 3 s at a third of its size. At full size it was still behind 9 to 11 s later in two runs, one of which was overloaded from its start. It has not run with the last changes.
 - In `surge`, the rate falls by half for seven seconds after the gateway dies. Its clients have backlogs, so all need connections at once.
