@@ -9,7 +9,7 @@ export JAVA_PROGRAMS=$java_project/example/target
 (
   sources=$(git ls-files -z --cached --others --exclude-standard .ci/java.sh {clients,examples}/java proto/driftproof/v1 \
     clients/conformance/testdata '*.java' | xargs -0 cksum | cksum)
-  [ "$sources" = "$(cat "$java_project/built" 2>/dev/null)" ] && exit
+  [ "$sources" = "$(cat "$java_project/built" 2>/dev/null)" ] && [ -d clients/java/target/test-classes ] && exit
   maven=(mvn --offline --quiet --batch-mode "-Dmaven.repo.local=$java_project/repository" -Dmaven.compiler.failOnWarning)
   rm -rf "$java_project" clients/java/target &&
     mkdir -p "$java_project/example" &&
