@@ -44,7 +44,8 @@ All but the last row are **the lab's gain, and not the product's.**
 A frame on the path would have saved the door 0.1 µs more for each event, but needed a new format. Some renewals stay on the connection, since they keep it open, tell the door where notices go, and bring new passes.
 
 **That change had a fault.** The service took a session that renews only by datagram for one that cannot reach a door, and so dealt healthy workers no shards. A renewal now says whether its client has a connection.
-But a client can then take 15 s to notice that its connection is cut, and is dealt shards meanwhile. A conformance rule caught that. Only clients in a crowd, where the saving matters, now renew on the path, and they keep this delay.
+But a client can then take 15 s to notice that its connection is cut, and is dealt shards meanwhile. A conformance rule caught that. We first kept the saving for crowds, which only hid the fault from that rule.
+**So it is taken out.** 3a1dc828 is the last commit that has it, and all results below include it.
 
 ## What did not
 

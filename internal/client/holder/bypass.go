@@ -43,8 +43,6 @@ type bypass struct {
 	// vain counts the copies since a confirmation last came promptly, and copiedAt is when the latest went.
 	vain     int
 	copiedAt clock.Instant
-	// lateAt is when a copy was last due, and boundAt when the present connection last brought a confirmation.
-	lateAt, boundAt clock.Instant
 }
 
 // UseDatagrams gives the core a way to send renewals outside of the connection. send has the rules of
@@ -109,7 +107,7 @@ func (s *Session) copyIfLate(r renewal, request *pb.RenewRequest, late bool) {
 
 func (s *Session) sendCopy() {
 	c, b := s.core, &s.validity.bypass
-	if b.lateAt = c.now; !s.mayBypass() {
+	if !s.mayBypass() {
 		return
 	}
 	if c.connected && len(s.validity.unanswered) == 0 { // it went only on the path

@@ -41,19 +41,9 @@ func renewingOnPath(t *testing.T) (*pathHarness, *Lease) {
 	return h, l
 }
 
-func TestMostRenewalsGoBesideTheAppends(t *testing.T) {
+func TestAClientInACrowdRenewsOnItsConnection(t *testing.T) {
 	h, l := renewingOnPath(t)
-	ways := h.appendFor(l, connectionEvery, true)
-	h.want("only the path at first", ways == "pppp" || ways == "ppppp", ways)
-	ways = h.appendFor(l, 2*testLease/3, true)
-	h.want("one on the connection, and the path again", ways == "cp" || ways == "cpp", ways)
-}
-
-func TestARenewalThatThePathLosesGoesOnTheConnectionWithThoseAfterIt(t *testing.T) {
-	h, l := renewingOnPath(t)
-	ways := h.appendFor(l, testLease/3+testLease/firstCopyShare+50*time.Millisecond, false)
-	h.want("a prompt second try", ways == "pc", ways)
-	ways = h.appendFor(l, testLease, false)
+	ways := h.appendFor(l, testLease, true)
 	h.want("only the connection", ways == "ccc" || ways == "cccc", ways)
 }
 

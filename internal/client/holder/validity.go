@@ -94,7 +94,7 @@ func (s *Session) renew() {
 	r := s.stamp(v.number)
 	request := &pb.RenewRequest{Session: s.id, Number: v.number, Heard: v.heard, Have: s.have, Flushing: s.isFlushing(),
 		ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
-	onPath := s.renewsOnPath(late)
+	onPath := s.renewsOnPath()
 	if onPath {
 		c.path.host.RenewOnPath(request, !late && c.Door() == DoorWell)
 	}
@@ -136,7 +136,6 @@ func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
 		c.Cancel(v.unanswered[0].call)
 		v.unanswered = slices.Delete(v.unanswered, 0, 1)
 	}
-	v.bypass.boundAt = c.now
 	s.confirm(r, u)
 }
 
@@ -217,6 +216,6 @@ func (s *Session) dropRenewals() {
 	for _, r := range s.validity.unanswered {
 		s.core.Cancel(r.call)
 	}
-	s.validity.unanswered, s.validity.bypass.boundAt = nil, 0
+	s.validity.unanswered = nil
 	s.core.stop(&s.validity.detour.timer)
 }

@@ -2,7 +2,6 @@ package nodesim
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -46,9 +45,6 @@ func TestAppendsLeaveBadUDPAndReturnOnceItIsGood(t *testing.T) {
 
 func TestAWorkerThatRenewsBesideItsAppendsStaysFitForItsPool(t *testing.T) {
 	tellWith(t, func(s *setup) { s.PathTrouble = 0 }, func(w *world, _ dice) {
-		for i := range 3 * 700 { // renewals take the path only in a crowd
-			w.newClient(fmt.Sprint("idle-", i))
-		}
 		_, c := w.newClient("worker")
 		ctx := context.Background()
 		w.must(c.Admin().PutPool(ctx, driftproof.Pool{Name: "fit", Shards: 1}), "creating the pool")
