@@ -46,6 +46,8 @@ A frame on the path would have saved the door 0.1 µs more for each event, but n
 **That change had a fault.** The service took a session that renews only by datagram for one that cannot reach a door, and so dealt healthy workers no shards. A renewal now says whether its client has a connection.
 But a client can then take 15 s to notice that its connection is cut, and is dealt shards meanwhile. A conformance rule caught that. We first kept the saving for crowds, which only hid the fault from that rule.
 **So it is taken out.** 3a1dc828 is the last commit that has it, and all results below include it.
+Run in turn for 12 s, the p99 with it was 201, 31 and 13.2 ms (steal 9.7, 4.5, 0.1%), and without it 58, 18.9 and 11.0 (9.4, 0.6, 0%). The quiet pair used 23.0 cores with it and 22.4 without.
+**So the gain in the table was not real:** we had trusted one noisy pair.
 
 ## What did not
 
