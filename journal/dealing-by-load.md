@@ -122,6 +122,7 @@ Once busy clients sent most renewals as datagrams, `balance-hot-moves` moved no 
 for one that has lost its connection, and deals it nothing. So at most times none of 50 healthy workers was fit, for dead workers' shards either. No short test noticed, since they all deal before their traffic begins.
 A renewal's datagram now says whether its client has a working connection. Sending every other renewal on the connection would have cost a third of the gain, and a door cannot tell by itself, since its end of a dead connection stays open.
 The figures of `harborline` above were taken with this fault, so the planner saw only a part of the workers there. With all of them a span takes 25 ms on a quiet machine, which is 0.3% of that leader's CPU.
+That bit and its test went again once [healthy clients renewed only on their connections](ten-milliseconds.md).
 
 ## A fault that this uncovered
 

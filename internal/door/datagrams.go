@@ -125,7 +125,7 @@ func (d *Door) learnPassSecrets(t *pb.Topology) {
 }
 
 func (d *Door) onRenewal(r *datagram.Request, from socket.Peer) {
-	req := &pb.Request{KeyId: r.Ticket.KeyID(), ByDatagram: !r.Connected, Body: &pb.Request_Renew{Renew: r.Renew}}
+	req := &pb.Request{KeyId: r.Ticket.KeyID(), ByDatagram: true, Body: &pb.Request_Renew{Renew: r.Renew}}
 	if d.refuseUnknown(req) != nil {
 		return // its copy on the connection gets the refusal
 	}

@@ -33,4 +33,4 @@ func (d *Driver) onDatagram(about datagram.Renewal, response *pb.Response) {
 	d.Core.Datagram(about.Secret, about.Number, response)
 }
 
-func (h pathHost) RenewOnPath(r *pb.RenewRequest, connected bool) { h.paths.link.Renew(r, connected) }
+func (h pathHost) RenewOnPath(r *pb.RenewRequest) { h.paths.link.Renew(r) }

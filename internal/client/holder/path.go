@@ -30,8 +30,7 @@ type Paths interface {
 	SendOnPath(item []byte, slot wire.WindowSlot) (packet uint32)
 	ProbePath()
 	// RenewOnPath sends a renewal through the path's socket. Its answer goes to Core.Datagram.
-	// Unless the client says that it is connected, the service soon takes it for unreachable, and deals it nothing.
-	RenewOnPath(r *pb.RenewRequest, connected bool)
+	RenewOnPath(*pb.RenewRequest)
 }
 
 type path struct {

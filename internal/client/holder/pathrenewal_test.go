@@ -7,10 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-func (h *pathHarness) RenewOnPath(r *pb.RenewRequest, connected bool) {
-	h.want("it says whether the client is connected", connected == h.core.connected)
-	h.renewals = append(h.renewals, r)
-}
+func (h *pathHarness) RenewOnPath(r *pb.RenewRequest) { h.renewals = append(h.renewals, r) }
 
 // appendFor has an append stored in each 50 ms, and returns the way of each renewal: p for the path, and c for the connection.
 func (h *pathHarness) appendFor(l *Lease, d time.Duration, pathRenews bool) (ways string) {

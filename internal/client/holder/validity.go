@@ -96,7 +96,7 @@ func (s *Session) renew() {
 		ClockMs: uint64(c.now.Sub(s.openedAt).Milliseconds())}
 	onPath := s.renewsOnPath()
 	if onPath {
-		c.path.host.RenewOnPath(request, !late && c.Door() == DoorWell)
+		c.path.host.RenewOnPath(request)
 	}
 	if s.mayBypass() {
 		s.copyIfLate(r, request, late && !onPath)

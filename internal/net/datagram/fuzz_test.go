@@ -12,7 +12,7 @@ func FuzzDatagram(f *testing.F) {
 	door := newDoor(NewSecret())
 	p := issue(door)
 	stranger := issue(newDoor(NewSecret()))
-	f.Add(stranger.sealRequest(renewal, false), confirmation(1))
+	f.Add(stranger.sealRequest(renewal), confirmation(1))
 	f.Add(wire.AppendMessage(renewalOf(renewal).head(), renewal), confirmation(40))
 	f.Fuzz(func(t *testing.T, request, response []byte) {
 		header := append([]byte{version}, p.ticket[:]...)

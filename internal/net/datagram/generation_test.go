@@ -9,22 +9,22 @@ func TestAPassFromBeforeABarGetsNoSuccessorAndRunsOut(t *testing.T) {
 	before, after := NewSecret(), NewSecretOf(1)
 	old, door := issue(newDoor(before)), newDoor(before, after)
 	door.Age(OutdatedFor)
-	_, response, err := old.openReply(must(door.Open(old.sealRequest(renewal, false))).Reply(confirmation(0)))
+	_, response, err := old.openReply(must(door.Open(old.sealRequest(renewal))).Reply(confirmation(0)))
 	if err != nil || response.GetPass() != nil {
 		t.Fatalf("the reply is %v: %v", response, err)
 	}
 	door.Age(time.Second)
 	door.Learn(before, false) // from a server that has been away
-	if _, err := door.Open(old.sealRequest(renewal, false)); err == nil || door.Knows(old.ticket) {
+	if _, err := door.Open(old.sealRequest(renewal)); err == nil || door.Knows(old.ticket) {
 		t.Error("the door still takes the pass")
 	}
-	must(door.Open(issue(newDoor(after)).sealRequest(renewal, false)))
+	must(door.Open(issue(newDoor(after)).sealRequest(renewal)))
 }
 
 func TestADoorThatRestartsAfterABarTakesAnOldSecretFromAnyServer(t *testing.T) {
 	before, door := NewSecret(), newDoor(NewSecretOf(1))
 	door.Learn(before, false)
-	if _, err := door.Open(issue(newDoor(before)).sealRequest(renewal, false)); err != nil {
+	if _, err := door.Open(issue(newDoor(before)).sealRequest(renewal)); err != nil {
 		t.Error(err)
 	}
 }

@@ -113,9 +113,9 @@ func (l *Link) ask() {
 }
 
 // Renew sends a renewal to the link's door. It is sealed and answered like any other.
-func (l *Link) Renew(r *pb.RenewRequest, connected bool) {
+func (l *Link) Renew(r *pb.RenewRequest) {
 	l.sender.mu.Lock()
-	packet := l.sender.pass.sealRequest(r, connected)
+	packet := l.sender.pass.sealRequest(r)
 	l.sender.mu.Unlock()
 	l.Write(packet)
 }

@@ -44,8 +44,6 @@ const (
 	ticketSize = 32
 	sealSize   = 12 + 16
 	headSize   = 16
-	// connectedBit is set in the number at the head of a request that is Connected.
-	connectedBit = 1 << 63
 
 	// MaxSize bounds a datagram, so that no network has to split it.
 	MaxSize = socket.MaxPacket
@@ -105,12 +103,8 @@ func newPass(ticket, key []byte) (*pass, error) {
 	return &pass{ticket: Ticket(ticket), cipher: aead, key: key}, err
 }
 
-func (p *pass) sealRequest(r *pb.RenewRequest, connected bool) []byte {
-	about := renewalOf(r)
-	if connected {
-		about.Number |= connectedBit
-	}
-	return p.cipher.Seal(append([]byte{version}, p.ticket[:]...), nil, wire.AppendMessage(about.head(), r), toDoor)
+func (p *pass) sealRequest(r *pb.RenewRequest) []byte {
+	return p.cipher.Seal(append([]byte{version}, p.ticket[:]...), nil, wire.AppendMessage(renewalOf(r).head(), r), toDoor)
 }
 
 func (p *pass) open(sealed, direction []byte, m proto.Message) (Renewal, error) {
@@ -209,8 +203,6 @@ func (s secret) refresh(response []byte, keyID uint64, permit *Permit, has uint6
 type Request struct {
 	Ticket Ticket
 	Renew  *pb.RenewRequest
-	// Connected says that its client has a working connection, and sent a datagram only because that costs less.
-	Connected bool
 
 	issuer *Issuer
 	secret secret
@@ -229,8 +221,7 @@ func (i *Issuer) Open(packet []byte) (*Request, error) {
 	if r.secret, r.pass, err = i.passOf(r.Ticket); err != nil {
 		return nil, err
 	}
-	about, err := r.pass.open(packet[1+ticketSize:], toDoor, r.Renew)
-	r.Connected = about.Number&connectedBit != 0
+	_, err = r.pass.open(packet[1+ticketSize:], toDoor, r.Renew)
 	return r, err
 }
 

@@ -48,7 +48,7 @@ func confirmation(changes int) []byte {
 func TestAPassIsGoodAtAnotherDoorAndUnderTheNextLeader(t *testing.T) {
 	old, next := NewSecret(), NewSecret()
 	p := issue(newDoor(old))
-	packet := p.sealRequest(renewal, false)
+	packet := p.sealRequest(renewal)
 	if bytes.Contains(packet, le.AppendUint64(nil, renewal.GetSession().GetSecret())) {
 		t.Error("the session's secret is in the clear")
 	}
@@ -61,7 +61,7 @@ func TestAPassIsGoodAtAnotherDoorAndUnderTheNextLeader(t *testing.T) {
 		t.Fatalf("the client got %v about %v: %v", response, about, err)
 	}
 	fresh := must(newPass(response.GetPass().GetTicket(), response.GetPass().GetKey()))
-	if _, err := newDoor(next).Open(fresh.sealRequest(renewal, false)); err != nil {
+	if _, err := newDoor(next).Open(fresh.sealRequest(renewal)); err != nil {
 		t.Errorf("a door that knows only the new leader refuses the new pass: %v", err)
 	}
 }
@@ -69,7 +69,7 @@ func TestAPassIsGoodAtAnotherDoorAndUnderTheNextLeader(t *testing.T) {
 func TestOnlyWholeDatagramsFromTheOtherEndAreTaken(t *testing.T) {
 	door := newDoor(NewSecret())
 	p := issue(door)
-	request := p.sealRequest(renewal, false)
+	request := p.sealRequest(renewal)
 	reply := must(door.Open(request)).Reply(confirmation(0))
 	refused := func(what string, packet []byte) {
 		_, atDoor := door.Open(packet)
@@ -87,14 +87,14 @@ func TestOnlyWholeDatagramsFromTheOtherEndAreTaken(t *testing.T) {
 		}
 	}
 	refused("a request turned into a reply", append([]byte{version}, request[1+ticketSize:]...))
-	refused("another cluster's request", issue(newDoor(NewSecret())).sealRequest(renewal, false))
-	refused("another client's reply", must(door.Open(issue(door).sealRequest(renewal, false))).Reply(confirmation(0)))
+	refused("another cluster's request", issue(newDoor(NewSecret())).sealRequest(renewal))
+	refused("another client's reply", must(door.Open(issue(door).sealRequest(renewal))).Reply(confirmation(0)))
 }
 
 func TestALargeReplyKeepsItsVersionAndLosesItsChanges(t *testing.T) {
 	door := newDoor(NewSecret())
 	p := issue(door)
-	request := p.sealRequest(renewal, false)
+	request := p.sealRequest(renewal)
 	reply := must(door.Open(request)).Reply(confirmation(100))
 	_, response, err := p.openReply(reply)
 	if u := response.GetUpdate(); err != nil || len(reply) > amplification*len(request) || u.GetVersion() != 100 || len(u.GetChanges()) > 0 {

@@ -98,7 +98,7 @@ func (s *Sender) Send(r *pb.RenewRequest, try int) {
 		to = s.open(addr)
 	}
 	if to.used = true; len(to.waiting) < maxWaiting {
-		to.waiting = append(to.waiting, s.pass.sealRequest(r, false))
+		to.waiting = append(to.waiting, s.pass.sealRequest(r))
 	}
 	to.bell.Ring()
 }

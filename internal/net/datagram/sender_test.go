@@ -20,7 +20,7 @@ func TestRepliesUnderTheOldPassAreAllTakenThoughEachBringsANewOne(t *testing.T) 
 	door := newDoor(old, next)
 	var replies [][]byte
 	for range sessions {
-		replies = append(replies, must(door.Open(s.pass.sealRequest(renewal, false))).Reply(confirmation(0)))
+		replies = append(replies, must(door.Open(s.pass.sealRequest(renewal))).Reply(confirmation(0)))
 	}
 	for _, reply := range replies {
 		s.receive(new(route), reply)
@@ -28,7 +28,7 @@ func TestRepliesUnderTheOldPassAreAllTakenThoughEachBringsANewOne(t *testing.T) 
 	if answered != sessions {
 		t.Errorf("%d of %d confirmations were taken", answered, sessions)
 	}
-	if _, err := newDoor(next).Open(s.pass.sealRequest(renewal, false)); err != nil {
+	if _, err := newDoor(next).Open(s.pass.sealRequest(renewal)); err != nil {
 		t.Errorf("the client has no pass from the new leader: %v", err)
 	}
 }
@@ -58,7 +58,7 @@ func TestNoPermitIsTakenFromADatagram(t *testing.T) {
 	s := NewSender(Config{Answered: func(Renewal, *pb.Response) {}})
 	s.pass = issue(door)
 	forged, _ := newDoor(NewSecret()).Refresh(confirmation(0), keyID, &permit, 0)
-	request := must(door.Open(s.pass.sealRequest(renewal, false)))
+	request := must(door.Open(s.pass.sealRequest(renewal)))
 	request.room = MaxSize
 	if s.receive(&route{}, request.Reply(forged)); s.previous == nil || s.permitted != nil {
 		t.Error("the client took the permit, or not the pass")
