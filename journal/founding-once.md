@@ -56,7 +56,7 @@ peers, backups, positions and running clients notice. A new client cannot.
 ## The same record holds the members
 
 It is written with the log's next write after a change takes effect, before that write is acknowledged. A recovery waits for those members as it does for the config's, so the
-rule in `census.go` and its models are unchanged: the record only makes true what they assume of the config. A log that ends before the recorded change has also lost writes, which
+rule in `expected_servers.go` and its models are unchanged: the record only makes true what they assume of the config. A log that ends before the recorded change has also lost writes, which
 covers a cluster that has shrunk, where there is nobody left to wait for.
 
 It costs one small synced file at each start and each change of members. If it cannot be written, the server goes on and the status says so, because a full system disk must not stop a

@@ -150,7 +150,7 @@ expect safe unsure "${known[@]}" VOUCH FALLIBLE=3
 expect unsafe unsure "${known[@]}" VOUCH FALLIBLE=3 AT_ONCE
 # One of the two does not know it.
 expect safe unsure "${known[@]}" FALLIBLE=3 SILENT=2
-expect unsafe unsure "${known[@]}" FALLIBLE=3 SILENT=2 NO_VOW
+expect unsafe unsure "${known[@]}" FALLIBLE=3 SILENT=2 NO_LAST_ACKED
 
 # Two wipes among five. Up to symmetry they hit the two candidates (3), one of them and another
 # server (5), or two others (12).

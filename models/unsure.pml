@@ -28,7 +28,7 @@
  * -DNO_TERM    with KNOWN, a rejected rule: the witness does not keep the term
  * -DSILENT     with KNOWN, a bit for each server that loses its witness with its writes, and so knows of no loss. The
  *              others keep theirs. A leader's witness knows what it has committed, and need not wait for more
- * -DNO_VOW     with SILENT, a rejected rule: a server with no witness is taken to have all that it acknowledged
+ * -DNO_LAST_ACKED     with SILENT, a rejected rule: a server with no witness is taken to have all that it acknowledged
  * -DVOUCH      with KNOWN, an operator vouches for each server that has lost writes, which then ends its recovery
  *              in spite of them. Disks go back only while the last server has the latest entry, so nothing may be lost
  * -DAT_ONCE    with VOUCH, a rejected rule: a vouch takes effect before the freshest log is copied
@@ -106,7 +106,7 @@ byte lost;        /* a bit for each server that has lost writes */
 byte witness[N];  /* such a server's last entry when it was last sure */
 byte witnessTerm[N], kept;
 byte saidLost[N]; /* whose reports said so, in this round */
-#if defined(SILENT) && !defined(NO_VOW)
+#if defined(SILENT) && !defined(NO_LAST_ACKED)
 #define SUSPECT (lost | unsure & SILENT)
 #else
 #define SUSPECT lost

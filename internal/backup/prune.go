@@ -336,8 +336,8 @@ func (p *pruning) merge(ctx context.Context, objects []object) error {
 		for group := range runs.Groups(p.oldest.FanIn) {
 			first := start + len(runs) - len(runs.From(group[0].After))
 			parts := objects[first:][:len(group)]
-			hollow, err := p.isHollow(ctx, parts)
-			if err == nil && hollow {
+			sparse, err := p.isSparse(ctx, parts)
+			if err == nil && sparse {
 				err = p.replace(ctx, parts, func(d io.Writer) (run.Info, error) { return p.oldest.mergeRuns(ctx, d, first, len(parts)) })
 			}
 			if err != nil {
@@ -349,8 +349,8 @@ func (p *pruning) merge(ctx context.Context, objects []object) error {
 	return nil
 }
 
-// isHollow reports whether runs may be merged, and each has more index than events.
-func (p *pruning) isHollow(ctx context.Context, parts []object) (bool, error) {
+// isSparse reports whether runs may be merged, and each has more index than events.
+func (p *pruning) isSparse(ctx context.Context, parts []object) (bool, error) {
 	for _, o := range parts {
 		if o.Level >= catalog.TopLevel {
 			return false, nil

@@ -75,7 +75,7 @@ func ReadNote(folder disk.FS) (Record, error) {
 	}
 	floor, err := strconv.ParseUint(string(bytes.TrimSpace(text)), 10, 53)
 	if err != nil {
-		return Record{}, fmt.Errorf("the file %s beside the backup should hold the last restore's token floor: mend it, or remove it and give --above", NoteFile)
+		return Record{}, fmt.Errorf("the file %s beside the backup should hold the last restore's token floor: fix it, or remove it and give --above", NoteFile)
 	}
 	return readRecord(folder, noteTimeFile, wire.Token(floor)), nil
 }

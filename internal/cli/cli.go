@@ -108,7 +108,7 @@ type exitError struct {
 func (e *exitError) Error() string { return fmt.Sprint(e.err) }
 func (e *exitError) Unwrap() error { return e.err }
 
-// misuse marks a mistake on the command line, which no second try can mend. It returns nil for nil.
+// misuse marks a mistake on the command line, which no second try can fix. It returns nil for nil.
 func misuse(err error) error {
 	if err == nil {
 		return nil

@@ -216,7 +216,7 @@ func (c restoreCmd) renew(a *app, b *backup.Backup, beside backup.Notes) error {
 	var family backup.Family
 	if dir != "" {
 		if family, err = b.Family(disk.Dir(dir)); err != nil {
-			return fmt.Errorf("cannot read the record of earlier restores: %w. Mend that, or set XDG_STATE_HOME to another folder", err)
+			return fmt.Errorf("cannot read the record of earlier restores: %w. Fix that, or set XDG_STATE_HOME to another folder", err)
 		}
 	}
 	floor, err := b.Renew(a.ctx, a.clock, last.Or(family.Last), wire.Token(c.Above))

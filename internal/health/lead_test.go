@@ -76,9 +76,9 @@ func TestTheLeadReturnsEverMoreSeldomToAHomeThatCannotBearIt(t *testing.T) {
 
 func TestAnEntryThatIsAsSlowUnderTheNextLeaderMayOutlastAnyRest(t *testing.T) {
 	var j Judge
-	crawling, others := Leader{Stalled: true, Carrying: true}, wellPlaced(Place{}, Place{})
-	first, _, at := j.firstMove(crawling, others, time.Hour)
-	if second, _, _ := j.firstMove(crawling, others, at+time.Second); first != Stalled || second != None {
+	onSlowLink, others := Leader{Stalled: true, Carrying: true}, wellPlaced(Place{}, Place{})
+	first, _, at := j.firstMove(onSlowLink, others, time.Hour)
+	if second, _, _ := j.firstMove(onSlowLink, others, at+time.Second); first != Stalled || second != None {
 		t.Errorf("the first leader gave way for %q, and the second for %q", first, second)
 	}
 }

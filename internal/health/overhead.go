@@ -68,7 +68,7 @@ func (o *Overhead) stands(leader uint64, needed bool) bool {
 	case o.shared > 0:
 		o.shared = excusedFor
 	default:
-		o.needed = min(o.needed+1, excusedFor+2*conviction)
+		o.needed = min(o.needed+1, excusedFor+2*enoughEvidence)
 	}
 	return o.needed < excusedFor
 }

@@ -16,9 +16,9 @@ const (
 	busyDelay = 50 * time.Millisecond
 
 	// A node is measured about ten times a second. Each time counts for or against it by how many times it is over or under the
-	// bound, up to mostWeight, and conviction makes it slow. So that takes 0.6 s if the case is clear, and 2 s or more if it is not.
-	mostWeight = 3
-	conviction = 18
+	// bound, up to mostWeight, and enoughEvidence makes it slow. So that takes 0.6 s if the case is clear, and 2 s or more if it is not.
+	mostWeight     = 3
+	enoughEvidence = 18
 )
 
 func bound(peers, margin time.Duration) time.Duration { return lateFactor*peers + margin }
@@ -65,11 +65,11 @@ func (m *Meter) weigh(limit time.Duration) {
 		limit /= 2
 	}
 	if over := float64(m.Latest()) / float64(limit); over > 1 {
-		m.evidence = min(m.evidence+min(over, mostWeight), conviction)
+		m.evidence = min(m.evidence+min(over, mostWeight), enoughEvidence)
 	} else {
 		m.evidence = max(m.evidence-min(1/over, mostWeight), 0)
 	}
-	m.fresh, m.slow = false, m.evidence == conviction || m.slow && m.evidence > 0
+	m.fresh, m.slow = false, m.evidence == enoughEvidence || m.slow && m.evidence > 0
 }
 
 // noLimit excuses any delay.

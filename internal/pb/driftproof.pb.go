@@ -55,7 +55,7 @@ const (
 	// This copy of an administrative command came too late, and changed nothing. If the command is still
 	// wanted, send it with a new stamp.
 	Code_CODE_SUPERSEDED Code = 16
-	// The request is sound, but unsafe or impossible as the cluster stands. The message says what to mend first.
+	// The request is sound, but unsafe or impossible as the cluster stands. The message says what to fix first.
 	Code_CODE_REFUSED Code = 15
 	// The inbox no longer remembers the producer, and stores nothing more under its id. An earlier copy may have been stored.
 	Code_CODE_FORGOTTEN Code = 42

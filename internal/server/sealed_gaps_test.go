@@ -189,7 +189,7 @@ func TestARunWhoseIndexIsDamagedEverywhereIsNotGivenUpWhileANodeHasIt(t *testing
 		file[r.IndexOffset()] ^= 1
 		c.check(os.WriteFile(c.files(n, name)[0], file, 0o600))
 	})
-	c.wantLossRefused("cannot be mended")
+	c.wantLossRefused("cannot be repaired")
 	c.whileStopped(func(n *local.Node) { c.check(os.Remove(c.files(n, name)[0])) })
 	c.wantGaps(10, c.acceptGaps())
 }

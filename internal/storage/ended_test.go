@@ -14,7 +14,7 @@ func TestAStandInIsFoundInARunThatItWasMergedInto(t *testing.T) {
 		"a window":              {[]uint8{0}, 0},
 		"a stand-in":            {[]uint8{topLevel}, 1},
 		"a merged run":          {[]uint8{0, 1, 0, topLevel}, 0},
-		"hollow runs":           {[]uint8{0, topLevel, 0, topLevel + 1}, 0},
+		"sparse runs":           {[]uint8{0, topLevel, 0, topLevel + 1}, 0},
 		"a stand-in at first":   {[]uint8{topLevel, 0, topLevel + 1}, 1},
 		"a stand-in in between": {[]uint8{0, topLevel, topLevel, 0, topLevel + 1}, 3},
 		"a stand-in at last":    {[]uint8{topLevel, 0, topLevel, topLevel + 1}, 4},

@@ -92,7 +92,7 @@ func TestANodeThatHasLeftASetErasesALostHistoryToo(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		h, mem := newHistory(4, 40), newMem(1)
 		n := newNode(t, h, mem, small)
-		heir := n.voter.add(newMem(2), small)
+		successor := n.voter.add(newMem(2), small)
 		h.grow(400)
 		n.seal()
 		secret, stored := []byte("an event that the next history stores again"), make(chan error, 1)
@@ -108,7 +108,7 @@ func TestANodeThatHasLeftASetErasesALostHistoryToo(t *testing.T) {
 		tell := func() {
 			n.node.shown.Store(&shownAt{n.node.incarnation.Load(), asOf})
 			n.node.UpdateLedger(&pb.LedgerUpdate{After: e.Cut, Through: e.Cut,
-				State: &pb.SetState{Members: []*pb.SetMember{heir.member}, Sealed: e.Cut, SealedWindows: 2, Erasure: e, AsOf: asOf}})
+				State: &pb.SetState{Members: []*pb.SetMember{successor.member}, Sealed: e.Cut, SealedWindows: 2, Erasure: e, AsOf: asOf}})
 		}
 		eventually(t, "it has ended or waits", func() bool {
 			tell()

@@ -179,12 +179,12 @@ func TestANodeErasesASetThatItHasLeftOnlyOnAStateThatIsNewEnough(t *testing.T) {
 	n := newNode(t, h, newMem(1), small)
 	h.grow(400)
 	n.beginErasure()
-	heir := n.voter.add(newMem(2), small)
+	successor := n.voter.add(newMem(2), small)
 	n.seal()
 	runs, e := len(n.catalog.Runs()), n.voter.erasure
 	leave := func(asOf uint64) (leaving bool) {
 		state := n.setState()
-		state.Members, state.AsOf = []*pb.SetMember{heir.member}, asOf
+		state.Members, state.AsOf = []*pb.SetMember{successor.member}, asOf
 		n.node.UpdateLedger(&pb.LedgerUpdate{Set: uint32(n.voter.id), State: state, After: n.sealed, Through: n.sealed})
 		n.mu.Lock()
 		defer n.mu.Unlock()

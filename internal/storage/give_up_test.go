@@ -38,7 +38,7 @@ func TestANodeThatDiesWithARunAndItsIndexKeepsTheRun(t *testing.T) {
 	}
 }
 
-func TestARunWhoseIndexIsDamagedInAnotherPlaceOnEachNodeIsMended(t *testing.T) {
+func TestARunWhoseIndexIsDamagedInAnotherPlaceOnEachNodeIsRepaired(t *testing.T) {
 	t.Parallel()
 	h := newHistory(3, 400)
 	h.grow(2000)
@@ -63,7 +63,7 @@ func TestARunWhoseIndexIsDamagedInAnotherPlaceOnEachNodeIsMended(t *testing.T) {
 		n.repairer.Suspect(&run.Error{Run: r.Info})
 	}
 	for _, n := range nodes {
-		n.until("the run is mended", n.sound)
+		n.until("the run is repaired", n.sound)
 		n.check()
 	}
 }

@@ -22,8 +22,8 @@ import (
 // merged only when that costs little, when they are bound for the archive, or when there are too many of them.
 const (
 	topLevel = catalog.TopLevel
-	// Runs are hollow if their indexes have this much for each event. A larger group is opened to see that only if it has few events.
-	hollowIndexBytes, fewEvents = 32, 1 << 18
+	// Runs are sparse if their indexes have this much for each event. A larger group is opened to see that only if it has few events.
+	sparseIndexBytes, fewEvents = 32, 1 << 18
 	// A tiny group takes its time in round trips and syncs, so several are merged at once.
 	tinyGroup, tinyAtOnce = 1 << 20, 4
 	// maxUnmerged runs of one level may wait. Those of all levels can stay open together.
@@ -184,7 +184,7 @@ func (s *set) isDue(group catalog.Runs, unmerged int) bool {
 	if unmerged > maxUnmerged {
 		return true
 	}
-	cheap := group.Bytes() <= s.cfg.SmallGroup || eventsIn(group) <= fewEvents && isHollow(group, s.indexBytes)
+	cheap := group.Bytes() <= s.cfg.SmallGroup || eventsIn(group) <= fewEvents && isSparse(group, s.indexBytes)
 	if !s.node.archive.Any() {
 		return cheap
 	}
@@ -203,9 +203,9 @@ func eventsIn(runs catalog.Runs) (events int64) {
 	return events
 }
 
-// isHollow reports whether runs are little but the marks of trimmed spans. Each has one for every stream, and a merge joins those.
-func isHollow(runs catalog.Runs, indexBytes func(catalog.Run) int64) bool {
-	left := eventsIn(runs) * hollowIndexBytes
+// isSparse reports whether runs are little but the marks of trimmed spans. Each has one for every stream, and a merge joins those.
+func isSparse(runs catalog.Runs, indexBytes func(catalog.Run) int64) bool {
+	left := eventsIn(runs) * sparseIndexBytes
 	for i := 0; i < len(runs) && left > 0; i++ {
 		left -= indexBytes(runs[i])
 	}

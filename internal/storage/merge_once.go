@@ -31,7 +31,7 @@ func (s *set) toMergeOnce(runs catalog.Runs) (groups []catalog.Runs) {
 
 // savedUp returns the runs that wait for such a merge. None do while the disk has no room for it.
 func (s *set) savedUp(runs catalog.Runs) catalog.Runs {
-	if s.cramped.Load() {
+	if s.shortOfRoom.Load() {
 		return nil
 	}
 	return slices.Concat(s.toMergeOnce(runs)...)
@@ -40,7 +40,7 @@ func (s *set) savedUp(runs catalog.Runs) catalog.Runs {
 // wholeGroups returns those of toMergeOnce that are due.
 func (s *set) wholeGroups(runs catalog.Runs) []catalog.Runs {
 	due := slices.DeleteFunc(s.toMergeOnce(runs), func(group catalog.Runs) bool { return len(group) < s.cfg.FanIn*s.cfg.FanIn })
-	s.cramped.Store(len(due) > 0 && !s.hasRoom(roomToMerge(due[0].Bytes())))
+	s.shortOfRoom.Store(len(due) > 0 && !s.hasRoom(roomToMerge(due[0].Bytes())))
 	return due
 }
 

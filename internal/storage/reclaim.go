@@ -63,13 +63,13 @@ func (r round) reclaim() error {
 		r.problems.noteBacklog(reclaiming, r.cfg.Clock, false)
 		return r.problems.report(reclaiming, nil)
 	}
-	r.repairer.MendTrimmed(r.ctx, r.settled(), r.First, r.Last, r.Lead)
+	r.repairer.ReassembleTrimmed(r.ctx, r.settled(), r.First, r.Last, r.Lead)
 	began, short := r.cfg.Clock.Now(), !r.hasRoom(mergeReserve)
 	runs := slices.DeleteFunc(slices.Clone(r.settled()), func(in catalog.Run) bool { return !r.mayRewrite(in) || in.Events == 0 })
 	failure := r.estimate(runs, short)
 	dead := func(in catalog.Run) int { return r.estimates.byRun[in.Info].dead }
 	due := slices.DeleteFunc(runs, func(in catalog.Run) bool { return !r.estimates.byRun[in.Info].isDue(short && !in.Archived) })
-	if !short && !r.cramped.Load() {
+	if !short && !r.shortOfRoom.Load() {
 		due = r.withoutExpiring(due)
 	}
 	// The runs that keep the least go first: they free space soonest, and their rewrites need the least.
@@ -86,7 +86,7 @@ func (r round) reclaim() error {
 		r.problems.noteBacklog(reclaiming, r.cfg.Clock, true)
 	}
 	r.problems.noteBacklog(reclaiming, r.cfg.Clock, len(due) > 0 || turn.waits)
-	return r.problems.report(reclaiming, cmp.Or(r.ctx.Err(), failure, r.mergeHollow()))
+	return r.problems.report(reclaiming, cmp.Or(r.ctx.Err(), failure, r.mergeSparse()))
 }
 
 func (r round) mayRewrite(in catalog.Run) bool { return r.Lead || !in.Archived }
@@ -176,10 +176,10 @@ func (e *estimate) count(trims Trims, now clock.Instant) {
 	}
 }
 
-// mergeHollow merges fully merged or archived runs further once they are little but marks, so that those do not pile up.
-func (r round) mergeHollow() (failure error) {
+// mergeSparse merges fully merged or archived runs further once they are little but marks, so that those do not pile up.
+func (r round) mergeSparse() (failure error) {
 	for group := range r.settled().Groups(r.cfg.FanIn) {
-		if group[0].Level < topLevel && !group[0].Archived || !isHollow(group, r.estimates.indexBytes) ||
+		if group[0].Level < topLevel && !group[0].Archived || !isSparse(group, r.estimates.indexBytes) ||
 			slices.ContainsFunc(group, func(in catalog.Run) bool { return !r.mayRewrite(in) }) {
 			continue
 		}

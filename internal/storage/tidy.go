@@ -28,8 +28,8 @@ type upkeep struct {
 
 	// canMerge says, by level, that the latest pass met few runs, or had room to merge some.
 	canMerge [topLevel]atomic.Bool
-	// late says that work has piled up, and cramped that the disk has no room to merge windows straight to the top level.
-	late, cramped atomic.Bool
+	// late says that work has piled up, and shortOfRoom that the disk has no room to merge windows straight to the top level.
+	late, shortOfRoom atomic.Bool
 
 	// These need the set's lock.
 	claims   []*claim

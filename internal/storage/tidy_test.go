@@ -175,15 +175,15 @@ func TestLargeRunsThatAreMostlyMarksAreDueForMerging(t *testing.T) {
 	n := newNode(t, h, newMem(1), unmerged)
 	h.grow(200)
 	n.seal()
-	hollow := func() bool { return isHollow(n.runs(), n.indexBytes) }
-	if hollow() {
-		t.Error("runs that have lost nothing are hollow")
+	sparse := func() bool { return isSparse(n.runs(), n.indexBytes) }
+	if sparse() {
+		t.Error("runs that have lost nothing are sparse")
 	}
 	for id := range wire.ShardID(399) {
 		h.trim(id+1, 1<<40)
 	}
 	n.apply()
-	if n.reclaim(false); !hollow() || eventsIn(n.runs()) == 0 {
-		t.Errorf("with %d events left in %d bytes, the runs are hollow: %v", eventsIn(n.runs()), n.runs().Bytes(), hollow())
+	if n.reclaim(false); !sparse() || eventsIn(n.runs()) == 0 {
+		t.Errorf("with %d events left in %d bytes, the runs are sparse: %v", eventsIn(n.runs()), n.runs().Bytes(), sparse())
 	}
 }

@@ -97,9 +97,9 @@ func TestAnObjectStaysWhileItsSuccessorIsMissing(t *testing.T) {
 	n := setWith(t, h, archive.Folder{FS: objects})[0]
 	must(t, n.tryArchive(r, true))
 	old := n.runs()[0].Info
-	heir := old
-	heir.Events--
-	n.archived = append([]string{heir.Name()}, r.runs[1:]...)
+	successor := old
+	successor.Events--
+	n.archived = append([]string{successor.Name()}, r.runs[1:]...)
 	n.poll()
 	_, _ = n.archiver.Round(t.Context(), true) // it fails to fetch the successor's index
 	if doomed, _ := n.archiver.Needless(); len(doomed) > 0 || !slices.Contains(objects.Files(), n.archiver.ObjectName(old)) {

@@ -21,10 +21,10 @@ import (
 // earlier releases let run, and a server that has copied the snapshot of an odd founder.
 
 const (
-	foundingTerm = 1
-	charterEvery = time.Second
+	foundingTerm          = 1
+	announceFoundingEvery = time.Second
 	// A server that differs is reported for this long after it last said so.
-	reportOddFor = 3 * charterEvery
+	reportOddFor = 3 * announceFoundingEvery
 )
 
 // Settings are what a founder is given besides the members.
@@ -41,20 +41,20 @@ type Founded interface {
 	Settings() Settings
 }
 
-// charter is what one server has to show of its founding.
-type charter struct {
+// foundingInfo is what one server has to show of its founding.
+type foundingInfo struct {
 	Settings
 	applied position // the entry as of which it has the Settings
 	// members is a digest of the membership that entry membersIndex set.
 	membersIndex, members uint64
 }
 
-func (h charter) hello(to uint64) Message {
+func (h foundingInfo) hello(to uint64) Message {
 	return Message{Kind: KindHello, To: to, Echo: h.DriftPPM, Round: h.Keys, Index: h.applied.index, LogTerm: h.applied.term, Commit: h.membersIndex, Hint: h.members}
 }
 
-func charterOf(m *Message) charter {
-	return charter{Settings{m.Echo, m.Round}, m.position(), m.Commit, m.Hint}
+func foundingInfoOf(m *Message) foundingInfo {
+	return foundingInfo{Settings{m.Echo, m.Round}, m.position(), m.Commit, m.Hint}
 }
 
 // digestOf leaves out the addresses, which decide no majority.
@@ -75,15 +75,15 @@ type founders struct {
 }
 
 type founder struct {
-	charter
+	foundingInfo
 	heardAt time.Duration
 	// differs says how, and is empty unless the server is ignored.
 	differs string
 }
 
-func (c *Core) charter() charter {
+func (c *Core) foundingInfo() foundingInfo {
 	applied := c.applier.applied
-	return charter{c.founders.settings, position{applied, c.log.term(applied)}, c.members.GetIndex(), digestOf(c.members.GetMembers())}
+	return foundingInfo{c.founders.settings, position{applied, c.log.term(applied)}, c.members.GetIndex(), digestOf(c.members.GetMembers())}
 }
 
 // applied notes the settings after an Apply.
@@ -94,7 +94,7 @@ func (f *founders) applied(c *Core, settings Settings) {
 	}
 }
 
-// ignores takes the charter from a message that has one, and reports whether the sender differs.
+// ignores takes the foundingInfo from a message that has one, and reports whether the sender differs.
 func (f *founders) ignores(c *Core, m *Message) bool {
 	other := f.others[m.From]
 	if m.Kind == KindHello && (len(m.Members) > 0 || m.Echo != 0) {
@@ -104,7 +104,7 @@ func (f *founders) ignores(c *Core, m *Message) bool {
 			}
 			f.others[m.From] = other
 		}
-		other.charter, other.heardAt = charterOf(m), c.time.age
+		other.foundingInfo, other.heardAt = foundingInfoOf(m), c.time.age
 		c.noteAddresses(m.Members) // so that it can be told too
 		f.judge(c, m.From)
 	}
@@ -122,7 +122,7 @@ func (f *founders) judgeAll(c *Core) {
 func (f *founders) judge(c *Core, id uint64) {
 	other := f.others[id]
 	before := other.differs
-	if differs, known := f.compare(c, other.charter); known {
+	if differs, known := f.compare(c, other.foundingInfo); known {
 		other.differs = differs
 	}
 	if other.differs != before && other.differs != "" {
@@ -140,7 +140,7 @@ func (f *founders) contested(c *Core) bool {
 }
 
 // compare says how another server's founding differs. That may not be known until both have applied the same entry.
-func (f *founders) compare(c *Core, theirs charter) (differs string, known bool) {
+func (f *founders) compare(c *Core, theirs foundingInfo) (differs string, known bool) {
 	own := f.settings
 	if m := c.log.membershipAt(theirs.membersIndex); m != nil && m.Index == theirs.membersIndex && m.Index <= c.settled && digestOf(m.Members) != theirs.members {
 		var ids []uint64
@@ -162,7 +162,7 @@ func (f *founders) compare(c *Core, theirs charter) (differs string, known bool)
 
 func (f *founders) tick(c *Core) {
 	f.judgeAll(c)
-	if f.settings.DriftPPM == 0 || c.time.since(f.toldAt) < charterEvery {
+	if f.settings.DriftPPM == 0 || c.time.since(f.toldAt) < announceFoundingEvery {
 		return
 	}
 	f.toldAt = c.time.age
@@ -172,7 +172,7 @@ func (f *founders) tick(c *Core) {
 			odd = append(odd, &pb.Member{Id: id})
 		}
 	}
-	own := c.charter()
+	own := c.foundingInfo()
 	for _, m := range union(c.knownMembers(), odd) {
 		if m.Id != c.id {
 			c.send(own.hello(m.Id))

@@ -13,7 +13,7 @@ func TestRemedyKeepsTheFounderThatLedAlone(t *testing.T) {
 	w.must(Found(other.fs, w.seeds, 1, other.save))
 	other.start()
 	for from, to := range map[*server]*server{alone: other, other: alone} {
-		hello := from.core.charter().hello(to.id)
+		hello := from.core.foundingInfo().hello(to.id)
 		hello.From, hello.Members = from.id, []*pb.Member{member(from.id)}
 		to.core.Step(hello, to.now())
 		to.expectProblem("keep the folder of server 1,")
@@ -27,7 +27,7 @@ func TestLoneFounderStopsLeadingOnceItMeetsAnother(t *testing.T) {
 	w.must(Found(other.fs, w.seeds, 1, other.save))
 	greet := func() {
 		other.start()
-		hello := other.core.charter().hello(alone.id)
+		hello := other.core.foundingInfo().hello(alone.id)
 		hello.From, hello.Members = other.id, []*pb.Member{member(other.id)}
 		alone.core.Step(hello, alone.now())
 		other.kill()

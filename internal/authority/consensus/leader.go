@@ -33,14 +33,14 @@ type follower struct {
 	probedAt time.Duration
 	snapshot uint64 // the index of its snapshot
 	// restarts counts the large appends that have begun to arrive afresh since it last took entries.
-	restarts int
-	chase    chase
+	restarts  int
+	lagSample lagSample
 }
 
 func (c *Core) beginLeading() {
 	c.incarnations.renew(c)
 	for _, p := range c.peers {
-		p.follower = follower{countedAt: c.time.age, probedAt: never, chase: chase{index: c.log.last().index, since: c.time.age}}
+		p.follower = follower{countedAt: c.time.age, probedAt: never, lagSample: lagSample{index: c.log.last().index, since: c.time.age}}
 	}
 	c.election.beatAt, c.woken = never, true
 	c.barrier = barrier{}
@@ -88,7 +88,7 @@ func (c *Core) tickLeader() {
 		}
 		c.local(raftpb.MsgBeat)
 	}
-	c.chaseFollowers()
+	c.sampleFollowerLag()
 	c.handover.tick(c)
 }
 

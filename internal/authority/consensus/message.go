@@ -37,7 +37,7 @@ const (
 // The messages that Driftproof adds.
 const (
 	// KindHello starts a connection. Members holds the sender, whom the receiver may not know yet.
-	// With Members or Echo it has the sender's charter (founders.go). With neither it only brings the Roster.
+	// With Members or Echo it has the sender's foundingInfo (founders.go). With neither it only brings the Roster.
 	// One with Beat says why the sender gave up the lead: that is a health.Cause and, above its 8 bits, Rest.Unproven. Matched is Rest.Moves.
 	KindHello Kind = KindReadReply + 1 + iota
 	// KindNudge tells a leader that its heartbeats have stopped.

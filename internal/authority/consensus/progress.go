@@ -13,7 +13,7 @@ const (
 	giveUpAfter  = 3 * time.Second
 	// Once a commit has waited for carryAfter, the leader says so if that is for an entry which is on its way.
 	carryAfter = time.Second
-	// Bytes also arrive on a link that only crawls. So such an entry gets the time that it needs at so many bytes a second.
+	// Bytes also arrive on a very slow link. So such an entry gets the time that it needs at so many bytes a second.
 	leastRate = 256 << 10
 )
 
@@ -82,27 +82,27 @@ func (p *progress) stalled(c *Core) bool {
 	return c.leading() && c.time.since(p.movedAt) >= stalledAfter
 }
 
-// chase times one committed entry at a time on its way to a member's disk.
-type chase struct {
+// lagSample times one committed entry at a time on its way to a member's disk.
+type lagSample struct {
 	index uint64
 	since time.Duration
 	quick bool // the last came in time
 }
 
-// chaseFollowers runs at each tick of a leader.
-func (c *Core) chaseFollowers() {
+// sampleFollowerLag runs at each tick of a leader.
+func (c *Core) sampleFollowerLag() {
 	for _, m := range c.members.GetMembers() {
-		if p := c.peer(m.Id); c.match(m.Id) >= max(p.chase.index, 1) {
-			p.chase = chase{c.state.Commit, c.time.age, p.chase.index > 0 && c.inTime(m.Id)}
+		if p := c.peer(m.Id); c.match(m.Id) >= max(p.lagSample.index, 1) {
+			p.lagSample = lagSample{c.state.Commit, c.time.age, p.lagSample.index > 0 && c.inTime(m.Id)}
 		}
 	}
 }
 
 func (c *Core) inTime(id uint64) bool {
-	return c.time.since(c.peer(id).chase.since) < presentFor+c.distance(id)
+	return c.time.since(c.peer(id).lagSample.since) < presentFor+c.distance(id)
 }
 
 // keepsUp reports whether a member syncs what is committed about as soon as its distance allows.
 func (c *Core) keepsUp(id uint64) bool {
-	return c.match(id) >= max(c.state.Commit, c.peer(id).chase.index) || c.peer(id).chase.quick && c.inTime(id)
+	return c.match(id) >= max(c.state.Commit, c.peer(id).lagSample.index) || c.peer(id).lagSample.quick && c.inTime(id)
 }

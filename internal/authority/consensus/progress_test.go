@@ -46,8 +46,8 @@ func TestFarServersHelpToReplaceAStalledLeader(t *testing.T) {
 			w.loseEntries(func(s *server) bool { return s == bad })
 			w.run(giveUpAfter + time.Second)
 		},
-		"crawls": func(w *world, bad *server) {
-			if took, _ := w.carry(3<<20, crawling(bad)); took > 5*time.Second {
+		"has a very slow link": func(w *world, bad *server) {
+			if took, _ := w.carry(3<<20, slowLinksOf(bad)); took > 5*time.Second {
 				w.t.Errorf("the entry took %v", took)
 			}
 		},

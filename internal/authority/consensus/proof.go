@@ -9,10 +9,10 @@ import (
 // The freshest log holds every commit only if each majority has a server that still has what it acknowledged.
 // Where the disks themselves say otherwise, a recovery does not end.
 
-// vowed returns the last entry for which a commit may rest on this server's word. It is zero if the witness is gone.
-func (c *Core) vowed() position {
+// lastAcked returns the last entry for which a commit may rest on this server's word. It is zero if the witness is gone.
+func (c *Core) lastAcked() position {
 	if c.trust.doubting() {
-		return c.trust.vowed
+		return c.trust.lastAcked
 	}
 	return c.log.last()
 }
@@ -49,31 +49,31 @@ func (s *recovery) missing(c *Core, voters []*pb.Member) string {
 			}
 			return fmt.Sprintf("writes were lost on %s, so no log may be left that has all that was committed", servers(ids))
 		}
-		if doubt := s.lostVow(c, membership.GetMembers()); doubt != "" {
+		if doubt := s.lostAck(c, membership.GetMembers()); doubt != "" {
 			return doubt
 		}
 	}
 	return ""
 }
 
-// lostVow says which server has acknowledged an entry that no log has, if that may have been committed. A follower learns
+// lostAck says which server has acknowledged an entry that no log has, if that may have been committed. A follower learns
 // of a commit only after the client, and a server without a witness cannot show that it never had the entry.
-func (s *recovery) lostVow(c *Core, members []*pb.Member) string {
-	vowed := func(id uint64) position {
+func (s *recovery) lostAck(c *Core, members []*pb.Member) string {
+	lastAcked := func(id uint64) position {
 		if id == c.id {
-			return c.vowed()
+			return c.lastAcked()
 		}
 		return position{s.reports[id].Snapshot, s.reports[id].Hint}
 	}
 	last := c.log.last()
 	mayHaveHad := func(id uint64) bool {
 		r, answered := s.reports[id]
-		return vowed(id).fresherThan(last) || vowed(id).term == 0 && (!answered || r.Nonce != 0)
+		return lastAcked(id).fresherThan(last) || lastAcked(id).term == 0 && (!answered || r.Nonce != 0)
 	}
 	for _, m := range votersOf(members) {
-		if vowed(m.Id).fresherThan(last) && majority(members, mayHaveHad) {
+		if lastAcked(m.Id).fresherThan(last) && majority(members, mayHaveHad) {
 			return fmt.Sprintf("writes were lost on server %d, which had acknowledged entry %d. The freshest log ends at %d, "+
-				"and too few servers have a witness to show that the entry was not committed", m.Id, vowed(m.Id).index, last.index)
+				"and too few servers have a witness to show that the entry was not committed", m.Id, lastAcked(m.Id).index, last.index)
 		}
 	}
 	return ""

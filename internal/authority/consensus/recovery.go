@@ -18,7 +18,7 @@ const (
 // recovery lets an unsure server trust its disk while nobody leads, as after a power cut. It is like the
 // recovery protocol of Viewstamped Replication, but needs no leader.
 //
-// It asks every voter, and all who may have become one (census.go), for their term and last entry. A majority is not enough: the only one that
+// It asks every voter, and all who may have become one (expected_servers.go), for their term and last entry. A majority is not enough: the only one that
 // still holds a committed entry may be among the rest. A leader gives no report. The server
 // adopts the highest term, copies the freshest log, and asks again, until its own log is the
 // freshest. Raft's ordinary rule then keeps it from voting for a log that lacks anything committed.
@@ -117,7 +117,7 @@ func (c *Core) answerRecovery(m *Message) {
 		r := c.report()
 		r.To, r.Echo, r.Round, r.Reject = m.From, m.Echo, m.Round, c.leading()
 		r.Commit, r.Beat = c.state.FloorIndex, c.trust.floorTerm
-		r.Snapshot, r.Hint = c.vowed().index, c.vowed().term
+		r.Snapshot, r.Hint = c.lastAcked().index, c.lastAcked().term
 		c.nameCandidates(&r)
 		if in := c.incarnations.of(m.From); slices.Contains(c.writer.savedRoster.Known, in) {
 			r.Matched = in.Name

@@ -17,7 +17,7 @@ const (
 	repairLimit = 300 * time.Millisecond // for a peer to answer, before the next is asked
 )
 
-// repair mends the log and the snapshot from peers, with or without a leader.
+// repair repairs the log and the snapshot from peers, with or without a leader.
 //
 // The log knows the term of a damaged entry, and an index and a term identify it. So Raft goes on as
 // if nothing were missing, and any server that has the entry can supply it. If that server has
@@ -61,7 +61,7 @@ func (r *repair) blocksApply(c *Core) bool {
 	return slices.ContainsFunc(r.damage, func(d wal.Damage) bool { return d.Snapshot || d.Last > c.snapshot.index })
 }
 
-// next returns the damage to mend first. Entries that the snapshot covers come last, and only if the application
+// next returns the damage to repair first. Entries that the snapshot covers come last, and only if the application
 // still needs them. Otherwise compact drops them.
 func (r *repair) next(c *Core) (d wal.Damage, ok bool) {
 	for _, after := range [...]uint64{c.snapshot.index, c.proposer.NeededAfter()} {

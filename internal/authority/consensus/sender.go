@@ -137,7 +137,7 @@ func (s *sender) run(ctx context.Context) {
 func (s *sender) connect(ctx context.Context, end context.CancelFunc) error {
 	n := s.node
 	n.mu.Lock()
-	self, to, hello := n.core.Member(n.config.ID), n.core.Member(s.to), n.core.charter().hello(s.to)
+	self, to, hello := n.core.Member(n.config.ID), n.core.Member(s.to), n.core.foundingInfo().hello(s.to)
 	hello.History = n.core.history.History
 	n.mu.Unlock()
 	dial := n.config.Net.Dial

@@ -118,7 +118,7 @@ func (r *repair) problem(c *Core) string {
 	if len(c.knownMembers()) == 1 {
 		return what + ", but it is the only member: restore a backup"
 	}
-	return what + ". If the others are well, emptying its folder also mends it"
+	return what + ". If the others are well, emptying its folder also repairs it"
 }
 
 func (t *trust) problem(c *Core) string {

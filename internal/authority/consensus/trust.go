@@ -29,8 +29,8 @@ type trust struct {
 	doubt string
 	// witnessed is how far the log had come by the witness's word, if the disk does not agree with that.
 	witnessed extent
-	// vowed is the last entry for which a commit may rest on this server's word, by the witness, or zero.
-	vowed position
+	// lastAcked is the last entry for which a commit may rest on this server's word, by the witness, or zero.
+	lastAcked position
 	// floorTerm is the term of the state's FloorIndex, or zero if that is not known.
 	floorTerm uint64
 }

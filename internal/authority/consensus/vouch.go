@@ -54,7 +54,7 @@ func (c *Core) Vouch(asked *pb.Recovery) error {
 		return pb.Errorf(pb.Code_CODE_INVALID, "server %d cannot be vouched for, since %s", c.id, c.strangers.problem(c))
 	}
 	if c.repair.abstains {
-		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is damaged, which no word can mend (%s): start a server that has the data, "+
+		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is damaged, which a vouch cannot repair (%s): start a server that has the data, "+
 			"or empty this one's folder, or restore a backup", c.id, c.problem())
 	}
 	if v := &c.recovery.vouch; c.trust.doubting() && !v.given {

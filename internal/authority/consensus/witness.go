@@ -190,9 +190,9 @@ func (w *witness) checkDisk(c *Core, record *witnessRecord, log *wal.Log) (doubt
 	if record == nil {
 		return doubt, w.forget()
 	}
-	c.trust.vowed = record.last
+	c.trust.lastAcked = record.last
 	if lead := w.lead(); lead.term != 0 && lead.term == record.last.term {
-		c.trust.vowed = lead
+		c.trust.lastAcked = lead
 		if lead.index > record.commit.index {
 			record.commit = lead
 		}

@@ -87,8 +87,8 @@ func (c *Controller) surveyLabels() {
 	}
 }
 
-// hindmost returns the set that has come least far.
-func (v *labelSurvey) hindmost() (set int) {
+// furthestBehind returns the set that has come least far.
+func (v *labelSurvey) furthestBehind() (set int) {
 	for i, at := range v.places {
 		if at.GetAfter() < v.places[set].GetAfter() {
 			set = i
@@ -98,7 +98,7 @@ func (v *labelSurvey) hindmost() (set int) {
 }
 
 func (v *labelSurvey) readPage(ctx context.Context, nodes *Nodes, sources []query.Source) error {
-	set := v.hindmost()
+	set := v.furthestBehind()
 	src, from := sources[set], v.places[set]
 	if from.GetAfter() >= min(src.At.Index, v.end) {
 		v.places[set] = &pb.FeedPlace{After: v.end}
@@ -116,7 +116,7 @@ func (v *labelSurvey) readPage(ctx context.Context, nodes *Nodes, sources []quer
 
 // complete returns the end of the last bucket that every set has passed.
 func (v *labelSurvey) complete() uint64 {
-	at := v.places[v.hindmost()].GetAfter()
+	at := v.places[v.furthestBehind()].GetAfter()
 	if at >= v.end {
 		return v.end
 	}

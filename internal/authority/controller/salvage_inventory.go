@@ -113,7 +113,7 @@ func (v *survey) checkNoneUnusable() error {
 	for _, p := range v.lost {
 		for extent, node := range v.sets[p.set].unusable {
 			if extent.After < p.Through && p.After < extent.Through {
-				return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because node %d has a copy of the run of set %d that ends at log entry %d, which cannot be mended, "+
+				return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because node %d has a copy of the run of set %d that ends at log entry %d, which cannot be repaired, "+
 					"and some of whose events may still be read. Save those with `driftproof read`. Then stop the node, move the file that "+
 					"`driftproof status` names out of its folder, and start it again", node, p.set, extent.Through)
 			}

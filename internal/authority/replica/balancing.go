@@ -27,8 +27,8 @@ func (b *balancing) latest() balance.Meter {
 	return balance.Meter{}
 }
 
-// glance is a balance.View.
-func (r *Replica) glance(f func(*state.Machine)) {
+// viewState is a balance.View.
+func (r *Replica) viewState(f func(*state.Machine)) {
 	_, _ = r.view(func(m *state.Machine) error {
 		f(m)
 		return nil
@@ -39,14 +39,14 @@ func (r *Replica) glance(f func(*state.Machine)) {
 func (r *Replica) endSpan() {
 	b := &r.balancing
 	b.picks = r.takeSpan(b.picks)
-	meter := b.latest().With(r.glance, b.picks)
+	meter := b.latest().With(r.viewState, b.picks)
 	b.meter.Store(&meter)
 
 	s := r.raft.Load()
 	if !s.Leading || r.version.Load() < version.V5 {
 		return
 	}
-	for _, command := range b.planner.Plan(r.glance, meter) {
+	for _, command := range b.planner.Plan(r.viewState, meter) {
 		if r.submit(s.Ctx, s, &pb.Request{Body: &pb.Request_Rebalance{Rebalance: command}}) != nil {
 			return // the next leader makes its own plan
 		}
@@ -63,11 +63,11 @@ func (a asked) describePool(call query.Call, req *pb.Request) (*pb.Response, err
 	}
 	info := resp.GetPools().GetPools()[0]
 	return resp, call.InTurn(0, func(context.Context) error {
-		info.Busiest = a.balancing.latest().Busiest(a.glance, name)
+		info.Busiest = a.balancing.latest().Busiest(a.viewState, name)
 		var failing []string
 		for from, more := uint32(0), true; more && len(failing) < min(int(info.GetFailing()), shownFailing); from += shardsAtOnce {
 			more = false
-			a.glance(func(m *state.Machine) { failing, more = m.FailingIn(failing, name, from, shardsAtOnce) })
+			a.viewState(func(m *state.Machine) { failing, more = m.FailingIn(failing, name, from, shardsAtOnce) })
 		}
 		info.FailingShards = failing[:min(len(failing), shownFailing)]
 		return nil

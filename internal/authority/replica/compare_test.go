@@ -77,11 +77,11 @@ func TestARepeatIsComparedWithWhatWasStored(t *testing.T) {
 func TestRepeatsThatCannotBeComparedHoldUpNobodyElse(t *testing.T) {
 	r := startAlone(t)
 	var begun atomic.Int64
-	mended := make(chan struct{})
+	repaired := make(chan struct{})
 	r.bent.Store(&bentHistory{beforeRead: func(ctx context.Context, _ wire.Seq) error {
 		begun.Add(1)
 		select {
-		case <-mended:
+		case <-repaired:
 		case <-ctx.Done():
 		}
 		return ctx.Err()
@@ -90,7 +90,7 @@ func TestRepeatsThatCannotBeComparedHoldUpNobodyElse(t *testing.T) {
 	r.append(repeater, 1, "x")
 	var flood sync.WaitGroup
 	defer flood.Wait()
-	defer close(mended)
+	defer close(repaired)
 	const repeats = 32
 	for i := range int64(repeats) {
 		flood.Go(func() {

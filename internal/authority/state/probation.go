@@ -10,7 +10,7 @@ import "time"
 // until it has outlived the session that it may have replaced. journal/sick-workers.md has the options.
 
 // In leases of the member concerned: how long it is young, and how long its silence then puts newcomers on probation.
-const youngLeases, waryLeases = 3, 6
+const youngLeases, probationLeases = 3, 6
 
 // age is how long the member is known to have lived since it joined, or since its probation ended.
 func (h *holding) age() time.Duration { return max(h.session.renewed-h.since, 0) }
@@ -34,7 +34,7 @@ func (p *pool) admitsOnProbation(now time.Duration) bool { return now < p.probat
 func (m *Machine) noteSilence(s *session) {
 	for _, h := range s.holdings[1:] {
 		if m.has(probation) && h.member && h.age() < youngLeases*s.lease {
-			h.pool.probationUntil = max(h.pool.probationUntil, m.clock.now+waryLeases*s.lease)
+			h.pool.probationUntil = max(h.pool.probationUntil, m.clock.now+probationLeases*s.lease)
 		}
 	}
 }

@@ -57,8 +57,8 @@ func TestACrashLoopStarvesNoShard(t *testing.T) {
 	}
 }
 
-// waryFleet has ten established members, and an eleventh has died young.
-func waryFleet(t *testing.T, spec *pb.PoolSpec) *fleet {
+// fleetAfterEarlyDeath has ten established members, and an eleventh has died young.
+func fleetAfterEarlyDeath(t *testing.T, spec *pb.PoolSpec) *fleet {
 	f := newFleet(t, spec)
 	f.join(10, 0)
 	f.run(2 * fleetLease)
@@ -71,19 +71,19 @@ func TestProbationEnds(t *testing.T) {
 	everyoneWorks := func(f *fleet) func() bool {
 		return func() bool { return f.m.pools[0].probation.Len() == 0 && f.info().LeastPerWorker > 0 && f.allHeld() }
 	}
-	f := waryFleet(t, &pb.PoolSpec{Shards: 1000})
+	f := fleetAfterEarlyDeath(t, &pb.PoolSpec{Shards: 1000})
 	f.join(1, 0)
 	if took := f.until(everyoneWorks(f)); took < fleetLease || took > 2*fleetLease+defaultRebalanceDelay {
 		t.Errorf("a sound newcomer had its share after %v", took)
 	}
 
-	f = waryFleet(t, &pb.PoolSpec{Shards: 1000})
+	f = fleetAfterEarlyDeath(t, &pb.PoolSpec{Shards: 1000})
 	f.join(100, 0)
 	if f.run(fleetLease); f.m.pools[0].mostLoaded.Len() < 54 {
 		t.Errorf("%d of 110 members do all the work", f.m.pools[0].mostLoaded.Len())
 	}
 
-	f = waryFleet(t, &pb.PoolSpec{Shards: 1000})
+	f = fleetAfterEarlyDeath(t, &pb.PoolSpec{Shards: 1000})
 	f.join(10, 0)
 	for _, w := range f.workers[:10] {
 		f.must(&pb.CloseSessionRequest{Session: w.id})
@@ -91,7 +91,7 @@ func TestProbationEnds(t *testing.T) {
 	f.run(tickEvery)
 	f.requireEven()
 
-	f = waryFleet(t, &pb.PoolSpec{Shards: 1100, MaxPerWorker: 100})
+	f = fleetAfterEarlyDeath(t, &pb.PoolSpec{Shards: 1100, MaxPerWorker: 100})
 	f.join(1, 0)
 	if f.run(tickEvery); !f.allHeld() {
 		t.Errorf("shards wait although a member has room: %v", f.info())

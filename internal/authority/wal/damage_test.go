@@ -12,8 +12,8 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
-// mend checks that exactly the reported entries are unreadable and that all terms are known, and repairs.
-func mend(t *testing.T, l *Log, want []Entry) {
+// checkAndRepair checks that exactly the reported entries are unreadable and that all terms are known, and repairs.
+func checkAndRepair(t *testing.T, l *Log, want []Entry) {
 	t.Helper()
 	reported := map[uint64]bool{}
 	for _, d := range l.Damage() {
@@ -58,7 +58,7 @@ func TestEverySectorDamaged(t *testing.T) {
 					t.Fatalf("%s at %d: reported as %+v", name, offset, d)
 				}
 			}
-			mend(t, damaged, want)
+			checkAndRepair(t, damaged, want)
 			mem.Crash()
 			wantLog(t, open(t, mem, tiny), want)
 		}
@@ -80,7 +80,7 @@ func TestAMissingSegment(t *testing.T) {
 		if d := damaged.Damage(); len(d) != 1 || d[0].File != segmentName(id) || damaged.State().Lost {
 			t.Fatalf("segment %d: %+v", id, d)
 		}
-		mend(t, damaged, want)
+		checkAndRepair(t, damaged, want)
 	}
 }
 
@@ -119,14 +119,14 @@ func TestTheLastWrite(t *testing.T) {
 		if d := l.Damage(); len(d) != 1 || d[0] != (Damage{segmentName(1), start, 10, 10, false}) || l.State().Vote != 2 {
 			t.Fatalf("%+v, %+v", d, l.State())
 		}
-		mend(t, l, want)
+		checkAndRepair(t, l, want)
 	})
 	t.Run("with a hole is damaged if a torn write follows", func(t *testing.T) {
 		mem, want, start, end, _ := setUp()
 		check(t, open(t, mem, Options{}).Save(State{Term: 5}, nil))
 		overwrite(t, mem, segmentName(1), start+sectorSize, zeroSector[:])
 		overwrite(t, mem, segmentName(1), end, zeroSector[:])
-		mend(t, open(t, mem, Options{}), want)
+		checkAndRepair(t, open(t, mem, Options{}), want)
 	})
 	t.Run("garbled whole is lost", func(t *testing.T) {
 		mem, _, start, end, _ := setUp()
@@ -149,7 +149,7 @@ func TestALostOverwrite(t *testing.T) {
 	if d := l.Damage(); len(d) != 1 || d[0] != (Damage{segmentName(1), start, 6, 9, false}) {
 		t.Fatalf("%+v", d)
 	}
-	mend(t, l, want)
+	checkAndRepair(t, l, want)
 }
 
 // A disk forgets a write, takes another with its number and place, and then mixes the two.
@@ -178,7 +178,7 @@ func TestDamageWhileRunning(t *testing.T) {
 	for i := range uint64(30) {
 		_, _ = l.Entries(i+1, i+2, 0)
 	}
-	mend(t, l, want)
+	checkAndRepair(t, l, want)
 }
 
 // unreadableFS has files whose third sector cannot be read.
@@ -206,10 +206,10 @@ func TestAnUnreadableSector(t *testing.T) {
 	if d := l.Damage(); len(d) != 1 || d[0] != (Damage{segmentName(1), 2 * sectorSize, 1, 1, false}) {
 		t.Fatalf("%+v", d)
 	}
-	mend(t, l, want)
+	checkAndRepair(t, l, want)
 }
 
-// FuzzSegment changes bytes of a real segment, with or without mending the checksums. With bad
+// FuzzSegment changes bytes of a real segment, with or without correcting the checksums. With bad
 // checksums no entry may read back wrong; with good ones nothing may panic.
 func FuzzSegment(f *testing.F) {
 	original := newDisk(1)

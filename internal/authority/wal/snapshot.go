@@ -202,9 +202,9 @@ func (r *Received) Install() error {
 	defer l.installing.Unlock()
 	old := l.Snapshot()
 	l.mu.RLock()
-	mends := l.snapshotDamage != nil && r.Index >= l.terms.base
+	repairs := l.snapshotDamage != nil && r.Index >= l.terms.base
 	l.mu.RUnlock()
-	if err := l.Err(); err != nil || r.Index < old.Index && !mends {
+	if err := l.Err(); err != nil || r.Index < old.Index && !repairs {
 		return errors.Join(err, r.Discard())
 	}
 	if err := l.drafts.Rename(r.temporary, r.name()); err != nil {

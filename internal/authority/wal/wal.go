@@ -65,7 +65,7 @@ type Damage struct {
 	Offset int64
 	// First and Last are the entries affected. Their terms are still known.
 	First, Last uint64
-	// Snapshot is set if it is the snapshot that is damaged or missing. Any that reaches the log mends it.
+	// Snapshot is set if it is the snapshot that is damaged or missing. Any that reaches the log repairs it.
 	Snapshot bool
 }
 

@@ -68,7 +68,7 @@ func TestABundleThatIsStillArrivingIsNoBlockage(t *testing.T) {
 	}
 }
 
-func TestADoorWhoseLinkOnlyCrawlsIsBlockedOnceItsBundleHasHadItsTime(t *testing.T) {
+func TestADoorWhoseLinkIsVerySlowIsBlockedOnceItsBundleHasHadItsTime(t *testing.T) {
 	s, servers := start(t)
 	server, outboxes := servers[1], make(chan *wire.Outbox, 64)
 	server.Network.Handle(transport.Bundles, func(conn net.Conn, _ uint64) {

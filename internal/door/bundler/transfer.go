@@ -3,7 +3,7 @@ package bundler
 import "github.com/driftproof/driftproof/internal/net/wire"
 
 // On a full link a large bundle takes long, and its clients would gain nothing by sending it through another door. But
-// bytes also keep arriving on a link that only crawls. So a bundle that is arriving has as long as it needs at leastRate.
+// bytes also keep arriving on a very slow link. So a bundle that is arriving has as long as it needs at leastRate.
 const (
 	leastRate = 128 << 10 // bytes a second, to each node
 	// If a bundle is stored after that time all the same, the links of all doors may be as slow. So that clients do not go

@@ -61,7 +61,7 @@ func startLink(u *Upstream, m *pb.Member) *link {
 				last = err.Error()
 				level := slog.LevelDebug
 				if refusal, ok := errors.AsType[*pb.Error](err); ok && refusal.Code != pb.Code_CODE_UNAVAILABLE {
-					level = slog.LevelWarn // such as another server at the address, which waiting does not mend
+					level = slog.LevelWarn // such as another server at the address, which waiting does not fix
 				}
 				u.cfg.Logger.Log(ctx, level, "the door has no link to a server", "server", l.id, "error", err)
 			}

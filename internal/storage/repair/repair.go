@@ -99,14 +99,14 @@ type Config struct {
 	ScrubPause time.Duration
 }
 
-// Repairer finds a set's damaged runs, and replaces them. It is safe for concurrent use, but for MendTrimmed and TakeStandIns,
+// Repairer finds a set's damaged runs, and replaces them. It is safe for concurrent use, but for ReassembleTrimmed and TakeStandIns,
 // which each have one caller at a time.
 type Repairer struct {
 	Config
 	wake   wake.Bell
 	resent resentRuns
-	// mendedAt has, for each damaged run, the latest trim after which it still lacked events.
-	mendedAt map[run.Info]uint64
+	// reassembledAt has, for each damaged run, the latest trim after which it still lacked events.
+	reassembledAt map[run.Info]uint64
 	// searched has the peers whose runs TakeStandIns has seen.
 	searched []uint64
 
@@ -194,7 +194,7 @@ func (rp *Repairer) repairRun(ctx context.Context, r catalog.Run) error {
 	return nil
 }
 
-// replace installs a peer's copy of a run, or else sorts its window again, or else mends it.
+// replace installs a peer's copy of a run, or else sorts its window again, or else reassembles it.
 func (rp *Repairer) replace(ctx context.Context, r catalog.Run) error {
 	peers, _ := rp.Set.Peers()
 	drafts, err := blob.FromAny(ctx, peers, func(peer *pb.Member) ([]*catalog.Draft, error) {
@@ -209,14 +209,14 @@ func (rp *Repairer) replace(ctx context.Context, r catalog.Run) error {
 	} else if rp.Set.SortAgain(ctx, r) {
 		return nil
 	}
-	if slices.Contains(rp.Set.Settled(), r) && !rp.CanMend(ctx, r) {
+	if slices.Contains(rp.Set.Settled(), r) && !rp.CanReassemble(ctx, r) {
 		if failed := rp.spliceIndex(ctx, r); failed != nil {
 			return fmt.Errorf("%w, and %w", err, failed)
 		} else if rp.Catalog.Verify(ctx, r, nil) == nil {
 			return nil
 		}
 	}
-	if failed := rp.mend(ctx, r, nil); failed != nil {
+	if failed := rp.reassemble(ctx, r, nil); failed != nil {
 		return fmt.Errorf("%w, and %w", err, failed)
 	}
 	return nil

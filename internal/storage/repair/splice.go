@@ -10,7 +10,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
-// Mending needs a sound index. Copies of one name have the same bytes, so a node whose index is damaged takes each part
+// Reassembling a run needs a sound index. Copies of one name have the same bytes, so a node whose index is damaged takes each part
 // that fails its checksum from a peer's copy. See journal/bugs/accept-loss-gives-up-a-run-whose-indexes-are-damaged.md.
 
 // maxSplices bounds the checks of one index.

@@ -30,7 +30,7 @@ func (s *Node) giveUp(ctx context.Context, lost Holding) error {
 		r, _ := s.Catalog.Runs().Next(lost.After)
 		if r.Extent != lost.Extent || !r.Archived && (lost.Object == ObjectMissing || !s.Repairer.Suspects(r)) {
 			return nil // it copies a peer's, or has done so
-		} else if !s.Repairer.CanMend(ctx, r) {
+		} else if !s.Repairer.CanReassemble(ctx, r) {
 			return fmt.Errorf("the run %s is not sealed, or its index is damaged", r.Name())
 		}
 		if c := s.Set.Claim(catalog.Runs{r}); c != nil {

@@ -31,7 +31,7 @@ const CopyDamaged ObjectState = 16
 // CopyUnread follows CopyDamaged at least once, with the Spans that the node cannot read.
 const CopyUnread ObjectState = 17
 
-// CopyUnusable says that a node's own copy of a run is damaged, and that it cannot be mended or given gaps. Such a Holding is Listed.
+// CopyUnusable says that a node's own copy of a run is damaged, and that it cannot be reassembled or given gaps. Such a Holding is Listed.
 const CopyUnusable ObjectState = 18
 
 // ObjectState says what a node knows of the object of a run.

@@ -62,15 +62,15 @@ func (s *Node) SurveyRuns(ctx context.Context, listed []run.Extent, yield func(H
 	})
 }
 
-// surveyable returns the runs of this history. Of those that are suspected of damage, it returns the ones that can be mended.
+// surveyable returns the runs of this history. Of those that are suspected of damage, it returns the ones that can be reassembled.
 func (s *Node) surveyable(ctx context.Context, through uint64, yield func(Holding)) (catalog.Runs, error) {
 	runs, err := s.Set.Unrefuted(s.Catalog.Runs(), through)
 	return slices.DeleteFunc(runs, func(r catalog.Run) bool { return s.unusable(ctx, r, yield) }), err
 }
 
-// unusable reports whether a run is suspected of damage that mending cannot get past. Some of its events may still be read, so it says so.
+// unusable reports whether a run is suspected of damage that a repair cannot get past. Some of its events may still be read, so it says so.
 func (s *Node) unusable(ctx context.Context, r catalog.Run, yield func(Holding)) bool {
-	if !s.Repairer.Suspects(r) || !r.Archived && s.Repairer.CanMend(ctx, r) {
+	if !s.Repairer.Suspects(r) || !r.Archived && s.Repairer.CanReassemble(ctx, r) {
 		return false
 	} else if !r.Archived && r.Events > 0 {
 		yield(Holding{Extent: r.Extent, Sum: r.Sum, Listed: true, Object: CopyUnusable})

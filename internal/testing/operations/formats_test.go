@@ -99,7 +99,7 @@ func edit(t *testing.T, file string, change func([]byte)) {
 	check(t, os.WriteFile(file, data, 0o600))
 }
 
-// Each edit raises a version and mends the checksum over it, as a later release would have written it.
+// Each edit raises a version and fixes the checksum over it, as a later release would have written it.
 func TestFilesOfALaterVersionAreRefused(t *testing.T) {
 	t.Parallel()
 	le := binary.LittleEndian

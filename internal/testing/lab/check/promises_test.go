@@ -34,11 +34,11 @@ func TestEachKindOfViolationIsFound(t *testing.T) {
 	}{
 		"nothing": {func(*story) {}, ""},
 		"a confirmed event is lost": {func(st *story) {
-			st.change(st.heir.stream.N, func(e events, i int) events { return slices.Delete(e, i, i+1) })
+			st.change(st.successor.stream.N, func(e events, i int) events { return slices.Delete(e, i, i+1) })
 		}, "was confirmed under token 5, but the stream does not hold it"},
 		"a confirmed number is reused by the next holder": {func(st *story) {
-			st.old.answer(4*s-2*ms, record.Stored, st.heir.grant.Next-1)
-			st.old.answer(4*s-2*ms, record.Stored, st.heir.grant.Next)
+			st.old.answer(4*s-2*ms, record.Stored, st.successor.grant.Next-1)
+			st.old.answer(4*s-2*ms, record.Stored, st.successor.grant.Next)
 		}, "was confirmed under token 2, but"},
 		"a gap": {func(st *story) {
 			st.change(10, func(e events, i int) events { return slices.Delete(e, i, i+1) })
@@ -49,33 +49,33 @@ func TestEachKindOfViolationIsFound(t *testing.T) {
 		"a retry is stored twice": {func(st *story) {
 			st.change(10, func(e events, i int) events { e[i].Data = e[i-1].Data; return e })
 		}, "bytes at number 10 "},
-		"an event that nobody offered": {func(st *story) { st.heir.store() }, "were offered"},
+		"an event that nobody offered": {func(st *story) { st.successor.store() }, "were offered"},
 		"an event outside the pool": {func(st *story) {
 			st.servers[0] = append(st.servers[0], driftproof.Event{Shard: source.Name(2), Seq: 1})
 		}, "not in the pool"},
 		"a confirmation with the wrong number": {func(st *story) { st.old.answer(4*s-2*ms, record.Stored, 3) }, "was confirmed with 3"},
 		"a stale holder writes after the new one": {func(st *story) {
-			st.change(st.heir.grant.Next+5, func(e events, i int) events { e[i].Token = 2; return e })
+			st.change(st.successor.grant.Next+5, func(e events, i int) events { e[i].Token = 2; return e })
 		}, "under token 2, after token 5"},
 		"a stale holder writes before the new one has": {func(st *story) {
-			st.change(st.heir.grant.Next, func(e events, i int) events { e[i].Token = 2; return e })
+			st.change(st.successor.grant.Next, func(e events, i int) events { e[i].Token = 2; return e })
 		}, "older tokens wrote up to"},
 		"a token that was never granted": {func(st *story) {
-			st.change(st.heir.grant.Next-1, func(e events, i int) events { e[i].Token = 3; return e })
+			st.change(st.successor.grant.Next-1, func(e events, i int) events { e[i].Token = 3; return e })
 		}, "token 3, which no worker was granted"},
 		"a token is granted twice": {func(st *story) { st.grant(0, 3*s, 5, st.old.stream) }, "was granted to machine"},
 		"a later grant has a lower token": {func(st *story) {
-			st.grant(1, 11500*ms, 4, st.heir.stream)
+			st.grant(1, 11500*ms, 4, st.successor.stream)
 		}, "token 4 of"},
 		"a cursor stored apart from its append": {func(st *story) {
-			st.heir.grant.Cursor = source.Position{N: st.heir.grant.Next - 2}.AppendCursor(nil)
+			st.successor.grant.Cursor = source.Position{N: st.successor.grant.Next - 2}.AppendCursor(nil)
 		}, "does not belong there"},
 		"a damaged cursor": {func(st *story) {
-			st.heir.grant.Cursor = source.Position{N: st.heir.grant.Next - 1, Due: 1}.AppendCursor(nil)
+			st.successor.grant.Cursor = source.Position{N: st.successor.grant.Next - 1, Due: 1}.AppendCursor(nil)
 		}, "that no append carried"},
 		"stored, but reported as not stored": {func(st *story) { st.old.answer(4*s-2*ms, record.NotStored, 0) }, "reported as not stored"},
 		"not stored, and reported so": {func(st *story) {
-			st.old.answer(4*s-2*ms, record.Stored, st.heir.grant.Next-1)
+			st.old.answer(4*s-2*ms, record.Stored, st.successor.grant.Next-1)
 			st.old.answer(4*s-2*ms, record.NotStored, 0)
 		}, ""},
 		"a running worker is left in doubt": {func(st *story) { st.cold.answer(11500*ms, record.Unknown, 0) }, "was not told whether"},
@@ -88,9 +88,9 @@ func TestEachKindOfViolationIsFound(t *testing.T) {
 		"a fresh read":               {func(st *story) { st.read(2*s, st.lastDueBefore(2*s-2*ms), 2) }, ""},
 		"a read across the takeover": {func(st *story) { st.read(8*s, st.lastDueBefore(8*s), 5) }, ""},
 		"a stale read":               {func(st *story) { st.read(2*s, st.lastDueBefore(2*s-2*ms)-1, 2) }, "stale read"},
-		"a stale read, among many":   {func(st *story) { st.read(s, st.lastDueBefore(s), 2); st.read(8*s, st.heir.grant.Next-1, 2) }, "stale read"},
+		"a stale read, among many":   {func(st *story) { st.read(s, st.lastDueBefore(s), 2); st.read(8*s, st.successor.grant.Next-1, 2) }, "stale read"},
 		"a read within the skew":     {func(st *story) { st.in.Skew = 100 * ms; st.read(2*s, st.lastDueBefore(1900*ms), 2) }, ""},
-		"a read of what was lost":    {func(st *story) { st.read(3*s, st.heir.grant.Next, 2) }, "a reader saw"},
+		"a read of what was lost":    {func(st *story) { st.read(3*s, st.successor.grant.Next, 2) }, "a reader saw"},
 
 		"two holders at once": {func(st *story) { st.old.held(7*s + ms) }, "promise 5"},
 		"two holders, one with a bad clock": {func(st *story) {

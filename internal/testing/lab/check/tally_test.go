@@ -69,7 +69,7 @@ func TestAWokenWorkersAnswersComeTooLateToCount(t *testing.T) {
 	delete(st.alive, 0)
 	st.in.Faults = []Fault{{Start: wall(4 * s), End: wall(10 * s), Machines: []int{0}}}
 	st.old.end(10*s, record.Lost)
-	st.old.answer(10*s, record.Stored, st.heir.grant.Next-1)
+	st.old.answer(10*s, record.Stored, st.successor.grant.Next-1)
 	st.old.answer(10*s, record.NotStored, 0)
 	r := st.judge()
 	if r.Confirmed != r.Offered || r.ConfirmedByCursor != 1 || r.StaleWritesRefused != 1 || r.Takeover.Max != 3000 || r.Wait.Max > 3020 || len(r.Violations) > 0 {

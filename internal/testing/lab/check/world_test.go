@@ -128,7 +128,7 @@ func (h *holder) end(t time.Duration, how record.End) {
 // it over at 7 s.
 type story struct {
 	*world
-	cold, old, heir *holder
+	cold, old, successor *holder
 }
 
 func newStory(t *testing.T) *story {
@@ -139,7 +139,7 @@ func newStory(t *testing.T) *story {
 	st.old = w.grant(0, -200*ms, 2, w.source.Stream(hot)).work(4*s - 10*ms)
 	st.old.held(3900 * ms)
 	st.old.store()
-	st.heir = w.grant(1, 7*s, 5, st.old.stream).work(source.Never)
+	st.successor = w.grant(1, 7*s, 5, st.old.stream).work(source.Never)
 	w.alive[0] = 4*s - ms
 	w.in.Faults = []Fault{{Start: wall(4 * s), Machines: []int{0}, Ends: true}}
 	return st

@@ -203,7 +203,8 @@ public final class Doors {
       return;
     }
     Runnable again = () -> identify(scope, pauses, then);
-    new Census(watch, scope, () -> scope.after(cluster().isEmpty() ? pauses.next() : 0, again))
+    new ClusterFinder(
+            watch, scope, () -> scope.after(cluster().isEmpty() ? pauses.next() : 0, again))
         .start();
   }
 

@@ -19,7 +19,7 @@ final class Renewals {
   private final double lease;
   private final double period;
   private final Pauses pauses;
-  private final Signal hastened = new Signal();
+  private final Signal urgent = new Signal();
   private Scope turn;
   private long sent;
   private long heard;
@@ -32,8 +32,8 @@ final class Renewals {
   }
 
   /** Sends the next renewal at once, unless one is on its way. */
-  void hasten() {
-    hastened.fire();
+  void renewSoon() {
+    urgent.fire();
   }
 
   /** Shows that this worker lives, after another has claimed that it is dead. */
@@ -62,7 +62,7 @@ final class Renewals {
           double remaining = session.term.remaining() / 1e9;
           if (heard >= number && remaining > 0) {
             pauses.reset();
-            hastened.awaitUpTo(mine, remaining / 2, next);
+            urgent.awaitUpTo(mine, remaining / 2, next);
           } else {
             mine.after(pauses.next(), next);
           }

@@ -51,7 +51,7 @@ public final class Session {
     doors = setup.doors();
     scope = setup.loop().root().child(this::failed);
     renewals = new Renewals(this);
-    term = new Term(setup.clock(), renewals::hasten);
+    term = new Term(setup.clock(), renewals::renewSoon);
     holdings = new Holdings(this, dealt);
     settling = new Settling(doors);
     renewed = setup.loop().lock().newCondition();

@@ -21,7 +21,7 @@ import java.util.TreeSet;
  * Finds the cluster that the given addresses mean. Another cluster may have taken one of them, so
  * most must agree.
  */
-final class Census {
+final class ClusterFinder {
   private static final double LIMIT = 10;
 
   private final Watch watch;
@@ -36,7 +36,7 @@ final class Census {
   private boolean heardServer;
 
   /** Takes what to run at the end. The directory then has the id, if enough doors have answered. */
-  Census(Watch watch, Scope within, Runnable then) {
+  ClusterFinder(Watch watch, Scope within, Runnable then) {
     this.watch = watch;
     this.then = then;
     directory = watch.network.directory();

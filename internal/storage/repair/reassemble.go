@@ -18,11 +18,11 @@ import (
 // run again from its own sound blocks, and reads the other events from its peers.
 // See journal/bugs/accept-loss-deletes-events-with-sound-copies.md.
 
-// margin stays free on the disk beside a mended run.
+// margin stays free on the disk beside a reassembled run.
 const margin = 64 << 20
 
-// CanMend reports whether a run is sealed, and has a sound index.
-func (rp *Repairer) CanMend(ctx context.Context, r catalog.Run) bool {
+// CanReassemble reports whether a run is sealed, and has a sound index.
+func (rp *Repairer) CanReassemble(ctx context.Context, r catalog.Run) bool {
 	if !slices.Contains(rp.Set.Settled(), r) {
 		return false
 	}
@@ -34,9 +34,9 @@ func (rp *Repairer) CanMend(ctx context.Context, r catalog.Run) bool {
 	return h.Verify(ctx, nil) == nil
 }
 
-// mend replaces a damaged run. It needs no copy of the events that first says are trimmed.
-func (rp *Repairer) mend(ctx context.Context, r catalog.Run, first FirstKept) error {
-	if !rp.CanMend(ctx, r) {
+// reassemble replaces a damaged run. It needs no copy of the events that first says are trimmed.
+func (rp *Repairer) reassemble(ctx context.Context, r catalog.Run, first FirstKept) error {
+	if !rp.CanReassemble(ctx, r) {
 		return errors.New("it is not sealed, or its index is damaged")
 	}
 	c := rp.Set.Claim(catalog.Runs{r})
@@ -45,11 +45,11 @@ func (rp *Repairer) mend(ctx context.Context, r catalog.Run, first FirstKept) er
 	}
 	defer c.Release()
 	if !c.HasRoom(r.Bytes + margin) {
-		return errors.New("the disk has no room to mend it")
+		return errors.New("the disk has no room to repair it")
 	}
 	peers := rp.PeerEvents(ctx, r)
 	defer peers.Close()
-	behind := func(own run.Cursor) run.Cursor { return &mending{Cursor: own, peers: peers, first: first} }
+	behind := func(own run.Cursor) run.Cursor { return &fallbackCursor{Cursor: own, peers: peers, first: first} }
 	// This is tried over and over, so nothing is written until it is known to work.
 	if err := rp.Set.Scan(ctx, r, behind, func(spans run.Cursor) error {
 		for spans.Next() && ctx.Err() == nil {
@@ -66,9 +66,9 @@ func (rp *Repairer) mend(ctx context.Context, r catalog.Run, first FirstKept) er
 	return rp.Set.Rewrite(ctx, r, first, behind)
 }
 
-// MendTrimmed mends those of some runs that no peer could complete, since what they lack may have been trimmed by now. lastTrim
+// ReassembleTrimmed reassembles those of some runs that no peer could complete, since what they lack may have been trimmed by now. lastTrim
 // changes whenever first does. The node that leads does the same for an archived run whose object is damaged.
-func (rp *Repairer) MendTrimmed(ctx context.Context, runs catalog.Runs, first FirstKept, lastTrim uint64, lead bool) {
+func (rp *Repairer) ReassembleTrimmed(ctx context.Context, runs catalog.Runs, first FirstKept, lastTrim uint64, lead bool) {
 	tried := map[run.Info]uint64{}
 	for _, in := range runs {
 		damaged := rp.Suspects(in) && rp.Set.Failing()
@@ -79,15 +79,15 @@ func (rp *Repairer) MendTrimmed(ctx context.Context, runs catalog.Runs, first Fi
 		if !damaged || rp.Set.AwaitsErasure(in) {
 			continue
 		}
-		if tried[in.Info] = rp.mendedAt[in.Info]; tried[in.Info] != lastTrim {
-			if err := rp.mend(ctx, in, first); err == nil {
+		if tried[in.Info] = rp.reassembledAt[in.Info]; tried[in.Info] != lastTrim {
+			if err := rp.reassemble(ctx, in, first); err == nil {
 				rp.Wake()
 			} else if errors.Is(err, errNowhere) {
 				tried[in.Info] = lastTrim
 			}
 		}
 	}
-	rp.mendedAt = tried
+	rp.reassembledAt = tried
 }
 
 // errNowhere is wrapped when no peer gives an event.
@@ -148,8 +148,8 @@ func (p *PeerEvents) ReadAny(span run.Span) ([]run.Event, error) {
 	return events, nil
 }
 
-// mending is a cursor over a damaged run, which turns to the peers for the blocks that it cannot read.
-type mending struct {
+// fallbackCursor is a cursor over a damaged run, which turns to the peers for the blocks that it cannot read.
+type fallbackCursor struct {
 	run.Cursor
 	peers   *PeerEvents
 	first   FirstKept // or nil
@@ -157,7 +157,7 @@ type mending struct {
 	fetched []run.Event
 }
 
-func (m *mending) Next() bool {
+func (m *fallbackCursor) Next() bool {
 	if !m.Cursor.Next() {
 		return false
 	}
@@ -168,9 +168,9 @@ func (m *mending) Next() bool {
 	return true
 }
 
-func (m *mending) Span() run.Span { return m.span }
+func (m *fallbackCursor) Span() run.Span { return m.span }
 
-func (m *mending) Events() (_ []run.Event, err error) {
+func (m *fallbackCursor) Events() (_ []run.Event, err error) {
 	if m.fetched == nil {
 		if events, failed := m.Cursor.Events(); failed == nil {
 			return events, nil

@@ -42,7 +42,7 @@ func (w *world) carry(size uint64, rate func(*server) uint64) (took time.Duratio
 	return took, elections
 }
 
-func crawling(servers ...*server) func(*server) uint64 {
+func slowLinksOf(servers ...*server) func(*server) uint64 {
 	return func(s *server) uint64 {
 		if slices.Contains(servers, s) {
 			return 50_000
@@ -51,13 +51,13 @@ func crawling(servers ...*server) func(*server) uint64 {
 	}
 }
 
-func TestALeaderWhoseLinkCrawlsGivesWay(t *testing.T) {
+func TestALeaderWhoseLinkIsVerySlowGivesWay(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
 			w := newLightWorld(t, size)
 			slow := append(w.followers()[:size/2-1], w.leader()) // a minority, with the one that would campaign first
-			if took, n := w.carry(3<<20, crawling(slow...)); took > time.Duration(len(slow))*5*time.Second || n != uint64(len(slow)) {
+			if took, n := w.carry(3<<20, slowLinksOf(slow...)); took > time.Duration(len(slow))*5*time.Second || n != uint64(len(slow)) {
 				t.Errorf("it took %v and %d elections", took, n)
 			}
 		})
@@ -68,7 +68,7 @@ func TestASuccessorThatWasQuickGivesWayInTurn(t *testing.T) {
 	t.Parallel()
 	w := newLightWorld(t, 3)
 	for range 2 {
-		if took, n := w.carry(3<<20, crawling(w.leader())); took > 5*time.Second || n != 1 {
+		if took, n := w.carry(3<<20, slowLinksOf(w.leader())); took > 5*time.Second || n != 1 {
 			t.Fatalf("it took %v and %d elections", took, n)
 		}
 		w.load, w.loadEvery, w.entryBytes = 1, 0, leastRate
@@ -101,7 +101,7 @@ func TestALeaderStaysIfNoOtherWasElectedWhenItGaveWay(t *testing.T) {
 		}
 		return w.servers[m.To]
 	}
-	if took, n := w.carry(3<<20, crawling(first)); n != 1 {
+	if took, n := w.carry(3<<20, slowLinksOf(first)); n != 1 {
 		t.Errorf("it took %v and %d elections", took, n)
 	}
 }

@@ -35,11 +35,11 @@ func damagedEverywhere(t *testing.T, sameBlock bool) (nodes []*node, r catalog.R
 	return nodes, r
 }
 
-func TestARunThatIsDamagedInAnotherPlaceOnEachNodeIsMended(t *testing.T) {
+func TestARunThatIsDamagedInAnotherPlaceOnEachNodeIsRepaired(t *testing.T) {
 	t.Parallel()
 	nodes, _ := damagedEverywhere(t, false)
 	for _, n := range nodes {
-		n.until("the run is mended", n.sound)
+		n.until("the run is repaired", n.sound)
 		n.check()
 	}
 }
