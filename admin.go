@@ -162,7 +162,7 @@ type Retention struct {
 	MaxAge time.Duration
 	// MaxBytes of 0 means no limit.
 	MaxBytes uint64
-	// Ambiguous is set only in a list, on a rule for "scans*" that release 3835a9c set as "scans". Until the rule is set again
+	// Ambiguous is set only in a list, on a rule for "scans*" that release 0.2.0 set as "scans". Until the rule is set again
 	// under either name, a stream such as "scans-hr/7" loses only what its next rule would delete too. PutRetention refuses it.
 	Ambiguous bool
 }

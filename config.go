@@ -76,16 +76,19 @@ type Config struct {
 	// its death. Turn it on if that work checks the token, or if there is none. See journal/takeover.md.
 	IdentityDir string
 
-	// NoDiscovery keeps the client on Addrs, as it must behind a load balancer or a tunnel.
+	// NoDiscovery keeps the client on Addrs, as it must behind a load balancer or a tunnel. It is off because the
+	// client can then neither spread over the other doors nor fail over to them. See journal/standby-connections.md.
 	NoDiscovery bool
 	// LocalReads has reads answered only by the server at the other end of the connection. With
-	// NoDiscovery and one address, it shows what that one server holds.
+	// NoDiscovery and one address, it shows what that one server holds. It is off because a read then cannot avoid a
+	// slow or busy server. Turn it on only to compare servers. See journal/slow-readers.md.
 	LocalReads bool
 	// Dialer opens connections, beneath TLS. The default is plain TCP.
 	Dialer func(ctx context.Context, addr string) (net.Conn, error)
 	// DatagramDialer opens a socket on which each write is one datagram to a door. Small appends go that way,
 	// and a renewal does when the connection is late or lost. The default is UDP, unless Dialer is set: then
-	// all use only the connection, so that nothing goes around a proxy or a tunnel.
+	// all use only the connection, so that nothing goes around a proxy or a tunnel. Set it beside Dialer if UDP can reach
+	// the doors, since datagrams cost them less CPU and make a change of door quicker. See journal/append-datagrams.md.
 	DatagramDialer func(ctx context.Context, addr string) (net.Conn, error)
 	// Logger hears of handlers that fail, sessions that end, doors that cannot be used (as when a
 	// certificate fails its check) and, at debug level, changes of door. The default is slog.Default().

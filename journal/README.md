@@ -4,20 +4,34 @@ The journal says why Driftproof is as it is. Each entry has a problem, the optio
 Its figures, names and paths are those of the commit at which it was written. [The docs](../README.md#documentation)
 describe today's product.
 
-## Where to start
+## The key decisions
 
-| To learn | Read, in this order |
-| --- | --- |
-| Why leases are safe under bad clocks | [leases-and-fencing](leases-and-fencing.md), [service-time](service-time.md), [failover](failover.md) |
-| Why a bad disk loses nothing | [unsure-servers](unsure-servers.md), [epochs](epochs.md), [log-repair](log-repair.md), [deletion-gate](deletion-gate.md) |
-| How events reach the disk | [storage-sets-authority](storage-sets-authority.md), [storage-node](storage-node.md), [events-in-the-log](events-in-the-log.md) |
-| Why overload costs no lease | [renewal-path](renewal-path.md), [delay-creates-no-work](delay-creates-no-work.md), [credit](credit.md) |
-| Who found each bug, its cause and its fix | The files in [bugs](bugs) |
-| How it is tested, and what still fails | [whole-node-simulation](whole-node-simulation.md), [wider-search](wider-search.md), [audit-runs](audit-runs.md) |
+Read these first, in this order. [The architecture](../docs/architecture.md) shows how they fit together.
 
-The path of events has changed twice, so check which design an entry describes. In the first release (59b2783), all
-events travelled in the Raft log, and every server sorted them. In the second (3835a9c), storage sets stored them before
-the log ordered them. Today that holds for added sets, while the servers' own set keeps its events in the Raft log again.
+| Decision | Entry | Then |
+| --- | --- | --- |
+| One step checks the token and numbers the events, so the data depends on no clock | [leases-and-fencing](leases-and-fencing.md) | [blocks](blocks.md) |
+| Leases are counted in the log, so they survive a change of leader | [service-time](service-time.md) | [failover](failover.md) |
+| A server does not trust its disk until it has proof | [unsure-servers](unsure-servers.md) | [log-repair](log-repair.md) |
+| A recovery that may have lost commits begins a new, named history | [epochs](epochs.md) | [epochs-in-storage](epochs-in-storage.md) |
+| Storage scales out, while one Raft log stays the only authority | [storage-sets-authority](storage-sets-authority.md) | [storage-node](storage-node.md), [events-in-the-log](events-in-the-log.md) |
+| A node deletes only what a committed entry allows | [deletion-gate](deletion-gate.md) | [archive-checks](archive-checks.md) |
+| Renewals have a path of their own, so load costs no lease | [renewal-path](renewal-path.md) | |
+| Overload slows the writers, and a late answer creates no work | [delay-creates-no-work](delay-creates-no-work.md) | [one-credit](one-credit.md) |
+| Packets cost more than events, so small appends go as datagrams | [append-datagrams](append-datagrams.md) | [packets](packets.md), [ten-milliseconds](ten-milliseconds.md) |
+| A slow node is treated as failed, but a distant one is not slow | [one-judge](one-judge.md) | [placement](placement.md) |
+| The real nodes are tested under random faults, in virtual time | [whole-node-simulation](whole-node-simulation.md) | [wider-search](wider-search.md), [audit-runs](audit-runs.md) |
+
+The folder [bugs](bugs) has a file for each fixed bug, which says how it was found, its cause and its fix.
+
+## Reading older entries
+
+Entries name releases by their commits: 59b2783 is 0.1.0, 3835a9c is 0.2.0, b4c77bc is 0.3.0, and 038032ff is 0.4.0.
+Some use words that have since been [replaced](one-word-one-place.md).
+
+The path of events has changed twice, so check which design an entry describes. In 0.1.0, all events travelled in the Raft
+log, and every server sorted them. In 0.2.0, storage sets stored them before the log ordered them. Today that holds for
+added sets, while the servers' own set keeps its events in the Raft log again.
 
 ## All entries
 
@@ -220,3 +234,4 @@ The last column marks each entry whose design has been replaced since.
 | [caveats](caveats.md) | What became of each caveat and contradiction in the manual of b4c77bc | |
 | [replaced-tests](replaced-tests.md) | Checking that rewritten tests are as strict as the old ones | |
 | [one-word-one-place](one-word-one-place.md) | Removing duplicates, dead code and private words | |
+| [manual](manual.md) | Numbering the releases, one advisory for past losses, and what following the runbook showed | |

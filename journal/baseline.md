@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `66848f542a81432688a4cbda96af4ebd57f478f7`. It does the main job, `harborline-shared`, with the history
+The baseline is commit `66848f542a81432688a4cbda96af4ebd57f478f7`. It does the main job, `harborline-shared`, with the history
 checker on, and later commits are timed against it. [speed](speed.md) tells of the tuning.
 
 ## The first figures

@@ -1,6 +1,6 @@
 # A close reading of the event path
 
-Storage sets, the poller and datagrams were built in one day. Someone who wrote none of it then read it for faults that lose data, give a wrong
+Storage sets, the poller and datagrams were built in one day. An independent review then read the code for faults that lose data, give a wrong
 answer, leak, hang or grow without bound. Each suspicion got a test that had to fail before anything was changed.
 
 **No lost event and no wrong answer was found.** What was found hangs, refuses or grows.

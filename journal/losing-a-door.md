@@ -108,7 +108,7 @@ The limit of five dials for losing most gateways had become eight in all, with s
 
 ## At full size
 
-All runs had TLS and 32 cores. None lost an event or a healthy lease, or suspended a session, unless its row says so. Those before 153177cb had the counters built in. We had no time to run 038032ff in turn.
+All runs had TLS and 32 cores. None lost an event or a healthy lease, or suspended a session, unless its row says so. Those before 153177cb had the counters built in. We did not run 038032ff in turn.
 It [had](measuring.md) a p99 of 1,130 to 1,323 ms in `doors-fail` and a longest wait of 4,475 to 4,896, under a costlier lab. Later rows also have other work on the servers and the lab.
 
 | Scenario | Code | Steal | p99, ms | Longest wait |

@@ -69,3 +69,23 @@ a bucket, and *queue*.
 
 One test patches the source by its text to build a later release, and `-short` leaves it out. It was the only one that the renames
 broke. After a rename, run `TestRollingUpgrade` and `scripts/plant-bugs.sh --build`.
+
+## The third pass
+
+New private words had come in with the fixes, and some old ones had come back. To find them, we listed each word that identifiers use
+and the manual does not, and read the unfamiliar ones in place.
+
+| Private word | Usual word |
+| --- | --- |
+| mend | repair or fix. Rebuilding a run from the sound parts of several copies is *reassemble* |
+| census, charter, vow, chase | expected servers, founding info, last acknowledged entry, lag sample |
+| crawl, conviction, wary, heir | slow link, enough evidence, probation, successor |
+| hollow, cramped, hindmost, glance, hasten | sparse, short of room, furthest behind, view, renew soon |
+| deal, bar | assign, revoke a certificate |
+
+The last two changed in the manual, and *deal* in the commands' help too. Their identifiers stay, since they run through many
+packages and the protocol between nodes. The architecture defines them. *Door*, *vouch* and *witness* are in released commands, flags or
+metrics, so they stay as well.
+
+We also reworded two refusals in `state`, and took that back. A session keeps its refusals in the replicated state until the worker has
+acknowledged them, so their text is part of a rule of apply. Servers of two releases would have differed during a rolling upgrade.

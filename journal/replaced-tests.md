@@ -3,7 +3,7 @@
 ## Problem
 
 Moving events out of the Raft log removed the old store with its tests, and changed others. A test that is rewritten by whoever changed the code can lose
-its point unnoticed. So every test that lost a line or its name was read against its earlier form, by someone who had written neither.
+its point unnoticed. So every test that lost a line or its name was read against its earlier form, in an independent review.
 
 ## Found
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[The protocol](append-datagrams.md) is our own, and so are its rules for sending again. Someone who wrote neither read both, and then ran a Go client against real nodes through a relay
+[The protocol](append-datagrams.md) is our own, and so are its rules for sending again. An independent review read both, and then ran a Go client against real nodes through a relay
 that lost, delayed, copied and redirected datagrams. Each of 33 cases read every event back. None was lost, stored twice or out of order, before the fixes or after.
 
 ## Faults

@@ -1,6 +1,6 @@
 # A close reading of backups, feeds and pacing
 
-Incremental backups, payloads that bypass the servers, pages that are fetched ahead, and the pacing of clients were all built within an hour or two. Someone who wrote none of it
+Incremental backups, payloads that bypass the servers, pages that are fetched ahead, and the pacing of clients were all built at the same time. An independent review
 then read every change to the product since 8c0eb19, other than moves and renames. Each fault below has a test that failed before the fix.
 
 ## What was found

@@ -3,7 +3,7 @@
 ## Problem
 
 Many features were built side by side, each with its own tests. Faults hide where two of them meet, and a fault test that its own author changed
-may have become weaker. So someone who wrote none of it read the changes against the promises, and compared each changed test with its predecessor.
+may have become weaker. So an independent review read the changes against the promises, and compared each changed test with its predecessor.
 
 ## Faults
 

@@ -1,6 +1,6 @@
 # Models of the barrier, the halt and the first start
 
-Three rules had been read by two people each, and tested, but had no model. Each got one of about 100 lines, which takes Raft's results as given and so checks in a second or two.
+Three rules had each been read twice, and tested, but had no model. Each got one of about 100 lines, which takes Raft's results as given and so checks in a second or two.
 Two of the three rules were wrong.
 
 | Model | It checks that | Safe in | Rejected rules that fail | Found |

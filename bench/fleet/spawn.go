@@ -29,6 +29,8 @@ func work(args []string) {
 	flags.Float64Var(&w.hot, "hot", 50_000, "events a second on shard 0")
 	flags.DurationVar(&w.backlog, "backlog", 0, "how far behind shard 0 begins")
 	flags.IntVar(&w.batch, "batch", 8192, "the most events in one append")
+	// Pipelining lets a hot shard store more than one batch in each round trip. It is off because a shard's waits are then recorded only
+	// once it has caught up, which overstates them. Turn it on to time a backlog. See journal/delay-creates-no-work.md.
 	flags.BoolVar(&w.pipelined, "send", false, "driftproof: use Send while more is due, and Append only for the last batch")
 	flags.Int64Var(&w.start, "start", 0, "the Unix time at which events begin")
 	flags.DurationVar(&w.length, "for", time.Minute, "how long events arrive")

@@ -153,7 +153,7 @@ type hostCommand struct {
 	Servers  []string      `required:"" placeholder:"HOST" help:"The host of each server."`
 	Storage  []string      `placeholder:"HOST" help:"The host of each storage node, set by set."`
 	Gateways []string      `placeholder:"HOST" help:"The host of each gateway."`
-	Fleet    []string      `required:"" placeholder:"HOST" help:"The hosts that the machines are dealt to."`
+	Fleet    []string      `required:"" placeholder:"HOST" help:"The hosts that the machines are assigned to."`
 	Readers  []string      `placeholder:"HOST" help:"The hosts of the readers, if not the last of the fleet's."`
 	Start    string        `required:"" placeholder:"TIME" help:"When the warm-up starts, in Unix seconds or RFC 3339. Leave time for every shard to be granted."`
 	Dir      string        `required:"" placeholder:"DIR" help:"The folder for data and logs."`

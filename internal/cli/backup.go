@@ -29,7 +29,7 @@ type backupCmd struct {
 	File   string `arg:"" optional:"" help:"A new file, or - for standard output."`
 	To     string `placeholder:"REPOSITORY" help:"In place of a file: a folder, or s3://BUCKET/PREFIX?endpoint=URL&region=REGION. Only what it lacks is copied."`
 	Full   bool   `help:"With --to, copy everything again, and share nothing with the earlier backups."`
-	Server uint64 `placeholder:"ID" help:"The server to copy from. The default is a follower that is well."`
+	Server uint64 `placeholder:"ID" help:"The server to copy from. The default is a follower that is healthy."`
 }
 
 func (backupCmd) Help() string {

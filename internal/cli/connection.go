@@ -32,8 +32,9 @@ type connection struct {
 	AllowCleartextKey bool          `env:"DRIFTPROOF_ALLOW_CLEARTEXT_KEY" help:"Send the key beyond loopback without TLS. Whoever sees the traffic then has it."`
 	ExpectCluster     string        `env:"DRIFTPROOF_EXPECT_CLUSTER" placeholder:"ID" help:"Talk only to the cluster with this id. The default is the one that the key was made for."`
 	Timeout           time.Duration `env:"DRIFTPROOF_TIMEOUT" default:"10s" help:"Give up when the cluster does not answer for this long."`
-	NoDiscovery       bool          `help:"Use only the given addresses, as one must through a tunnel or load balancer."`
-	Zone              zoneName      `env:"DRIFTPROOF_ZONE" placeholder:"NAME" help:"The zone or region that this node or client is in."`
+	// NoDiscovery is off for the reason that driftproof.Config gives.
+	NoDiscovery bool     `help:"Use only the given addresses, as one must through a tunnel or load balancer."`
+	Zone        zoneName `env:"DRIFTPROOF_ZONE" placeholder:"NAME" help:"The zone or region that this node or client is in."`
 
 	identityDir string // set by the commands that hold a shard
 }

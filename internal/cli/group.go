@@ -10,7 +10,7 @@ import (
 
 type groupCmd struct {
 	Create   groupCreateCmd   `cmd:"" help:"Create a consumer group."`
-	Set      poolSetCmd       `cmd:"" help:"Change how a group's shares are dealt."`
+	Set      poolSetCmd       `cmd:"" help:"Change how a group's shares are assigned."`
 	List     groupListCmd     `cmd:"" help:"List the consumer groups, with their lag."`
 	Describe groupDescribeCmd `cmd:"" help:"Show each share's holder and lag."`
 	Peek     groupPeekCmd     `cmd:"" help:"Show the first event after a share's saved position."`
@@ -22,7 +22,7 @@ type groupCmd struct {
 }
 
 func (groupCmd) Help() string {
-	return `A consumer group splits a feed into shares. The cluster deals them to the consumers that join it, and keeps each share's position.
+	return `A consumer group splits a feed into shares. The cluster assigns them to the consumers that join it, and keeps each share's position.
 
 Examples:
 
@@ -36,7 +36,8 @@ type groupCreateCmd struct {
 	Prefix  string `placeholder:"PREFIX" help:"Only the streams under this prefix."`
 	Shares  int    `required:"" placeholder:"N" help:"How many consumers can work at once."`
 	FromNow bool   `help:"Begin with the events that follow, instead of the oldest."`
-	ByCount bool   `help:"Give each consumer the same number of shares, whatever their load."`
+	// ByCount is off for the reason that driftproof.Pool gives.
+	ByCount bool `help:"Give each consumer the same number of shares, whatever their load."`
 }
 
 func (c groupCreateCmd) Run(a *app) error {
@@ -84,8 +85,8 @@ func (c groupListCmd) Run(a *app) error {
 
 // poolStateCmds serve pools and groups alike.
 type poolStateCmds struct {
-	Pause  poolPauseCmd  `cmd:"" help:"Recall everything, and deal no more. Its shards can then be acquired by name."`
-	Resume poolResumeCmd `cmd:"" help:"Deal again."`
+	Pause  poolPauseCmd  `cmd:"" help:"Recall everything, and assign no more. Its shards can then be acquired by name."`
+	Resume poolResumeCmd `cmd:"" help:"Assign its shards again."`
 	Retire poolRetireCmd `cmd:"" help:"Pause it, refuse workers, and leave it out of the metrics. Its streams are kept."`
 }
 

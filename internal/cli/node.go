@@ -38,9 +38,10 @@ type folderFlags struct {
 // nodeFlags are what all kinds of node share.
 type nodeFlags struct {
 	clusterFlags
-	TLSCert   string     `name:"tls-cert" file:"" env:"DRIFTPROOF_TLS_CERT" placeholder:"FILE" help:"This node's certificate. The three TLS files are read again when they change."`
-	TLSKey    string     `name:"tls-key" file:"" env:"DRIFTPROOF_TLS_KEY" placeholder:"FILE" help:"The certificate's private key."`
-	TLSCA     string     `name:"tls-ca" file:"" env:"DRIFTPROOF_TLS_CA" placeholder:"FILE" help:"The CAs that sign the nodes' certificates."`
+	TLSCert string `name:"tls-cert" file:"" env:"DRIFTPROOF_TLS_CERT" placeholder:"FILE" help:"This node's certificate. The three TLS files are read again when they change."`
+	TLSKey  string `name:"tls-key" file:"" env:"DRIFTPROOF_TLS_KEY" placeholder:"FILE" help:"The certificate's private key."`
+	TLSCA   string `name:"tls-ca" file:"" env:"DRIFTPROOF_TLS_CA" placeholder:"FILE" help:"The CAs that sign the nodes' certificates."`
+	// Insecure is off for the reason that server.Node gives.
 	Insecure  bool       `env:"DRIFTPROOF_INSECURE" help:"Listen beyond loopback without TLS and keys. Whoever can connect can then do anything."`
 	LogLevel  slog.Level `env:"DRIFTPROOF_LOG_LEVEL" default:"info" help:"One of debug, info, warn and error."`
 	LogFormat string     `env:"DRIFTPROOF_LOG_FORMAT" default:"text" enum:"text,json" help:"One of text and json."`
@@ -166,7 +167,7 @@ Example:
 }
 
 // gatewayThreads is how many cores a gateway uses, unless GOMAXPROCS says otherwise. With more, Go
-// spends them on waking threads for single packets. With four, waits grew at 165,000 appends a second.
+// spends them on waking threads for single packets. With four, waits grew at 165,000 appends a second. See journal/connections.md.
 const gatewayThreads = 6
 
 func (c gatewayCmd) Run(a *app) error {

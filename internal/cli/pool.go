@@ -14,9 +14,9 @@ import (
 type poolCmd struct {
 	Create   poolCreateCmd   `cmd:"" help:"Create a pool."`
 	Grow     poolGrowCmd     `cmd:"" help:"Add shards to a pool."`
-	Set      poolSetCmd      `cmd:"" help:"Change how a pool is dealt."`
+	Set      poolSetCmd      `cmd:"" help:"Change how a pool is balanced."`
 	List     poolListCmd     `cmd:"" help:"List the pools."`
-	Describe poolDescribeCmd `cmd:"" help:"Show how a pool is dealt, with each worker's shards and load."`
+	Describe poolDescribeCmd `cmd:"" help:"Show how a pool is balanced, with each worker's shards and load."`
 	Blocks   poolBlocksCmd   `cmd:"" help:"Show each block's holder and cursor, and how long ago that was stored."`
 	Seek     poolSeekCmd     `cmd:"" help:"Set or clear the cursor of a block or a shard."`
 	Shrink   poolShrinkCmd   `cmd:"" help:"Give back a pool's last shards, if they have never stored an event."`
@@ -25,7 +25,7 @@ type poolCmd struct {
 }
 
 func (poolCmd) Help() string {
-	return `A pool's shards are named POOL/0, POOL/1 and so on. The cluster deals them to the workers that join it, evenly by number and by load. A shard that has stored an event stays for good.
+	return `A pool's shards are named POOL/0, POOL/1 and so on. The cluster assigns them to the workers that join it, evenly by number and by load. A shard that has stored an event stays for good.
 
 Examples:
 
@@ -39,12 +39,13 @@ type poolCreateCmd struct {
 	Name           string        `arg:"" help:"The pool's name."`
 	Shards         int           `required:"" placeholder:"N" help:"How many shards it has."`
 	Block          int           `placeholder:"N" help:"How many adjacent shards go to one worker together: 1 unless given. It cannot change."`
-	Partitions     int           `placeholder:"N" help:"Split the shards into this many equal blocks, one for each partition of a source. Each is dealt as one lease with one cursor."`
+	Partitions     int           `placeholder:"N" help:"Split the shards into this many equal blocks, one for each partition of a source. Each is assigned as one lease with one cursor."`
 	MaxPerWorker   int           `placeholder:"N" help:"The most shards that one worker gets."`
 	RebalanceDelay time.Duration `placeholder:"DURATION" help:"How long the set of workers must be calm before shards move."`
-	ByCount        bool          `help:"Give each worker the same number of shards, whatever their load."`
-	Adopt          bool          `help:"Take over the streams that already have its shards' names."`
-	Paused         bool          `help:"Deal nothing until it is resumed, so that its shards can be imported by name."`
+	// ByCount is off for the reason that driftproof.Pool gives.
+	ByCount bool `help:"Give each worker the same number of shards, whatever their load."`
+	Adopt   bool `help:"Take over the streams that already have its shards' names."`
+	Paused  bool `help:"Assign nothing until it is resumed, so that its shards can be imported by name."`
 }
 
 func (c poolCreateCmd) Run(a *app) error {

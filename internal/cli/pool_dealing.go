@@ -12,6 +12,7 @@ import (
 
 type poolSetCmd struct {
 	poolName
+	// ByCount is off for the reason that driftproof.Pool gives.
 	ByCount        bool           `xor:"by" help:"Give each worker the same number of shards, whatever their load."`
 	ByLoad         bool           `xor:"by" help:"Go by load as well, which is the default."`
 	MaxPerWorker   *int           `placeholder:"N" help:"The most shards that one worker gets, or 0 for no cap."`

@@ -18,7 +18,8 @@ type readCmd struct {
 	Since   string  `xor:"start" placeholder:"TIME" help:"Start at this time label: RFC 3339, or a duration ago such as 15m."`
 	Subject subject `placeholder:"S" help:"Only the events with this subject. It does not go with --last."`
 	Follow  bool    `short:"f" help:"Wait for new events."`
-	Stale   bool    `help:"Read what one server has, even with no quorum if the key is an outage key. Recent events may be missing."`
+	// Stale is off for the reason that driftproof.ReadOptions gives.
+	Stale bool `help:"Read what one server has, even with no quorum if the key is an outage key. Recent events may be missing."`
 	format
 }
 

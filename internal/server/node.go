@@ -35,7 +35,9 @@ type Node struct {
 	// Listen is for clients, and PeerListen for other nodes. A server's default to its own addresses in Members.
 	Listen, PeerListen string
 	// TLS is nil for none, which confines the node to loopback unless Insecure is set.
-	TLS      *security.Node
+	TLS *security.Node
+	// Insecure lets a node listen beyond loopback with no TLS or keys, which saves the cost of TLS. It is off because whoever
+	// can connect can then do anything. Turn it on only in a network that is protected in another way. See journal/node-connections.md.
 	Insecure bool
 	// Zone is where the node is, as zone.Parse returns it.
 	Zone string

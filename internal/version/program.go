@@ -7,7 +7,7 @@ import "fmt"
 const (
 	// First is the first version that was committed as such. A node that knows nothing of its cluster reports it.
 	First = 3
-	// V4 is the version of release 038032ff.
+	// V4 is the version of release 0.4.0.
 	V4 = 4
 	// V5 guards whatever a program of version 4 does not understand: rules of apply, messages and files.
 	V5 = 5

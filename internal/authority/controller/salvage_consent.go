@@ -59,7 +59,7 @@ func (p *lossPlan) checkSpares(name func(wire.ShardID) string) error {
 		return nil
 	}
 	const why = "No gap can be left in a run of the first release, for events that a lost trim has freed, for many millions of unsealed events, " +
-		"or while a node cannot read the events beside it. Try again once every node is well"
+		"or while a node cannot read the events beside it. Try again once every node is healthy"
 	var trims []string
 	for _, id := range p.unspared[:min(len(p.unspared), maxUnsparedNamed)] {
 		trims = append(trims, fmt.Sprintf("%q before %d", name(id), p.streams[id].trim))

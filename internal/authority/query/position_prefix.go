@@ -7,7 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/prefix"
 )
 
-// prefixSum stands for a prefix and a subject in a position. For a partial prefix alone it is what release 3835a9c wrote, where all were partial.
+// prefixSum stands for a prefix and a subject in a position. For a partial prefix alone it is what release 0.2.0 wrote, where all were partial.
 func prefixSum(p prefix.Prefix, subject string) [8]byte {
 	text := []byte(p.Stem)
 	if p.Whole {

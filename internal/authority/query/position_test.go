@@ -50,7 +50,7 @@ func TestAPositionOfVersion1KeepsItsPlaceAndItsSplit(t *testing.T) {
 func TestAPositionOfVersion2KeepsItsPlace(t *testing.T) {
 	const written = "02f239f11412000000000000004feb06dcaa912f6e00000000010000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000001200000000000000f9000000000000000000000000000000000000000000000000000000fdca5a36"
 	req := &pb.FeedRequest{Prefix: "s/", Position: must(hex.DecodeString(written))}
-	for range 2 { // as release 3835a9c saved it, and as it is given out again
+	for range 2 { // as release 0.2.0 saved it, and as it is given out again
 		p := must(parsePosition("hjrxezsiih7lhzw2", req))
 		if p.At != (place{After: 18, Milli: 249}) || p.Began != 18 {
 			t.Fatalf("got %+v", p)

@@ -37,8 +37,8 @@ func (r *Replica) reportPools(m metrics.Sink) {
 		gauge("pool_shards_unowned", "Those of them that have no holder.", float64(spec.GetShards()-p.GetHeld()))
 		gauge("pool_shards_failing", "Those of them whose handlers keep failing at each worker that was tried.", float64(p.GetFailing()))
 		gauge("pool_workers", "Workers that have joined.", float64(p.GetWorkers()))
-		gauge("pool_workers_on_probation", "Workers that are dealt nothing for now, as their handlers fail or they may be crashing in a loop.", float64(p.GetOnProbation()))
-		m.Counter("pool_grants_total", "Grants that the pool has dealt.", p.GetGrants(), "pool", spec.GetName())
+		gauge("pool_workers_on_probation", "Workers that get no shards for now, as their handlers fail or they may be crashing in a loop.", float64(p.GetOnProbation()))
+		m.Counter("pool_grants_total", "Grants that the pool has made.", p.GetGrants(), "pool", spec.GetName())
 		if spec.GetGroup() != nil {
 			gauge("consumer_lag_seconds", "The age of the oldest position that a consumer group's shares have saved.", (time.Duration(p.GetLagMs()) * time.Millisecond).Seconds())
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
-// Release 3835a9c committed such pieces for a grown pool, and its windows have to be sealed.
+// Release 0.2.0 committed such pieces for a grown pool, and its windows have to be sealed.
 func TestATokensRangeMayComeInPieces(t *testing.T) {
 	var ended []wire.Range
 	for first := wire.Seq(1); first < 5000; first++ { // several pages

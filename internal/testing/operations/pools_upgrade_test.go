@@ -13,7 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/local"
 )
 
-// Release 3835a9c wrote these, and they never change. The backup has a key, a retention rule and a group for the prefix
+// Release 0.2.0 wrote these, and they never change. The backup has a key, a retention rule and a group for the prefix
 // "scans", and one event in "scans-hr/0". The position is that of a feed of "scans" after that event. The folder
 // then got a second event there, and the steps of growAdoptedPool, after which it could seal nothing.
 const (

@@ -85,18 +85,22 @@ func (s *Scenario) CheckAge() time.Duration {
 
 // Fleet is the workers' side.
 type Fleet struct {
-	Machines        int      `toml:"machines"`
-	Workers         int      `toml:"workers"`
-	ShareConnection bool     `toml:"share_connection"`
-	IdentityDir     bool     `toml:"identity_dir"`
-	ByCount         bool     `toml:"by_count"`
-	Shards          int      `toml:"shards"`
-	Lease           Duration `toml:"lease"`
-	ClockOffset     Duration `toml:"clock_offset"`
-	ClockDrift      float64  `toml:"clock_drift"`
+	Machines int `toml:"machines"`
+	Workers  int `toml:"workers"`
+	// ShareConnection gives a machine's workers one client, which takes far fewer packets and less CPU. It is off because
+	// workers in separate processes cannot share one. Turn it on if yours do. See journal/packets.md.
+	ShareConnection bool `toml:"share_connection"`
+	// These two are driftproof.Config.IdentityDir and driftproof.Pool.ByCount, which say why they are off.
+	IdentityDir bool     `toml:"identity_dir"`
+	ByCount     bool     `toml:"by_count"`
+	Shards      int      `toml:"shards"`
+	Lease       Duration `toml:"lease"`
+	ClockOffset Duration `toml:"clock_offset"`
+	ClockDrift  float64  `toml:"clock_drift"`
 	// Partitions, if set, is the number of blocks. The workers then hold those, and not single shards.
 	Partitions int `toml:"partitions,omitempty"`
-	// OwnSockets gives each worker a UDP socket of its own, even where a machine has thousands.
+	// OwnSockets gives each worker a UDP socket of its own, even where a machine has thousands, as real workers have. It is off because
+	// the fleet then takes more of the cores that the nodes need. Turn it on if there are cores to spare. See journal/append-datagrams.md.
 	OwnSockets bool `toml:"own_sockets,omitempty"`
 	// UDP holds for all machines, from their start.
 	UDP UDP `toml:"udp,inline,omitempty"`
