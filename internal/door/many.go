@@ -160,10 +160,22 @@ func (s *AppendStream) answer(count int, each func(i int) (tag uint32, _ wire.St
 	}
 }
 
+// moving reports whether any unanswered batch has lately come nearer to its answer.
+func (a *Appends) moving() bool {
+	a.stream.mu.Lock()
+	defer a.stream.mu.Unlock()
+	for i, status := range a.statuses {
+		if b := &a.batches[i]; status == 0 && b.Err == nil && a.stream.door.bundler.Moving(b.Set) {
+			return true
+		}
+	}
+	return false
+}
+
 // Wait gives every batch its answer. One that has none when ctx ends gets CODE_UNAVAILABLE, and may still be stored.
 func (a *Appends) Wait(ctx context.Context) {
 	s := a.stream
-	_, unanswered := receive(ctx, s.door, a.answered)
+	_, unanswered := receivePatiently(ctx, s.door, a.answered, a.moving)
 	s.mu.Lock()
 	for i, status := range a.statuses {
 		if b := &a.batches[i]; b.Err == nil {

@@ -42,10 +42,11 @@ func (d *Door) Publish(ctx context.Context, key *pb.Key, item []byte) (_ wire.St
 	t.Secret = t.Secret.Bound(wire.BindingOf(key))
 	answer := make(chan wire.Status, 1)
 	from := &bundler.Caller{Binding: wire.BindingOf(key), OnAcks: func(acks []wire.Ack) { answer <- acks[0].Status }}
-	if refused := d.bundler.Offer(d.bundler.SetOf(t.Shard), from, []bundler.Tagged{t}); refused != 0 {
+	set := d.bundler.SetOf(t.Shard)
+	if refused := d.bundler.Offer(set, from, []bundler.Tagged{t}); refused != 0 {
 		return refused, nil
 	}
-	return receive(ctx, d, answer)
+	return receivePatiently(ctx, d, answer, func() bool { return d.bundler.Moving(set) })
 }
 
 // publisher is the publishes of one connection.

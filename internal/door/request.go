@@ -100,10 +100,11 @@ func (d *Door) Append(ctx context.Context, key *pb.Key, b *Batch) (wire.Status, 
 	answer := make(chan wire.Status, 1)
 	from := &bundler.Caller{Binding: wire.BindingOf(key), OnAcks: func(acks []wire.Ack) { answer <- acks[0].Status }}
 	for pause := firstRepeatPause; ; pause *= 2 {
-		if refused := d.bundler.Offer(d.bundler.SetOf(b.Shard), from, coded); refused != 0 {
+		set := d.bundler.SetOf(b.Shard)
+		if refused := d.bundler.Offer(set, from, coded); refused != 0 {
 			return refused, nil
 		}
-		status, err := receive(ctx, d, answer)
+		status, err := receivePatiently(ctx, d, answer, func() bool { return d.bundler.Moving(set) })
 		if b.Status = status; status == wire.Repeated {
 			status, err = d.compare(ctx, key, b)
 		}

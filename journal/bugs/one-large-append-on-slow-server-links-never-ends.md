@@ -58,6 +58,4 @@ probed with large entries needs one more round trip.
 `internal/authority/consensus`, and `TestAClientIsToldOfAnEntryThatIsOnItsWay` in `internal/door`. The expected failure
 `overload/one-large-append-on-slow-server-links-never-ends` shows what is left.
 
-An independent test met a related stall at 6 and 20 Mbit/s, which is open too. Once appends of 3 MB had queued for over 10 s, their
-HTTP writers were answered `UNAVAILABLE` and repeated them at once. An append of one byte then waited over 60 s in 5 of 6 runs.
-The guess is that each repeat enters the log again. No fix was tried, and it has no trial.
+An independent test met [a related stall](repeated-http-appends-feed-their-own-backlog.md) at 6 and 20 Mbit/s, which is fixed.

@@ -73,11 +73,17 @@ func (q *queue) blockedFor(l *layout) int {
 		size = b.size
 	}
 	arriving := q.blockage.transfer.isOnItsWay(q.pipeline.Stored(), size, arrivals)
+	if arriving || q.pipeline.Waiting() == 0 && q.bundler.cfg.Upstream.Carrying() {
+		q.noteMoving()
+	}
 	return q.blockage.onBeat(q.pipeline.Stored(), q.pipeline.Waiting() > 0 && !arriving, unanswered, connected)
 }
 
 func (s *Bundler) measureBlockage(beat int64) {
 	l, blocked := s.layout.Load(), wire.Blocked{}
+	if s.cfg.Upstream.Carrying() {
+		l.queues[0].noteMoving()
+	}
 	for _, q := range l.queues[1:] {
 		if beats := q.blockedFor(l); beats > 0 {
 			blocked[q.set] = beats

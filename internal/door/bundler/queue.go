@@ -2,6 +2,7 @@ package bundler
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -15,6 +16,8 @@ import (
 type queue struct {
 	storing
 	clock clock.Clock
+	// movingUntil is the beat from which Moving is false.
+	movingUntil atomic.Int64
 
 	mu      priority.Mutex
 	core    core
@@ -171,6 +174,7 @@ func (q *queue) answer(b *bundle, statuses []byte) {
 	q.startAll(now, 0)
 	q.mu.Unlock()
 
+	q.noteMoving()
 	q.bundler.waits.Observe(now.Sub(b.opened), len(statuses))
 	b.replies.deliver(credit, now, q.bundler.crowded.Load())
 	q.mu.Lock()

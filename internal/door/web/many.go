@@ -60,7 +60,7 @@ func (s service) startAppends(to *door.AppendStream, req *pb.AppendManyRequest) 
 
 func (s service) finishAppends(ctx context.Context, a *startedAppends) *pb.AppendManyResponse {
 	// The time counts from the request's arrival, or each on a stream would wait out those before it.
-	ctx, cancel := clock.WithTimeout(ctx, s.clock, max(callTimeout-s.clock.Now().Sub(a.began), lastChance))
+	ctx, cancel := door.WithPatience(ctx, s.clock, max(callTimeout-s.clock.Now().Sub(a.began), lastChance))
 	defer cancel()
 	a.Wait(ctx)
 	resp := new(pb.AppendManyResponse)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -17,7 +18,7 @@ import (
 const firstPublishPause, lastPublishPause = 25 * time.Millisecond, 2 * time.Second
 
 func (s service) Publish(ctx context.Context, req *pb.PublishRequest) (*pb.PublishResponse, error) {
-	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout)
+	ctx, cancel := door.WithPatience(ctx, s.clock, callTimeout)
 	defer cancel()
 	resp, err := publisher{s.door, s.clock, s.inboxes}.publish(ctx, req)
 	return resp, connectError(err)

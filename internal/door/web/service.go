@@ -51,7 +51,7 @@ func requireSession(next connect.UnaryFunc) connect.UnaryFunc {
 func done(*pb.Response) *pb.Done { return &pb.Done{} }
 
 func (s service) Append(ctx context.Context, req *pb.AppendRequest) (*pb.AppendResponse, error) {
-	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout)
+	ctx, cancel := door.WithPatience(ctx, s.clock, callTimeout)
 	defer cancel()
 	var b door.Batch
 	err := readBatch(&b, req.GetSession(), &pb.Batch{ShardId: req.ShardId, Token: req.GetToken(), Seq: req.GetSeq(),
