@@ -21,9 +21,7 @@ func main() {
 	if control {
 		mbit = 2
 	}
-	for i := 1; i <= 3; i++ {
-		sh("ip netns exec n%d tc qdisc add dev eth0 root tbf rate %dmbit burst 128k latency 20ms", i, setting("MBIT", mbit))
-	}
+	limitServers(mbit)
 	var smalls, done atomic.Int64
 	go func() {
 		for ; ; time.Sleep(100 * time.Millisecond) {

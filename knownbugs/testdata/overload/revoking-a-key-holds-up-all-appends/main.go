@@ -2,7 +2,6 @@
 package main
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -25,24 +24,5 @@ func main() {
 			need(must(fleet.NewSession(bg, driftproof.SessionConfig{Hooks: driftproof.Hooks{Granted: func(*driftproof.Lease) {}}})).Join(bg, "p"), "joining")
 		})
 	})
-	lease := must(client.Acquire(within(20*time.Second), "bystander"))
-	time.Sleep(15 * time.Second)
-
-	var longest atomic.Int64
-	go func() {
-		for {
-			began := time.Now()
-			must(lease.Append(nil, random(10)))
-			longest.Store(max(longest.Load(), int64(time.Since(began))))
-		}
-	}()
-	time.Sleep(time.Second)
-	longest.Store(0)
-	need(admin.RevokeKey(bg, revoked.ID), "revoking")
-	time.Sleep(100 * time.Millisecond)
-	waited := time.Duration(longest.Load())
-	if waited > 30*time.Millisecond {
-		exit(1, "BUG: a bystander's append waited for the revoke, for %v", waited)
-	}
-	exit(0, "ok: the longest append took %v", waited)
+	judgeHoldUp("the revoke", func() error { return admin.RevokeKey(bg, revoked.ID) })
 }
