@@ -4,9 +4,9 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-version=${1:-$(git describe --tags --match 'v*' --always --dirty)}
+version=${1:-$(sed -n 's/^const number = "\(.*\)"$/\1/p' internal/version/version.go)}
 if [[ ! $version =~ ^[A-Za-z0-9][A-Za-z0-9.+_-]*$ ]]; then
-	echo "release.sh: a version looks like v1.2.0, not '$version'" >&2
+	echo "release.sh: a version looks like 1.2.0, not '$version'" >&2
 	exit 2
 fi
 stage=$(mktemp -d)
