@@ -88,6 +88,8 @@ const (
 	tripPerPage               = 2 * time.Millisecond
 	// After a claim has failed, a feed gets its payloads through a server for avoidFor. After an early page was out of date, it asks for none that long.
 	avoidFor = 2 * time.Second
+	// It then asks for none while each page takes over slowPage to arrive. Servers forget an early page that waits behind such pages, so each would come twice.
+	slowPage = time.Second
 )
 
 // askedPage is a server's answer to a request for a page of the feed.
@@ -296,14 +298,14 @@ func requestAfter(r *pb.FeedRequest, page *pb.FeedResponse) *pb.FeedRequest {
 func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTrimmed bool, quickBody time.Duration, save func(position []byte) error) iter.Seq2[FeedPage, error] {
 	return iterate(func(yield func(FeedPage) bool) error {
 		r := proto.CloneOf(first) // asks for the next page to yield
-		last, refsFrom, aheadFrom, quick := new(askedPage), c.clock.Now(), c.clock.Now(), false
+		last, refsFrom, aheadFrom, quick, slow := new(askedPage), c.clock.Now(), c.clock.Now(), false, false
 		from := &pager{client: c}
 		run := c.askPages(ctx, from, r, last, false, true)
 		defer func() { run.stop() }()
 		askAgain := func() {
 			run.stop()
 			now := c.clock.Now()
-			run = c.askPages(ctx, from, r, last, quick && now >= aheadFrom, now >= refsFrom)
+			run = c.askPages(ctx, from, r, last, quick && !slow && now >= aheadFrom, now >= refsFrom)
 		}
 		for next := c.nextPage(run, 0); ; {
 			asked := <-next
@@ -312,7 +314,7 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 				if until := c.clock.Now().Add(avoidFor); unclaimed {
 					refsFrom = until
 				} else {
-					aheadFrom = until
+					aheadFrom, slow = until, true
 				}
 				askAgain()
 				next = c.nextPage(run, 0)
@@ -328,6 +330,7 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 			}
 			// A page that was asked for early may lack what was confirmed while the page before it was handled.
 			caughtUp, began := asked.reply.GetCaughtUp() && !asked.early, c.clock.Now()
+			slow = slow && began.Sub(asked.began) > slowPage
 			if asked.page.CaughtUp = caughtUp; !yield(asked.page) || caughtUp && !follow {
 				return nil
 			}

@@ -2,6 +2,7 @@ package nodesim
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -67,5 +68,30 @@ func TestAFeedKeepsItsPaceWhenItsRoundTripGrows(t *testing.T) {
 			got += len(page.Events)
 		}
 		w.assert(got == events && w.now()-began < 24*roundTrip, "reading %d events took %v", got, w.now()-began)
+	})
+}
+
+// A page takes 5 s, so the server has forgotten any early one by the time that it arrives.
+func TestAFeedOnAThinLinkDoesNotGetEachPageTwice(t *testing.T) {
+	const roundTrip, window, events, eventBytes = 160 * time.Millisecond, 32 << 10, 200, 100 << 10 // 10 pages
+	const once = events * eventBytes / window * roundTrip / 2
+	tellWith(t, func(s *setup) { s.Servers, s.WindowBytes, s.SnapshotBytes, s.PathTrouble = 1, 1<<30, 1<<30, 0 }, func(w *world, _ dice) {
+		ctx, leader := context.Background(), w.leader()
+		c := w.cluster.connectTo(leader)
+		l, noise, event := w.acquire(c, probeShard, time.Minute), rand.NewChaCha8([32]byte{}), make([]byte, eventBytes)
+		for range events {
+			_, _ = noise.Read(event)
+			w.must(l.Send(ctx, nil, event), "sending")
+		}
+		w.must(l.Release(ctx), "releasing")
+		w.locked(func() {
+			w.setup.RoundTrip, w.observer.host.zone, w.observer.host.window = roundTrip, (leader.zone+1)%zones, window
+		})
+		began, got := w.now(), 0
+		for page, err := range c.Feed(ctx, driftproof.FeedOptions{Prefix: probeShard}) {
+			w.must(err, "reading")
+			got += len(page.Events)
+		}
+		w.assert(got == events && w.now()-began < once*3/2, "reading %d events took %v, and the link needs %v", got, w.now()-began, once)
 	})
 }
