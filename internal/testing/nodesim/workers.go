@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -21,6 +23,8 @@ type worker struct {
 	// appended is called for each append that is confirmed once the faults have ended.
 	appended func()
 	stopped  func()
+	// identity is the locked file of its latest client. It needs world.mu.
+	identity *os.File
 }
 
 func (w *world) newWorker(i int) {
@@ -33,15 +37,22 @@ func (w *world) newWorker(i int) {
 // crash needs world.mu.
 func (k *worker) crash(power bool) {
 	if !k.process.dead {
-		k.process.kill(power)
+		if k.process.kill(power); !power { // after a reboot, the file would prove nothing
+			_ = k.identity.Close() // it may have none
+		}
 		storm{k.w, k.dice}.lasting(func() { go k.launch() }, "%v is down", k)
 	}
 }
 
 func (k *worker) launch() {
 	w, p := k.w, k.w.newProcess(k.host)
+	var config driftproof.Config
+	if w.setup.TakesOver {
+		config.IdentityDir = filepath.Join(w.dir, k.name)
+	}
 	go func() {
-		if c := w.cluster.connect(w.loaded, p, driftproof.Config{}); c != nil {
+		if c := w.cluster.connect(w.loaded, p, config); c != nil {
+			w.locked(func() { k.identity = c.IdentityFile() })
 			var jobs sync.WaitGroup
 			jobs.Go(func() { k.takeByName(p, c) })
 			jobs.Go(func() { k.workOnBlocks(p, c) })

@@ -55,6 +55,8 @@ type setup struct {
 	Reshapes, Deletes, Keys, Restoring bool
 	// FewestServers is how far reshaping shrinks the cluster.
 	FewestServers int
+	// TakesOver gives each worker an identity folder.
+	TakesOver bool
 	// LosesLog ends the run with the loss of the end of every server's log.
 	LosesLog bool
 	// LosesEvents ends it with the loss of some events from every disk.
@@ -148,13 +150,14 @@ func newSetup(d dice) setup {
 	s.AttachesArchive, s.MovesArchive = s.Archive && d.chance(0.25), s.Archive && d.chance(0.5)
 	s.Unrecorded = d.chance(0.5)
 	s.Subjects, s.Publishes = d.chance(0.5), d.chance(0.5)
+	s.TakesOver = slices.Contains(s.Faults, "worker crash") && d.chance(0.7)
 	return s
 }
 
 type world struct {
 	scheduler
 	seed  uint64
-	dir   string // a real folder, for certificates
+	dir   string // a real folder, for certificates and identities
 	setup setup
 	net   network
 	// observer is a process that no fault touches. Its clock tells the true time.
