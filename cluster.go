@@ -328,11 +328,8 @@ func (a Admin) loss(ctx context.Context, action pb.ChangeSetsRequest_Action) (Lo
 		Missing: int(set.GetMissing())}
 	for i, m := range set.GetLost() {
 		missed := Missed{Shard: m.GetShard(), Before: Seq(m.GetBefore())}
-		if loss.Lost = append(loss.Lost, missed); i < len(set.GetTrimmedBefore()) {
-			missed.Before = Seq(set.GetTrimmedBefore()[i])
-		}
-		if missed.Before != 0 {
-			loss.Trimmed = append(loss.Trimmed, missed)
+		if loss.Lost = append(loss.Lost, missed); i < len(set.GetTrimmedBefore()) && set.GetTrimmedBefore()[i] != 0 {
+			loss.Trimmed = append(loss.Trimmed, Missed{Shard: m.GetShard(), Before: Seq(set.GetTrimmedBefore()[i])})
 		}
 	}
 	return loss, err

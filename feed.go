@@ -118,9 +118,6 @@ func (c *Client) askPage(ctx context.Context, from *pager, r *pb.FeedRequest, se
 	p := &askedPage{began: c.clock.Now(), early: early, ready: make(chan struct{})}
 	reply, err := from.next(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true, PayloadRefs: refs, Early: early, PreferServer: server}, r.WaitMs, ahead)
 	p.reply, p.events, p.earlyID = reply.GetFeed(), int(reply.GetPacked().GetCount()), reply.GetPacked().GetEarlyId()
-	for _, s := range p.reply.GetStreams() {
-		p.events += len(s.GetEvents())
-	}
 	if p.server = reply.GetPacked().GetServer(); p.server == 0 {
 		p.server = server
 	}
@@ -201,8 +198,7 @@ func (c *Client) askPages(ctx context.Context, from *pager, r *pb.FeedRequest, l
 		}
 		for early := false; ; early = true {
 			p := c.askPage(ctx, from, r, server, refs, early, ahead)
-			confirmable := len(p.reply.GetStreams()) == 0 // a server that packs no pages confirms none
-			p.followed = ahead && confirmable && p.reply != nil && !p.reply.GetCaughtUp() && ctx.Err() == nil && c.takeEarlyPage()
+			p.followed = ahead && p.reply != nil && !p.reply.GetCaughtUp() && ctx.Err() == nil && c.takeEarlyPage()
 			if pages <- p; !p.followed {
 				return
 			}
@@ -358,17 +354,12 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 	})
 }
 
-// feedPageOf takes both forms of events, since a server may ignore the request to pack them. The page shares no memory with the reply.
+// feedPageOf unpacks a page, which then shares no memory with the reply.
 func feedPageOf(reply *pb.Response) (FeedPage, error) {
 	r := reply.GetFeed()
 	page := FeedPage{Events: []Event{}, Position: bytes.Clone(r.GetPosition()), Lag: millis(r.GetLagMs())}
 	for _, m := range slices.Concat(r.GetMissed(), r.GetSkipped()) {
 		page.Missed = append(page.Missed, Missed{Shard: m.Shard, Before: Seq(m.Before)})
-	}
-	for _, s := range r.GetStreams() {
-		for _, e := range s.Events {
-			page.Events = append(page.Events, eventOf(s.Shard, e))
-		}
 	}
 	packed := reply.GetPacked()
 	if packed == nil {

@@ -97,7 +97,9 @@ func (w *worker) workInPool() {
 		w.count("dials")
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	}
-	allowDatagrams(&config)
+	config.DatagramDialer = func(ctx context.Context, addr string) (net.Conn, error) { // or else Dialer turns datagrams off
+		return new(net.Dialer).DialContext(ctx, "udp", addr)
+	}
 	client, err := driftproof.Dial(ctx, config)
 	for ; err != nil; client, err = driftproof.Dial(ctx, config) {
 		log.Print(err)

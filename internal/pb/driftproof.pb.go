@@ -878,7 +878,6 @@ type AcquireRequest struct {
 	// Queue for a held shard, first come first served, instead of getting KIND_BUSY.
 	Wait bool `protobuf:"varint,5,opt,name=wait,proto3" json:"wait,omitempty"`
 	// With wait: take a further place in a queue in which the session already stands, instead of being refused.
-	// Set it only after a reply that had several_places.
 	Further       bool `protobuf:"varint,6,opt,name=further,proto3" json:"further,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5114,7 +5113,7 @@ type StorageSet struct {
 	Lost        []*MissedEvents `protobuf:"bytes,21,rep,name=lost,proto3" json:"lost,omitempty"`
 	// How many of those streams only get gaps, and so keep every event that can be read. They come last in `lost`.
 	UntrimmedStreams uint64 `protobuf:"varint,22,opt,name=untrimmed_streams,json=untrimmedStreams,proto3" json:"untrimmed_streams,omitempty"`
-	// For each of `lost`, the number before which the stream is trimmed, or 0. An earlier release gives none, and trims each before its `before`.
+	// For each of `lost`, the number before which the stream is trimmed, or 0.
 	TrimmedBefore []uint64 `protobuf:"varint,23,rep,packed,name=trimmed_before,json=trimmedBefore,proto3" json:"trimmed_before,omitempty"`
 	// The nodes that were not asked, since they do not answer and are being replaced.
 	AbsentNodes []uint64 `protobuf:"varint,24,rep,packed,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`

@@ -696,8 +696,7 @@ type CompareRequest struct {
 	// The xxHash of each event.
 	Sums   []uint64 `protobuf:"fixed64,3,rep,packed,name=sums,proto3" json:"sums,omitempty"`
 	Cursor []byte   `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The append's token, or 0 from a door of an earlier release.
-	Token uint64 `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
+	Token  uint64   `protobuf:"varint,5,opt,name=token,proto3" json:"token,omitempty"`
 	// From version 4, for a block's batch, in place of its seq, sums and cursor.
 	Save          *ComparedSave `protobuf:"bytes,6,opt,name=save,proto3" json:"save,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -990,7 +990,7 @@ type SetReport struct {
 	Complete uint64 `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The same, if the bundles of sealed windows count, whose runs it is about to copy. A restart would forget their verdicts.
 	Held uint64 `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`
-	// The same as `complete`, if archived runs count whose objects the node has not opened. Earlier releases leave it out.
+	// The same as `complete`, if archived runs count whose objects the node has not opened.
 	Copied uint64 `protobuf:"varint,16,opt,name=copied,proto3" json:"copied,omitempty"`
 	// From version 5: it cannot open them since the whole archive is out of its reach.
 	ArchiveDown bool `protobuf:"varint,260,opt,name=archive_down,json=archiveDown,proto3" json:"archive_down,omitempty"`

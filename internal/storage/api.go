@@ -55,7 +55,7 @@ type History interface {
 	Ended(ctx context.Context, at At, id wire.ShardID, token wire.Token) (Ended, error)
 	// Cursor returns the cursor of the append that has the numbers from `from` to just before end, at a log index. It serves events
 	// that have no fingerprint. Runs keep no cursors, so found is false once the bundle is gone. An append with other bounds gives
-	// CODE_CONFLICT. An earlier release asks with a from of 0, which is not checked.
+	// CODE_CONFLICT.
 	Cursor(ctx context.Context, at At, index uint64, id wire.ShardID, from, end wire.Seq) (cursor []byte, found bool, _ error)
 	// Page yields one page of the set's part of the feed, and returns the place after it.
 	Page(ctx context.Context, at At, q PageQuery, to PageSink) (*pb.FeedPlace, error)
@@ -133,7 +133,6 @@ type Limit struct {
 	// Moved says that other sets may hold some of those bytes, so Retention.Holds must be told of this set's.
 	Moved bool
 	// Under says that the stream must keep fewer than Bytes, which is how a limit of no bytes is given. It does not go with Moved.
-	// A node of cluster version 3 ignores it, and so keeps a byte more.
 	Under bool
 }
 

@@ -277,7 +277,7 @@ func (s *set) cursor(ctx context.Context, index uint64, id wire.ShardID, from, e
 	for a := range b.Appends {
 		switch ends := a.Seq + wire.Seq(a.Count); {
 		case a.Shard != id || end <= a.Seq || end > ends:
-		case end == ends && (from == 0 || from == a.Seq):
+		case end == ends && from == a.Seq:
 			return slices.Clone(a.Cursor), true, nil
 		default:
 			return nil, false, pb.Errorf(pb.Code_CODE_CONFLICT, "the append that holds event %d has the numbers %d to %d", end-1, a.Seq, ends-1)

@@ -61,7 +61,7 @@ func (n *Node) serveSalvage(ctx context.Context, c *rpc.Conn, t wire.Type, reque
 	case typeStandInPart:
 		return n.takeStandInPart(ctx, id, &r)
 	case typeSurvey:
-		return n.Survey(ctx, id, At{r.Next(), r.Next()}, send) // an earlier release sends no digest
+		return n.Survey(ctx, id, At{r.Next(), r.Next()}, send)
 	case typeSurveyVerdicts:
 		return n.SurveyVerdicts(ctx, id, func(w *pb.NotedWindow) {
 			for left := w.GetVerdicts(); len(left) > 0; left = left[len(w.Verdicts):] {

@@ -411,10 +411,10 @@ func TestACursorIsFoundWhileItsBundleIsHeld(t *testing.T) {
 	n.apply()
 	index, end := h.last(), h.streams[1].next()
 	for range 2 {
-		if cursor, found, err := n.call().Cursor(t.Context(), n.latest(), index, 1, 0, end); err != nil || !found || !bytes.Equal(cursor, cursorOf(end)) {
+		if cursor, found, err := n.call().Cursor(t.Context(), n.latest(), index, 1, end-2, end); err != nil || !found || !bytes.Equal(cursor, cursorOf(end)) {
 			t.Errorf("got %q, %v, %v", cursor, found, err)
 		}
-		if _, found, err := n.node.Set(0).Cursor(t.Context(), n.latest(), index, 1, 0, end-1); pb.CodeOf(err) != pb.Code_CODE_CONFLICT || found {
+		if _, found, err := n.node.Set(0).Cursor(t.Context(), n.latest(), index, 1, end-2, end-1); pb.CodeOf(err) != pb.Code_CODE_CONFLICT || found {
 			t.Errorf("asking inside an append gave %v, %v", found, err)
 		}
 	}

@@ -37,7 +37,7 @@ export interface Outcomes {
 
 /**
  * Sends a session's appends to one storage set down one stream, and sends them again until they are answered.
- * A stream's replies come in order, so each set has its own. An older door names no sets, and all share one.
+ * A stream's replies come in order, so each set has its own.
  */
 export class Pipeline {
   readonly writable = new Condition();

@@ -26,7 +26,7 @@ func (a Call) Compare(req *pb.CompareRequest) (*pb.Response, error) {
 	end := wire.Seq(req.GetSeq()) + wire.Seq(len(req.GetSums()))
 	_, err := a.server.View(func(m *state.Machine) error {
 		s, latest = streamOf(m, wire.ShardID(req.GetShard())), bytes.Clone(m.Cursor(wire.ShardID(req.GetShard())))
-		fenced = req.GetToken() != 0 && !m.IsLive(s.id, wire.Token(req.GetToken()))
+		fenced = !m.IsLive(s.id, wire.Token(req.GetToken()))
 		if replaced = m.SavedAtEnd(s.id); end > s.end {
 			return pb.Errorf(pb.Code_CODE_INVALID, "stream %d has no event %d to compare with", s.id, end-1)
 		}

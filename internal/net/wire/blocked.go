@@ -12,7 +12,7 @@ import (
 
 // Blocked says for how many beats a door has been unable to get bundles stored, by set. It leaves out the other sets.
 //
-// It follows a LinkProbe, as a zero byte and then pairs of uvarints. Servers of earlier releases ignore it, and their doors send none.
+// It follows a LinkProbe, as a zero byte and then pairs of uvarints.
 type Blocked map[SetID]int
 
 const linkProbeSize = 24

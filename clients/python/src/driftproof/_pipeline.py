@@ -34,7 +34,7 @@ class ConfirmedIsGoneError(LostError):
 
 
 class Pipeline:
-    """A stream's replies come in order, so each set has its own. An older door names no sets, and all share one."""
+    """A stream's replies come in order, so each set has its own."""
 
     def __init__(
         self,
