@@ -116,7 +116,7 @@ var (
 // askPage returns once it has the page's position. The events are fetched and unpacked in the background.
 func (c *Client) askPage(ctx context.Context, from *pager, r *pb.FeedRequest, server uint64, refs, early, ahead bool) *askedPage {
 	p := &askedPage{began: c.clock.Now(), early: early, ready: make(chan struct{})}
-	reply, err := from.next(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true, PayloadRefs: refs, Early: early, PreferServer: server}, r.WaitMs, ahead)
+	reply, err := from.next(ctx, &pb.Request{Body: &pb.Request_Feed{Feed: r}, Packed: true, PackedSubjects: true, PayloadRefs: refs, Early: early, PreferServer: server}, r.WaitMs, ahead)
 	p.reply, p.events, p.earlyID = reply.GetFeed(), int(reply.GetPacked().GetCount()), reply.GetPacked().GetEarlyId()
 	if p.server = reply.GetPacked().GetServer(); p.server == 0 {
 		p.server = server

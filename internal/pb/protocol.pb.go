@@ -329,6 +329,8 @@ type Request struct {
 	// Asks for the events of a page of the feed in Response.packed, and not in its streams.
 	// A large page of a read may then come as the payloads there, which hold its coded ReadResponse.
 	Packed bool `protobuf:"varint,92,opt,name=packed,proto3" json:"packed,omitempty"`
+	// Says that the caller can unpack subjects. Without it, a packed page of the feed has each event without its subject.
+	PackedSubjects bool `protobuf:"varint,99,opt,name=packed_subjects,json=packedSubjects,proto3" json:"packed_subjects,omitempty"`
 	// Lets such a page leave large blocks of payloads on their storage nodes, for the caller to claim.
 	PayloadRefs bool `protobuf:"varint,93,opt,name=payload_refs,json=payloadRefs,proto3" json:"payload_refs,omitempty"`
 	// Says that such a page is asked for ahead of its use, so that the caller will want it confirmed.
@@ -512,6 +514,13 @@ func (x *Request) GetPageBytes() uint32 {
 func (x *Request) GetPacked() bool {
 	if x != nil {
 		return x.Packed
+	}
+	return false
+}
+
+func (x *Request) GetPackedSubjects() bool {
+	if x != nil {
+		return x.PackedSubjects
 	}
 	return false
 }
@@ -4180,7 +4189,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xa9%\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xd2%\n" +
 	"\aRequest\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\x04R\x05keyId\x12 \n" +
 	"\vkey_binding\x18\xc8\x01 \x01(\x06R\n" +
@@ -4194,7 +4203,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06caller\x18Z \x01(\x04R\x06caller\x12\x1d\n" +
 	"\n" +
 	"page_bytes\x18[ \x01(\rR\tpageBytes\x12\x16\n" +
-	"\x06packed\x18\\ \x01(\bR\x06packed\x12!\n" +
+	"\x06packed\x18\\ \x01(\bR\x06packed\x12'\n" +
+	"\x0fpacked_subjects\x18c \x01(\bR\x0epackedSubjects\x12!\n" +
 	"\fpayload_refs\x18] \x01(\bR\vpayloadRefs\x12\x14\n" +
 	"\x05early\x18_ \x01(\bR\x05early\x12#\n" +
 	"\rprefer_server\x18a \x01(\x04R\fpreferServer\x12\x1e\n" +

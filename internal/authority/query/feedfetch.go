@@ -138,7 +138,7 @@ func (f *feedPage) replay(ctx context.Context, fetched *storage.Fetched) error {
 		switch taken := f.events - before.events; {
 		case err == nil && taken == 0:
 			return nil
-		case err == nil && taken == fetched.Events:
+		case err == nil && taken == fetched.Events && !f.stripped:
 			f.page.addPayloads(fetched.Payloads, fetched.Ref)
 			return nil
 		}

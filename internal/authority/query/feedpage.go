@@ -51,6 +51,8 @@ type feedPage struct {
 	// began from fixes it. careful says that the page counts toward the position's caution.
 	pin, careful bool
 	from         position
+	// stripped says that a subject was left out, so the payloads are not as a node has compressed them.
+	stripped bool
 	// current says that the state has all that was committed before the request came.
 	current bool
 	// Where the present stretch of events began, and what the page had then.

@@ -85,6 +85,9 @@ func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
 		if f.isEarly && !f.page.named {
 			f.firsts = append(f.firsts, firstEvent{id, e.Seq})
 		}
+		if e.SubjectLen > 0 && !f.subjects {
+			e.Data, e.SubjectLen, f.stripped = e.Data[e.SubjectLen:], 0, true
+		}
 		f.page.addPacked(e)
 		f.events++
 	default:

@@ -101,6 +101,7 @@ type Call struct {
 	ofGroup     string // set once the key has been found good for it
 	pageBytes   int
 	packed      bool // a page of the feed is to be compressed
+	subjects    bool // and keeps its subjects
 	refs        bool // and may leave its payloads on the storage nodes
 	isEarly     bool // and will be confirmed
 	continues   bool // the page before came from this server
@@ -112,7 +113,7 @@ type Call struct {
 // Call sets up a door's query.
 func (r *Readers) Call(ctx context.Context, door *wire.Outbox, req *pb.Request, push *Push) Call {
 	return Call{Readers: r, ctx: ctx, key: req.GetKeyId(), caller: req.GetCaller(), door: door, push: push, local: req.GetLocal(), packed: req.GetPacked(), refs: req.GetPayloadRefs(),
-		isEarly: req.GetEarly(), continues: req.GetPreferServer() == r.cfg.ID,
+		subjects: req.GetPackedSubjects(), isEarly: req.GetEarly(), continues: req.GetPreferServer() == r.cfg.ID,
 		pageBytes: int(min(cmp.Or(req.GetPageBytes(), PageBytes), PageBytes))}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -76,6 +77,22 @@ func TestAnEarlyPageIsConfirmedOnlyWhileItCouldStillBeSent(t *testing.T) {
 		r.call(c.meanwhile)
 		if _, err := r.try(r.root, &pb.Request{Body: &pb.Request_ConfirmPage{ConfirmPage: page.GetEarlyId()}}); pb.CodeOf(err) != c.want {
 			t.Errorf("after %v: %v", c.meanwhile, err)
+		}
+	}
+}
+
+func TestAPackedPageHasSubjectsOnlyForAClientThatCanUnpackThem(t *testing.T) {
+	r := startWithASet(t)
+	_, large := largePage(r, false)
+	l := r.acquire("parcels")
+	a := wire.Append{Secret: wire.Secret(l.session.Secret), Shard: wire.ShardID(l.grant.ShardId), Token: wire.Token(l.grant.Token), Seq: 1}
+	r.until("the event is stored", func() bool {
+		return must(r.door.Append(r.ctx, r.root, &door.Batch{Append: a, Messages: []wire.Message{{Subject: "parcel-17", Data: []byte("loaded")}}})) == wire.Stored
+	})
+	for subjects, want := range map[bool]string{false: "loaded", true: "parcel-17loaded"} {
+		page := r.call(&pb.Request{Body: feed(&pb.FeedRequest{}).Body, Packed: true, PayloadRefs: !subjects, PackedSubjects: subjects}).GetPacked()
+		if got := eventsOf(page.GetHeads(), page.GetPayloads()); !slices.Equal(got, []string{"scan", large, want}) {
+			t.Errorf("with subjects %v, got %.20q", subjects, got)
 		}
 	}
 }

@@ -25,6 +25,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.internal.Request.delete_pool":      5,
 	"driftproof.internal.Request.confirm_epoch":    5,
 	"driftproof.internal.Request.push_bytes":       5,
+	"driftproof.internal.Request.packed_subjects":  5,
 	"driftproof.internal.Request.halt":             5,
 	"driftproof.internal.Request.end_grant":        5,
 	"driftproof.internal.Request.reopen":           5,
