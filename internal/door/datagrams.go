@@ -44,7 +44,13 @@ func (r *datagramReader) arrive(packets []socket.Packet) {
 	}
 	for _, p := range packets {
 		p.Data = bytes.Clone(p.Data)
-		d.cfg.Faults.Arrive(fault.Clients, func() { d.newDatagramReader(false).read([]socket.Packet{p}) })
+		d.cfg.Faults.Arrive(fault.Clients, func() {
+			handle, _ := datagram.HandleOf(p.Data)
+			mu := &d.paths.delayed[uint8(handle)]
+			mu.Lock()
+			defer mu.Unlock()
+			d.newDatagramReader(false).read([]socket.Packet{p})
+		})
 	}
 }
 
@@ -77,13 +83,19 @@ func (r *datagramReader) read(packets []socket.Packet) {
 	}
 	clear(r.paths)
 	d.paths.appends.Add(uint64(taken))
+	if r.finish(); r.inRounds {
+		d.poller.NoteQuiet(wereQuiet)
+	}
+}
+
+// finish hands on the appends and replies that have gathered.
+func (r *datagramReader) finish() {
 	if r.inRounds {
 		r.intake.Submit()
-		d.poller.NoteQuiet(wereQuiet)
 	} else {
 		r.intake.SubmitAndSend()
 	}
-	r.replies.send(d)
+	r.replies.send(r.door)
 	r.replies = replies{}
 }
 
@@ -126,7 +138,7 @@ func (d *Door) learnPassSecrets(t *pb.Topology) {
 
 func (d *Door) onRenewal(r *datagram.Request, from socket.Peer) {
 	req := &pb.Request{KeyId: r.Ticket.KeyID(), ByDatagram: true, Body: &pb.Request_Renew{Renew: r.Renew}}
-	if d.refuseUnknown(req) != nil {
+	if d.upstream.Barred(req.GetKeyId()) || d.refuseUnknown(req) != nil {
 		return // its copy on the connection gets the refusal
 	}
 	d.upstream.Renewals.AddDatagram(r.Ticket, req, func(response []byte) {

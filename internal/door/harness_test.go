@@ -28,12 +28,13 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newRig(t *testing.T) *rig {
+// newRig returns a door whose timers of these durations never fire.
+func newRig(t *testing.T, never ...time.Duration) *rig {
 	t.Parallel()
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	r := &rig{t: t, addr: l.Addr().String(), servers: doortest.Start(t)}
 	r.door = Start(Config{Cluster: "test", Addr: r.addr, Seeds: r.servers.Members(), Net: doortest.Network(t, 0),
-		Clock: doortest.Clock{Never: []time.Duration{beat, upstream.DialTimeout}}, Logger: slog.New(slog.DiscardHandler)})
+		Clock: doortest.Clock{Never: append(never, beat, upstream.DialTimeout)}, Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(r.door.Close)
 	r.door.Serve(l, func(net.Conn) {})
 	r.lead(r.servers[0], 1)

@@ -32,12 +32,20 @@ func (r *datagramReader) take(p *path, packet *socket.Packet, now clock.Instant,
 		p.peer = packet.Peer
 	}
 	p.usedAt, p.allowed = beat, min(p.allowed+int32(size), mostAllowed)
+	if !d.holdBack(p, a, now) {
+		r.pass(p, a)
+	}
+	return true, socket.WasQuiet(&p.heardAt, now)
+}
+
+// pass takes in a request's appends, or answers it if it is a probe. It needs the path's lock.
+func (r *datagramReader) pass(p *path, a datagram.Arrival) {
+	p.passed = max(p.passed, a.Number)
 	if len(a.Appends) == 0 || r.intake.Add(p, a.Appends, p.permit.Binding) != nil {
-		r.replies.add(d, p, nil)
+		r.replies.add(r.door, p, nil)
 	} else {
 		p.hold(a.Slots)
 	}
-	return true, socket.WasQuiet(&p.heardAt, now)
 }
 
 func (p *path) hold(slots wire.WindowSlots) {
@@ -108,7 +116,7 @@ func (r *replies) add(d *Door, p *path, a *bundler.Answer) {
 			p.release(wire.WindowSlotOf(a.Acks[i].Tag))
 		}
 	}
-	if packet = p.SealReply(packet, p.held); len(packet) <= int(p.allowed) {
+	if packet = p.SealReply(packet, p.passed, p.held); len(packet) <= int(p.allowed) {
 		p.allowed -= int32(len(packet))
 		r.packets, r.data = append(r.packets, socket.Packet{Data: packet, Peer: p.peer}), r.data[:len(r.data)+len(packet)]
 	}

@@ -18,12 +18,14 @@ const maxPaths = 1 << 17
 type path struct {
 	mu sync.Mutex
 	datagram.Path
-	held    wire.WindowSlots
-	allowed int32 // bytes that the client has sent and the door has not yet matched
-	heardAt clock.Instant
-	usedAt  int64 // a beat
-	keyID   uint64
-	permit  datagram.Permit
+	held       wire.WindowSlots
+	allowed    int32 // bytes that the client has sent and the door has not yet matched
+	heardAt    clock.Instant
+	usedAt     int64       // a beat
+	passed     uint32      // the highest number of a request that does not wait
+	overtakers *overtakers // or nil
+	keyID      uint64
+	permit     datagram.Permit
 	bundler.Account
 	copies [wire.LastWindowSlot + 1]uint8 // that the door holds in each slot
 	peer   socket.Peer
@@ -42,6 +44,9 @@ type pathOrigin struct {
 type paths struct {
 	openings []chan opening // each ticket's go to one of these
 	appends  atomic.Uint64  // requests
+	waiting  atomic.Int32   // paths that have overtakers
+	// One of these is held to read a datagram that a fault has delayed, since a path has one reader at a time.
+	delayed [256]sync.Mutex
 
 	mu       sync.RWMutex
 	byHandle []*path

@@ -20,6 +20,7 @@ type pathRig struct {
 	sent   chan socket.Packet
 	opened chan struct{}
 	link   *datagram.Link
+	far    net.Conn // has what the link writes
 }
 
 func (*pathRig) Serve(*socket.Poller, func(bool) socket.PacketReader) {}
@@ -38,8 +39,8 @@ func (r *pathRig) arrive(packet []byte, fromPort uint16) {
 	r.door.newDatagramReader(false).arrive([]socket.Packet{{Data: bytes.Clone(packet), Peer: from}})
 }
 
-func newPathRig(t *testing.T) (r *pathRig, opening []byte) {
-	r = &pathRig{rig: newRig(t), sent: make(chan socket.Packet, 100), opened: make(chan struct{})}
+func newPathRig(t *testing.T, never ...time.Duration) (r *pathRig, opening []byte) {
+	r = &pathRig{rig: newRig(t, never...), sent: make(chan socket.Packet, 100), opened: make(chan struct{})}
 	r.door.ServeDatagrams(r)
 	var given pb.Response
 	r.until("the door issues a pass", func() bool {
@@ -50,6 +51,7 @@ func newPathRig(t *testing.T) (r *pathRig, opening []byte) {
 	sender := datagram.NewSender(datagram.Config{Dial: func(context.Context, string) (net.Conn, error) { return near, nil }})
 	sender.SetPass(given.GetPass())
 	r.link, opening = sender.Open(r.addr, r), make([]byte, datagram.MaxSize)
+	r.far = far
 	t.Cleanup(r.link.Close)
 	must(far.Read(opening))
 	r.arrive(opening, 1)
@@ -159,5 +161,20 @@ func TestAPathFromBeforeABarIsClosed(t *testing.T) {
 	}
 	if r.door.paths.count() != 0 {
 		t.Fatal("it is still open")
+	}
+}
+
+func TestTheRenewalsOfARevokedKeyDoNotReachTheLeader(t *testing.T) {
+	r, _ := newPathRig(t)
+	for number, barred := range [][]uint64{{0}, nil} {
+		r.servers[0].Out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Leading: true, Serving: true, Members: r.servers.Members(), BarredKeys: barred})
+		r.until("the door has the list", func() bool { return r.door.upstream.Barred(0) == (barred != nil) })
+		r.link.Renew(&pb.RenewRequest{Session: &pb.Session{Secret: uint64(1 + number)}, Number: 1})
+		packet := make([]byte, datagram.MaxSize)
+		r.arrive(packet[:must(r.far.Read(packet))], 1)
+	}
+	var sent pb.Commands
+	if first := must(&sent, wire.ParseMessage((<-r.servers[0].Bundles).Body, &sent)).GetRequests()[0]; first.GetRenew().GetSession().GetSecret() != 2 {
+		t.Errorf("the leader got %v", first)
 	}
 }

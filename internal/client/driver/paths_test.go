@@ -71,7 +71,7 @@ func (p *ports) serve(c *cluster, conn net.Conn, addr string) {
 				tag, _, rest, _ = wire.ParseTagged(rest, &a)
 				reply = datagram.AppendFrame(reply, wire.TypeAcks, wire.Ack{Tag: tag, Shard: a.Shard, Token: a.Token, Seq: a.Seq, Status: wire.Stored}.AppendTo)
 			}
-			reply = path.SealReply(reply, held)
+			reply = path.SealReply(reply, request.Number, held)
 		}
 		delay := d.lag
 		if p.slow.Load() == addr {

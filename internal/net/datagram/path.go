@@ -11,7 +11,7 @@ import (
 )
 
 // A request on a path is: first byte, the door's handle u32, number u32, sealed(slots u32, size u16, appends, padding).
-// A reply is: first byte, number u32, sealed(the highest number received u32, slots that the door holds u32, frames).
+// A reply is: first byte, number u32, sealed(the highest number taken u32, slots that the door holds u32, frames).
 // The appends are the body of an Appends frame, and a request with none is a probe. Each frame of a reply is: type u8, size u16, body.
 //
 // Sealing is AES-128-GCM, and covers what precedes it. The nonce is the first byte and the number, which starts at 1 in each direction.
@@ -142,6 +142,7 @@ func HandleOf(packet []byte) (handle uint32, ok bool) {
 type Arrival struct {
 	Appends []byte
 	Slots   wire.WindowSlots
+	Number  uint32
 	// Newest says that no later request has come, so its sender's address is where the client is now.
 	Newest bool
 }
@@ -152,7 +153,7 @@ func (p *Path) OpenAppends(packet []byte) (Arrival, bool) {
 	if !ok || int(le.Uint16(plain[4:])) > len(plain[6:]) {
 		return Arrival{}, false
 	}
-	return Arrival{plain[6:][:le.Uint16(plain[4:])], wire.WindowSlots(le.Uint32(plain)), newest}, true
+	return Arrival{plain[6:][:le.Uint16(plain[4:])], wire.WindowSlots(le.Uint32(plain)), le.Uint32(packet[requestHead-4:]), newest}, true
 }
 
 // BeginReply appends the start of a reply. AppendFrame and SealReply follow.
@@ -167,9 +168,9 @@ func AppendFrame(b []byte, t wire.Type, appendBody func([]byte) []byte) []byte {
 }
 
 // SealReply finishes the reply that is all of packet, in place if that has the room.
-func (p *Path) SealReply(packet []byte, held wire.WindowSlots) []byte {
+func (p *Path) SealReply(packet []byte, highest uint32, held wire.WindowSlots) []byte {
 	packet[0] = firstOfAnswers
-	le.PutUint32(packet[replyHead:], p.highest)
+	le.PutUint32(packet[replyHead:], highest)
 	le.PutUint32(packet[replyHead+4:], uint32(held))
 	return p.seal(packet, replyHead)
 }

@@ -45,13 +45,13 @@ func TestAPathOpensAtAnyDoorAndCarriesBothWays(t *testing.T) {
 	if handle, _ := HandleOf(request); handle != 5 || bytes.Contains(request, []byte("first")) || len(request) != 2*answerSize {
 		t.Fatalf("the request is %q", request)
 	}
-	if a, ok := door.OpenAppends(request); !ok || string(a.Appends) != "firstsecond" || a.Slots != 0b110 || !a.Newest {
+	if a, ok := door.OpenAppends(request); !ok || string(a.Appends) != "firstsecond" || a.Slots != 0b110 || a.Number != 1 || !a.Newest {
 		t.Fatalf("the door got %+v", a)
 	}
 
 	reply := AppendFrame(BeginReply(nil), wire.TypeCredit, wire.Credit{Mark: 1}.AppendTo)
 	reply = AppendFrame(reply, wire.TypeHeld, func(b []byte) []byte { return wire.AppendHeld(b, 1<<40) })
-	if reply = door.SealReply(AppendFrame(reply, wire.TypeAcks, wire.Ack{}.AppendTo), 0b100); len(reply) > answerSize {
+	if reply = door.SealReply(AppendFrame(reply, wire.TypeAcks, wire.Ack{}.AppendTo), 1, 0b100); len(reply) > answerSize {
 		t.Errorf("one answer takes %d bytes, so a door would not send it", len(reply))
 	}
 	r, _ := client.OpenReply(reply)
@@ -96,7 +96,7 @@ func TestNothingChangedOpensAPathOrGoesOnOne(t *testing.T) {
 			t.Fatalf("%x was taken", packet)
 		}
 	}
-	for _, packet := range [][]byte{o.packet(), opened, sealed(client, "event"), door.SealReply(BeginReply(nil), 0)} {
+	for _, packet := range [][]byte{o.packet(), opened, sealed(client, "event"), door.SealReply(BeginReply(nil), 0, 0)} {
 		for i := range packet {
 			refused(packet[:i])
 			changed := bytes.Clone(packet)

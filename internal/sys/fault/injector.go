@@ -25,8 +25,6 @@ type Injector struct {
 	zone  *Zone
 	undo  *undoLog // nil unless Options.Undo is set
 
-	delayed [2]delayLine // datagrams that arrive, and those that leave
-
 	mu      sync.Mutex
 	watched Network
 	changed chan struct{} // closed once the network is no longer as watched; nil if nobody is polling
