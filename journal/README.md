@@ -179,6 +179,7 @@ The last column marks each entry whose design has been replaced since.
 | [connections](connections.md) | A goroutine for each connection, or an event loop | By [packets](packets.md) |
 | [append-datagrams](append-datagrams.md) | Small appends as sealed datagrams, and how their loss is found | |
 | [ten-milliseconds](ten-milliseconds.md) | What holds the p99 of the whole fleet on one machine | |
+| [bad-paths](bad-paths.md) | Reordered, lost and blocked datagrams, and telling a bad path from a full door | |
 | [datagrams-between-machines](datagrams-between-machines.md) | Datagrams with real processes on a real network | |
 | [packets](packets.md) | The cost of a packet, with a process for each worker | |
 | [cold-connections](cold-connections.md) | Cache misses on the TLS path, and what Python and TypeScript workers cost | |

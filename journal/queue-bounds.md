@@ -40,6 +40,7 @@ connections that are within the share B, so that one client's flood does not shu
 | Requests waiting for the leader, in each of three queues: renewals, opens and closes of sessions, and others. Connections take turns | 16 MiB freely; then an even share of 16 MiB; 64 MiB in all, which is some 200,000 renewals | unavailable |
 | One session's renewals in that queue | one from a connection, and one datagram | the earlier one is answered unavailable |
 | Datagrams | 1,200 bytes each, in a socket buffer of 4 MiB or `net.core.rmem_max`. None is taken while the leader has answered no renewal for 2 s | dropped; the client tries another door |
+| Requests on a path that wait for an earlier one | 32 for each of 256 paths, for 15 ms | taken as they come |
 | The Go client's datagrams that wait for one socket | 65,536 | dropped, and sent again |
 | An administrative command that waits for the door to take its stamp | 2 KiB | invalid |
 | Unanswered queries | 262,144 | unavailable |

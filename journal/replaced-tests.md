@@ -97,7 +97,7 @@ This covers every change to a test or a scenario after 3faa9030, and two of the 
 
 | Change | Verdict |
 | --- | --- |
-| `slow_net` keeps datagrams in order (9cd384b0) | Weaker, with reason: the fault is defined as a delay. But the shuffling had shown real waits, which are now a known issue, and which no scenario bounds. The simulation still reorders datagrams and checks the answers |
+| `slow_net` keeps datagrams in order (9cd384b0) | Weaker, with reason: the fault is defined as a delay. But the shuffling had shown real waits, which are now a known issue, and which no scenario bounds. The simulation still reorders datagrams and checks the answers. The change was [later taken back](bad-paths.md) |
 | `TestAppendsGatherOnlyWhileAnswersShowAQueue` | It follows the new rule. Its old demand now needs a queue of 200 ms and not 80, and a new one covers a short queue |
 | `TestStarvedLeadersAreNotReplacedAgainAndAgain` | Stricter. A failover must be quick again after 10 s of calm, and not 2 minutes |
 | `…PaceOfMerging`, `…ReadersAtADistance…` | As strict. They now state the setting that they had |

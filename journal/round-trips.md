@@ -66,7 +66,7 @@ These rows still gathered for the whole excess. With three quarters of it, eight
 full load and on tmpfs, had 283 and **355**. We did not catch that last case.
 
 **The third row mends the lab and not the product.** Each delayed datagram passed in a goroutine of its own, which shuffled every burst. Two appends of one shard that swap places cost a second round trip,
-so behind a gateway that is slow and also reorders, some appends still wait for over 800 ms.
+so behind a gateway that is slow and also reorders, some appends still waited for over 800 ms. The lab [now shuffles again](bad-paths.md), and the product bears it.
 
 ## The lease that was suspended at 80 ms
 

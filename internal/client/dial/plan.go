@@ -30,6 +30,8 @@ type Need uint8
 const (
 	NeedNothing Need = iota
 	NeedStandby
+	// NeedStandbyLater is for a client whose datagrams have stopped passing, as a whole fleet's can at its peak.
+	NeedStandbyLater
 	// NeedDoorLater is for a client whose traffic goes by datagram meanwhile.
 	NeedDoorLater
 	NeedDoor
@@ -150,13 +152,13 @@ func (p *planner) improve(s State, now clock.Instant) Step {
 		jitter := p.spread
 		if best.addr == p.sentTo { // it is the only one to go
 			jitter = 0
-		} else if s.Need == NeedStandby && !standbyServes { // it dials sooner, and moves in its turn
+		} else if s.Need != NeedNothing && !standbyServes { // it dials sooner, and moves in its turn
 			jitter = p.jitter(s.Need)
 		}
 		if step, wait = (Step{Dial: best.addr}), p.pursue(aBetterDoor, jitter, now); best.addr == beside {
 			step = Step{Promote: true}
 		}
-	case s.Need == NeedStandby && !standbyServes && other.tier < unknown:
+	case s.Need != NeedNothing && !standbyServes && other.tier < unknown:
 		step, wait = Step{Dial: other.addr, standby: true}, standbyAfter+p.pursue(aStandby, p.jitter(s.Need), now)
 	default:
 		p.goal = content
@@ -206,6 +208,8 @@ func (p *planner) jitter(need Need) time.Duration {
 		return max(p.spread-wire.MinSpread, 0) / 10 // 5,000 a second, which is all that the other doors could admit
 	case NeedDoorLater:
 		return p.spread - wire.MinSpread*3/4
+	case NeedStandbyLater:
+		return p.spread
 	default:
 		return p.spread / 3
 	}

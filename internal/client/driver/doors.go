@@ -62,6 +62,8 @@ func (d *Driver) need() dial.Need {
 		return dial.NeedDoorNow
 	case c.SharesAnOverload():
 		return dial.NeedNothing
+	case works && c.LostOnlyDatagrams():
+		return dial.NeedStandbyLater
 	case works && d.wantsStandby():
 		return dial.NeedStandby
 	case works:

@@ -107,10 +107,11 @@ func (h pathHost) SendOnPath(item []byte, slot wire.WindowSlot) uint32 {
 	return p.link.Next()
 }
 
-func (h pathHost) ProbePath() {
+func (h pathHost) ProbePath() uint32 {
 	h.paths.flush()
 	h.paths.staged = requests.Get().(*datagram.Appends)
 	h.paths.flush()
+	return h.paths.link.Next() - 1
 }
 
 func (p *paths) flush() {

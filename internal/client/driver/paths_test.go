@@ -224,3 +224,17 @@ func TestAClientKeepsItsPathWhenItsConnectionFollows(t *testing.T) {
 		c.want(c.client.paths.link == link, "it has opened another path")
 	})
 }
+
+func TestACrowdWhoseDatagramsAreBlockedTakesItsTimeOverStandbys(t *testing.T) {
+	var latest time.Duration
+	for tries := 0; latest < 15*time.Second; tries++ {
+		repeat(t, 1, 3, 1, func(c *cluster) {
+			c.want(tries < 40, "all had a standby within %v", latest)
+			c.spread = 30 * time.Second
+			c.startWithDatagrams().blocked.Store(true)
+			c.append()
+			latest = max(latest, c.until(func() bool { return c.client.doors.standby != nil }))
+			c.want(latest < c.spread+2*time.Second, "one had none for %v", latest)
+		})
+	}
+}

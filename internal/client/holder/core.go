@@ -193,7 +193,9 @@ func (c *Core) Connected() {
 	if c.path.stranded, c.path.rerouted = false, false; c.prefersConnection() && c.path.inFlight != 0 {
 		c.PathWorn() // it leads to the old door, and no new one will take its place
 	}
-	c.reviewPath()
+	if c.reviewPath(); c.path.inFlight != 0 { // no later append would begin the watch
+		c.watchBy(c.now.Add(overdueAfter))
+	}
 	c.resendCalls()
 	for _, s := range c.sessions {
 		s.renew() // also tells the new door where the session's notices go

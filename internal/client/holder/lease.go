@@ -144,7 +144,7 @@ func (l *Lease) Append(tag uint64, cursor []byte, events [][]byte) error {
 		b.item = wire.AppendEvent(b.item, e)
 	}
 	l.next += wire.Seq(a.Count)
-	c.send(l)
+	c.sendNew(l)
 	return nil
 }
 
@@ -162,7 +162,7 @@ func (l *Lease) Save(tag uint64, cursor []byte, items []wire.Item) error {
 		b.item = wire.AppendAbout(b.item, e.Subject, e.Data)
 	}
 	c.window.scratch = a.Cursor
-	c.send(l)
+	c.sendNew(l)
 	return nil
 }
 

@@ -152,3 +152,22 @@ func TestAShortQueueThatStaysIsNotAddedUp(t *testing.T) {
 		h.want("the wait is short too", waited <= 2*shortQueue, waited)
 	}
 }
+
+func TestAPacketThatANewBatchSetsOffTakesTheLeasesThatWait(t *testing.T) {
+	h, l := pacedHarness(t)
+	h.want("the first waits", len(h.send(l, 1)) == 0)
+	h.want("the append", h.acquire("b").Append(0, nil, [][]byte{make([]byte, largeBacklog)}) == nil)
+	h.want("both go", len(h.copies()) == 2)
+}
+
+func TestADoorsWaitForTheClusterMakesAppendsGatherOnlyInAnOverload(t *testing.T) {
+	for held, want := range map[time.Duration]int{deepQueue: 1, overloadFrom: 0} {
+		h := newHarness(t)
+		l := h.acquire("a")
+		h.pacedTrip(l, time.Millisecond, 0)
+		h.pacedTrip(l, time.Millisecond, held)
+		h.send(l, 1)
+		h.pass(time.Millisecond)
+		h.want("whether the next goes at once", len(h.send(l, 1)) == want, held)
+	}
+}

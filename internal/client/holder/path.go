@@ -28,7 +28,7 @@ type Paths interface {
 	ClosePaths()
 	// SendOnPath is SendAppend, and returns the number of the packet that has the item.
 	SendOnPath(item []byte, slot wire.WindowSlot) (packet uint32)
-	ProbePath()
+	ProbePath() (packet uint32)
 	// RenewOnPath sends a renewal through the path's socket. Its answer goes to Core.Datagram.
 	RenewOnPath(*pb.RenewRequest)
 }
@@ -68,6 +68,11 @@ func (c *Core) UsesDatagrams() bool { return c.path.opening.proven && c.now >= c
 
 // TooBusyForDatagrams reports whether they pass, but the client has outgrown them. It is then one of a few in any crowd.
 func (c *Core) TooBusyForDatagrams() bool { return c.path.opening.proven && c.now < c.path.busyUntil }
+
+// LostOnlyDatagrams reports whether a path has failed and no other has opened since, while the door is not in doubt.
+func (c *Core) LostOnlyDatagrams() bool {
+	return !c.path.opening.proven && c.overload.datagramsPass && c.watch.unsound == 0 && !c.DoorIsSlow()
+}
 
 // Rerouted reports whether the path leads to another door than the connection's.
 func (c *Core) Rerouted() bool { return c.path.open && c.path.rerouted }
@@ -157,7 +162,9 @@ func (c *Core) transmit(at batchID, by way) {
 	if p.inFlight == 0 {
 		c.awaitPath()
 	}
-	b.slot = wire.WindowSlot(bits.TrailingZeros32(^uint32(p.inFlight | 1)))
+	// Each copy takes another slot. The answer to the last would otherwise pass for a very quick one to this, and all later answers for a queue.
+	b.slot = (b.lastSlot + 1 + wire.WindowSlot(bits.TrailingZeros32(bits.RotateLeft32(^uint32(p.inFlight|1), -1-int(b.lastSlot))))) & wire.LastWindowSlot
+	b.lastSlot = b.slot
 	p.inFlight, p.bytes = p.inFlight|b.slot.Bit(), p.bytes+len(b.item)
 	wire.SetTag(b.item, tag|b.slot.Tag())
 	p.slots[b.slot].batch, p.slots[b.slot].packet = at, p.host.SendOnPath(b.item, b.slot)

@@ -21,7 +21,11 @@ type pathHarness struct {
 
 func (h *pathHarness) OpenPath(own bool, _ int) { h.asked = append(h.asked, own) }
 func (h *pathHarness) ClosePaths()              { h.closes++ }
-func (h *pathHarness) ProbePath()               { h.pathProbes, h.packets = h.pathProbes+1, h.packets+1 }
+
+func (h *pathHarness) ProbePath() uint32 {
+	h.pathProbes, h.packets = h.pathProbes+1, h.packets+1
+	return h.packets
+}
 
 func (h *pathHarness) SendOnPath(item []byte, slot wire.WindowSlot) uint32 {
 	h.SendAppend(item)

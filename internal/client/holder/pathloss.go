@@ -32,10 +32,13 @@ type loss struct {
 	missing    wire.WindowSlots // by the latest reply
 	unanswered uint8            // probes
 	debt       uint8
-	putOff     bool // the next probe has been
+	calm       uint8  // how many more answers must show a queue before the client believes in one
+	putOff     bool   // the next probe has been
+	probe      uint32 // the packet of the latest
 	probeAt    clock.Instant
 	movedAt    clock.Instant // when an append was last answered, or the first was sent
 	dueAt      clock.Instant // when an answer to what is missing should have come, if it was only overtaken
+	notedAt    clock.Instant // when calm was last set
 	pause      time.Duration // before the next probe, while the door answers them
 	// probedAt is the time of the latest probe, and silentSince that of the first unanswered one.
 	probedAt, silentSince clock.Instant
@@ -64,7 +67,7 @@ func (c *Core) notePathTrip(sentAt clock.Instant) {
 // awaitPath begins the wait for an answer on a path that had nothing in flight.
 func (c *Core) awaitPath() {
 	s := &c.path.loss
-	s.pause, s.putOff, s.delay = c.stretch(firstProbeAfter), false, c.delay.is
+	s.pause, s.putOff, s.delay = c.firstProbePause(), false, c.delay.is
 	s.movedAt, s.probeAt = c.now, c.now.Add(s.pause)
 	c.set(&s.timer, s.probeAt)
 }
@@ -78,7 +81,7 @@ func (c *Core) PathReply(r datagram.Reply) {
 		return
 	}
 	if s.unanswered > 0 {
-		if s.unanswered == 1 {
+		if s.unanswered == 1 && r.Highest >= s.probe { // or else it was on its way already
 			c.notePathTrip(s.probedAt)
 		}
 		s.unanswered, s.pause = 0, min(3*s.pause, c.stretch(longestProbePause))
@@ -87,7 +90,7 @@ func (c *Core) PathReply(r datagram.Reply) {
 	for t, body, ok := r.NextFrame(); ok; t, body, ok = r.NextFrame() {
 		if t == wire.TypeAcks {
 			answers := len(body) / wire.AckSize
-			s.debt, s.pause = uint8(max(int(s.debt)-answers, 0)), c.stretch(firstProbeAfter)
+			s.debt, s.pause = uint8(max(int(s.debt)-answers, 0)), c.firstProbePause()
 			s.movedAt, s.probeAt = c.now, c.now.Add(s.pause)
 			p.limit = min(p.limit+float32(answers)/p.limit, wire.LastWindowSlot)
 		}
@@ -149,20 +152,23 @@ func (c *Core) checkPath() {
 		}
 	}
 	if lost != 0 {
-		c.window.pacing.lost = p.limit < wire.LastWindowSlot
-		if p.limit = max(p.limit/2, 1); !c.overloaded() { // a full door drops datagrams, and the connection would cost it more
+		c.window.pacing.lost = p.limit < wire.LastWindowSlot && !c.blamesPath()
+		if p.limit = max(p.limit/2, 1); !c.overloaded() || c.blamesPath() { // a full door drops datagrams, and the connection would cost it more
 			s.debt += failureDebt
 		}
 	} else if late := c.now.Sub(s.probeAt); late > overtakenFor && !s.putOff {
 		s.putOff, s.probeAt = true, c.now.Add(min(2*late, probeTimeout)) // this process has not run, so the reply may lie unread
 	} else if late >= 0 {
-		c.probePath()
+		lost = c.probePath()
 	}
 	if s.debt > mostDebt || s.unanswered > mostProbes || losses >= mostLosses {
 		c.failPath()
 		return
 	}
 	if lost != 0 {
+		if s.debt > failureDebt && c.blamesPath() {
+			p.busyUntil, lost = c.now.Add(busyFor), p.inFlight
+		}
 		c.sendAgain(lost)
 	}
 	if !c.pathWorks() {
@@ -171,17 +177,35 @@ func (c *Core) checkPath() {
 	c.watchPath()
 }
 
-func (c *Core) probePath() {
-	p, s := &c.path, &c.path.loss
-	heard, pause := c.watch.heardAt, max(reprobeAfter+2*s.roundTrip, min(c.delay.is, 2*s.delay+reprobeAfter))
+// probePath sends a probe, or else returns the slots that it has given up.
+func (c *Core) probePath() wire.WindowSlots {
+	p, s, w := &c.path, &c.path.loss, &c.watch
 	if s.unanswered == 0 {
 		s.silentSince = c.now
-	} else if heard > s.silentSince && (heard < s.probedAt || s.silent()) && (!c.overloaded() || c.doorIsPrompt()) {
+	}
+	heard, blamed := w.heardAt > s.silentSince, c.blamesPath()
+	switch {
+	case blamed && s.debt > 0 && s.unanswered == 1:
+		s.debt, s.unanswered = s.debt+failureDebt, 0
+		return p.inFlight
+	case blamed && heard && (s.unanswered >= silentProbes || s.unanswered > 1 && w.heardAt < s.probedAt.Add(s.roundTrip+overtakenFor)),
+		s.silent() && !c.doorHasFailed() && w.heardAt.Sub(s.silentSince) > outageAfter+3*c.delay.is: // no queue explains that
+		s.debt = mostDebt + 1
+		return p.inFlight
+	case heard && (w.heardAt < s.probedAt || s.silent()) && (!c.overloaded() || c.doorIsPrompt()):
 		s.debt += failureDebt
 	}
-	if s.unanswered++; (s.silent() || !c.connected && !p.rerouted) && (heard <= s.silentSince || !c.doorIsPrompt()) {
+	if s.unanswered > 0 && s.calm > 0 && w.overdue && !c.doorHasFailed() && (!heard || !blamed) {
+		c.probe() // the connection's next may be far off
+	}
+	pause := reprobeAfter + s.roundTrip
+	if !blamed || !w.overdue && s.debt == 0 {
+		pause = max(pause+s.roundTrip, min(c.delay.is, 2*s.delay+reprobeAfter))
+	}
+	if s.unanswered++; (s.silent() || !c.connected && !p.rerouted) && (!heard || s.calm == 0 && !c.doorIsPrompt()) {
 		pause = max(pause, min(2*c.now.Sub(s.silentSince), c.stretch(longestProbePause/2)))
 	}
 	s.probedAt, s.probeAt, s.putOff = c.now, c.now.Add(pause), false
-	p.host.ProbePath()
+	s.probe = p.host.ProbePath()
+	return 0
 }

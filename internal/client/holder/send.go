@@ -85,7 +85,11 @@ func (c *Core) Ack(ack wire.Ack) {
 		}
 		c.delay.answered(b.sentAt, c.now)
 		c.path.loss.roundTrip = min(c.path.loss.roundTrip, c.now.Sub(b.sentAt))
+		c.noteQueue(f.queued, b.sentAt)
 		w.pacing.answered(b.sentAt, c.now)
+		if w.pacing.toldAt == c.now && f.queued < overloadFrom { // fewer packets would not shorten the door's wait for the cluster
+			f.queued = max(f.queued-w.pacing.held, 0)
+		}
 	}
 	switch ack.Status {
 	case wire.Stored:
@@ -163,6 +167,13 @@ func (c *Core) send(l *Lease) {
 	}
 	if l.unsent != none && !l.queued {
 		l.queued, f.ready = true, append(f.ready, l)
+	}
+}
+
+// sendNew is send for a new batch. If that makes a paced client send a packet, the leases that wait for one go with it.
+func (c *Core) sendNew(l *Lease) {
+	if c.send(l); c.window.pacing.sentAt == c.now {
+		c.sendReady()
 	}
 }
 

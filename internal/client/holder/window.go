@@ -33,7 +33,7 @@ type batch struct {
 
 	// heldBy is the flow whose memory it takes, and sentBy that of its latest copy. They differ if its slot has moved.
 	heldBy, sentBy     uint8
-	slot               wire.WindowSlot // of its copy in flight
+	slot, lastSlot     wire.WindowSlot // of its copy in flight, and of its latest on a path
 	losses             uint8           // of its copies on a path
 	everSent, inFlight bool
 	// rejected says that the service will never store this batch, whatever its numbers hold.
