@@ -13,8 +13,9 @@ Eight HTTP writers each made one append of 3 MB, and repeated it when they were 
 | 20 Mbit/s, through one gateway | Not done in 200 s. A bystander's wait grew to 51 s | Done in 26 s and 26 s |
 | 20 Mbit/s, each try through any of four doors | Not done in 200 s | 25 s and 26 s |
 | 6 Mbit/s, likewise | Not done in 200 s. A bystander waited over 128 s | 60 s and 80 s |
+| 20 Mbit/s from the gateway to a storage set instead | Six of eight not done in 120 s | 30 s with no repeat, in one run |
 
-The times include about 4 s for the cluster's start.
+The first three rows include about 4 s for the cluster's start.
 
 ## Cause
 
@@ -39,4 +40,4 @@ One atomic store for each bundle. Other appends still wait behind the backlog, s
 
 ## Test
 
-`TestACallOutlastsItsTimeoutOnlyWhileItsBacklogMoves` in `internal/door`. It and the runs above use set 0. The rule for a bundle that is on its way to another set's nodes has not been tried.
+`TestACallOutlastsItsTimeoutOnlyWhileItsBacklogMoves` in `internal/door`. It uses set 0. On real processes, a gateway that was cut off from another set still answered `UNAVAILABLE` after 10.0 s.
