@@ -4449,7 +4449,7 @@ type RetentionRule struct {
 	// In service time.
 	MaxAgeMs uint64 `protobuf:"varint,3,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
 	MaxBytes uint64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	// Only in a list. Release 3835a9c set this rule as "scans", which may or may not have meant "scans*". In the streams
+	// Only in a list. Release 0.2.0 set this rule as "scans", which may or may not have meant "scans*". In the streams
 	// that only "scans*" covers, it deletes only what their next rule would delete too. Setting it again settles that.
 	Ambiguous     bool `protobuf:"varint,5,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`
 	unknownFields protoimpl.UnknownFields

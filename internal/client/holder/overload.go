@@ -7,7 +7,7 @@ import (
 )
 
 // An overloaded door looks like a failed one to all of its clients at once, and what a crowd does about that is more load. So a
-// client in a crowd leaves the search to its datagrams, which are cheap and also keep its sessions. It makes no haste, and
+// client in a crowd leaves the search to its datagrams, which are cheap and also keep its sessions. It does not dial early, and
 // dials only once another door has shown itself quicker. See journal/draining-a-backlog.md.
 const (
 	// Answers that take overloadFrom show an overload.

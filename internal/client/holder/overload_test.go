@@ -77,7 +77,7 @@ func TestACrowdRenewsNoMoreOftenWhenAnswersStop(t *testing.T) {
 	h.pass(testLease)
 	renewals := len(takeAll(h.harness, (*pb.Request).GetRenew))
 	h.want("three or four in a lease time", renewals == 3 || renewals == 4, renewals)
-	h.want("and it makes no haste to dial", h.core.Expiring() == 0)
+	h.want("and it does not dial early", h.core.Expiring() == 0)
 }
 
 func TestABacklogIsNotBegunOnThePath(t *testing.T) {
