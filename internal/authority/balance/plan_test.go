@@ -119,6 +119,23 @@ func TestARollingDeployMovesAShardAtMostTwice(t *testing.T) {
 	})
 }
 
+func TestAServerThatLoadsASnapshotDuringADeployDealsAsTheOthersDo(t *testing.T) {
+	withSkew(t, func(r *rig, workers, _ int) {
+		for machine := range 10 {
+			for i := range workers / 10 {
+				r.compareTwin()
+				r.stop(fmt.Sprint("w", 10*i+machine))
+			}
+			r.run(3 * tick)
+			for i := range workers / 10 {
+				r.start(fmt.Sprint("w", 10*i+machine), "p")
+			}
+			r.run(3 * tick)
+		}
+		r.compareTwin()
+	})
+}
+
 func TestBlocksAndSharesAreDealtByLoad(t *testing.T) {
 	for name, specs := range map[string][]*pb.PoolSpec{
 		"blocks":     {{Name: "p", Shards: 256, Block: 8}},

@@ -132,6 +132,7 @@ func (b *bitmap) nextMissing(i uint32) uint32 {
 }
 
 // heap is a priority queue. less must be a total order, so that top does not depend on history.
+// The order of items does, and a snapshot need not keep it. So no outcome may rest on that order.
 type heap[T any] struct {
 	items []T
 	less  func(a, b T) bool
@@ -140,6 +141,22 @@ type heap[T any] struct {
 }
 
 func (h *heap[T]) top() T { return h.items[0] }
+
+// least yields up to n items, in order from the top.
+func (h *heap[T]) least(n int) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		next := heap[int]{items: []int{0}, less: h.Less}
+		for range min(n, h.Len()) {
+			i := next.removeAt(0)
+			if !yield(h.items[i]) {
+				return
+			}
+			for child := 2*i + 1; child < min(2*i+3, h.Len()); child++ {
+				next.add(child)
+			}
+		}
+	}
+}
 
 func (h *heap[T]) add(item T) {
 	h.items = append(h.items, item)

@@ -30,8 +30,8 @@ type holding struct {
 	// So many of the kept blocks are heavy, and have this weight together.
 	heavy, weight int
 
-	indexed                                              indexKey // what the pool's indexes last saw
-	leastLoadedAt, mostLoadedAt, probationAt, newcomerAt int
+	indexed                                                             indexKey // what the pool's indexes last saw
+	leastLoadedAt, mostLoadedAt, probationAt, newcomerAt, filledFirstAt int
 }
 
 // holdingIn returns nil if the session has never joined the pool.

@@ -79,6 +79,7 @@ type pool struct {
 	atLoad                  map[int]int    // how many fit members have each load, of those that could give up a block
 	departed                int            // the ordinary blocks of live sessions that have left, and of members that are spared
 	newcomers               heap[*holding] // those of leastLoaded that joined after the latest turnover began
+	filledFirst             heap[*holding] // those of newcomers that are never kept clear
 	// probation has the members that would be fit to work but for that, and established counts the fit ones that are established.
 	probation   heap[*holding]
 	established int
@@ -121,6 +122,7 @@ func (ps *poolTable) addPool(name string, block uint32) *pool {
 		mostLoaded:  heap[*holding]{less: pressed, place: func(h *holding) *int { return &h.mostLoadedAt }},
 		probation:   heap[*holding]{less: probationEndsFirst, place: func(h *holding) *int { return &h.probationAt }},
 		newcomers:   heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.newcomerAt }},
+		filledFirst: heap[*holding]{less: lighter, place: func(h *holding) *int { return &h.filledFirstAt }},
 		weighing:    newWeighing(),
 	}
 	ps.pools, ps.poolsBy[name] = append(ps.pools, p), p
@@ -208,6 +210,7 @@ func (p *pool) file(h *holding, fit bool) {
 	p.leastLoaded.file(h, now.hasRoom)
 	p.probation.file(h, now.onProbation)
 	p.newcomers.file(h, now.newcomer)
+	p.filledFirst.file(h, now.newcomer && !h.isReserve())
 }
 
 func (p *pool) tally(f indexKey, n int) {

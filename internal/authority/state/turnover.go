@@ -35,9 +35,9 @@ func (p *pool) noteDeparture(now time.Duration, orderly bool) {
 			p.dealAt = now + companionsLeave
 		}
 		for _, h := range p.newcomers.items {
-			h.indexed.newcomer, h.newcomerAt = false, 0
+			h.indexed.newcomer, h.newcomerAt, h.filledFirstAt = false, 0, 0
 		}
-		p.newcomers.items = nil
+		p.newcomers.items, p.filledFirst.items = nil, nil
 	}
 	p.turnover.extend(now, turnoverQuiet, longestTurnover)
 }
@@ -78,12 +78,9 @@ func (m *Machine) settled(h *holding) int {
 }
 
 // keptClear says whether the member is among the last to get a block that cannot move again. It can then make room for a very heavy one.
-func (h *holding) keptClear() bool { return h.pool.heavy > 0 && scatter(uint64(h.session.id))%4 == 0 }
+func (h *holding) keptClear() bool { return h.pool.heavy > 0 && h.isReserve() }
 
-// candidates returns some of the least loaded newcomers.
-func (p *pool) candidates() []*holding {
-	return p.newcomers.items[:min(p.newcomers.Len(), maxCandidates)]
-}
+func (h *holding) isReserve() bool { return scatter(uint64(h.session.id))%4 == 0 }
 
 // takerOf returns who gets a free block that the given member is due.
 func (m *Machine) takerOf(p *pool, block uint32, due *holding) *holding {
@@ -94,12 +91,8 @@ func (m *Machine) takerOf(p *pool, block uint32, due *holding) *holding {
 	if !due.indexed.newcomer && p.newcomers.top().indexed.load < max(each+each/slackPerShare, due.indexed.load+1) {
 		due = p.newcomers.top()
 	}
-	if due.keptClear() {
-		for _, h := range p.candidates() {
-			if !h.keptClear() && h.indexed.load < each {
-				return h
-			}
-		}
+	if due.keptClear() && p.filledFirst.Len() > 0 && p.filledFirst.top().indexed.load < each {
+		return p.filledFirst.top()
 	}
 	return due
 }
@@ -109,7 +102,7 @@ func (m *Machine) heavyTaker(p *pool, k *mark) (taker *holding, cost int) {
 	taker = m.takerOf(p, k.block, p.leastLoaded.top())
 	if each, _ := p.share(); m.clock.now < p.turnover.ends && taker.indexed.load+int(k.weight) > each {
 		least := math.MaxInt
-		for _, h := range p.candidates() {
+		for h := range p.newcomers.least(maxCandidates) {
 			if fixed := h.weight + h.elsewhere + m.settled(h); fixed < least {
 				taker, least = h, fixed
 			}
