@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -93,29 +94,32 @@ func (e Entry) Check(cluster uint8) ([]*pb.Request, error) {
 	if ParseMessage(e.Body, &commands) != nil {
 		return nil, nil //nolint:nilerr // no release can read it, so all pass over it alike
 	}
-	if cluster == version.Newest && hasOnlyKnownRenewals(&commands) {
-		return commands.GetRequests(), nil
-	}
 	if what := Unknown(&commands, cluster); what != "" && !exempt {
 		return nil, fmt.Errorf("%w: version %d has no %s", ErrVersion, cluster, what)
 	}
 	return commands.GetRequests(), nil
 }
 
-// hasOnlyKnownRenewals spares nearly all entries the reflection, which takes longer than applying them. A renewal has no enum and no other message.
-func hasOnlyKnownRenewals(commands *pb.Commands) bool {
+// hasOnlyKnownRenewals spares nearly all requests and entries the reflection, which takes longer than applying them. A renewal has no enum and no other message.
+func hasOnlyKnownRenewals(m proto.Message) bool {
 	known := func(m proto.Message) bool { return len(m.ProtoReflect().GetUnknown()) == 0 }
-	for _, req := range commands.GetRequests() {
-		if renew := req.GetRenew(); renew == nil || !known(req) || !known(renew) || !known(renew.GetSession()) {
-			return false
-		}
+	switch m := m.(type) {
+	case *pb.Commands:
+		return known(m) && !slices.ContainsFunc(m.GetRequests(), func(req *pb.Request) bool { return !hasOnlyKnownRenewals(req) })
+	case *pb.Request:
+		return m.GetRenew() != nil && known(m) && known(m.GetRenew()) && known(m.GetRenew().GetSession())
 	}
-	return known(commands)
+	return false
 }
 
 // Unknown names a field or an enum value in the message that a cluster of the given version does not know.
 // It returns "" if there is none.
-func Unknown(m proto.Message, cluster uint8) string { return unknownIn(m.ProtoReflect(), cluster) }
+func Unknown(m proto.Message, cluster uint8) string {
+	if cluster == version.Newest && hasOnlyKnownRenewals(m) {
+		return ""
+	}
+	return unknownIn(m.ProtoReflect(), cluster)
+}
 
 func unknownIn(m protoreflect.Message, cluster uint8) (what string) {
 	if extra := m.GetUnknown(); len(extra) > 0 {

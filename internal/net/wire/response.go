@@ -17,8 +17,11 @@ var errorField = (&pb.Response{}).ProtoReflect().Descriptor().Fields().ByName("e
 
 // CodeOf returns the code of a coded response's error, without decoding any other kind of response.
 func CodeOf(response []byte) pb.Code {
-	var resp pb.Response
-	if field, _, _ := protowire.ConsumeTag(response); field != errorField || ParseMessage(response, &resp) != nil {
+	if field, _, _ := protowire.ConsumeTag(response); field != errorField {
+		return pb.Code_CODE_UNSPECIFIED
+	}
+	var resp pb.Response // it is made on the heap, so not before it is needed
+	if ParseMessage(response, &resp) != nil {
 		return pb.Code_CODE_UNSPECIFIED
 	}
 	return resp.GetError().GetCode()
