@@ -45,7 +45,7 @@ Small pieces alone do little, because the next one is queued at once. A rest in 
 
 One `priority.Pacer` does both, and travels in the job's context. It stops giving way when its job is urgent:
 
-- Sealing is urgent once three windows wait. A sort now takes helpers only when two do, so in a calm set it is one thread.
+- Sealing is urgent once three windows wait, or [a node of the set has under 4 GiB free](bugs/paced-sorts-fill-a-followers-disk.md). A sort now takes helpers only when two do, so in a calm set it is one thread.
 - Upkeep is urgent when two groups more than usual wait to be merged, when work has waited for a minute, or below 4 GiB free. Doors begin to brake at three groups.
 - Work that a reader waits for always is.
 

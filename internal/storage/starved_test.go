@@ -58,3 +58,12 @@ func TestFullNodesStillSealWhatTheOthersCannot(t *testing.T) {
 	}
 	nodes[0].check()
 }
+
+func TestNodesSealAtFullSpeedOnlyWhileAPeerIsShortOfSpace(t *testing.T) {
+	t.Parallel()
+	nodes, free := starvedSet(t, 1)
+	n := nodes[0]
+	n.until("it hurries for its peer", n.sealingIsUrgent)
+	free.Store(1 << 40)
+	n.until("it gives way to appends again", func() bool { return !n.sealingIsUrgent() })
+}

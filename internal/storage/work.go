@@ -50,6 +50,8 @@ type work struct {
 	// short and starved say that less than shortOfSpace and logRoom are free. copyingBytes is the size of the copies under way.
 	short, starved atomic.Bool
 	copyingBytes   atomic.Int64
+	// anyShort says that this node or a peer is short.
+	anyShort atomic.Bool
 }
 
 // rest says when a task ended, and how.
@@ -101,6 +103,7 @@ func (s *set) planOnce(short bool) uint64 {
 	s.watcher.watchPeers()
 	now := s.cfg.Clock.Now()
 	view := s.view(now, short || s.erasing())
+	s.anyShort.Store(short || slices.ContainsFunc(view.Peers, func(p plan.Peer) bool { return p.Short }))
 	p := plan.Decide(view)
 	if p.Sealable != s.sealable {
 		s.sealable = p.Sealable
@@ -200,7 +203,7 @@ func (s *set) begin(t plan.Task, now clock.Instant) {
 	r := &running{Task: t}
 	r.progress.Store(int64(now))
 	s.busy = append(s.busy, r)
-	j := job{set: s, ctx: priority.Background(s.ctx, s.sealsLate), progressed: func() { r.progress.Store(int64(s.cfg.Clock.Now())) }}
+	j := job{set: s, ctx: priority.Background(s.ctx, s.sealingIsUrgent), progressed: func() { r.progress.Store(int64(s.cfg.Clock.Now())) }}
 	if i := slices.IndexFunc(s.windows, func(w *heldWindow) bool { return w.After == t.Run.After }); i >= 0 {
 		j.window = s.windows[i]
 	}

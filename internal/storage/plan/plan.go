@@ -70,6 +70,8 @@ type Peer struct {
 	ID uint64
 	// Able says that its disk and its ledger keep up.
 	Able bool
+	// Short says that its disk is short of space.
+	Short bool
 	// Runs are those that it trusts, of the ones that end above After.
 	After uint64
 	Runs  catalog.Runs
