@@ -81,6 +81,7 @@ and the manual does not, and read the unfamiliar ones in place.
 | census, charter, vow, chase | expected servers, founding info, last acknowledged entry, lag sample |
 | crawl, conviction, wary, heir | slow link, enough evidence, probation, successor |
 | hollow, cramped, hindmost, glance, hasten | sparse, short of room, furthest behind, view, renew soon |
+| detour, shun, worn | side renewal, back-off, needs a new key |
 | deal, bar | assign, revoke a certificate |
 
 The last two changed in the manual, and *deal* in the commands' help too. Their identifiers stay, since they run through many

@@ -16,7 +16,7 @@ func (d *Driver) takePass(pass *pb.Pass) {
 	}
 	if d.connection.datagrams.DropOutdated(pass) {
 		d.paths.close()
-		defer d.Core.PathWorn()
+		defer d.Core.ReplacePath()
 	}
 	if d.connection.datagrams.SetPass(pass) {
 		d.Core.UseDatagrams(d.connection.datagrams.Send)

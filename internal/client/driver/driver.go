@@ -52,9 +52,9 @@ type Config struct {
 
 // Driver runs one client's core.
 type Driver struct {
-	cfg     Config
-	owner   Owner
-	detours *dial.Side
+	cfg          Config
+	owner        Owner
+	sideRenewals *dial.Side
 
 	// Mu guards all that follows, and whatever the owner likes. To use the core, take it with Lock.
 	Mu         sync.Mutex
@@ -70,9 +70,9 @@ type Driver struct {
 
 // New returns a driver with no connection yet.
 func New(cfg Config, owner Owner) *Driver {
-	d := &Driver{cfg: cfg, owner: owner, detours: dial.NewSide(cfg.Finder)}
+	d := &Driver{cfg: cfg, owner: owner, sideRenewals: dial.NewSide(cfg.Finder)}
 	d.Core = holder.New(host{d, owner}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	d.Core.UseDetours(d.sendDetour)
+	d.Core.UseSideRenewals(d.sendSideRenewal)
 	d.watchAlarm.Alarm = clock.NewQuietAlarm(cfg.Clock, func() { d.wake(&d.watchAlarm) })
 	d.alarm.Alarm = clock.NewAlarm(cfg.Clock, func() { d.wake(&d.alarm) })
 	return d
@@ -193,7 +193,7 @@ func (d *Driver) Abort(cause error) {
 		d.connection.datagrams.Close()
 	}
 	d.paths.close()
-	d.detours.Close()
+	d.sideRenewals.Close()
 	d.closeDoors()
 	d.watchAlarm.close()
 	d.alarm.close()

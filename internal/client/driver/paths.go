@@ -89,8 +89,8 @@ func (h pathHost) PathPacket(link *datagram.Link, packet []byte) {
 	h.Lock()
 	if link == h.paths.link {
 		if reply, ok := link.OpenReply(packet); ok {
-			if h.Core.PathReply(reply); link.Worn() {
-				h.Core.PathWorn()
+			if h.Core.PathReply(reply); link.NeedsRekey() {
+				h.Core.ReplacePath()
 			}
 		}
 	}

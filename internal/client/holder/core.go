@@ -103,8 +103,8 @@ type Core struct {
 	delay    delay
 	overload overload
 	failover failover
-	// sendDetour is nil until the host gives one.
-	sendDetour func(*pb.RenewRequest)
+	// sendSideRenewal is nil until the host gives one.
+	sendSideRenewal func(*pb.RenewRequest)
 }
 
 // New returns a Core that is not connected. It draws only jitter from random.
@@ -191,7 +191,7 @@ func (c *Core) Connected() {
 		s.dropRenewals()
 	}
 	if c.path.stranded, c.path.rerouted = false, false; c.prefersConnection() && c.path.inFlight != 0 {
-		c.PathWorn() // it leads to the old door, and no new one will take its place
+		c.ReplacePath() // it leads to the old door, and no new one will take its place
 	}
 	if c.reviewPath(); c.path.inFlight != 0 { // no later append would begin the watch
 		c.watchBy(c.now.Add(overdueAfter))

@@ -137,9 +137,9 @@ func TestLossHalvesWhatIsInFlightAndThenEndsThePath(t *testing.T) {
 	sent := h.copies()
 	h.want("all on the connection", len(sent) == 20 && sent[0].Seq == 1 && h.closes == 1 && !h.core.UsesDatagrams(), sent)
 	h.ack(wire.Stored, sent...)
-	h.pass(firstShun / 2)
+	h.pass(firstPathBackoff / 2)
 	h.want("no new path yet", len(h.asked) == 0)
-	h.pass(firstShun / 2)
+	h.pass(firstPathBackoff / 2)
 	h.want("a new path later", len(h.asked) > 0)
 }
 
@@ -245,12 +245,12 @@ func TestABusyClientUsesItsConnectionThoughItsDoorTakesNoDatagrams(t *testing.T)
 	h.want("all on the connection", len(h.send(l, 100)) == 100)
 }
 
-func TestAWornPathIsReplacedAtAnyDoor(t *testing.T) {
+func TestAnOldPathIsReplacedAtAnyDoor(t *testing.T) {
 	for _, own := range []bool{true, false} {
 		h, l := newPathHarness(t)
 		h.core.PathOpened(own)
 		h.send(l, 1)
-		h.core.PathWorn()
+		h.core.ReplacePath()
 		h.pass(0)
 		h.want("the append on the connection, and a request", h.closes == 1 && len(h.copies()) == 1 && len(h.asked) == 1, own)
 	}

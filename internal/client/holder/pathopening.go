@@ -18,7 +18,7 @@ const (
 	quickTries                 = 3
 	firstReopen, longestReopen = 100 * time.Millisecond, time.Minute
 	// A path that has failed is not asked for again for this long, which doubles if they keep failing.
-	firstShun = 2 * time.Second
+	firstPathBackoff = 2 * time.Second
 	// In a crowd, a late answer mostly means that all are asking. So each try waits this much longer than the last, and
 	// the return to a door is spread over the second time.
 	crowdReopen, crowdReturnsOver = 400 * time.Millisecond, 4 * time.Second
@@ -32,8 +32,8 @@ type pathOpening struct {
 	own     bool // the latest try was at the connection's door
 	triedAt clock.Instant
 
-	shun      time.Duration
-	shunUntil clock.Instant
+	backoff      time.Duration
+	backoffUntil clock.Instant
 }
 
 // usePath notes an append that a path could carry, and reports whether one is open.
@@ -73,11 +73,11 @@ func (c *Core) tryOpening() {
 	}
 	if own != o.own && c.overload.datagramsPass {
 		if o.tries = 0; works && p.rerouted && c.overload.inCrowd { // all that have left a door see it come back at once
-			o.shunUntil = max(o.shunUntil, c.now.Add(time.Duration(c.rand.Int64N(int64(crowdReturnsOver)))))
+			o.backoffUntil = max(o.backoffUntil, c.now.Add(time.Duration(c.rand.Int64N(int64(crowdReturnsOver)))))
 		}
 	}
 	o.own = own
-	due, gap := o.shunUntil, max(firstReopen, 4*c.delay.is)
+	due, gap := o.backoffUntil, max(firstReopen, 4*c.delay.is)
 	if c.overload.inCrowd {
 		gap = max(gap, crowdReopen*time.Duration(min(o.tries, quickTries)))
 	}
@@ -125,8 +125,8 @@ func (c *Core) PathOpened(own bool) {
 // PathIsOwn says that the new connection leads to the door at which the path is open.
 func (c *Core) PathIsOwn() { c.path.own = c.pathWorks() }
 
-// PathWorn has the path replaced.
-func (c *Core) PathWorn() {
+// ReplacePath has a new path opened in place of this one.
+func (c *Core) ReplacePath() {
 	c.closePath()
 	c.sendAgain(c.path.inFlight)
 	c.reviewPath()
@@ -151,14 +151,14 @@ func (c *Core) failPath() {
 	o := &c.path.opening
 	if c.connected && !c.path.own && !c.path.rerouted { // it leads to a door that the client has left, so datagrams are not to blame
 		c.path.loss.debt = 0
-		c.PathWorn()
+		c.ReplacePath()
 		return
 	}
-	if c.now.Sub(o.shunUntil) > longestReopen {
-		o.shun = 0
+	if c.now.Sub(o.backoffUntil) > longestReopen {
+		o.backoff = 0
 	}
-	o.shun = min(max(2*o.shun, firstShun), longestReopen)
-	o.shunUntil, o.proven = c.now.Add(c.jitter(o.shun)), false
+	o.backoff = min(max(2*o.backoff, firstPathBackoff), longestReopen)
+	o.backoffUntil, o.proven = c.now.Add(c.jitter(o.backoff)), false
 	c.closePath()
 	c.sendAgain(c.path.inFlight)
 }

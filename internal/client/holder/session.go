@@ -68,7 +68,7 @@ func (c *Core) Open(secret wire.Secret, duration time.Duration, worker string, o
 		return s
 	}
 	s.validity.renewal.fire, s.validity.expiry.fire, s.commandTimer.fire = s.renew, s.suspend, s.sendCommand
-	s.validity.bypass.timer.fire, s.validity.detour.timer.fire = s.sendCopy, s.sendDetour
+	s.validity.bypass.timer.fire, s.validity.sideRenewal.timer.fire = s.sendCopy, s.sendSideRenewal
 	c.sessions, c.bySecret[secret] = append(c.sessions, s), s
 
 	sent := s.stamp(0)

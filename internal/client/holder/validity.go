@@ -38,7 +38,7 @@ type validity struct {
 
 	renewal, expiry timer
 	bypass          bypass
-	detour          detour
+	sideRenewal     sideRenewal
 }
 
 type renewal struct {
@@ -110,7 +110,7 @@ func (s *Session) renew() {
 	})
 	r.call.resendAfter = 0
 	v.unanswered = c.keepRenewal(v.unanswered, r)
-	s.detourIfStuck(request)
+	s.renewOnSideIfStuck(request)
 }
 
 // keepRenewal adds to a list that awaits replies. A full one keeps the oldest, which a slow service
@@ -145,7 +145,7 @@ func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
 	v.heard, c.watch.lease, c.watch.hurried = max(v.heard, r.number), 0, false
 	s.stopCopies(r.number)
 	if r.number == v.number {
-		c.stop(&v.detour.timer)
+		c.stop(&v.sideRenewal.timer)
 	}
 	hold := min(time.Duration(u.GetHoldMs())*time.Millisecond, s.duration)
 	next := c.now.Add(firstRetry)
@@ -217,5 +217,5 @@ func (s *Session) dropRenewals() {
 		s.core.Cancel(r.call)
 	}
 	s.validity.unanswered = nil
-	s.core.stop(&s.validity.detour.timer)
+	s.core.stop(&s.validity.sideRenewal.timer)
 }

@@ -31,8 +31,8 @@ const (
 
 	// PathLifetime is how long a door keeps an unused path at least.
 	PathLifetime = time.Minute
-	// A client replaces a path after wornAt requests. That is far from the end of the numbers, and from the limit of one key.
-	wornAt = 1 << 24
+	// A client replaces a path after rekeyAfter requests. That is far from the end of the numbers, and from the limit of one key.
+	rekeyAfter = 1 << 24
 )
 
 // Path is one end of the way between a client and a door, with a key of its own. It is not safe for concurrent use.
@@ -94,11 +94,11 @@ func (p *Path) open(packet []byte, first byte, head, start int) (plain []byte, n
 // Next returns the number that the next packet will have.
 func (p *Path) Next() uint32 { return p.sent + 1 }
 
-// Worn reports whether the client should replace the path.
-func (p *Path) Worn() bool { return p.sent >= wornAt }
+// NeedsRekey reports whether the client should replace the path.
+func (p *Path) NeedsRekey() bool { return p.sent >= rekeyAfter }
 
-// Spent reports whether a door must close the path, since its client has gone on long after it was worn.
-func (p *Path) Spent() bool { return p.sent >= 64*wornAt }
+// Spent reports whether a door must close the path, since its client has gone on long after it needed a new key.
+func (p *Path) Spent() bool { return p.sent >= 64*rekeyAfter }
 
 // Appends is a request that is being filled. The zero value is a probe.
 type Appends struct {
