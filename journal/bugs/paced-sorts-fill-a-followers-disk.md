@@ -25,7 +25,7 @@ The existing flag by which a node says that it cannot keep up would have needed 
 
 It is still a race, as it is in 0.4.0. With a disk of 380 or 300 MiB, both releases stay stuck, since the log has no room for one window and the time to seal it.
 The cure would be to drop log entries that are not known to be sealed, on the word of the peers' runs. That loosens the rule that only a committed fact
-allows a deletion, in order to mend a stall of one follower, so it was not done. It is a known issue.
+allows a deletion, in order to fix a stall of one follower, so it was not done. It is a known issue.
 
 ## Test
 

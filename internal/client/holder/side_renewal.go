@@ -9,8 +9,8 @@ import (
 
 // What is in flight takes far longer than flight.go allows if the link slows down at once, or if one append is large. So
 // a renewal that is stuck behind the client's own appends or pages, and that no datagram has confirmed, is also sent as a
-// side renewal. That is a copy on
-// another connection to the same door. As with a datagram, the rules of validity.go hold for it unchanged.
+// side renewal. That is a copy on another connection to the same door.
+// As with a datagram, the rules of validity.go hold for it unchanged.
 
 // The first side renewal follows after a fifth of the lease, and the next ones a tenth apart, or more as the renewal ages.
 const firstSideRenewalShare, sideRenewalShare = 5, 10
