@@ -125,8 +125,10 @@ func (h *history) admits(c *Core, m *Message) bool {
 	if m.Kind == KindReport && m.Echo == c.nonce { // an answer, and so no late message
 		c.strangers.forget(m.From)
 	}
-	if fromLeader && h.halted() != "" { // that leader is about to halt too, or else has the right disk
-		c.strangers = strangers{ahead: m.From}
+	if fromLeader && h.halted() != "" {
+		if c.strangers.forget(m.From); !m.Lost && c.time.since(h.haltedAt) >= tellHaltFor { // it has not halted too, so it has the right disk
+			c.strangers = strangers{ahead: m.From}
+		}
 		return false
 	}
 	if fromLeader && m.Term >= c.state.Term && h.GetVouched() != nil && !c.trust.doubting() { // rule 4

@@ -257,6 +257,19 @@ func TestHaltedClusterWaitsForAVouch(t *testing.T) {
 	}
 }
 
+func TestNoServerIsToldToEmptyItsFolderWhileItsLeaderHalts(t *testing.T) {
+	w := newWorld(t, 3, 25)
+	w.haltAt = w.leader().core.log.last().index + 1
+	w.until("every server has halted", func() bool {
+		for _, s := range w.all() {
+			if problem := s.core.strangers.problem(s.core); problem != "" {
+				t.Fatal(problem)
+			}
+		}
+		return !slices.ContainsFunc(w.all(), func(s *server) bool { return s.core.sure() })
+	})
+}
+
 // All disks go back, the cluster halts in later terms, and two servers then get their right disks again.
 func TestHaltedLogNeverReplacesTheRightOne(t *testing.T) {
 	w := newWorld(t, 3, 28)

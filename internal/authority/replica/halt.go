@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 
@@ -14,8 +15,8 @@ import (
 )
 
 // If every server's disk goes back and no witness is left, the servers cannot tell. A storage node, a gateway or a server's own
-// record may. So the first leader after any start logs nothing until it has asked them, and any leader halts the
-// cluster when it is shown a commit that its log lacks.
+// record may. So the first leader after any start logs nothing until it has asked them, and no server answers a read
+// until then. Any leader halts the cluster when it is shown a commit that its log lacks.
 
 // longestInquiry bounds the first leader's wait. It covers two polls, of which the second may be that of a far node.
 const longestInquiry = 3 * sets.ReportTimeout
@@ -26,6 +27,8 @@ type halting struct {
 	unproven atomic.Bool
 	checking atomic.Bool // NoteSeen is at work
 	due      atomic.Pointer[dueHalt]
+	// proposedIn is the latest term in which this server has proposed a halt.
+	proposedIn atomic.Uint64
 	// checkedIn is the latest term in which the gateways' marks and the record have been looked at.
 	checkedIn atomic.Uint64
 	// The inquiry of a term began at a time. These need the leader's lock.
@@ -43,9 +46,10 @@ type dueHalt struct {
 func (r *Replica) inquire(term uint64, now clock.Instant) (wait bool, entries [][]byte) {
 	h := &r.epochs.halt
 	if due := h.due.Swap(nil); due != nil && due.term == term {
+		h.proposedIn.Store(term)
 		return true, [][]byte{r.raiseForEpochs(), r.ownCommand(&pb.Request{Body: &pb.Request_Halt{Halt: due.Halt}})}
-	} else if !h.unproven.Load() {
-		return false, nil
+	} else if halts := h.proposedIn.Load() == term; halts || !h.unproven.Load() {
+		return halts, nil
 	}
 	if h.term != term {
 		h.term, h.began = term, now
@@ -56,6 +60,17 @@ func (r *Replica) inquire(term uint64, now clock.Instant) (wait bool, entries []
 		h.unproven.Store(false)
 	}
 	return h.unproven.Load(), nil
+}
+
+// readBarrier is barrier for a client's question. A majority is not enough for that while the log may have gone back.
+func (r *Replica) readBarrier(ctx context.Context) error {
+	if err := r.barrier(ctx); err != nil {
+		return err
+	}
+	h := &r.epochs.halt
+	return r.waitUntil(ctx, "cannot tell that the servers' log has every commit: see `driftproof status`", func() bool {
+		return !h.unproven.Load() && h.proposedIn.Load() != r.raft.Load().Term && r.machine.Halted() == nil
+	})
 }
 
 // noteInquired takes an entry that has been applied. One with data shows that its leader's inquiry has ended, which the mere election does not.

@@ -125,6 +125,8 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		return a.screen(body.Screen, req.GetScreenFor())
 	case *pb.Request_Authenticate:
 		return a.authenticate(req)
+	case *pb.Request_ConfirmEpoch:
+		return a.confirmEpoch(body.ConfirmEpoch)
 	case *pb.Request_Digest:
 		return a.digest(body.Digest.GetIndex())
 	case *pb.Request_MemberStatus:
@@ -152,7 +154,7 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		}
 		return &pb.Response{}, a.changeMembers(req.GetStamp(), body.Member)
 	}
-	if err := cmp.Or(a.barrier(a.ctx), a.checkVersion()); err != nil {
+	if err := cmp.Or(a.readBarrier(a.ctx), a.checkVersion()); err != nil {
 		return nil, err
 	}
 	switch body := req.GetBody().(type) {
@@ -160,8 +162,6 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		return &pb.Response{}, call.ConfirmPage(body.ConfirmPage)
 	case *pb.Request_Compare:
 		return call.Compare(body.Compare)
-	case *pb.Request_ConfirmEpoch:
-		return a.confirmEpoch(body.ConfirmEpoch)
 	case *pb.Request_DescribeArchive:
 		return a.getArchive()
 	case *pb.Request_GetErasure:

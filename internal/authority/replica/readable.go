@@ -17,7 +17,7 @@ func (r readable) Peek(f func(*state.Machine)) {
 	f(r.machine)
 }
 
-func (r readable) Barrier(ctx context.Context) error { return r.barrier(ctx) }
+func (r readable) Barrier(ctx context.Context) error { return r.readBarrier(ctx) }
 func (r readable) KeepingUp() bool                   { return r.keepingUp() }
 func (r readable) Sure() bool                        { return r.raft.Load().Sure }
 func (r readable) UnderLeader() context.Context      { return r.raft.Load().Ctx }

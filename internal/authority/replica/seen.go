@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -80,8 +81,11 @@ func (r *Replica) stageReached(l *doorLink) {
 	l.out.Stage(wire.TypeCommitted, func(b []byte) []byte { return wire.AppendMessage(b, at.mark) })
 }
 
-// confirmEpoch comes after a barrier, and so shows that an epoch has a majority now.
+// confirmEpoch shows that an epoch has a majority now.
 func (a asked) confirmEpoch(id uint64) (*pb.Response, error) {
+	if err := cmp.Or(a.barrier(a.ctx), a.checkVersion()); err != nil {
+		return nil, err
+	}
 	_, err := a.view(func(m *state.Machine) error {
 		if m.Epochs().ID() != id {
 			return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "server %d is of another epoch", a.cfg.ID)

@@ -82,10 +82,15 @@ func (r *Replica) keepingUp() bool {
 }
 
 func (r *Replica) waitApplied(ctx context.Context, index uint64) error {
+	return r.waitUntil(ctx, "is still catching up", func() bool { return r.index >= index })
+}
+
+// waitUntil tests a condition under r.mu, and again after each apply.
+func (r *Replica) waitUntil(ctx context.Context, orElse string, holds func() bool) error {
 	reached := func() bool {
 		r.mu.RLock()
 		defer r.mu.RUnlock()
-		return r.index >= index
+		return holds()
 	}
 	if reached() {
 		return nil
@@ -100,7 +105,7 @@ func (r *Replica) waitApplied(ctx context.Context, index uint64) error {
 		select {
 		case <-rose:
 		case <-ctx.Done():
-			return r.unavailable("is still catching up")
+			return r.unavailable(orElse)
 		}
 	}
 }

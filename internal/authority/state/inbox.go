@@ -106,6 +106,8 @@ func (m *Machine) judgePublish(p *pool, a *wire.Append) (s wire.Save, h inbox.He
 	switch {
 	case err != nil || !ok || a.Token != inbox.Token || h.Shape != p.inbox.shape || !s.HasParts() || !p.holds(0, &s):
 		return s, h, wire.Fenced
+	case m.halt != nil: // which stops all other appends by ending their sessions
+		return s, h, wire.Fenced
 	case m.Authorize(h.Key, pb.Role_ROLE_WRITE, p.inbox.reach) != nil || wire.Binding(a.Secret) != wire.BindingOf(m.key(h.Key)):
 		return s, h, wire.Fenced
 	}

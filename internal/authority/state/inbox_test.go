@@ -84,6 +84,20 @@ func TestNoNumberOfAProducerIsStoredTwiceOrSkipped(t *testing.T) {
 	}
 }
 
+func TestAHaltedClusterStoresNoPublishUntilItRecovers(t *testing.T) {
+	r := newRigWithEpoch(t)
+	r.must(&pb.PoolSpec{Name: "in", Shards: 1, Inbox: &pb.InboxSpec{}})
+	a := publishOf(r.findInbox(0, "in"), inbox.Producer{Sum: 1}, 1, 1)
+	r.must(&pb.Halt{Seen: &pb.LogMark{Index: 1 << 40}})
+	if r.apply(bundleEntry(a)); r.m.Stats().Events != 0 {
+		t.Error("a halted cluster has given out a number again")
+	}
+	r.recover(nil)
+	if r.apply(bundleEntry(a)); r.m.Stats().Events != 1 {
+		t.Error("the recovered cluster has not stored the publish")
+	}
+}
+
 func TestAnInboxForgetsTheProducerThatWasIdleForLongest(t *testing.T) {
 	r := newRig(t)
 	r.must(&pb.ClusterVersion{Version: version.V5})

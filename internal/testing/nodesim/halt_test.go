@@ -48,10 +48,34 @@ func TestAnInquiryOutlastsAFirstPollThatTimesOut(t *testing.T) {
 	tellOfAHalt(t, func(w *world, _ *node) { w.sleep(sets.ReportTimeout + 200*time.Millisecond) })
 }
 
+func callsOnOldDisks(shard string) map[string]func(*driftproof.Client) error {
+	ctx := context.Background()
+	return map[string]func(*driftproof.Client) error{
+		"a command": func(c *driftproof.Client) error {
+			return c.Admin().PutPool(ctx, driftproof.Pool{Name: "new", Shards: 1})
+		},
+		"a describe": func(c *driftproof.Client) error {
+			_, err := c.Describe(ctx, shard)
+			return err
+		},
+		"a read": func(c *driftproof.Client) error {
+			for _, err := range c.Read(ctx, "in/0", driftproof.ReadOptions{}) {
+				return err
+			}
+			return nil
+		},
+		"a producer's look-up": func(c *driftproof.Client) error {
+			_, err := c.NewProducer(ctx, "in", driftproof.ProducerOptions{ID: "log", Resume: true})
+			return err
+		},
+	}
+}
+
 // tellOfAHalt has all servers go back. Only the storage nodes know, and they are silent until meanwhile has returned.
 func tellOfAHalt(t *testing.T, meanwhile func(w *world, firstLeader *node)) {
 	tell(t, func(w *world, d dice) {
 		nodes, servers, h := w.withASet(d), w.cluster.serversNow(), w.nextHolder(time.Minute, 1)
+		w.must(w.cluster.connectTo(servers[0]).Admin().PutInbox(context.Background(), driftproof.Inbox{Name: "in", Partitions: 1}), "making an inbox")
 		w.locked(func() {
 			for _, n := range servers {
 				n.oldCopies = []*drive{{Mem: n.data.Clone()}}
@@ -81,10 +105,11 @@ func tellOfAHalt(t *testing.T, meanwhile func(w *world, firstLeader *node)) {
 			w.sleep(10 * time.Millisecond)
 		}
 		first := int(watch.leader.Load())
-		go func() {
-			err := w.cluster.connectTo(servers[first%len(servers)]).Admin().PutPool(context.Background(), driftproof.Pool{Name: "new", Shards: 1})
-			w.assert(err != nil, "a command was confirmed on the old disks")
-		}()
+		for _, door := range []*node{servers[first-1], servers[first%len(servers)]} {
+			for what, call := range callsOnOldDisks(h.Shard()) {
+				go func() { w.assert(call(w.cluster.connectTo(door)) != nil, "%s was answered from the old disks", what) }()
+			}
+		}
 		meanwhile(w, servers[first-1])
 		all(heals...)()
 		w.within("a halt", func() {
