@@ -159,15 +159,18 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, _ error) {
 		}
 	case "release":
 		err = lease.Release(ctx)
-	case "read", "follow":
+	case "read", "follow", "slow_read":
 		for e, err := range client.Read(ctx, c.Shard, driftproof.ReadOptions{From: c.From, Mark: c.Mark, Follow: c.Op == "follow"}) {
 			if err != nil {
 				return r, err
 			}
 			if r.Events, r.Mark = append(r.Events, string(e.Data)), e.Mark; len(r.Events) == c.Items {
 				break
-			} else if c.Op == "follow" {
+			} else if c.Op != "read" {
 				d.say(reply{Stored: c.Shard, Seq: e.Seq})
+			}
+			if c.Op == "slow_read" {
+				<-d.working.Done()
 			}
 		}
 	case "feed":

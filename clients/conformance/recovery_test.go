@@ -49,12 +49,20 @@ func aRecoveryEndsLeasesAndTellsReaders(w *world) {
 	}
 	write("dock", "kept")
 	write("whole", "kept")
+	d.acquire("long")
+	d.do(command{Op: "flood", Shard: "long", Items: 1, Size: driftproof.MaxEventBytes}) // it fills a page
+	d.do(command{Op: "release", Shard: "long"})
 	w.await("the group has the event", func() bool { return slices.Contains(d.consumed(), "dock 1 kept") })
 	early := d.do(command{Op: "read", Shard: "dock"}).Mark
 	server.Kill()
 	goBack := w.copyFolders(server, server.Dir)
 	w.must(server.Start(w.ctx))
 
+	write("long", "lost")
+	halfway := d.start(command{Op: "slow_read", Shard: "long"})
+	w.await("the read has begun", func() bool {
+		return slices.ContainsFunc(d.confirmations(), func(r reply) bool { return r.Stored == "long" })
+	})
 	write("dock", "lost")
 	late := d.do(command{Op: "read", Shard: "dock"}).Mark
 	past := d.do(command{Op: "feed", Prefix: "dock"}).Position
@@ -96,6 +104,8 @@ func aRecoveryEndsLeasesAndTellsReaders(w *world) {
 		w.await(shard+" is dealt again", func() bool { info := w.describe(shard); return info.Held && info.Token > token })
 	}
 	w.await("the group goes on", func() bool { return slices.Contains(d.consumed(), "dock 2 second") })
+	d.do(command{Op: "stop"})
+	halfway.succeeds() // and does not wait for the stream to reach its old end
 }
 
 // The server begins again from its folder as it was founded, so it has the same id and nothing else in common.

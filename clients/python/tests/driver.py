@@ -112,15 +112,17 @@ class Driver:
                 return {"next": await lease.flush()}
             case "release":
                 await self.leases[shard].release()
-            case "read" | "follow":
+            case "read" | "follow" | "slow_read":
                 events, mark, follow = [], c.get("mark", ""), c["op"] == "follow"
                 async for e in (await self.client()).read(shard, start=c.get("from", 0), mark=mark, follow=follow):
                     events.append(e.data.decode())
                     mark = e.mark
                     if len(events) == c.get("items"):
                         break
-                    if follow:
+                    if c["op"] != "read":
                         say(stored=shard, seq=e.seq)
+                    if c["op"] == "slow_read":
+                        await self.stop.wait()
                 return {"events": events, "mark": mark}
             case "feed":
                 feed = (await self.client()).feed(c.get("prefix", ""), position=base64.b64decode(c.get("position", "")))

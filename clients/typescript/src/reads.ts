@@ -113,10 +113,12 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
   const mark = options.mark ?? "";
   if (typeof mark !== "string") throw invalid(`a mark must be a string, not ${typeof mark}`);
   const request = create(ReadRequestSchema, { shard, subject, mark, stale, from, last, sinceUnixMs: since });
-  let end: bigint | undefined;
+  let end = 0n;
+  let epoch: string | undefined;
   for await (const page of streamPages(doors, request, signal)) {
-    // A page may stop inside a batch, and an end never does.
-    end ??= page.end;
+    // A page may stop inside a batch, and an end never does. In a new epoch, the stream may be shorter.
+    const [of] = page.mark.split("-", 1);
+    if (of !== epoch) [end, epoch] = [page.end, of];
     for (const event of page.events) {
       if (!follow && event.seq >= end) return;
       if (event.timeUnixMs < since) continue;

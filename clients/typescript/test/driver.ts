@@ -49,7 +49,8 @@ async function read(c: Command, follow: boolean): Promise<object> {
   for await (const event of (await connect()).read(c.shard, { from: c.from, mark, follow })) {
     mark = event.mark;
     if (events.push(event.data.toString()) === c.items) break;
-    if (follow) say({ stored: c.shard, seq: event.seq });
+    if (c.op !== "read") say({ stored: c.shard, seq: event.seq });
+    while (c.op === "slow_read" && !stop.signal.aborted) await setTimeout(10);
   }
   return { events, mark };
 }
@@ -119,6 +120,7 @@ const operations: Record<string, (c: Command) => Promise<object | undefined>> = 
     await leaseOf(c).release();
   },
   read: (c) => read(c, false),
+  slow_read: (c) => read(c, false),
   follow: (c) => read(c, true),
   async feed(c) {
     const events = [];

@@ -89,10 +89,12 @@ class ShardInfo:
 
 
 async def read(doors: Doors, request: pb.ReadRequest, follow: bool) -> AsyncIterator[MarkedEvent]:
-    shard, since, end = request.shard, request.since_unix_ms, 0
+    shard, since, end, mark = request.shard, request.since_unix_ms, 0, ""
     turn = Slice()
     async with contextlib.aclosing(stream_pages(doors, request)) as pages:
         async for page in pages:
+            if page.mark.partition("-")[0] != mark.partition("-")[0]:  # in a new epoch, the stream may be shorter
+                end = 0
             end, mark = end or page.end, page.mark
             for e in page.events:
                 if (seq := e.seq) >= end and not follow:

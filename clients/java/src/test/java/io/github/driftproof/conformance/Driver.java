@@ -113,7 +113,7 @@ public final class Driver {
       case "flush" -> reply.put("next", lease.flush());
       case "flood" -> reply.put("next", flood(lease, command));
       case "release" -> lease.release();
-      case "read", "follow" -> read(command, reply);
+      case "read", "follow", "slow_read" -> read(command, reply);
       case "feed" -> feed(command, reply);
       case "clock" -> clockOffset.addAndGet(TimeUnit.MILLISECONDS.toNanos(command.stepMs));
       case "work" -> await(client().work(command.pool, dealt -> work.count(dealt, command)));
@@ -162,8 +162,11 @@ public final class Driver {
         if (texts.size() == command.items) {
           break;
         }
-        if (follow) {
+        if (!command.op.equals("read")) {
           say(Map.of("stored", command.shard, "seq", event.seq()));
+        }
+        if (command.op.equals("slow_read")) {
+          stop.join();
         }
       }
     }

@@ -89,8 +89,11 @@ public final class StreamRead implements Pull<Event> {
 
   private void open(ReadResponse page) {
     events = page.getEventsList().iterator();
-    end = end == 0 ? page.getEnd() : end;
+    String epoch = mark.substring(0, mark.indexOf('-') + 1);
     mark = page.getMark().isEmpty() ? mark : page.getMark();
+    if (end == 0 || !mark.startsWith(epoch)) { // in a new epoch, the stream may be shorter
+      end = page.getEnd();
+    }
     lastPage = !follow && page.getNext() >= end;
     if (lastPage && push != null) {
       push.close();
