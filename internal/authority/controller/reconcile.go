@@ -133,8 +133,8 @@ func (c *Controller) poll(leading context.Context, s *RaftView, n *Node) {
 		c.noteSpeed(n, report.NodeReport, c.cfg.Clock.Now().Sub(asked))
 		n.timedOut.Store(report.NodeReport == nil && ctx.Err() != nil)
 		report.Follow(n.report.Load(), open)
-		isFirst := n.report.Swap(&report) == nil
-		n.polled.Store(!isFirst || !n.timedOut.Load())
+		n.report.Store(&report)
+		n.polled.Store(!n.timedOut.Load())
 		c.news.Ring()
 	}
 }

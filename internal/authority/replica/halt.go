@@ -8,6 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -18,7 +19,7 @@ import (
 // record may. So the first leader after any start logs nothing until it has asked them, and no server answers a read
 // until then. Any leader halts the cluster when it is shown a commit that its log lacks.
 
-// longestInquiry bounds the first leader's wait. It covers two polls, of which the second may be that of a far node.
+// longestInquiry bounds the first leader's wait. It covers a poll that times out, and then that of a far node.
 const longestInquiry = 3 * sets.ReportTimeout
 
 // halting is a leader's check of its log against what others have seen.
@@ -74,9 +75,12 @@ func (r *Replica) readBarrier(ctx context.Context) error {
 }
 
 // noteInquired takes an entry that has been applied. One with data shows that its leader's inquiry has ended, which the mere election does not.
+// Nor does a command of the leader's own, since one comes just before a halt.
 func (r *Replica) noteInquired(e consensus.Entry) {
 	if h := &r.epochs.halt; h.unproven.Load() && len(e.Data) > 0 {
-		if s := r.raft.Load(); s.Leader != 0 && e.Term == s.Term && !r.proposed(e) {
+		parsed, err := wire.ParseEntry(e.Data)
+		own := err != nil || parsed.Kind == wire.KindCommands && parsed.Link == ownLink
+		if s := r.raft.Load(); !own && s.Leader != 0 && e.Term == s.Term && !r.proposed(e) {
 			h.unproven.Store(false)
 		}
 	}

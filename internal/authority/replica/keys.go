@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -60,7 +61,10 @@ func (a asked) settleKey(req *pb.Request) error {
 	if err := a.barrier(a.ctx); err != nil {
 		return err
 	}
-	return a.peek(settle)
+	if err := a.peek(settle); err != nil {
+		return cmp.Or(a.readBarrier(a.ctx), err)
+	}
+	return nil
 }
 
 // peek runs f on the state machine, if there is one, even while that is not fit to answer from.
@@ -112,15 +116,20 @@ func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 	if err := a.peek(func(m *state.Machine) error { return m.BarredSecret(hash) }); err != nil {
 		return nil, err
 	}
+	admits := func(resp *pb.Response) bool {
+		return resp.GetKey().GetId() != 0 || resp.GetKey() != nil && bytes.Equal(hash, noSecret[:])
+	}
 	if s := a.raft.Load(); s.Leader == 0 && a.hasEveryRevoke(s.View) && !a.node.Outdated() && !a.cfg.Net.Barred() {
-		resp, err := a.readers.LookUp(req)
-		keyless := resp.GetKey() != nil && bytes.Equal(hash, noSecret[:])
-		if err != nil || resp.GetKey().GetId() != 0 || keyless {
+		if resp, err := a.readers.LookUp(req); err != nil || admits(resp) {
 			return resp, err
 		}
 	}
 	if err := a.barrier(a.ctx); err != nil {
 		return nil, err
 	}
-	return a.readers.LookUp(req)
+	resp, err := a.readers.LookUp(req)
+	if err == nil && !admits(resp) { // the log may have lost the key
+		err = a.readBarrier(a.ctx)
+	}
+	return resp, err
 }

@@ -106,6 +106,8 @@ func tellOfAHalt(t *testing.T, meanwhile func(w *world, firstLeader *node)) {
 		}
 		first := int(watch.leader.Load())
 		for _, door := range []*node{servers[first-1], servers[first%len(servers)]} {
+			go w.cluster.connect(context.Background(), w.observer, // it fails if the key is refused
+				driftproof.Config{Addrs: []string{door.addr(doorPort)}, NoDiscovery: true, Key: "one-that-the-lost-entries-made"})
 			for what, call := range callsOnOldDisks(h.Shard()) {
 				go func() { w.assert(call(w.cluster.connectTo(door)) != nil, "%s was answered from the old disks", what) }()
 			}
