@@ -46,3 +46,11 @@ A gateway's process used 0.65 of a core, and its VM 2.5. With 8 gateways the tun
 | The same with the blocking loop and batches of 8,192 | 9 s of it in 41 s: a batch takes about 135 ms, which is 60,000 events a second | 3 s |
 
 At 195,000 a second, where calm seconds had no wait over about 100 ms, the killed leader cost 304 ms and the stopped one 477.
+
+## Two questions for release 0.5.0
+
+One machine of 32 cores is three quarters full at Harborline's load, and its workers share twenty processes. So it leaves two questions.
+
+1. **What does a failure cost 40,000 real processes, when the gateways have cores to spare?** On one machine the workers' own handshakes take the cores that the gateways need. The smallest cluster for this is the one above: a VM of 8 cores
+   holds 1,250 processes, and the tunnels need 16 gateways.
+2. **What limits 100,000 workers at a million events a second?** That load needs about 45 cores on loopback. The same VMs can try it, with half of them as gateways.

@@ -63,6 +63,26 @@ Run in turn for 12 s, the p99 with it was 201, 31 and 13.2 ms (steal 9.7, 4.5, 0
 | The door reads its ports a second time in each round, or sends a bundle at the end of every round | No change |
 | The door keeps the ciphers of passes, in up to 32 MiB | It collects every 13 s and not every 10. Left out |
 
+### Eight more, in one run
+
+Variants that last 5 s each cannot be told from the host's own changes. So a throwaway build switched eight variants on and off at random, every 200 ms, and a regression over neighbouring periods gave each one's effect by itself.
+This is `harborline` at full size with data in memory, over 226 periods whose median p50 and p99 were 5.2 and 10.9 ms. The standard errors are 1.7 and 3.0%.
+
+| Variant | p50 | p99 |
+| --- | --- | --- |
+| One goroutine writes all small replies of a door, in place of one for each connection | -0.2% | +1.3% |
+| Each round first wakes a thread to poll the network | +2.9% | +1.8% |
+| The lab's machines pass twice as often | -3.7% | -0.8% |
+| The door's rounds are 400 µs apart, and its bundles 300 | -1.0% | +4.2% |
+| A goroutine sends 32 answers, and not 64 | 0.0% | -3.8% |
+| Three threads for a gateway | +2.3% | +0.1% |
+| Four threads for a server | +2.7% | +3.2% |
+| The servers have eleven cores to themselves | +7.5% | +15.9% |
+
+We had expected the first two to gain, since a gateway starts a hundred goroutines at once for each entry of renewals, and Go leaves the network unpolled while a goroutine that it woke runs.
+**None gains clearly, so none is kept.** The settings lie on a flat optimum, and only less work for each event moves the wait.
+The one change that stays spares a door the check for unknown fields by reflection, which took 0.16 µs of an event's 14 in a profile.
+
 ## Result
 
 `harborline` with TLS on ext4, 15 timed seconds. Each commit ran under its own lab, in turn, and kept every promise. The servers' own changes of this time are included.
