@@ -81,8 +81,8 @@ func (w *world) acceptUnconfirmed(d dice) {
 	}
 	var loss driftproof.Loss
 	o := operator{w: w, p: w.observer, c: c, dice: d}
-	o.insist("accept the loss", func(ctx context.Context) (err error) {
-		loss, err = c.Admin().AcceptLoss(ctx)
+	o.insist("accept the loss", func(context.Context) (err error) {
+		loss, err = c.Admin().AcceptLoss(ctx) // a call that is given up goes on, and the next then has no gaps to list
 		return err
 	}, driftproof.ErrRefused)
 	w.notef("lost with the logs: %v", loss.Lost)
