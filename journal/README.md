@@ -210,6 +210,7 @@ The last column marks each entry whose design has been replaced since.
 | [simulation](simulation.md) | The deterministic simulation, and the bugs that it found | By [wider-search](wider-search.md) |
 | [whole-node-simulation](whole-node-simulation.md) | Simulating whole nodes in virtual time | |
 | [wider-search](wider-search.md) | Why the search missed a loss, what finds it now, and the end of the second simulation | |
+| [checking-a-release](checking-a-release.md) | What a real upgrade, the earlier bugs and new seeds found in release 0.5.0 | |
 | [copying-and-cancelling](copying-and-cancelling.md) | Why a node dropped events that it held, how nodes share a survey, and when a replacement ends | |
 | [reviewing-datagrams](reviewing-datagrams.md) | An independent review of appends as datagrams, and the faults that it found | |
 | [second-reading](second-reading.md) | An independent reading of the changes since 3835a9c, and of every fault test that they changed | |
