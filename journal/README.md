@@ -235,6 +235,7 @@ The last column marks each entry whose design has been replaced since.
 | [close-reading](close-reading.md) | Faults that a close reading of the event path found | |
 | [second-close-reading](second-close-reading.md) | Faults that a close reading of backups, feeds and pacing found | |
 | [caveats](caveats.md) | What became of each caveat and contradiction in the manual of b4c77bc | |
+| [a-trial-for-each-issue](a-trial-for-each-issue.md) | How each known issue is shown, and the fixes that were left | |
 | [replaced-tests](replaced-tests.md) | Checking that rewritten tests are as strict as the old ones | |
 | [one-word-one-place](one-word-one-place.md) | Removing duplicates, dead code and private words | |
 | [manual](manual.md) | Numbering the releases, one advisory for past losses, and what following the runbook showed | |

@@ -39,5 +39,5 @@ verdict=$?
 [ "${1:-}" != --steady ] || exit $((verdict != 0))
 # A slow trial or a race only reports, and so does one that runs out of time.
 rows loose $((cores / 2)) 480 || (($? != 124)) || echo "known bugs: time ran out before all the slow trials had run"
-rows heavy $((cores / 8 + 1)) 240 || (($? != 124)) || echo "known bugs: time ran out before all the heavy trials had run"
+rows heavy 1 480 || (($? != 124)) || echo "known bugs: time ran out before all the heavy trials had run"
 exit $((verdict != 0))

@@ -1,0 +1,70 @@
+package knownbugs
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// found returns the first group of each match in a file.
+func found(t *testing.T, file, pattern string) (groups []string) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(text, -1) {
+		groups = append(groups, string(match[1]))
+	}
+	return groups
+}
+
+// trials returns the names of the trials and of the tests that are expected to fail.
+func trials(t *testing.T) (names []string) {
+	listed := found(t, "expected.tsv", `(?m)^(\S+)\t(?:steady|loose|heavy)\t.`)
+	slices.Sort(listed)
+	folders, _ := fs.Glob(os.DirFS("testdata"), "*/*")
+	folders = slices.DeleteFunc(folders, func(folder string) bool { return path.Base(folder) == "lib" })
+	if !slices.Equal(listed, folders) {
+		t.Errorf("expected.tsv lists\n%v\nand testdata has\n%v", listed, folders)
+	}
+	for _, folder := range folders {
+		names = append(names, path.Base(folder))
+	}
+	if err := filepath.WalkDir("../internal", func(file string, _ fs.DirEntry, err error) error {
+		if strings.HasSuffix(file, "_test.go") {
+			names = append(names, found(t, file, `func (TestKnownBug\w+)`)...)
+		}
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return names
+}
+
+func TestKnownIssuesAndTrialsAreInStep(t *testing.T) {
+	named := found(t, "../docs/guarantees.md", `knownbugs/testdata/\w+/([\w-]+)`)
+	for _, row := range found(t, "../docs/known-issues.md", `(?m)^\|(.*)\|$`) {
+		cell := strings.TrimSpace(row[strings.LastIndex(row, "|")+1:])
+		if cell == "" {
+			t.Errorf("this known issue names no trial:%s", row)
+		} else if cell != "Trial" && cell != "---" {
+			named = append(named, strings.Split(strings.ReplaceAll(cell, "`", ""), ", ")...)
+		}
+	}
+	all := trials(t)
+	for _, name := range all {
+		if !slices.Contains(named, name) {
+			t.Errorf("no known issue or assumption names %s", name)
+		}
+	}
+	for _, name := range named {
+		if !slices.Contains(all, name) {
+			t.Errorf("the manual names %s, which does not exist", name)
+		}
+	}
+}
