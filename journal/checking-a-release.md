@@ -41,4 +41,4 @@ would avoid the three pages too, but would slow a feed that catches up from a bu
 the servers. So most of it is the known issue that a renewal waits for the appends in the log. With all sockets wide, 2 of 18 failed, and the one that we read came just after a handover of the lead. The rest is not explained.
 
 **The roll call** is now in the simulation, with real identity files, which a crash unlocks. In 179 such runs it broke nothing. One of them, seed 345, fell behind with
-merging windows of 4 KiB in pairs, at 20 ms a sync. Merges were still going on, and 8 runs of that seed without takeovers passed. We did not find out more.
+merging windows of 4 KiB in pairs, at 20 ms a sync. Merges were still going on, and 16 more runs of that seed passed, half of them with takeovers. We did not find out more.
