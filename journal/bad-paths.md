@@ -29,6 +29,11 @@ We then logged how each append of over 250 ms had been sent. The runs had the sc
 
 The changes of the second row were not timed apart. What is left is 155 ms for the append, and about 80 of [pacing](pacing-clients.md), which cannot tell a longer way from a queue until it has seen 16 to 32 trips.
 
+Five later runs had all four faults, for 7 s each. Their longest waits were 241, 249, 262, 273 and **488** ms, with steal under 0.6%. The one with 262 was on ext4. The one with 488 kept no log of its appends, so its cause is unknown.
+Three more with only the slow gateway had 243 to 263. The scenario was not timed at its full length.
+
+The calm path costs the same within the noise. A quarter of `harborline`, in turn, took the servers 36.0 and 36.8 µs an event before, and 38.5 and 33.2 after. The fleet took 15.1 and 14.9, and then 15.5 and 13.5.
+
 ## Loss and blocking
 
 A model of one client with a sound door and connection showed far worse than was known. The figures are the longest wait beyond the usual, in ms, in the worst of 200 runs of 20 s. The client is in a crowd.
@@ -57,6 +62,9 @@ A client now blames the path if one of its last three round trips met no queue, 
 
 We did not send the first loss again on the connection, which would cost doors more at 1% of loss. Nor does a new path pass a trial of probes first, since a try now costs one append about 125 ms.
 
+On real processes, 4,000 workers had UDP blocked for 3 s, and later lost a sixth of it for 12 s. The longest wait fell from 4,794 ms to 378 and 977 in two runs. In the second, 11 of a million appends
+took over 450 ms, and the slowest were those of a client that had begun to pace. A crowd's client whose answers queue still takes losses for a full door, and slows down.
+
 Five smaller faults came to light, each with a test or a row of the model:
 
 | Fault | Fix |
@@ -77,6 +85,7 @@ Someone who had written none of it ran a client against a server and a gateway w
 | No amplification | An opening of 1,200 bytes got 85, and a renewal of 99 got 65. The client itself got 0.11 bytes for each that it sent |
 | No use of a revoked key | No path opened, no append was stored, and the lease ended. **But its renewals still went to the leader** to be refused. The door now drops them |
 | An MTU of 1,280 | The largest datagram had 1,200 bytes, which leaves room for IPv6 |
-| Giving way | 200 clients offered 2,800 datagrams a second to a link that passed 1,000, with a queue of 5 ms. From the next second on they sent 890 to 1,070, and every append was confirmed |
+| NAT rebinding | With a new port each second, 4,000 workers had a p99 of 13 to 14 ms, against 9 without |
+| Giving way | 200 clients offered 2,800 datagrams a second to a link that passed 1,000, with a queue of 5 ms. From the next second on they sent 890 to 1,070, and appends were confirmed as quickly as they came. With a queue of 100 ms they sent 1,100 to 1,320, and none waited over 580 ms |
 
 Whoever can copy a client's datagrams can replay a later opening at the door of its present path, which ends that path. The client takes that for blocking, and loses nothing.
