@@ -33,6 +33,14 @@ func (h host) SendRequest(id uint64, r *pb.Request) {
 	h.connection.staged = out
 }
 
-func (h host) SendProbe() { h.connection.conn.Probe() }
+// SendProbe must not leave a staged renewal to a goroutine, for which a starved process can wait longer than a lease.
+func (h host) SendProbe() {
+	if out := h.connection.conn.Out; h.connection.mayWrite {
+		out.Stage(wire.TypeProbe, wire.AppendProbe)
+		h.connection.staged = out
+	} else {
+		h.connection.conn.Probe()
+	}
+}
 
 func (h host) Unreachable() bool { return h.connection.conn.Unreachable() }

@@ -60,12 +60,12 @@ func (c *Core) Datagram(secret wire.Secret, number uint64, response *pb.Response
 	switch err := response.GetError(); {
 	case i < 0:
 	case err == nil:
-		if !c.connected { // or else it would make the client patient with a door that is silent
-			c.delay.answered(copied[i].sentAt, c.now)
-		}
 		b := &s.validity.bypass
+		if !c.connected { // the wait before the copy must not make the client patient with a door that is silent
+			c.delay.answered(max(copied[i].sentAt, b.copiedAt), c.now)
+		}
 		b.connectedAt, b.answeredAt = c.now.Add(-s.bypassedFor()), c.now
-		if s.noteAnswerTo(b.copiedAt); c.Door() != DoorWell && b.tries <= vainCopies {
+		if s.noteAnswerTo(b.copiedAt); b.tries <= vainCopies {
 			c.answeredElsewhere(b.copiedAt)
 		}
 		s.confirm(copied[i], response.GetUpdate())

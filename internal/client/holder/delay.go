@@ -11,7 +11,7 @@ import (
 const (
 	longestDelay = 4 * time.Second
 	// Quicker answers wear the estimate down to a third in about this long.
-	delayFades = 2 * time.Second
+	delayFades = 500 * time.Millisecond
 )
 
 // delay jumps up to any slower sample. Only quicker samples wear it down, and never time alone.

@@ -99,9 +99,11 @@ func (c *Core) doubtsDoor() bool {
 
 func (c *Core) hasLeftDoor() bool { return c.Rerouted() && c.watch.inDoubt() }
 
-// Stranded reports whether the client has left its door for a path that cannot carry all that it has to send.
+// Stranded reports whether the client must leave its door, and has more to send than a path can carry.
 func (c *Core) Stranded() bool {
-	return c.hasLeftDoor() && (c.path.stranded || c.window.inFlight > c.path.bytes)
+	p := &c.path
+	onConnection := c.window.inFlight - p.bytes
+	return c.hasLeftDoor() && (p.stranded || onConnection > 0) || c.Door() == DoorSilent && p.opening.proven && onConnection > pathWindow
 }
 
 func (c *Core) prefersConnection() bool { return c.now < c.path.busyUntil && !c.doubtsDoor() }

@@ -47,8 +47,10 @@ func (ts *timers) due(now clock.Instant) *timer {
 	}
 }
 
+// set takes a time that has passed for now, or the timer would seem late, and the process short of CPU.
 func (c *Core) set(t *timer, at clock.Instant) {
 	ts := &c.timers
+	at = max(at, c.now)
 	switch t.at = at; {
 	case t.watch != 0:
 		ts.watchAt[t.watch-1], t.place = at, 1

@@ -97,7 +97,8 @@ func TestSlowAnswersAndLateTimersAreNotTakenForSilence(t *testing.T) {
 			h.ack(wire.Stored, copies...)
 		},
 		"a late timer": func(h *harness, _ *Lease) {
-			h.core.set(&timer{fire: func() {}}, h.core.now.Add(-delay))
+			h.core.set(&timer{fire: func() {}}, h.core.now)
+			h.boot = h.boot.Add(delay)
 			h.pass(time.Millisecond)
 		},
 	} {
