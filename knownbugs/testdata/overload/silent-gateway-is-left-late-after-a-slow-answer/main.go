@@ -1,0 +1,39 @@
+// A client's gateway is paused right after an answer that took 300 ms. In the control that answer is quick.
+package main
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/driftproof/driftproof"
+)
+
+func main() {
+	startCluster(1)
+	lease := must(dial(driftproof.Config{Addrs: []string{door(4)}}).Acquire(bg, "s"))
+	timed := func() time.Duration {
+		began := time.Now()
+		must(lease.Append(nil, []byte("event")))
+		return time.Since(began).Round(time.Millisecond)
+	}
+	for range 50 {
+		timed()
+		time.Sleep(50 * time.Millisecond)
+	}
+	if !control {
+		first := leader()
+		for _, follower := range []int{first%3 + 1, (first+1)%3 + 1} {
+			signalNode(follower, syscall.SIGSTOP)
+			time.AfterFunc(300*time.Millisecond, func() { signalNode(follower, syscall.SIGCONT) })
+		}
+		time.Sleep(10 * time.Millisecond) // until all their threads have stopped
+	}
+	before := timed()
+	signalNode(4, syscall.SIGSTOP)
+	time.Sleep(10 * time.Millisecond)
+	after := timed()
+	if after > time.Second {
+		exit(1, "BUG: after an answer of %v, an append waited for the silent gateway for %v", before, after)
+	}
+	exit(0, "ok: after an answer of %v, the gateway was left in %v", before, after)
+}
