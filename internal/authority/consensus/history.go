@@ -115,8 +115,8 @@ func (h *history) admits(c *Core, m *Message) bool {
 	fromLeader := m.Kind == KindAppend || m.Kind == KindHeartbeat
 	if theirs := chainOf(m.History); theirs.ID() != h.chain().ID() {
 		later, descends := theirs.Since(h.chain().ID())
-		shunned := h.left != 0 && later.Has(h.left) && c.time.since(h.leftAt) < shunFor && !fromLeader && m.History.GetBegunWith() != nil
-		if !descends || shunned || slices.ContainsFunc(later, func(e *pb.Epoch) bool { return !c.fits(e) }) {
+		justLeft := h.left != 0 && later.Has(h.left) && c.time.since(h.leftAt) < stayOutFor && !fromLeader && m.History.GetBegunWith() != nil
+		if !descends || justLeft || slices.ContainsFunc(later, func(e *pb.Epoch) bool { return !c.fits(e) }) {
 			c.strangers.turnAway(c, m, descends)
 			return false
 		}
@@ -172,8 +172,8 @@ func (h *history) enter(c *Core, theirs *pb.History, later epoch.Chain) {
 const (
 	// leaveAfter gives an epoch that has a majority the time to elect a leader.
 	leaveAfter = time.Second
-	// shunFor is how long a server stays out of an epoch that it has left, so that two which must leave do not keep bringing each other back.
-	shunFor = 2 * leaveAfter
+	// stayOutFor is how long a server stays out of an epoch that it has left, so that two which must leave do not keep bringing each other back.
+	stayOutFor = 2 * leaveAfter
 )
 
 // mayLeave returns how many epochs this server shares with its rival, and whether rule 5 lets it leave the others. A leader takes
