@@ -71,14 +71,40 @@ Each was tried by turns, most of them before the turns were shuffled. Difference
 | Starting the leader's write before its sends | Nothing |
 | At most 64 renewals in an entry | Almost no apply over 1 ms, and the same p99 |
 
+## A second trace
+
+We noted when each job ran, and the wait of one append in 23, from its sending. Each cell has the share of all appends that began during a job or up to 4 ms before it, and that share of the slowest 1%.
+These are single runs of 25 s on 32 cores, with under 0.5% steal. In `harborline`'s, the variants below took turns.
+
+| | `harborline` | `harborline-shared` |
+| --- | --- | --- |
+| The leader applies for over 1.5 ms, probably for a wave of renewals | 11%, 21% | 11%, 49% |
+| The leader collects garbage | 1%, 1% | 1%, 24% |
+| A follower does | 1%, 4% | 1%, 24% |
+| A follower's write takes over 2.5 ms | 8%, 12% | 2%, 23% |
+| A sort | 71%, 84% | 52%, 51% |
+| The check of a run | 35%, 39% | 35%, 63% |
+| A snapshot | 20%, 22% | 21%, 13% |
+
+**No one job holds the tail.** Without the appends of any one row, the p99 would fall from 11.4 to 10.5 ms at best, and from 6.9 to 6.3.
+
+Variants then took shuffled turns of 200 ms. "Small" is `harborline-shared` at 200,000 events/s on ten cores, with data in memory, for 40 s. Each row is one run.
+
+| Change | Run | p90 and p99 without, ms | With | Verdict |
+| --- | --- | --- | --- | --- |
+| A round's appends go before its renewals, unless they are a backlog | Small | 2.68, 4.81 | 2.57, 4.64 | Kept |
+| Apply writes the answers of its last eight entries itself, and not of two | Small | 2.68, 4.72 | 2.55, 4.71 | Kept. The servers took 3% less CPU |
+| Bundles without Huffman codes | `harborline` | 8.12, 11.5 | 7.76, 10.9 | Left out. It saved 0.27 cores, but nothing in `harborline-shared`, and costs about a quarter more bytes. It would need a rule for zones and slow links |
+| Four threads in a server, and not eight | `harborline` | 8.12, 11.5 | 7.76, 10.7 | The servers took 6.2 cores and not 6.95, though some background work may have moved to other turns. Six gained nothing. It stays a matter of `GOMAXPROCS` |
+| Followers apply only every 2 ms | `harborline` | 8.12, 11.5 | 8.08, 11.7 | No less CPU either |
+
+We did not time the two that were kept at full size, nor the second at millions of appends a second.
+Leaving every new segment of the log as a hole, without zeros, was worse: in a run of its own, a write's median rose from 0.54 to 0.69 ms.
+
 ## What is left
 
 Of 13.7 µs in `harborline`: sorting, copying and checking 3.6, Raft and its messages 2.0, apply, renewals and the index 2.4, readers 2.3, Go's scheduler 1.7, the log 1.0, and the rest 0.7.
 Only a fifth of the wake-ups that a server makes for itself come from our own hand-overs. The others are the runtime's, when it polls the network.
-
-**A light load pays for little but rounds,** each of which costs 1 to 1.4 ms of CPU in all. We built a rule that puts them 1.7 ms apart below 10 MB/s. With 1,200 worker processes it took the servers from 95 to 78 µs an event,
-and the whole-node simulation passed. It is left out, because four tests of `consensus` then failed. Their harness drops an entry that a round has held back, so they got half of their load.
-Keeping those entries made four others fail, which we did not examine.
 
 A collection overlaps a quarter to a third of the slowest 1%. It takes about 10 ms, borrows every idle thread, and comes every 2 to 5 s in each server. Half of the garbage is log entries, which Raft's library copies once more in the leader.
 Using their memory again would need a count of their users, in the senders, the log and apply.

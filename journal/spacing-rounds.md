@@ -68,6 +68,26 @@ median by between -5% and +6%. But the whole program, with appends as datagrams 
 What is left is flat. In a profile on 16 shared cores, of 15.2 µs: sorting, checking and copying 4.2, the door 2.9, Raft and the log 2.3, readers 2.2, apply, renewals and the index 1.9,
 Go's scheduler 1.2, and the collector 0.2.
 
+## A light load
+
+A load of under 10 MB/s pays for little but rounds, each of which costs 1 to 1.4 ms of CPU in all. Its rounds are therefore 1.7 ms apart.
+
+| Rule | Verdict |
+| --- | --- |
+| Any spaced load with few bytes | Four tests of `consensus` failed. We blamed their harness, which offers an entry each millisecond and drops one that is held. But they were right: such a load had never waited for a round, and now did |
+| Only if entries also come more often than every 850 µs, and 64 rounds have passed with no pause | Those tests pass unchanged. With 6 to 10% steal it saved only 5% of the servers' CPU, probably since pauses kept ending it |
+| **The same, but only a pause within the first three long gaps begins the count again** | Chosen. Such a pause shows callers who wait for their answers, and they are held in vain once in 64 rounds |
+
+A lone caller never has a second entry to offer, so the rule never applies to it. 2,000 worker processes sent 27,500 events/s, for 10 s. Each row is one run, in turn, with 0.1% steal.
+
+| µs of CPU for an event | Servers | Gateways | A worker | p99, ms |
+| --- | --- | --- | --- | --- |
+| 038032ff | 112 | 54 | 300 | 5.6 |
+| With the rule | 59 | 52 | 291 | 8.3 |
+
+The nodes use **1.49 times less,** where the aim was 1.5. [Without the rule](steady-state.md#a-process-for-each-worker), on another VM, the servers took 80 µs and the p99 was 6 ms.
+So it saves a quarter of their CPU, and **costs about 2 ms at p99.**
+
 ## What failed
 
 - **Bundles 1 ms apart at the doors,** and not 500 µs, saved nothing that three runs could show.

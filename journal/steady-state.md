@@ -49,7 +49,7 @@ All 90 million events were confirmed and read back, and the checker found no vio
 | 038032ff | 112, 114 | 50, 49 | 276, 278 | 5.3, 5.3 |
 | Now | 82, 79 | 48, 47 | 273, 263 | 6.2, 5.9 |
 
-**The nodes use 1.25 to 1.3 times less, and the aim was 1.5.** This load is nearly all rounds. With 1,200 processes, [spacing them further](servers-tail.md#what-is-left) took the ratio from 1.38 to 1.58.
+**The nodes use 1.25 to 1.3 times less, and the aim was 1.5.** This load is nearly all rounds. With 1,200 processes, spacing them further took the ratio from 1.38 to 1.58. [That rule came later](spacing-rounds.md#a-light-load).
 
 ## The peers, with a connection for each worker
 

@@ -1,4 +1,4 @@
-// Package lanes decides what a leader puts in its log next: ticks and renewals first, then
+// Package lanes decides what a leader puts in its log next: ticks first, renewals before any backlog of
 // appends, then grants, with no lane starved. It has no clock, disk or goroutine.
 package lanes
 
@@ -20,6 +20,9 @@ const (
 	// maxQueued bounds all waiting entries, and renewals have reserved more, which nothing else can take.
 	// Doors push back long before this.
 	maxQueued, reserved = 1 << 30, 256 << 20
+	// Up to this many bytes of appends go before the renewals of the same round, which they delay by under a millisecond.
+	// A wave of renewals would delay them by more, and a renewal has seconds to spare. See journal/servers-tail.md.
+	mostAhead = 128 << 10
 )
 
 // Lanes holds the entries that wait for the log in one term. Each lane has its own bound on what is proposed and not
@@ -108,12 +111,10 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 	if !l.renewals.heldUp() { // no tick passes them, since it might end their sessions
 		out = l.ticks.take(out, now, l.ShortestLease, l.appendBytes)
 	}
-	out = l.renewals.take(out)
-	for len(l.appends) > 0 && l.appendBytes < l.depth.bytes {
-		entry := l.pop(&l.appends)
-		l.appendBytes, l.appended = l.appendBytes+len(entry), now
-		out = append(out, entry)
+	if l.queued <= mostAhead {
+		out = l.takeAppends(out, now)
 	}
+	out = l.takeAppends(l.renewals.take(out), now)
 	for ; len(l.commands) > 0 && l.batches <= l.travelling(); l.batches++ {
 		out = append(out, l.pop(&l.commands))
 	}
@@ -121,6 +122,15 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 	if dealing && (l.deals == 0 || quiet || l.deals < maxDeals+l.travelling() && now.Sub(l.dealt) >= dealSpacing) {
 		l.deals, l.dealt = l.deals+1, now
 		out = append(out, wire.BeginEntry(nil, wire.KindDeal, 0))
+	}
+	return out
+}
+
+func (l *Lanes) takeAppends(out [][]byte, now clock.Instant) [][]byte {
+	for len(l.appends) > 0 && l.appendBytes < l.depth.bytes {
+		entry := l.pop(&l.appends)
+		l.appendBytes, l.appended = l.appendBytes+len(entry), now
+		out = append(out, entry)
 	}
 	return out
 }

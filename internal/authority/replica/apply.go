@@ -3,15 +3,17 @@ package replica
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
 // Applying is the one step that all appends of a cluster go through. So it leaves the writing of answers to other
-// goroutines. Only for the last few waiting entries does it write them itself, which is quicker than waking a thread.
-// See journal/sets-on-separate-machines.md.
-const writeAnswersOfLast = 2
+// goroutines. Only for the last waiting entries, which are about a round's, does it write them itself. That is quicker than
+// waking a thread. See journal/sets-on-separate-machines.md and journal/servers-tail.md.
+const writeAnswersOfLast = 8
 
 // app is the replica as consensus calls it.
 type app struct{ *Replica }
@@ -24,10 +26,10 @@ func (a app) Apply(entries []consensus.Entry) {
 	}
 	a.applying.Store(true)
 	a.applyLoad.begin(a.cfg.Clock.Now())
-	grew := false
+	grew, unhurried := false, trailingRenewals(entries)
 	for len(entries) > 0 && a.ctx.Err() == nil {
 		n := a.fillBatch(entries)
-		grew = a.applyBatch(entries[:n], len(entries)) || grew
+		grew = a.applyBatch(entries[:n], len(entries)-unhurried) || grew
 		entries = entries[n:]
 	}
 	if a.ctx.Err() != nil {
@@ -40,6 +42,17 @@ func (a app) Apply(entries []consensus.Entry) {
 	a.applying.Store(false)
 	a.applied.Fire()
 	a.applyLoad.end(a.cfg.Clock.Now())
+}
+
+// trailingRenewals counts the entries of renewals at the end, which can wait for the answers before them to be written.
+func trailingRenewals(entries []consensus.Entry) (n int) {
+	for _, entry := range slices.Backward(entries) {
+		if e, err := wire.ParseEntry(entry.Data); err != nil || e.Kind != wire.KindRenewals {
+			break
+		}
+		n++
+	}
+	return n
 }
 
 // fillBatch fills the batch with the first of the entries, and returns how many it took.
