@@ -40,12 +40,14 @@ The checker is also given 26 doctored records, and must fail each for the right 
 | Found by | Fault |
 | --- | --- |
 | The record | [A halting cluster answered reads, confirmed a publish, and told the operator to empty a good folder](bugs/halting-cluster-answers-reads-and-publishes.md) |
-| Reading | It would also have refused keys that only the lost log had |
+| The record | [A takeover did not happen](bugs/late-renewal-cancels-a-takeover.md) |
+| Reading | A halting cluster would also have refused keys that only the lost log had |
 | Reading | [A read waited for an end that a recovery had lost](bugs/read-waits-for-an-end-that-a-recovery-lost.md), in all four clients |
 
 The first version of the checker missed the worst of these, since it excused every answer up to the vouch. It showed only as readers being refused too early.
 
-With the fixes, every promise held.
+Nothing else failed. At `131e1da4` the three runs had 46 faults, 89,000 confirmed appends and 10,800 confirmed rounds of publishes, and took 260 s with the build. The recoveries lost 4,266 of those appends, as they were meant to.
+Wild clocks made `Held()` overlap in 1,369 samples, and harmed no stream.
 
 Several early alarms were the check's own. Four clusters at once on two cores' worth of time starved workers of leases of 3 s, and seem to have put off every takeover, since each pause of the leader adds 5 s.
 An answer from before a recovery can also reach its worker after it, when a cut heals or a `Flush` returns.

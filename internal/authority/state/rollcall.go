@@ -33,6 +33,7 @@ func (m *Machine) callRoll(s *session, lastRenewal uint64) error {
 		return refused("the session has too many changes that it has not applied, so it ends only with its lease")
 	}
 	m.record(s, change{kind: pb.Change_KIND_ROLL_CALL})
+	s.number = lastRenewal // so that the dead worker's renewals that are still on their way count as late
 	m.setCalledUntil(s, m.clock.now+rollCallLasts)
 	m.noteSilence(s) // or a worker that crashes in a loop would get its shards back for ever
 	return nil

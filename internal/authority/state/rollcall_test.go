@@ -58,6 +58,22 @@ func TestARollCallIsAnsweredByARenewalWhoseNumberADeadCopyHasUsed(t *testing.T) 
 	}
 }
 
+func TestADeadWorkersLateRenewalDoesNotAnswerARollCall(t *testing.T) {
+	for number, ends := range map[uint64]bool{3: true, 4: false} {
+		r := newRig(t)
+		r.m.version = version.V5
+		id := r.must(&pb.OpenSessionRequest{Secret: 1, LeaseMs: 10_000}).GetUpdate().GetSession()
+		s := r.m.bySecret[1]
+		r.must(&pb.CloseSessionRequest{Session: id, LastRenewal: new(uint64(3))})
+		r.twin = reload(t, snapshotOf(r.m))
+		r.must(&pb.RenewRequest{Session: id, Number: number})
+		r.apply(wire.TickEntry(rollCallLasts))
+		if r.deal(); s.ended != ends {
+			t.Errorf("after renewal %d, the session has ended: %v", number, s.ended)
+		}
+	}
+}
+
 func TestARollCallWaitsForAWorkerThatAFailoverMayHaveCutOff(t *testing.T) {
 	for order, waits := range map[string]bool{"call fail": true, "fail call": true, "fail renew call": false} {
 		r := newRig(t)
