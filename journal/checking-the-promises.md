@@ -46,8 +46,8 @@ The checker is also given 26 doctored records, and must fail each for the right 
 
 The first version of the checker missed the worst of these, since it excused every answer up to the vouch. It showed only as readers being refused too early.
 
-Nothing else failed. At `131e1da4` the three runs had 46 faults, 89,000 confirmed appends and 10,800 confirmed rounds of publishes, and took 260 s with the build. The recoveries lost 4,266 of those appends, as they were meant to.
-Wild clocks made `Held()` overlap in 1,369 samples, and harmed no stream.
+At `9e578596`, which has these fixes, every promise held. The three runs had 46 faults and 87,600 confirmed appends, and took 253 s with the build. The recoveries lost 4,893 of those appends, as they were meant to.
+Wild clocks made `Held()` overlap in 1,702 samples, and harmed no stream.
 
 Several early alarms were the check's own. Four clusters at once on two cores' worth of time starved workers of leases of 3 s, and seem to have put off every takeover, since each pause of the leader adds 5 s.
 An answer from before a recovery can also reach its worker after it, when a cut heals or a `Flush` returns.
