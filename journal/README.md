@@ -135,6 +135,7 @@ The last column marks each entry whose design has been replaced since.
 | [reconnecting-alone](reconnecting-alone.md) | Reconnecting with one client in each process | In part, by [delay-creates-no-work](delay-creates-no-work.md): the gaps between handshakes |
 | [standby-connections](standby-connections.md) | Failing over to a second connection, and ranking doors by zone, distance and hash | |
 | [losing-a-door](losing-a-door.md) | Why a failed gateway still cost seconds at peak, and why a hot shard fell behind | |
+| [last-waiters](last-waiters.md) | Who lost leases on a starved host, and who waits last for a failed door | |
 | [other-languages](other-languages.md) | HTTP/JSON and gRPC | In part, by [python-client](python-client.md): Python as an example to copy |
 | [many-appends](many-appends.md) | Many appends in one HTTP or gRPC call | |
 | [python-client](python-client.md) | The Python client, and one conformance suite for all clients | |
