@@ -171,10 +171,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 }
 
 // Wake says that the Proposer has a new entry. It is asked as soon as this server can begin a round.
-func (c *Core) Wake() {
-	c.woken = true
-	c.rounds.arrive()
-}
+func (c *Core) Wake() { c.woken, c.rounds.arrived = true, true }
 
 // Advance returns what the inputs so far call for.
 func (c *Core) Advance(now clock.Instant) Output {

@@ -121,7 +121,7 @@ func (c *Core) propose(now clock.Instant) {
 	c.woken = false
 	proposed := c.proposer.Propose(c.state.Term, now)
 	if len(proposed) > 0 {
-		c.rounds.begin(c, now, proposed)
+		c.rounds.begin(c, now)
 	}
 	// Raft sends one append for each proposal, so a proposal holds no more than fits in one.
 	var batch []*raftpb.Entry

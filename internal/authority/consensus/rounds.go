@@ -20,10 +20,6 @@ const (
 	// A busy machine makes a steady load pause too, just when spacing is needed most. So each spaced round earns a credit,
 	// a pause costs some, and spacing goes on after it while any are left. A pause of longPause gaps costs them all.
 	pauseCost, mostCredit, longPause = 3, 48, 20
-	// A load of under lightBytes in each gap costs little but its rounds. After lightStreak spaced rounds they are lightGap apart,
-	// if entries come more often than gaps do. A slower load has a round for each entry, and so no entry waits. If the load pauses within
-	// lightTrial such rounds, its callers were waiting for their answers, and the count begins again.
-	lightGap, lightBytes, lightStreak, lightTrial = 2 * defaultRoundGap, 8 << 10, 64, 3
 )
 
 // rounds decides when a leader proposes. The zero value spaces nothing yet.
@@ -36,36 +32,6 @@ type rounds struct {
 	streak, doubts int
 	credit         int
 	owesCommit     bool // the followers have not been sent the latest
-	load           roundLoad
-	// steady counts the spaced rounds toward lightStreak, and light those in a row that lightGap followed.
-	steady, light int
-}
-
-// roundLoad has sums over the recent rounds, in which each counts for an eighth less than the next.
-type roundLoad struct{ gaps, arrivals, bytes float64 }
-
-// note takes a round and the time before it, and reports whether the load is light.
-func (l *roundLoad) note(gaps float64, entries [][]byte) (light bool) {
-	const kept = 7.0 / 8
-	l.gaps += gaps
-	for _, e := range entries {
-		l.bytes += float64(len(e))
-	}
-	light = l.arrivals > l.gaps && l.bytes < lightBytes*l.gaps
-	*l = roundLoad{kept * l.gaps, kept * l.arrivals, kept * l.bytes}
-	return light
-}
-
-func (r *rounds) arrive() {
-	r.arrived = true
-	r.load.arrivals++
-}
-
-func (r *rounds) gap(c *Core) time.Duration {
-	if r.light > 0 {
-		return max(lightGap, c.limits.RoundGap)
-	}
-	return c.limits.RoundGap
 }
 
 // holds reports whether the next round must wait. It ends the spacing if the load has paused, or the clock has failed.
@@ -74,8 +40,8 @@ func (r *rounds) holds(c *Core, now clock.Instant) bool {
 	if r.arrived, r.askedAt = false, now; !r.spaced {
 		return false
 	}
-	if running && since < 2*r.gap(c) && c.canPropose() {
-		return !arrived || since < r.gap(c)
+	if running && since < 2*c.limits.RoundGap && c.canPropose() {
+		return !arrived || since < c.limits.RoundGap
 	}
 	if r.credit = max(r.credit-pauseCost, 0); !running {
 		r.credit = 0
@@ -85,39 +51,30 @@ func (r *rounds) holds(c *Core, now clock.Instant) bool {
 	} else if r.credit == 0 && leastStreak<<r.doubts < mostStreak {
 		r.doubts++
 	}
-	if r.light > 0 && r.light <= lightTrial {
-		r.steady = 0
-	}
-	if r.spaced, r.streak, r.light = false, 0, 0; r.owesCommit && c.leading() {
+	if r.spaced, r.streak = false, 0; r.owesCommit && c.leading() {
 		c.local(raftpb.MsgBeat)
 	}
 	return false
 }
 
 // begin precedes a round's proposal.
-func (r *rounds) begin(c *Core, now clock.Instant, entries [][]byte) {
+func (r *rounds) begin(c *Core, now clock.Instant) {
 	since := now.Sub(r.beganAt)
 	if since >= longPause*c.limits.RoundGap {
 		r.credit = 0
 	}
-	if since < 0 || since >= 2*r.gap(c) {
+	if since < 0 || since >= 2*c.limits.RoundGap {
 		r.streak = 0
 	} else if since > 0 { // a clock that stands still would never end a wait
 		r.streak++
 	}
 	if r.spaced {
-		r.credit, r.steady = min(r.credit+1, mostCredit), r.steady+1
+		r.credit = min(r.credit+1, mostCredit)
 	} else if r.credit > 0 || r.streak >= leastStreak<<r.doubts {
 		r.spaced, r.streak = true, 0
-	} else {
-		r.steady = 0
-	}
-	gaps := min(max(float64(since)/float64(c.limits.RoundGap), 0), longPause)
-	if r.light++; !r.load.note(gaps, entries) || r.steady < lightStreak {
-		r.light = 0
 	}
 	if r.beganAt, r.owesCommit = now, false; r.spaced {
-		c.out.AdvanceIn = 2 * r.gap(c)
+		c.out.AdvanceIn = 2 * c.limits.RoundGap
 	}
 }
 

@@ -35,67 +35,6 @@ func TestASteadyLoadSharesRoundsWhichCarryTheCommits(t *testing.T) {
 	}
 }
 
-func TestOnlyManySmallEntriesHaveTheirRoundsFurtherApart(t *testing.T) {
-	w := newWorld(t, 3, 1)
-	leader := w.leader()
-	// offer gives the leader an entry at each interval, and returns how many rounds began.
-	var r rounds
-	offer := func(entries int, every time.Duration, bytes int) (began int) {
-		var waiting [][]byte
-		for range entries {
-			leader.clock, waiting = leader.clock.Add(every), append(waiting, make([]byte, bytes))
-			if r.arrive(); !r.holds(leader.core, leader.clock) {
-				r.begin(leader.core, leader.clock, waiting)
-				began, waiting = began+1, nil
-			}
-		}
-		return began
-	}
-	for _, load := range []struct {
-		name          string
-		every         time.Duration
-		bytes, rounds int
-	}{
-		{"many small entries", defaultRoundGap / 2, 100, 25},
-		{"many large ones", defaultRoundGap / 2, lightBytes, 50},
-		{"small ones again", defaultRoundGap / 2, 100, 25},
-		{"fewer entries than gaps", defaultRoundGap * 5 / 4, 100, 100},
-	} {
-		offer(8*lightStreak, load.every, load.bytes)
-		if began := offer(100, load.every, load.bytes); began != load.rounds {
-			t.Errorf("%s took %d rounds, not %d", load.name, began, load.rounds)
-		}
-	}
-}
-
-func TestCallersWhoWaitInTurnSeldomMeetTheLightGap(t *testing.T) {
-	const trip, step = 3 * defaultRoundGap / 2, defaultRoundGap / 10
-	leader := newWorld(t, 3, 1).leader()
-	var r rounds
-	var waiting [][]byte
-	answered := map[time.Duration]int{step: 4, 9 * step: 4} // when callers have their answers, and so call again
-	began, stalled := 0, 0
-	for at := step; at < 5*time.Second; at += step {
-		now := leader.clock.Add(at)
-		for range answered[at] {
-			r.arrive()
-			waiting = append(waiting, nil)
-		}
-		timedOut := r.spaced && now.Sub(r.beganAt) >= 2*r.gap(leader.core)
-		if timedOut && r.light > 0 {
-			stalled++
-		}
-		if (answered[at] > 0 || timedOut) && !r.holds(leader.core, now) && len(waiting) > 0 {
-			r.begin(leader.core, now, waiting)
-			answered[at+trip] += len(waiting)
-			began, waiting = began+1, nil
-		}
-	}
-	if stalled == 0 || stalled > began/lightStreak {
-		t.Errorf("%d of %d rounds waited for the light gap in vain", stalled, began)
-	}
-}
-
 func TestALoadThatStuttersStaysSpaced(t *testing.T) {
 	w, rounds, _ := spacedWorld(t)
 	w.run(20 * testGap)
