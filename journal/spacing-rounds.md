@@ -70,13 +70,13 @@ Go's scheduler 1.2, and the collector 0.2.
 
 ## A light load
 
-A load of under 10 MB/s pays for little but rounds, each of which costs 1 to 1.4 ms of CPU in all. Its rounds are therefore 1.7 ms apart.
+A load of under 10 MB/s pays for little but rounds, each of which costs 1 to 1.4 ms of CPU in all. So we tried its rounds 1.7 ms apart.
 
 | Rule | Verdict |
 | --- | --- |
 | Any spaced load with few bytes | Four tests of `consensus` failed. We blamed their harness, which offers an entry each millisecond and drops one that is held. But they were right: such a load had never waited for a round, and now did |
 | Only if entries also come more often than every 850 µs, and 64 rounds have passed with no pause | Those tests pass unchanged. With 6 to 10% steal it saved only 5% of the servers' CPU, probably since pauses kept ending it |
-| **The same, but only a pause within the first three long gaps begins the count again** | Chosen. Such a pause shows callers who wait for their answers, and they are held in vain once in 64 rounds |
+| **The same, but only a pause within the first three long gaps begins the count again** | The best of these. Such a pause shows callers who wait for their answers, and they are held in vain once in 64 rounds |
 
 A lone caller never has a second entry to offer, so the rule never applies to it. 2,000 worker processes sent 27,500 events/s, for 10 s. Each row is one run, in turn, with 0.1% steal.
 
@@ -87,6 +87,9 @@ A lone caller never has a second entry to offer, so the rule never applies to it
 
 The nodes use **1.49 times less,** where the aim was 1.5. [Without the rule](steady-state.md#a-process-for-each-worker), on another VM, the servers took 80 µs and the p99 was 6 ms.
 So it saves a quarter of their CPU, and **costs about 2 ms at p99.**
+
+**We took it out, and b5fb7547 has it.** The wait is the number that matters most, and every small cluster would have waited longer than under 0.4.0, to save 0.6 of a core on three servers that have cores to spare.
+The aim for this fleet's CPU therefore stays missed.
 
 ## What failed
 
