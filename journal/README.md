@@ -169,6 +169,7 @@ The last column marks each entry whose design has been replaced since.
 | [slow-servers](slow-servers.md) | Handing over from a slow leader, and answering ahead of its disk | |
 | [placement](placement.md) | Zones' names, checked placement, the leader's home, and catching up at a distance | |
 | [round-trips](round-trips.md) | Dealing, windows and gathering at a distance, and the longest wait behind a slow gateway | |
+| [where-zones-wait](where-zones-wait.md) | Each step of an append across three zones, and why no setting brings it to 8 ms | |
 | [one-judge](one-judge.md) | Telling distance from illness, how soon a verdict comes, and one rest between moves of the lead | |
 | [slow-doors](slow-doors.md) | Moving clients off a door that is slower than the others | |
 | [spreading-busy-connections](spreading-busy-connections.md) | Moving a large connection from a busy door to an idle one | |
