@@ -39,6 +39,12 @@ We did not repeat the starved runs with that.
 
 A starved client also takes its door for silent while the answer lies unread, and dials. We did not have it ask the kernel for unread bytes, since a hook that blocks the reader would then keep it at that connection.
 
+## A quarter of the cores taken away
+
+At a quarter of the size on ten cores, taking a quarter for 6 s lost no lease, and the longest wait was 17 ms. But that load needs only six cores, so it was no overload.
+A run with 150,000 events/s on four cores met our time limit before its report. Its fleet took about 80 s to start, and its progress showed 46,000 events/s in the fault, then none, and then 226,000 as it drained.
+**We do not know why it showed none, so recovery from such an overload is not shown.**
+
 ## The last waiters
 
 | What a trace showed | Change |
