@@ -54,3 +54,30 @@ One machine of 32 cores is three quarters full at Harborline's load, and its wor
 1. **What does a failure cost 40,000 real processes, when the gateways have cores to spare?** On one machine the workers' own handshakes take the cores that the gateways need. The smallest cluster for this is the one above: a VM of 8 cores
    holds 1,250 processes, and the tunnels need 16 gateways.
 2. **What limits 100,000 workers at a million events a second?** That load needs about 45 cores on loopback. The same VMs can try it, with half of them as gateways.
+
+### The answers
+
+These are single runs of e48fa161 with TLS and three servers. **The VMs' hosts were busy.** Over the cluster's life, they took from one gateway's VM and one of the workers' more time than those got, and from ten of the 51 over two fifths as much.
+We ran no older commit on these VMs, so the waits cannot be compared with those above.
+
+**40,000 processes, 486,000 events/s for 65 s.** Four of 16 gateways were killed at 20 s, four were paused at 35 s, and a follower was killed at 50 s. That was meant to be the leader, but it had handed over, since its VM was slow.
+All 31.6 million events got the right numbers, and no lease was lost.
+
+| | All 32 VMs of workers | Without the five that lost most time to their hosts |
+| --- | --- | --- |
+| The whole run: p50, p99 | 32, 677 ms | 32, 237 ms |
+| Each calm second's p99 | 320 to 1,500 ms | 79 to 527 ms, median about 115 |
+| Longest wait when calm | 2.9 s | 0.7 s |
+| When the gateways are killed | 3.4 s | 1.3 s |
+| When they are paused | 6.7 s | **3.7 s** |
+| When the follower is killed | 3.0 s | 0.3 s |
+
+A server's process used 2.2 to 2.6 cores, and those of four sampled gateways 0.3 to 0.5. A worker spent 223 µs on an event.
+
+**Spare cores at the gateways do not bring a silent one's cost under a second,** though we had hoped so. The likely cause is that a client waits for a silent door a few times its worst recent delay, and calm delays here are hundreds of milliseconds.
+
+**100,000 of the lab's workers, a million events/s for 20 s,** on 24 gateways and 24 VMs of workers, with `harborline`'s readers. All shards were held after 11.6 s. Every event was confirmed and read back, and no lease was lost.
+But the p50 was 96 ms and **the p99 3.5 s.** Followers lagged 5.7 s at p99, and **short reads took 17 s at the median,** for a reason that we did not find.
+
+The nodes' processes had cores to spare: the leader used 3.5 of 8, an event cost the servers 12.4 µs and the gateways 15.5, and the largest node took 1.8 GiB. Each VM's tunnel, which is one thread, took about as much CPU again as its gateway.
+The leader kept finding a few gateways much slower than the rest, first those whose hosts took most, and sent their clients away. The lead moved once. So the rate fits one Raft group, and these VMs cannot show what its wait would be on a real network.
