@@ -57,7 +57,7 @@ One machine of 32 cores is three quarters full at Harborline's load, and its wor
 
 ### The answers
 
-These are single runs of e48fa161 with TLS and three servers. **The VMs' hosts were busy.** Over the cluster's life, they took from one gateway's VM and one of the workers' more time than those got, and from ten of the 51 over two fifths as much.
+These are single runs of e48fa161 with TLS and three servers. **The VMs' hosts were busy.** Over the cluster's life, they took from one gateway's VM and one of the workers' more time than those got, and from nine of the 51 over two fifths as much.
 We ran no older commit on these VMs, so the waits cannot be compared with those above.
 
 **40,000 processes, 486,000 events/s for 65 s.** Four of 16 gateways were killed at 20 s, four were paused at 35 s, and a follower was killed at 50 s. That was meant to be the leader, but it had handed over, since its VM was slow.
@@ -79,5 +79,5 @@ A server's process used 2.2 to 2.6 cores, and those of four sampled gateways 0.3
 **100,000 of the lab's workers, a million events/s for 20 s,** on 24 gateways and 24 VMs of workers, with `harborline`'s readers. All shards were held after 11.6 s. Every event was confirmed and read back, and no lease was lost.
 But the p50 was 96 ms and **the p99 3.5 s.** Followers lagged 5.7 s at p99, and **short reads took 17 s at the median,** for a reason that we did not find.
 
-The nodes' processes had cores to spare: the leader used 3.5 of 8, an event cost the servers 12.4 µs and the gateways 15.5, and the largest node took 1.8 GiB. Each VM's tunnel, which is one thread, took about as much CPU again as its gateway.
+The nodes' processes had cores to spare: the leader used 3.5 of 8, an event cost the servers 12.4 µs and the gateways 15.5, and the largest node took 1.8 GiB. A gateway's process used 0.65 of a core, and its VM about 2 with the tunnel.
 The leader kept finding a few gateways much slower than the rest, first those whose hosts took most, and sent their clients away. The lead moved once. So the rate fits one Raft group, and these VMs cannot show what its wait would be on a real network.
