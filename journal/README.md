@@ -221,6 +221,8 @@ The last column marks each entry whose design has been replaced since.
 | [driftlab](driftlab.md) | Scenarios on one machine and on many | |
 | [zones-in-the-lab](zones-in-the-lab.md) | Distances and bad paths for UDP, and what they break in the simulation | |
 | [measuring](measuring.md) | A cheaper fleet, and the baseline of 038032ff | |
+| [figures-before-version-5](figures-before-version-5.md) | Figures of earlier commits: separate machines, languages, peers, pools, inboxes and subjects | |
+| [figures-of-version-5](figures-of-version-5.md) | Every one-machine run of e48fa161, and each target as met or missed | |
 | [load-generator](load-generator.md) | An open loop that any process can take over | |
 | [history-checker](history-checker.md) | Judging a run from what workers leave behind | |
 | [fault-injection](fault-injection.md) | Faults in real processes, without root | |
