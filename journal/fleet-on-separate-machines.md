@@ -80,4 +80,4 @@ A server's process used 2.2 to 2.6 cores, and those of four sampled gateways 0.3
 But the p50 was 96 ms and **the p99 3.5 s.** Followers lagged 5.7 s at p99, and **short reads took 17 s at the median,** for a reason that we did not find.
 
 The nodes' processes had cores to spare: the leader used 3.5 of 8, an event cost the servers 12.4 µs and the gateways 15.5, and the largest node took 1.8 GiB. A gateway's process used 0.65 of a core, and its VM about 2 with the tunnel.
-The leader kept finding a few gateways much slower than the rest, first those whose hosts took most, and sent their clients away. The lead moved once. So the rate fits one Raft group, and these VMs cannot show what its wait would be on a real network.
+The leader kept finding a few gateways much slower than the rest, first those whose hosts took most, and sent their clients away. The leadership moved once. So the rate fits one Raft group, and these VMs cannot show what its wait would be on a real network.

@@ -31,9 +31,8 @@ func drop(node int, match string) {
 	sh("ip netns exec n%d nft 'table inet t { chain in { type filter hook input priority 0; %s drop; }; }'", node, match)
 }
 
-// judgeCrowd has workers append twice a second, each with a client of its own. It then strikes, but not in the control, and ends the
-// trial by whether any append waited over a second.
-func judgeCrowd(workers int, config func(worker int) driftproof.Config, strike func()) {
+// longestWait has workers append twice a second, each with a client of its own. It then strikes, and returns the longest append after that.
+func longestWait(workers int, config func(worker int) driftproof.Config, strike func()) time.Duration {
 	leases := make([]*driftproof.Lease, setting("WORKERS", workers))
 	each(len(leases), 16, func(i int) { leases[i] = must(dial(config(i)).Acquire(bg, fmt.Sprint("s/", i))) })
 	measured := time.Now().Add(10 * time.Second)
@@ -54,11 +53,18 @@ func judgeCrowd(workers int, config func(worker int) driftproof.Config, strike f
 			}
 		})
 	}
-	if time.Sleep(time.Until(measured)); !control {
-		strike()
-	}
+	time.Sleep(time.Until(measured))
+	strike()
 	all.Wait()
-	waited := slices.Max(longest)
+	return slices.Max(longest)
+}
+
+// judgeCrowd ends the trial by whether any append waited over a second after the strike, which the control leaves out.
+func judgeCrowd(workers int, config func(worker int) driftproof.Config, strike func()) {
+	if control {
+		strike = func() {}
+	}
+	waited := longestWait(workers, config, strike)
 	if waited > time.Second {
 		exit(1, "BUG: an append waited over a second, for %v", waited)
 	}
