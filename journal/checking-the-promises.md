@@ -55,6 +55,16 @@ An answer from before a recovery can also reach its worker after it, when a cut 
 Reading found nothing in the leaving of doors, the spacing of rounds, the log's read-ahead, expiring runs, the reuse of buffers or `inbox delete`. One edge stays: a block checks an inbox's partitions only when it is granted.
 So if the inbox is made again with more of them, their events wait unread, with no error until the next handover.
 
+## The last repeat
+
+The checks ran again on the product of e48fa161, side by side and beside another load. The runs on disks and on epochs held. **The run on zones broke promise 8 once, and that is not fixed.**
+A Go client without UDP lost a lease of 3 s, 2.7 s after its zone lost only its link to the leader's. That cut came 1.7 s after another had healed. The client's lease of 10 s survived, and every answer was right.
+We did not trace it. It fits the known wait of about 2 s after such a cut, whose row now says so, though that row's trial shows only the wait.
+
+The rolling upgrade's check also failed once, by its own fault. A killed worker may have stored one more event in a shard than it heard of, and a reused variable had disabled that allowance. Two shards had such an event, with the right bytes.
+
+Of 211 scripts for earlier bugs, 207 passed. Three show stated limits. In the fourth, eight HTTP readers took 1.73 of a server's two cores, where two runs of slightly earlier commits had 0.94.
+
 ## Not covered
 
 - Scale. A run has a few thousand events a second outside the flood, and lasts two minutes, so it seals and merges little.

@@ -67,3 +67,20 @@ All 90 million events were confirmed and read back, and the checker found no vio
 
 That is ten times the better peer's rate, though one run at 25,000 missed the bound. The driver's 20,000 open files end the ladder: at 120,000 the p99 was 9.1 ms, but the final checks found no socket left.
 On 32 cores, of which the host took up to 10, etcd held 2,500, NATS not even 5,000, and Driftproof 10,000. There it had 17.7 ms at 75,000.
+
+## Thirty minutes at a quarter
+
+This is one run of e48fa161's product on ten cores of its own, with TLS, on ext4:
+
+```sh
+driftlab run scenarios/harborline-steady.toml --tls --set workers=10000 --set machines=5 --set shards=500000 \
+  --set rate=125000 --set 'hot=[12500]' --set gateways=1 --set history.window_bytes=67000000
+```
+
+| | Steal | p50, p99 in ms | The group's lag at p99 | Servers, µs an event | Largest node | Open files | On disk |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The first five minutes | 0.4% | 4.2, 10.3 | 39 ms | 26.2 | 504 MiB | 10,040 | 12 GiB |
+| The last five | 0.4% | 4.4, 13.8 | 43 ms | 29.8 | 682 MiB | 10,040 | 25 GiB |
+
+All 225 million events were confirmed and read back, with no election and no lost lease. **The p99 grew 1.33 times, and the bound is 1.25.** The first five minutes have no merges, which probably accounts for that.
+Over the whole run the p99 was 255 ms and the longest wait 2.1 s. In the minutes between, the lab reads everything back on the same cores, and fault tests of other clusters were using the same disk.
