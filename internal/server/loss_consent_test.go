@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func (c *historyCluster) findLoss() (loss driftproof.Loss) {
@@ -63,6 +64,29 @@ func TestNoMoreIsGivenUpThanWasListed(t *testing.T) {
 	if _, err := c.client.Admin().AcceptLoss(c.ctx); err != nil || c.first(0) != 121 {
 		t.Fatalf("the stream begins at %d (%v)", c.first(0), err)
 	}
+}
+
+func TestKnownBugANewLeaderGivesUpMoreThanWasListed(t *testing.T) {
+	c := startRoomyCluster(t)
+	servers := c.holders
+	c.useStorageNodes()
+	c.check(c.write(100))
+	c.check(c.client.Admin().Erase(c.ctx)) // which seals
+	c.check(c.write(20))
+	c.loseFolders("bundles")
+	listed := c.findLoss()
+	for _, n := range servers {
+		c.stop(n)
+		c.start(n)
+	}
+	c.loseFolders("runs")
+	var loss driftproof.Loss
+	c.until("the loss is accepted, or refused as unlisted", func() bool {
+		var err error
+		loss, err = c.client.Admin().AcceptLoss(c.ctx)
+		return err == nil || strings.Contains(err.Error(), "last listed")
+	})
+	knownbug.Expect(t, loss.TrimmedStreams > listed.TrimmedStreams, "a new leader trims streams that the dry run did not list")
 }
 
 // replaceLastCopy has a stopped node replaced, which alone has the runs whose objects are lost.

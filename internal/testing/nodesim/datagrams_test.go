@@ -1,8 +1,11 @@
 package nodesim
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"github.com/driftproof/driftproof"
 )
 
 // A sixth of the datagrams are lost each way, and a third are held for up to 3 s. A client that stayed with them would wait for most of its appends.
@@ -37,5 +40,25 @@ func TestAppendsLeaveBadUDPAndReturnOnceItIsGood(t *testing.T) {
 				_, datagrams = write(10)
 			}
 		})
+	})
+}
+
+func TestAWorkerThatRenewsBesideItsAppendsStaysFitForItsPool(t *testing.T) {
+	tellWith(t, func(s *setup) { s.PathTrouble = 0 }, func(w *world, _ dice) {
+		_, c := w.newClient("worker")
+		ctx := context.Background()
+		w.must(c.Admin().PutPool(ctx, driftproof.Pool{Name: "fit", Shards: 1}), "creating the pool")
+		s, err := c.NewSession(ctx, driftproof.SessionConfig{Lease: 6 * time.Second, Hooks: driftproof.Hooks{Granted: func(*driftproof.Lease) {}}})
+		w.must(err, "opening a session")
+		w.must(s.Join(ctx, "fit"), "joining")
+		l, err := s.Acquire(ctx, probeShard)
+		w.must(err, "acquiring")
+		for i := range 60 {
+			_, err := l.Append(nil, []byte("small enough for a datagram"))
+			w.must(err, "appending")
+			info, err := c.Admin().Pool(ctx, "fit")
+			w.assert(err == nil && (i < 5 || info.MostPerWorker == 1), "after %d appends no fit worker has the shard: %v", i, err)
+			w.sleep(200 * time.Millisecond)
+		}
 	})
 }

@@ -332,22 +332,9 @@ func (w *world) spawn(what string, f func()) {
 // patience bounds each step of the recovery. It covers a dead connection's keep-alive and the longest pause between retries.
 const patience = 75 * time.Second
 
-// transferTime is what a step that reads the whole history back needs besides, between distant hosts. A socket carries one
-// buffer in each one-way trip, the large events take half their size there, and no step sends them over more than four sockets in turn.
-func (w *world) transferTime() (d time.Duration) {
-	var large int
-	w.ledger.with(allShards[0], func(*stream) { large = w.ledger.large })
-	w.locked(func() {
-		if w.readingBack {
-			d = 4 * time.Duration(large/2/w.setup.SocketBytes) * w.setup.RoundTrip / 2
-		}
-	})
-	return d
-}
-
 // settle waits for all that is awaited.
 func (w *world) settle() {
-	for deadline := w.now() + patience + w.transferTime(); ; w.sleep(50 * time.Millisecond) {
+	for deadline := w.now() + patience; ; w.sleep(50 * time.Millisecond) {
 		w.story.Lock()
 		left := slices.Sorted(maps.Keys(w.story.awaited))
 		w.story.Unlock()
