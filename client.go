@@ -19,7 +19,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/client/dial"
 	"github.com/driftproof/driftproof/internal/client/driver"
@@ -59,6 +58,9 @@ type Client struct {
 	identity *identity.File
 	// producers are those with unconfirmed events.
 	producers map[*Producer]struct{}
+	// sealed says that a close has stopped waiting for the handlers, so producers take no more events.
+	sealed     bool
+	unreported unreported
 
 	side       *dial.Side   // for the payloads of large pages
 	earlyPages atomic.Int32 // of all feeds; see maxEarlyPages
@@ -89,7 +91,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, public(err)
 	}
-	c.side, c.producers = dial.NewSide(c.finder), map[*Producer]struct{}{}
+	c.side, c.producers, c.unreported.failures = dial.NewSide(c.finder), map[*Producer]struct{}{}, map[*report]error{}
 	c.closing, c.beginClosing = context.WithCancel(context.Background())
 	c.driver = driver.New(driver.Config{Clock: clk, Finder: c.finder, DialDatagrams: config.datagramDialer(), Logger: config.Logger}, host{c})
 	c.core = c.driver.Core
@@ -109,82 +111,6 @@ func (c *Client) Door() string {
 	c.lock()
 	defer c.unlock()
 	return c.driver.Door()
-}
-
-// Shutdown hands every shard on and disconnects. It drains each call of Work and waits for its
-// handlers, and then flushes and closes every session. If ctx has a deadline, the handlers do not get the
-// last tenth of the time, or the last second if that is less. If ctx ends first it disconnects at once,
-// and appends that were unanswered fail with ErrOutcomeUnknown. Do not call it from a handler.
-func (c *Client) Shutdown(ctx context.Context) error {
-	var limit time.Duration
-	if deadline, ok := ctx.Deadline(); ok {
-		limit = deadline.Sub(clock.Steady(c.clock).Wall())
-	}
-	return c.shutdown(ctx, limit)
-}
-
-// shutdown keeps a part of the limit, unless that is 0, for closing the sessions. A slow handler thus costs no other lease its release.
-func (c *Client) shutdown(ctx context.Context, limit time.Duration) error {
-	draining := ctx
-	if limit > 0 {
-		var cancel context.CancelFunc
-		draining, cancel = clock.WithTimeout(ctx, c.clock, limit-min(limit/10, time.Second))
-		defer cancel()
-	}
-	c.lock()
-	c.beginClosing()
-	c.unlock()
-	drained := make(chan struct{})
-	go func() {
-		c.workers.Wait()
-		close(drained)
-	}()
-	err := await(draining, drained)
-
-	c.lock()
-	sessions := c.core.Sessions()
-	for _, s := range sessions {
-		s.Close()
-	}
-	c.unlock()
-	for _, s := range sessions {
-		if closeErr := s.Owner.(*Session).Close(ctx); err == nil {
-			err = closeErr
-		}
-	}
-	if err == nil {
-		err = c.awaitSettled(ctx)
-	}
-	unpublished := c.flushProducers(ctx)
-
-	defer c.identity.Close()
-	c.lock()
-	defer c.unlock()
-	c.driver.Abort(ErrClosed)
-	if err != nil {
-		return fmt.Errorf("closed before every shard was handed on: %w", err)
-	}
-	return unpublished
-}
-
-// awaitSettled waits for the outcomes of appends under leases that were lost.
-func (c *Client) awaitSettled(ctx context.Context) error {
-	c.lock()
-	settling := c.core.Settling()
-	c.unlock()
-	for _, l := range settling {
-		if _, err := l.Owner.(*Lease).Flush(ctx); err != nil && ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-	}
-	return nil
-}
-
-// Close is Shutdown with 5 s to do it in.
-func (c *Client) Close() error {
-	ctx, cancel := clock.WithTimeout(context.Background(), c.clock, driver.CloseTimeout)
-	defer cancel()
-	return c.shutdown(ctx, driver.CloseTimeout)
 }
 
 // Session returns the default session. It opens one if there is none yet, or the last has ended.

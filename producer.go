@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -42,6 +41,8 @@ type Producer struct {
 	// The client's lock guards these.
 	core    *producer.Producer
 	changed wake.Signal
+	blocked line
+	report  report
 	waiters []publishWaiter // by end
 }
 
@@ -94,7 +95,7 @@ func (p *Producer) Publish(ctx context.Context, messages ...Message) error {
 }
 
 // Send is Publish without the wait for the outcome, which Flush and Await give. It copies the events, and waits only while
-// about 4 MiB are unconfirmed. Any error matches ErrNotStored.
+// about 4 MiB are unconfirmed. Any error, from ctx too, matches ErrNotStored and means that these events were not taken.
 func (p *Producer) Send(ctx context.Context, messages ...Message) error {
 	_, err := p.send(ctx, messages)
 	return err
@@ -104,28 +105,63 @@ func (p *Producer) send(ctx context.Context, messages []Message) (end uint64, er
 	if err := wire.CheckMessages(nil, messages); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrNotStored, invalid(err))
 	}
-	for c := p.client; ; {
-		c.driver.LockToAppend()
-		if err = cmp.Or(context.Cause(ctx), p.failure(), c.core.Err()); err != nil {
-			c.unlock()
+	c := p.client
+	c.driver.LockToAppend()
+	defer c.unlock()
+	var call *blockedCall
+	defer func() { p.blocked.leave(call) }()
+	for {
+		if err := p.refusal(ctx); err != nil {
 			return 0, fmt.Errorf("%w: %w", ErrNotStored, publishCause(err))
 		}
-		if !p.core.Full() {
+		if p.blocked.admits(call) && !p.core.Full() {
 			c.driver.MayWrite()
 			c.producers[p] = struct{}{}
 			p.core.Add(messages)
-			defer c.unlock()
 			return p.core.Next(), nil
 		}
-		changed := p.changed.Wait()
+		if call == nil {
+			call = p.blocked.join()
+		}
+		var changed <-chan struct{} = call.turn
+		if p.blocked.admits(call) {
+			changed = p.changed.Wait()
+		}
 		c.unlock()
 		_ = await(ctx, changed) // the next round reports the context's end
+		c.driver.LockToAppend()
 	}
 }
 
-// Flush is Await for the last event that was sent. Closing the client flushes too.
+// refusal says why a call gets no numbers, and the caller must return that.
+func (p *Producer) refusal(ctx context.Context) error {
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case p.core.Err() != nil:
+		return p.failure()
+	case p.client.sealed:
+		return ErrClosed
+	}
+	return p.client.core.Err()
+}
+
+// Flush is Await for the last event that was sent, including by the calls that are still waiting for room. Closing the client flushes too.
 func (p *Producer) Flush(ctx context.Context) (next uint64, err error) {
-	return p.Await(ctx, p.Next()-1)
+	c := p.client
+	c.lock()
+	call := p.blocked.join()
+	c.unlock()
+	err = await(ctx, call.turn)
+	c.lock()
+	p.blocked.leave(call)
+	if err != nil {
+		defer c.unlock()
+		return p.core.Stored(), p.unknown(err)
+	}
+	last := p.core.Next() - 1
+	c.unlock()
+	return p.Await(ctx, last)
 }
 
 // Await waits until the event with this number is durable, and returns one past the last number that is known to be. Any error
@@ -147,13 +183,18 @@ func (p *Producer) Await(ctx context.Context, number uint64) (next uint64, err e
 	if next = p.core.Stored(); next > number {
 		return next, nil
 	}
-	return next, fmt.Errorf("publishing from number %d on: %w: %w", next, ErrOutcomeUnknown, c.withObstacles(publishCause(cmp.Or(p.failure(), err))))
+	return next, p.unknown(cmp.Or(p.failure(), err))
+}
+
+// unknown returns the error about the events that are not confirmed.
+func (p *Producer) unknown(cause error) error {
+	return fmt.Errorf("publishing from number %d on: %w: %w", p.core.Stored(), ErrOutcomeUnknown, p.client.withObstacles(publishCause(cause)))
 }
 
 // failure returns why the producer has stopped, for the caller to report. If none does, closing the client will.
 func (p *Producer) failure() error {
 	if p.core.Err() != nil {
-		delete(p.client.producers, p)
+		p.client.unreported.told(&p.report)
 	}
 	return p.core.Err()
 }
@@ -163,18 +204,6 @@ func publishCause(err error) error {
 		return &refusal{ErrConflict, err.Error()}
 	}
 	return public(err)
-}
-
-// flushProducers is part of a shutdown.
-func (c *Client) flushProducers(ctx context.Context) (err error) {
-	c.lock()
-	busy := slices.Collect(maps.Keys(c.producers))
-	c.unlock()
-	for _, p := range busy {
-		_, failed := p.Flush(ctx)
-		err = cmp.Or(err, failed)
-	}
-	return err
 }
 
 type producerHost struct {
@@ -198,7 +227,12 @@ func (h producerHost) Changed() {
 		close(p.waiters[woken].done)
 	}
 	p.waiters = p.waiters[woken:]
-	if p.changed.Fire(); p.core.Stored() == p.core.Next() {
+	if stopped {
+		p.client.unreported.note(&p.report, p.unknown(p.core.Err()))
+	} else {
+		h.Published()
+	}
+	if p.changed.Fire(); stopped || p.core.Stored() == p.core.Next() {
 		delete(p.client.producers, p)
 	}
 }

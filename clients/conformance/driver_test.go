@@ -134,8 +134,8 @@ func (d *driver) start(c command) call {
 	return call{d, c.Op, replied}
 }
 
-// fails waits for the reply, which must be a failure of that kind and outcome, as in "lost not_stored".
-func (c call) fails(want string) (r reply) {
+// outcome waits for the reply.
+func (c call) outcome() (r reply) {
 	w := c.driver.world
 	w.Helper()
 	select {
@@ -145,6 +145,14 @@ func (c call) fails(want string) (r reply) {
 	case <-w.ctx.Done():
 		w.Fatalf("%s was never answered", c.op)
 	}
+	return r
+}
+
+// fails waits for the reply, which must be a failure of that kind and outcome, as in "lost not_stored".
+func (c call) fails(want string) reply {
+	w := c.driver.world
+	w.Helper()
+	r := c.outcome()
 	if got := strings.TrimSpace(r.Error + " " + r.Outcome); got != want {
 		w.Fatalf("%s gave the failure %q, not %q: %s", c.op, got, want, r.Message)
 	}

@@ -47,13 +47,14 @@ func (c *steppedClock) Now() clock.Instant  { return c.skew(c.System.Now()) }
 func (c *steppedClock) Boot() clock.Instant { return c.skew(c.System.Boot()) }
 
 type goDriver struct {
-	clock   steppedClock
-	client  func() (*driftproof.Client, error)
-	leases  sync.Map
-	calls   atomic.Int64
-	working context.Context
-	stop    context.CancelFunc
-	saying  sync.Mutex
+	clock    steppedClock
+	client   func() (*driftproof.Client, error)
+	leases   sync.Map
+	calls    atomic.Int64
+	producer atomic.Pointer[driftproof.Producer]
+	working  context.Context
+	stop     context.CancelFunc
+	saying   sync.Mutex
 }
 
 var errorKinds = []struct {
@@ -63,6 +64,7 @@ var errorKinds = []struct {
 	{driftproof.ErrLost, "lost"}, {driftproof.ErrReleased, "released"}, {driftproof.ErrBusy, "busy"}, {driftproof.ErrInvalid, "invalid"},
 	{driftproof.ErrNotFound, "not_found"}, {driftproof.ErrUnauthenticated, "unauthenticated"}, {driftproof.ErrDenied, "denied"},
 	{driftproof.ErrWrongCluster, "wrong_cluster"}, {driftproof.ErrUnavailable, "unavailable"}, {driftproof.ErrClosed, "closed"},
+	{driftproof.ErrConflict, "conflict"},
 }
 
 func failureOf(err error) reply {
@@ -190,6 +192,8 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, _ error) {
 		err = client.Consume(d.working, c.Pool, func(s *driftproof.Share) error { return d.handleShare(s, c) })
 	case "stop":
 		d.stop()
+	default:
+		return d.publishOrClose(ctx, client, c)
 	}
 	return r, err
 }

@@ -36,12 +36,12 @@ func TestPythonPackage(t *testing.T) {
 	other := driftprooftest.New(t, driftprooftest.Options{Servers: 1, Secure: true})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	for _, pool := range []driftproof.Pool{{Name: "scans", Shards: 4}, {Name: "one", Shards: 1}, {Name: "tracked", Shards: 2, Partitions: 2}, {Name: "parcels", Shards: 8, Partitions: 2}} {
+	for _, pool := range []driftproof.Pool{{Name: "scans", Shards: 4}, {Name: "one", Shards: 1}, {Name: "exits", Shards: 1}, {Name: "tracked", Shards: 2, Partitions: 2}, {Name: "parcels", Shards: 8, Partitions: 2}} {
 		must(t, cluster.Client().Admin().PutPool(ctx, pool))
 	}
 	must(t, cluster.Client().Admin().PutInbox(ctx, driftproof.Inbox{Name: "arrivals", Partitions: 2}))
 	must(t, cluster.Client().Admin().PutGroup(ctx, driftproof.Group{Name: "billing", Prefix: "parcels/", Shares: 8}))
-	cmd := exec.CommandContext(ctx, "python3", "-m", "unittest", "-v", "tests/test_client.py", "tests/test_source.py", "tests/test_inbox.py", "tests/test_forks.py", "tests/test_pages.py")
+	cmd := exec.CommandContext(ctx, "python3", "-m", "unittest", "-v", "tests/test_client.py", "tests/test_source.py", "tests/test_inbox.py", "tests/test_forks.py", "tests/test_pages.py", "tests/test_stopping.py")
 	cmd.Env = append(os.Environ(), "DRIFTPROOF_ADDR="+strings.Join(cluster.Servers(), ","), "DRIFTPROOF_CA="+cluster.CAFile(),
 		"DRIFTPROOF_KEY="+cluster.Config().Key, "ANOTHER_CA="+other.CAFile())
 	out, err := cmd.CombinedOutput()

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import contextlib
 import json
 import os
 import sys
@@ -22,6 +23,7 @@ KINDS: dict[type[Exception], str] = {
     driftproof.WrongClusterError: "wrong_cluster",
     driftproof.UnavailableError: "unavailable",
     driftproof.ClosedError: "closed",
+    driftproof.ConflictError: "conflict",
 }
 
 
@@ -34,6 +36,8 @@ def describe(e: driftproof.Event) -> str:
 
 
 class Driver:
+    producer: driftproof.Producer
+
     def __init__(self) -> None:
         self.connecting: asyncio.Task[driftproof.Client] | None = None
         self.leases: dict[str, driftproof.Lease] = {}
@@ -89,6 +93,27 @@ class Driver:
                 say(stored=lease.shard, token=lease.token, next=await lease.flush())
         await lease.wait_draining()
         await asyncio.sleep(c["linger_ms"] / 1000)
+
+    async def produce(self, c: dict[str, Any]) -> None:
+        n = 1
+        while n <= c["items"] or not c["items"]:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(c["event_ms"] / 1000 or None):
+                    await self.producer.send(b"%d" % n + b" " * c["size"])
+                say(stored="taken", seq=n)
+                n += 1
+
+    async def work_and_close(self, c: dict[str, Any]) -> None:
+        async def handle(lease: driftproof.Lease) -> None:
+            async with lease.until_draining():
+                for _ in range(c["items"]):
+                    await lease.send(b"scan")
+                    await self.producer.send(b"scan")
+                await client.close()
+
+        client = await self.client()
+        await client.work(c["pool"], handle)
+        await client.close()
 
     async def do(self, c: dict[str, Any]) -> dict[str, object]:
         shard = c.get("shard", "")
@@ -150,6 +175,18 @@ class Driver:
             case "consume":
                 client = await self.client()
                 await client.consume(c["pool"], lambda s: self.handle_share(s, c), stop=self.stop)
+            case "producer":
+                self.producer = await (await self.client()).producer(c["pool"], id=shard or None)
+            case "publish":
+                await self.producer.publish(*events)
+            case "produce":
+                await self.produce(c)
+            case "flush_producer":
+                return {"next": await self.producer.flush()}
+            case "close":
+                await (await self.client()).close()
+            case "work_and_close":
+                await self.work_and_close(c)
             case "stop":
                 self.stop.set()
         return {}

@@ -38,7 +38,7 @@ export class Client implements AsyncDisposable {
     this.#settings = settings;
     this.#doors = doors;
     this.#named = new Named(doors, settings);
-    this.#producers = new Producers(doors);
+    this.#producers = new Producers(doors, settings);
     keepDiscovering(doors, this.#closing.signal);
   }
 
@@ -136,8 +136,13 @@ export class Client implements AsyncDisposable {
   }
 
   /**
-   * Stops any work, flushes and releases every lease, flushes every producer, and disconnects. If the cluster is out
-   * of reach for a whole lease, it gives up and rejects with the code "unavailable".
+   * Stops any work, flushes and releases every lease, flushes every producer, and disconnects. It waits for as long as
+   * events are being stored, and gives up with the code "unavailable" after a whole lease with no progress.
+   *
+   * It rejects unless every event that was still on its way is stored. It also reports any earlier failure of a
+   * producer, or of appends under a named lease, that no call has reported.
+   *
+   * It waits a lease time at most for the handlers, which is how long it takes if one of them awaits it.
    */
   close(): Promise<void> {
     this.#closed ??= this.#close();
@@ -150,16 +155,21 @@ export class Client implements AsyncDisposable {
 
   async #close(): Promise<void> {
     this.#closing.abort(closed());
+    const { leaseMs, identity, unreported } = this.#settings;
+    unreported.closing = true;
     const workers = [...this.#workers];
     for (const worker of workers) worker.stop();
     // A handler may be waiting for a named lease, so those waits end first.
     this.#named.stopAcquiring();
+    const handedOn = Promise.allSettled(workers.map((worker) => worker.handedOn));
+    const published = handedOn.then(() => this.#producers.close());
     try {
-      await shutDown(this.#named.sessions, this.#settings.leaseMs, Promise.allSettled(workers.map(({ done }) => done)));
-      await this.#producers.close(this.#settings.leaseMs);
+      await shutDown(this.#named.sessions, leaseMs, handedOn);
     } finally {
+      await published;
       this.#doors.watch.close();
-      await this.#settings.identity.close();
+      await identity.close();
     }
+    unreported.throwFirst();
   }
 }

@@ -5,6 +5,7 @@ import type { AppendOptions, Lease } from "./lease.js";
 import { EVENT_COST, Outbox } from "./outbox.js";
 import type { Pipeline } from "./pipeline.js";
 import type { Term } from "./term.js";
+import type { Unreported } from "./unreported.js";
 import { Condition, sharedController, turnIfDue } from "./waiting.js";
 
 // One caller that awaits each send is held back long before this, but many may each await their own.
@@ -17,6 +18,7 @@ const DRAINING = new DriftproofError("draining", "the shard is being handed on")
 /** What a lease needs of its session. */
 export interface Holder {
   readonly term: Term;
+  readonly unreported: Unreported;
   /** The cluster's. */
   readonly version: number;
   pipelineFor(set: number): Pipeline;
@@ -34,6 +36,8 @@ export class Grant implements Lease {
   /** That of its storage set. */
   pipeline: Pipeline;
   releaseQueued = false;
+  /** A handler has it. */
+  dealt = false;
   drainReason: DriftproofError | undefined;
   readonly #holder: Holder;
   readonly #changed = new Condition();
@@ -165,6 +169,7 @@ export class Grant implements Lease {
         this.#appendRefused = true;
         this.#refuse(invalid("1 GiB of appends were unanswered, so the lease is released: make fewer at once"));
       }
+      if (this.#loss && this.#refusal === this.#loss) this.#holder.unreported.told(this);
       if (this.#refusal) throw this.#refusal;
       const { copies, subjects, bytes } = copyEvents(events, this.#holder);
       const mark = cursor === undefined ? NO_CURSOR : copyOf("a cursor", cursor, limits.cursorBytes);
@@ -195,12 +200,22 @@ export class Grant implements Lease {
     if (outbox.pending) await new Promise<void>((answered) => this.#flushes.push({ made, answered }));
     else await turnIfDue();
     if (outbox.confirmed >= made) return next;
-    const outcome = Math.max(from, outbox.confirmed + 1) <= outbox.doubted ? "unknown" : "not_stored";
-    throw new AppendError(this, outcome, outbox.stored, this.#loss ?? RELEASED);
+    this.#holder.unreported.told(this);
+    throw this.#failure(from);
+  }
+
+  #failure(from: number): AppendError {
+    const { confirmed, doubted, stored } = this.outbox;
+    const outcome = Math.max(from, confirmed + 1) <= doubted ? "unknown" : "not_stored";
+    return new AppendError(this, outcome, stored, this.#loss ?? RELEASED);
   }
 
   #answered(): void {
     const { pending, confirmed } = this.outbox;
+    if (!pending && confirmed < this.outbox.made) {
+      if (this.dealt) this.#holder.unreported.told(this); // the pool's next holder goes on from the cursor
+      this.#holder.unreported.note(this, this.#failure(1));
+    }
     this.#moved.notify();
     const open = pending ? this.#flushes.findIndex(({ made }) => made > confirmed) : -1;
     for (const { answered } of this.#flushes.splice(0, open < 0 ? Infinity : open)) answered();

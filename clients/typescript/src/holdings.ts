@@ -8,6 +8,7 @@ import { CONFIRMED_IS_GONE, Pipeline } from "./pipeline.js";
 import { Recalls } from "./recalls.js";
 import { Settling } from "./settling.js";
 import type { Term } from "./term.js";
+import type { Unreported } from "./unreported.js";
 import { Condition, unlessAborted } from "./waiting.js";
 
 const REVOKED = new DriftproofError("lost", "the service has ended the lease's token");
@@ -32,6 +33,7 @@ export class Holdings implements Holder {
   constructor(
     doors: Doors,
     readonly term: Term,
+    readonly unreported: Unreported,
     run: (pipeline: Pipeline) => void,
     dealt?: (grant: Grant) => void,
   ) {
@@ -171,6 +173,7 @@ export class Holdings implements Holder {
       claim.answer(grant);
       claim.answer = undefined;
     } else if (change.pool && this.#dealt && !this.#refusal) {
+      grant.dealt = true;
       this.#dealt(grant);
     } else {
       grant.startRelease();

@@ -1,12 +1,15 @@
 import { checkInteger, checkName, copyEvents, type Events } from "./checks.js";
 import type { Doors } from "./doors.js";
-import { DriftproofError, invalid } from "./errors.js";
+import { closed, DriftproofError, invalid } from "./errors.js";
 import type { Abortable } from "./reads.js";
+import type { Settings } from "./settings.js";
 import { Condition, turnIfDue, within } from "./waiting.js";
 
 // An event counts for its bytes and EVENT_COST. With that, a joined call is within both limits on a publish.
 const EVENT_COST = 32;
-const JOINED_BYTES = 1 << 20;
+// Between these, a call is sized to take a quarter of a lease. So progress shows on a slow link, or at a key's limit.
+const LEAST_JOINED = 16 << 10;
+const MOST_JOINED = 1 << 20;
 const WINDOW_BYTES = 4 << 20;
 // One caller that awaits each send is held back long before this, but many may each await their own.
 const MOST_UNCONFIRMED_BYTES = 1 << 30;
@@ -24,11 +27,10 @@ export interface ProducerOptions extends Abortable {
   resume?: boolean | undefined;
 }
 
-interface Call {
-  readonly events: Uint8Array[];
-  readonly subjects: string[];
-  readonly answered: Condition;
-  size: number;
+interface Batch {
+  readonly copies: readonly Uint8Array[];
+  readonly subjects: readonly string[] | undefined;
+  readonly size: number;
 }
 
 /**
@@ -41,8 +43,10 @@ export class Producer {
   readonly id: string;
   readonly #all: Producers;
   readonly #inbox: string;
-  /** The first is on its way, and events gather in the last. */
-  readonly #calls: Call[] = [];
+  readonly #unsent: Batch[] = [];
+  readonly #answered = new Condition();
+  #joined = LEAST_JOINED;
+  #sending = false;
   #next: number;
   #stored: number;
   #size = 0;
@@ -72,7 +76,7 @@ export class Producer {
    */
   async send(events: Events): Promise<number> {
     const number = this.#add(events);
-    while (this.#size >= WINDOW_BYTES && this.#calls[0]) await this.#calls[0].answered.wait();
+    while (this.#size >= WINDOW_BYTES && this.#sending) await this.#answered.wait();
     const turn = turnIfDue();
     if (turn) await turn;
     return number;
@@ -91,18 +95,19 @@ export class Producer {
    */
   async flush(): Promise<number> {
     const end = this.#next;
-    await this.#calls.at(-1)?.answered.wait();
+    while (this.#stored < end && this.#sending) await this.#answered.wait();
     if (this.#stored < end) this.#reportFailure();
     return end;
   }
 
   #reportFailure(): never {
-    if (this.#calls.length === 0) this.#all.busy.delete(this); // or else closing the client reports it
+    if (!this.#sending) this.#all.settings.unreported.told(this); // or else closing the client reports it
     throw this.#failure;
   }
 
   #add(events: Events): number {
     if (this.#failure) this.#reportFailure();
+    if (this.#all.sealed) throw closed();
     const { copies, subjects, bytes } = copyEvents(events, this.#all.doors.directory);
     if (copies.length === 0) throw invalid("a publish needs an event");
     if (this.#size > MOST_UNCONFIRMED_BYTES) {
@@ -111,39 +116,59 @@ export class Producer {
       throw this.#failure;
     }
     const size = bytes + EVENT_COST * copies.length;
-    let call = this.#calls.at(-1);
-    if (!call || this.#calls.length === 1 || call.size + size > JOINED_BYTES) {
-      call = { events: [], subjects: [], answered: new Condition(), size: 0 };
-      this.#calls.push(call);
-    }
-    for (const [i, copy] of copies.entries()) {
-      call.events.push(copy);
-      call.subjects.push(subjects?.[i] ?? "");
-    }
-    call.size += size;
+    this.#unsent.push({ copies, subjects, size });
     this.#size += size;
     this.#next += copies.length;
-    if (this.#calls.length === 1) void this.#sendAll();
+    if (!this.#sending) void this.#sendAll();
     return this.#next - copies.length;
   }
 
   async #sendAll(): Promise<void> {
-    const { busy, doors, signal } = this.#all;
+    const { busy, settings } = this.#all;
+    this.#sending = true;
     busy.add(this);
     try {
-      for (let call = this.#calls[0]; call; call = this.#calls[0]) {
-        const { events, subjects } = call;
-        const request = { inbox: this.#inbox, producer: this.id, number: BigInt(this.#stored), events, subjects };
-        await doors.call((service, options) => service.publish(request, options), { signal, traffic: "appends" });
-        this.#stored += events.length;
-        this.#size -= call.size;
-        this.#calls.shift()?.answered.notify();
-      }
-      busy.delete(this);
+      while (this.#unsent.length > 0) await this.#sendNext();
     } catch (error) {
       this.#failure = error;
-      for (const call of this.#calls.splice(0)) call.answered.notify();
+      this.#unsent.length = 0;
+      settings.unreported.note(this, error);
     }
+    this.#sending = false;
+    busy.delete(this);
+    this.#answered.notify();
+  }
+
+  async #sendNext(): Promise<void> {
+    const { doors, signal, settings } = this.#all;
+    const { events, subjects, size } = this.#join();
+    const most = this.#unsent.length > 0 ? Math.min(2 * this.#joined, MOST_JOINED) : this.#joined;
+    const request = { inbox: this.#inbox, producer: this.id, number: BigInt(this.#stored), events, subjects };
+    const began = performance.now();
+    await doors.call((service, options) => service.publish(request, options), { signal, traffic: "appends" });
+    this.#stored += events.length;
+    this.#size -= size;
+    this.#all.confirmedAt = performance.now();
+    const fitting = (size * settings.leaseMs) / 4 / (this.#all.confirmedAt - began);
+    this.#joined = Math.max(LEAST_JOINED, Math.min(most, fitting));
+    this.#answered.notify();
+  }
+
+  /** Takes the events of the next call. */
+  #join(): { events: Uint8Array[]; subjects: string[]; size: number } {
+    const call = { events: [] as Uint8Array[], subjects: [] as string[], size: 0 };
+    let taken = 0;
+    for (const { copies, subjects, size } of this.#unsent) {
+      if (taken > 0 && call.size + size > this.#joined) break;
+      for (const [i, copy] of copies.entries()) {
+        call.events.push(copy);
+        call.subjects.push(subjects?.[i] ?? "");
+      }
+      call.size += size;
+      taken++;
+    }
+    this.#unsent.splice(0, taken);
+    return call;
   }
 }
 
@@ -154,7 +179,14 @@ export class Producers {
   readonly #stop = new AbortController();
   readonly signal = this.#stop.signal;
 
-  constructor(readonly doors: Doors) {}
+  /** They take no more events. */
+  sealed = false;
+  confirmedAt = 0;
+
+  constructor(
+    readonly doors: Doors,
+    readonly settings: Settings,
+  ) {}
 
   async open(inbox: string, { id, first, resume, signal }: ProducerOptions): Promise<Producer> {
     checkName(inbox);
@@ -169,11 +201,14 @@ export class Producers {
     return new Producer(this, inbox, producer, resume ? Number(next) : from);
   }
 
-  /** Waits for all that they have sent, or else stops them and rejects. */
-  async close(patienceMs: number): Promise<void> {
-    const flushes = [...this.busy].map((producer) => producer.flush());
-    if (!(await within(patienceMs, Promise.allSettled(flushes))))
-      this.#stop.abort(new DriftproofError("unavailable", "the client closed before all events were published"));
-    await Promise.all(flushes);
+  /** Waits for all that they have taken, or else stops them once none of it has been confirmed for a lease time. */
+  async close(): Promise<void> {
+    this.sealed = true;
+    this.confirmedAt = performance.now();
+    const flushed = Promise.allSettled([...this.busy].map((producer) => producer.flush()));
+    const left = () => this.confirmedAt + this.settings.leaseMs - performance.now();
+    while (left() > 0) if (await within(left(), flushed)) return;
+    this.#stop.abort(new DriftproofError("unavailable", "the client closed before all events were published"));
+    await flushed;
   }
 }

@@ -37,7 +37,7 @@ export class Session {
     this.#doors = doors;
     this.#settings = settings;
     this.term = new Term(settings.clock, () => this.#renewNow.abort());
-    this.holdings = new Holdings(doors, this.term, (pipeline) => this.#run(pipeline), dealt);
+    this.holdings = new Holdings(doors, this.term, settings.unreported, (pipeline) => this.#run(pipeline), dealt);
     this.ended = new Promise((resolve) => onAbort(this.#stop.signal, resolve));
     this.#start(this.#open());
   }

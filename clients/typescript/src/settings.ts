@@ -6,6 +6,7 @@ import { invalid, messageOf } from "./errors.js";
 import { Identity } from "./identity.js";
 import { type Clock, sleepAwareClock } from "./term.js";
 import { systemCAs } from "./trust.js";
+import { Unreported } from "./unreported.js";
 
 /** Hears of handlers that fail, sessions that end and doors that do not answer. `console` is one. */
 export interface Logger {
@@ -66,6 +67,7 @@ export class Settings {
   readonly worker: string;
   readonly identityDir: string;
   readonly identity = new Identity();
+  readonly unreported = new Unreported();
   readonly connectTimeoutMs: number;
   readonly logger: Logger;
   readonly clock: Clock;

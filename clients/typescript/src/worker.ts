@@ -28,7 +28,9 @@ export function shutdownSignal(): AbortSignal {
 
 /** @internal Runs a handler for each shard that a pool deals. */
 export class Worker {
-  /** Resolves once the shards are handed on. */
+  /** Settles once the shards are handed on. A handler that is still running may be waiting for the client's close. */
+  readonly handedOn: Promise<void>;
+  /** Settles in the same way once the handlers have returned too. */
   readonly done: Promise<void>;
   readonly #settings: Settings;
   readonly #handler: (grant: Grant) => Promise<unknown>;
@@ -47,7 +49,8 @@ export class Worker {
   ) {
     this.#settings = settings;
     this.#handler = handler;
-    this.done = this.#run(doors, pool, takes);
+    this.handedOn = this.#run(doors, pool, takes);
+    this.done = this.handedOn.finally(() => Promise.all(this.#running));
   }
 
   stop(): void {
@@ -81,8 +84,7 @@ export class Worker {
   /** A handler that is stuck gives up its shard after a lease time, as it would after a recall. */
   async #awaitHandlers(session: Session): Promise<void> {
     const { leaseMs, logger } = this.#settings;
-    const returned = Promise.all(this.#running);
-    await within(leaseMs, returned);
+    await within(leaseMs, Promise.all(this.#running));
     for (const grant of session.holdings.grants().filter(({ live }) => live)) {
       const { shard, token } = grant;
       logger.warn("driftproof: a handler has not returned within a lease time, so its shard is released", {
@@ -91,7 +93,6 @@ export class Worker {
       });
       grant.startRelease();
     }
-    await returned;
   }
 
   #start(grant: Grant): void {

@@ -2,7 +2,16 @@
 
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
-import { AppendError, type Block, Client, DriftproofError, type Lease, LostEventsError, type Share } from "driftproof";
+import {
+  AppendError,
+  type Block,
+  Client,
+  DriftproofError,
+  type Lease,
+  LostEventsError,
+  type Producer,
+  type Share,
+} from "driftproof";
 
 interface Command {
   id: number;
@@ -29,6 +38,7 @@ interface Command {
 const leases = new Map<string, Lease>();
 const stop = new AbortController();
 let connecting: Promise<Client> | undefined;
+let producer: Producer;
 let offset = 0;
 let calls = 0;
 
@@ -142,6 +152,29 @@ const operations: Record<string, (c: Command) => Promise<object | undefined>> = 
   },
   async consume(c): Promise<undefined> {
     await (await connect()).consume(c.pool, (share) => handleShare(share, c), { signal: stop.signal });
+  },
+  async producer(c): Promise<undefined> {
+    producer = await (await connect()).producer(c.pool, { id: c.shard || undefined });
+  },
+  async publish(c): Promise<undefined> {
+    await producer.publish(c.events ?? []);
+  },
+  async produce({ items, size }): Promise<undefined> {
+    for (let n = 1; n <= items || items === 0; n++) {
+      await producer.send(`${n}${" ".repeat(size)}`);
+      say({ stored: "taken", seq: n });
+    }
+  },
+  flush_producer: async () => ({ next: await producer.flush() }),
+  async close(): Promise<undefined> {
+    await (await connect()).close();
+  },
+  async work_and_close(c): Promise<undefined> {
+    const client = await connect();
+    await client.work(c.pool, async (lease) => {
+      for (let i = 0; i < c.items; i++) await Promise.all([lease.send("scan"), producer.send("scan")]);
+      await client.close();
+    });
   },
   async stop(): Promise<undefined> {
     stop.abort();

@@ -7,6 +7,7 @@ import { ChangeSchema } from "../src/gen/driftproof/v1/driftproof_pb.js";
 import { Grant } from "../src/grant.js";
 import { Holdings } from "../src/holdings.js";
 import { Term } from "../src/term.js";
+import { Unreported } from "../src/unreported.js";
 
 /** Returns a lease whose appends are never sent, so that the test answers them. */
 function unconnected(): { grant: Grant; holdings: Holdings } {
@@ -14,7 +15,7 @@ function unconnected(): { grant: Grant; holdings: Holdings } {
     () => 0,
     () => {},
   );
-  const holdings = new Holdings({} as Doors, term, () => {});
+  const holdings = new Holdings({} as Doors, term, new Unreported(), () => {});
   return { grant: new Grant(holdings, create(ChangeSchema, { shard: "dock", token: 1n, next: 1n })), holdings };
 }
 

@@ -23,7 +23,7 @@ import (
 const (
 	// Appends within this time share a reading of the boot clock.
 	burst = 20 * time.Microsecond
-	// CloseTimeout is how long a client that closes takes at most.
+	// CloseTimeout is how long a client that closes waits while nothing is stored.
 	CloseTimeout = 5 * time.Second
 )
 

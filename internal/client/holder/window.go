@@ -73,6 +73,12 @@ type window struct {
 // InFlight returns the bytes of the appends that were sent and await an answer.
 func (c *Core) InFlight() int { return c.window.inFlight }
 
+// StoringAt returns when the client's events last made progress.
+func (c *Core) StoringAt() clock.Instant { return c.window.storingAt }
+
+// Published notes that the connection has confirmed events of a producer.
+func (c *Core) Published() { c.window.storingAt = c.now }
+
 // bind makes a batch of a head. The caller appends the coded events to its item, which has just the room for them.
 func (c *Core) bind(l *Lease, tag uint64, a *wire.Append) *batch {
 	w := &c.window

@@ -10,12 +10,12 @@ from typing import Self
 from . import _reads
 from ._dealt import Block, Share
 from ._doors import Doors
-from ._errors import ClosedError, InvalidError, UnavailableError
+from ._errors import ClosedError, InvalidError
 from ._forks import claim_grpc
 from ._identity import Identity
 from ._lease import Lease
 from ._named import Named
-from ._producer import Producer, flush_all, open_producer
+from ._producer import Producer, Producers
 from ._reads import FeedPage, MarkedEvent, ShardInfo
 from ._session import SessionSettings, Takes, giving_up_if_cut_off
 from ._settings import Access, boot_clock, check_name
@@ -78,8 +78,9 @@ class Client:
         self._all_doors, self._connect_timeout = Doors(access, discover, lease), connect_timeout
         self._connected, self._closing = False, asyncio.Event()
         self._named = Named(self._all_doors, self._settings)
-        self._workers: set[asyncio.Task[None]] = set()
-        self._producers: set[Producer] = set()  # those with unconfirmed events
+        self._workers: dict[asyncio.Task[None], Worker] = {}
+        self._producers = Producers(self._all_doors, lease, self._settings.unreported)
+        self._closed: asyncio.Task[None] | None = None  # until a caller has had its result
 
     async def connect(self) -> Self:
         """Find the cluster and check the key. `async with` does this."""
@@ -97,24 +98,40 @@ class Client:
     async def close(self) -> None:
         """Stop any work, flush and release every lease, flush every producer, and disconnect. `async with` does this.
 
-        If the cluster is out of reach for a whole lease, it gives up with UnavailableError.
+        It waits for as long as events are being stored, and gives up with UnavailableError after a whole lease with no
+        progress. It raises unless every event that was still on its way is stored. It also raises any earlier failure
+        of a producer, or of appends under a named lease, that no call has raised.
+
+        Any number of tasks may call it, including handlers, and each waits for the end. Cancelling it does not stop it.
         """
-        self._closing.set()
+        for worker in self._workers.values():
+            worker.excuse_caller()
+        if not self._closing.is_set():
+            self._closing.set()
+            self._settings.unreported.closing = True
+            self._closed = asyncio.create_task(self._close())
+        if closed := self._closed:
+            await asyncio.wait([closed])
+            self._closed = None
+            closed.result()
+
+    async def _close(self) -> None:
         self._named.stop_acquiring()  # a handler may be waiting for a named lease
         sessions = self._named.sessions
         try:
-            if self._workers:
-                await asyncio.wait(self._workers)
+            for worker in list(self._workers.values()):
+                await worker.handed_on.wait()
+            self._producers.seal()
             with giving_up_if_cut_off(sessions, self._settings.lease):
-                for session in sessions:
-                    await session.close()
-            unpublished = UnavailableError("the client closed before all events were published")
-            await flush_all(self._producers, self._settings.lease, unpublished)
+                await asyncio.gather(*[session.close() for session in sessions])
+                await self._producers.flush()
         finally:
+            self._producers.abort()
             for session in sessions:
                 session.abort(ClosedError("the client is closed"))
             await self._settings.identity.close()
             await self._all_doors.close()
+        self._settings.unreported.raise_first()
 
     async def __aenter__(self) -> Self:
         return await self.connect()
@@ -148,7 +165,8 @@ class Client:
         is delayed, longer each time, up to 30 s. If the session ends, another is opened.
 
         When `stop` is set, the client is closed or the call is cancelled, it drains every lease, waits for the
-        handlers and hands the shards on. Cancelling it again cancels the handlers.
+        handlers and hands the shards on. Cancelling it again cancels the handlers. `sys.exit` in a handler stops it in
+        the same way, and is then raised from here.
         """
         await self._work(pool, "shards", handler, stop)
 
@@ -169,14 +187,16 @@ class Client:
         self._check_open()
         worker = Worker(self._doors, self._settings, pool, takes, handler)
         running = asyncio.create_task(worker.run(self._closing, stop or self._closing))
-        self._workers.add(running)
-        running.add_done_callback(self._workers.discard)
+        self._workers[running] = worker
+        running.add_done_callback(lambda task: self._workers.pop(task).handed_on.set())
         try:
             await asyncio.shield(running)
         except asyncio.CancelledError:
             worker.stop.set()
             await running
             raise
+        if worker.exit:
+            raise worker.exit
 
     async def acquire(self, shard: str, *, wait: bool = True) -> Lease:
         """Take a lease on a named shard. If it is held, queue for it, or with `wait=False` raise BusyError.
@@ -197,7 +217,8 @@ class Client:
         from `first`, from 1, or with `resume` from the first number that the inbox lacks. Under one id, a number must
         stand for the same event in every process. Those that the inbox has are confirmed, and not stored again.
         """
-        return await open_producer(self._doors, self._producers, inbox, id, first, resume)
+        self._check_connected()
+        return await self._producers.open(inbox, id, first, resume)
 
     def read(
         self,
@@ -205,7 +226,7 @@ class Client:
         *,
         start: int = 0,
         mark: str = "",
-        last: int = 0,
+        last: int | None = None,
         since: datetime | None = None,
         subject: str = "",
         follow: bool = False,
@@ -221,7 +242,9 @@ class Client:
         resume at `start`, give the `mark` of the event before.
         """
         check_name(shard)
-        if bool(start) + bool(last) + bool(since) > 1 or min(start, last) < 0:
+        if last is not None and last < 1:
+            raise InvalidError(f"last is a number of events, which must be at least 1, and not {last}")
+        if bool(start) + bool(last) + bool(since) > 1 or start < 0:
             raise InvalidError("a read takes at most one of start, last and since, and no negative number")
         check_subject(subject, self._doors.version)
         since_ms = int(since.timestamp() * 1000) if since else 0

@@ -13,6 +13,7 @@ from ._errors import AppendError, DriftproofError, InvalidError, NotStoredError,
 from ._outbox import EVENT_COST, Outbox
 from ._subjects import MAX_EVENT_BYTES, Data, check_events
 from ._tasks import Signal, Unwithdrawn
+from ._unreported import Report
 from .v1 import driftproof_pb2 as pb
 
 if TYPE_CHECKING:
@@ -63,7 +64,7 @@ class Lease:
         self._unbegun: set[object] = set()  # the appends whose tasks have not run yet
         self._cancelled_unbegun = 0  # how many were cancelled before then
         self._unheard: AppendError | None = None  # the first refusal of one of those
-        self._release_queued = False
+        self._release_queued, self._report = False, Report()
         self._let_go = self._revoked = False  # the program has released it; the service has ended its token
 
     def __repr__(self) -> str:
@@ -244,6 +245,8 @@ class Lease:
 
     def _not_taken(self, seq: int) -> AppendError:
         assert self._refusal
+        if self._refusal is self._loss:
+            self._told()
         return NotStoredError(self.shard, self.token, seq, self._refusal)
 
     def _check(self, events: tuple[Data, ...], cursor: bytes) -> int:
@@ -329,9 +332,17 @@ class Lease:
         elif self._session.slice.is_over():
             await asyncio.sleep(0)
         if outbox.confirmed < last:
-            assert self._loss
-            failure = OutcomeUnknownError if max(first, outbox.confirmed + 1) <= outbox.doubted else NotStoredError
-            raise failure(self.shard, self.token, outbox.stored, self._loss)
+            self._told()
+            raise self._failure(first)
+
+    def _failure(self, first: int) -> AppendError:
+        assert self._loss
+        outbox = self._outbox
+        failure = OutcomeUnknownError if max(first, outbox.confirmed + 1) <= outbox.doubted else NotStoredError
+        return failure(self.shard, self.token, outbox.stored, self._loss)
+
+    def _told(self) -> None:
+        self._session._settings.unreported.told(self._report)
 
     async def release(self) -> None:
         """Stop holding, flush, and wait until the service has the shard back. Cancelling it does not stop that.
@@ -405,6 +416,8 @@ class Lease:
         while self._flushes and (self._flushes[0][0] <= outbox.confirmed or not outbox.pending):
             if not (answered := self._flushes.popleft()[1]).done():
                 answered.set_result(None)
+        if self._loss and not outbox.pending and outbox.confirmed < outbox.made:
+            self._session._settings.unreported.note(self._report, self._failure(1))
         if self._refusal and not (outbox.pending or self._release_queued or self._done.is_set()):
             self._release_queued = True
             self._session.give_back(self)

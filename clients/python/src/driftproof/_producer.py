@@ -2,24 +2,30 @@
 
 import asyncio
 from collections import deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from ._doors import Doors
-from ._errors import ConflictError, DriftproofError, InvalidError
+from ._errors import ClosedError, ConflictError, DriftproofError, InvalidError, UnavailableError
 from ._settings import check_name
 from ._subjects import Data, check_events, put_events
-from ._tasks import Slice
+from ._tasks import Signal, Slice, Tasks, now, wait_up_to
+from ._unreported import Report, Unreported
 from .v1 import driftproof_pb2 as pb
 
 # An event counts for its bytes and _EVENT_COST. With that, a joined call is within both limits on a publish.
-_EVENT_COST, _JOINED_BYTES, _WINDOW_BYTES = 32, 1 << 20, 4 << 20
+_EVENT_COST, _WINDOW_BYTES = 32, 4 << 20
+# Between these, a call is sized to take a quarter of a lease. So progress shows on a slow link, or at a key's limit.
+_LEAST_JOINED, _MOST_JOINED = 16 << 10, 1 << 20
 
 
-@dataclass(slots=True)
-class _Call:
-    events: list[Data] = field(default_factory=list)
-    size: int = 0
-    answered: asyncio.Event = field(default_factory=asyncio.Event)
+@dataclass(eq=False, slots=True)
+class _Waiter:
+    """A call that waits for its numbers. A flush has no events."""
+
+    events: tuple[Data, ...]
+    size: int
+    numbered: asyncio.Future[int]
+    withdraws: bool  # if it is cancelled, so only its own task may add its events
 
 
 class Producer:
@@ -36,113 +42,176 @@ class Producer:
     stored: int
     """One past the last number that is known to be durable."""
 
-    def __init__(self, doors: Doors, busy: set["Producer"], inbox: str, producer: str, first: int) -> None:
+    def __init__(self, producers: "Producers", inbox: str, producer: str, first: int) -> None:
         self.id, self.next, self.stored = producer, first, first
-        self._doors, self._busy, self._inbox, self._turn = doors, busy, inbox, Slice()
-        self._calls: deque[_Call] = deque()  # the first is on its way, and events gather in the last
-        self._size = 0
-        self._sending: asyncio.Task[None] | None = None
+        self._all, self._inbox, self._turn, self._report = producers, inbox, Slice(), Report()
+        self._line: deque[_Waiter] = deque()  # the first is a `send`
+        self._unsent: deque[tuple[tuple[Data, ...], int]] = deque()
+        self._size, self._joined = 0, _LEAST_JOINED
+        self._answered = Signal()
         self._failure: DriftproofError | None = None
 
     async def send(self, *events: Data) -> int:
         """Number the events, and return the first number. `flush` gives the outcome.
 
-        It waits only while 4 MiB are unconfirmed. Cancelling that wait does not withdraw the events.
+        It waits only while 4 MiB are unconfirmed. If it raises or is cancelled, nothing was sent.
         """
-        number = self._add(events)
-        while self._size >= _WINDOW_BYTES and self._calls:
-            await self._calls[0].answered.wait()
-        if self._turn.is_over():
+        size = self._check(events)
+        if not self._line and self._size < _WINDOW_BYTES and not self._turn.is_over():
+            return self._add(events, size)
+        waiter = self._line_up(events, size, withdraws=True)
+        try:
+            await waiter.numbered
             await asyncio.sleep(0)
-        return number
+            while self._size >= _WINDOW_BYTES and not self._failure:
+                await self._answered.wait()
+            self._report_failure()
+            return self._add(events, size)
+        finally:
+            self._line.remove(waiter)
+            self._advance_line()
 
     async def publish(self, *events: Data) -> int:
-        """Send the events, and return the first number once they are durable. Concurrent calls travel together."""
-        number = self._add(events)
-        await self.flush()
+        """Send the events, and return the first number once they are durable. Concurrent calls travel together.
+
+        Cancelling it does not withdraw the events: `flush` tells their outcome.
+        """
+        number = await self._add_in_turn(events, self._check(events))
+        await self._await_stored(number + len(events))
         return number
 
     async def flush(self) -> int:
-        """Wait for every event so far, and return the next number.
+        """Wait for every event so far, including those of calls that still wait for room, and return the next number.
 
         If it raises, the producer has stopped, and the events from `stored` on may or may not be stored.
         """
-        end = self.next
-        if self._calls:
-            await self._calls[-1].answered.wait()
-        if self.stored < end:
-            self._report_failure()
+        end = await self._add_in_turn((), 0)
+        await self._await_stored(end)
         return end
+
+    async def _await_stored(self, end: int) -> None:
+        while self.stored < end:
+            self._report_failure()
+            await self._answered.wait()
 
     def _report_failure(self) -> None:
         if self._failure:
-            self._busy.discard(self)  # or else closing the client reports it
+            self._all.unreported.told(self._report)
             raise self._failure
 
-    def _add(self, events: tuple[Data, ...]) -> int:
+    def _check(self, events: tuple[Data, ...]) -> int:
         self._report_failure()
+        if self._all.sealed:
+            raise ClosedError("the client is closed")
         if not events:
             raise InvalidError("a publish needs an event")
-        size = check_events(events, self._doors.version)[0] + _EVENT_COST * len(events)
-        if len(self._calls) < 2 or self._calls[-1].size + size > _JOINED_BYTES:
-            self._calls.append(_Call())
-        self._calls[-1].events += events
-        self._calls[-1].size += size
-        self._size += size
-        self.next += len(events)
-        if not self._sending:
-            self._busy.add(self)
-            self._sending = asyncio.create_task(self._send_all())
-        return self.next - len(events)
+        return check_events(events, self._all.doors.version)[0] + _EVENT_COST * len(events)
+
+    async def _add_in_turn(self, events: tuple[Data, ...], size: int) -> int:
+        return await self._line_up(events, size).numbered if self._line else self._add(events, size)
+
+    def _line_up(self, events: tuple[Data, ...], size: int, withdraws: bool = False) -> _Waiter:
+        waiter = _Waiter(events, size, asyncio.get_running_loop().create_future(), withdraws)
+        self._line.append(waiter)
+        self._advance_line()
+        return waiter
+
+    def _advance_line(self) -> None:
+        """Number the calls up to the next `send`, and give that its turn."""
+        while self._line:
+            first = self._line[0]
+            number = 0 if first.withdraws else self._add(first.events, first.size)
+            if not first.numbered.done():
+                first.numbered.set_result(number)
+            if first.withdraws:
+                break
+            self._line.popleft()
+        self._note_busy()
+
+    def _note_busy(self) -> None:
+        if (self._line or self.stored < self.next) and not self._failure:
+            self._all.busy.add(self)
+        else:
+            self._all.busy.discard(self)
+            self._all.changed.fire()
+
+    def _add(self, events: tuple[Data, ...], size: int) -> int:
+        number, self.next = self.next, self.next + len(events)
+        if events and not self._failure:
+            self._unsent.append((events, size))
+            self._size += size
+            if number == self.stored:
+                self._note_busy()
+                self._all.tasks.start(self._send_all())
+        return number
 
     async def _send_all(self) -> None:
         try:
-            while self._calls:
-                call = self._calls[0]
-                request = pb.PublishRequest(inbox=self._inbox, producer=self.id, number=self.stored)
-                put_events(request, call.events)
-                self.stored = (await self._doors.call("Publish", request, pb.PublishResponse)).next
-                self._size -= self._calls.popleft().size
-                call.answered.set()
-            self._busy.discard(self)
+            while self._unsent:
+                await self._send_next()
         except DriftproofError as failure:
             self._fail(failure)
-        self._sending = None
+        except BaseException:
+            self._fail(self._failure or ClosedError("the producer's task ended before all events were published"))
+            raise
+
+    async def _send_next(self) -> None:
+        events: list[Data] = []
+        size, began = 0, now()
+        while self._unsent and (not events or size + self._unsent[0][1] <= self._joined):
+            more, their_size = self._unsent.popleft()
+            events += more
+            size += their_size
+        most = min(2 * self._joined, _MOST_JOINED) if self._unsent else self._joined
+        request = pb.PublishRequest(inbox=self._inbox, producer=self.id, number=self.stored)
+        put_events(request, events)
+        self.stored = (await self._all.doors.call("Publish", request, pb.PublishResponse)).next
+        self._size -= size
+        self._all.confirmed_at = now()
+        self._joined = int(max(_LEAST_JOINED, min(most, size * self._all.lease / 4 / max(now() - began, 1e-6))))
+        self._answered.fire()
+        self._note_busy()
 
     def _fail(self, failure: DriftproofError) -> None:
         self._failure = failure
-        while self._calls:
-            self._calls.popleft().answered.set()
+        self._unsent.clear()
+        self._all.unreported.note(self._report, failure)
+        self._answered.fire()
+        self._note_busy()
 
 
-async def open_producer(
-    doors: Doors, busy: set[Producer], inbox: str, producer: str | None, first: int | None, resume: bool
-) -> Producer:
-    check_name(inbox)
-    if producer is not None:
-        check_name(producer)
-    if (first is not None) + resume > (producer is not None) or (first is not None and first < 1):
-        raise InvalidError(
-            "a producer takes at most one of first, which counts from 1, and resume, and either needs an id"
-        )
-    found = await doors.call("Publish", pb.PublishRequest(inbox=inbox, producer=producer), pb.PublishResponse)
-    if first and first > found.next:
-        raise ConflictError(f"the inbox expects this producer's number {found.next}, and not {first}")
-    return Producer(doors, busy, inbox, found.producer, found.next if resume else first or 1)
+class Producers:
+    """The producers of one client."""
 
+    def __init__(self, doors: Doors, lease: float, unreported: Unreported) -> None:
+        self.doors, self.lease, self.unreported, self.tasks = doors, lease, unreported, Tasks()
+        self.busy: set[Producer] = set()  # those with unconfirmed events, or calls that wait
+        self.changed, self.confirmed_at = Signal(), 0.0
+        self.sealed = False  # they take no more events
 
-async def flush_all(busy: set[Producer], patience: float, failure: DriftproofError) -> None:
-    """Wait for all that the producers have sent, or else stop them and raise the failure."""
-    try:
-        async with asyncio.timeout(patience):
-            outcomes = await asyncio.gather(*[producer.flush() for producer in busy], return_exceptions=True)
-    except TimeoutError:
-        raise failure from None
-    finally:
-        for producer in busy:
-            if producer._sending:
-                producer._sending.cancel()
-            producer._fail(failure)
-    for outcome in outcomes:
-        if isinstance(outcome, BaseException):
-            raise outcome
+    async def open(self, inbox: str, producer: str | None, first: int | None, resume: bool) -> Producer:
+        check_name(inbox)
+        if producer is not None:
+            check_name(producer)
+        if (first is not None) + resume > (producer is not None) or (first is not None and first < 1):
+            raise InvalidError(
+                "a producer takes at most one of first, which counts from 1, and resume, and either needs an id"
+            )
+        found = await self.doors.call("Publish", pb.PublishRequest(inbox=inbox, producer=producer), pb.PublishResponse)
+        if first and first > found.next:
+            raise ConflictError(f"the inbox expects this producer's number {found.next}, and not {first}")
+        return Producer(self, inbox, found.producer, found.next if resume else first or 1)
+
+    def seal(self) -> None:
+        self.sealed, self.confirmed_at = True, now()
+
+    async def flush(self) -> None:
+        """After `seal`, wait for all that they have taken, or until none of it has been confirmed for a lease time."""
+        while self.busy and (left := self.confirmed_at + self.lease - now()) > 0:
+            await wait_up_to(left, self.changed)
+
+    def abort(self) -> None:
+        self.sealed = True
+        for producer in list(self.busy):
+            producer._fail(UnavailableError("the client closed before all events were published"))
+        self.tasks.cancel()

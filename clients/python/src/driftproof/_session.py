@@ -33,6 +33,7 @@ from ._recalls import Recalls
 from ._settling import MAX_SHARDS_PER_CALL, Settling
 from ._tasks import Slice, Tasks, log, wait_up_to
 from ._term import Term
+from ._unreported import Unreported
 from .v1 import driftproof_pb2 as pb
 
 _REVOKED = "the service has ended the lease's token"
@@ -47,6 +48,7 @@ class SessionSettings:
     worker: str
     clock: Callable[[], float]
     identity: Identity = field(default_factory=lambda: Identity(None))
+    unreported: Unreported = field(default_factory=Unreported)
 
 
 @dataclass(eq=False)
@@ -268,6 +270,7 @@ class Session:
         elif claim and not claim.outcome.done():
             claim.outcome.set_result(lease)
         elif change.pool and self._dealt:
+            lease._told()  # if it is lost, the pool's next holder goes on from the cursor
             self._dealt(lease)
         else:
             lease._start_release()
@@ -406,7 +409,7 @@ class Session:
         for lease in leases:
             lease._start_release()
         for lease in leases:
-            with contextlib.suppress(DriftproofError):  # the lease's own flush reports it
+            with contextlib.suppress(DriftproofError):  # closing the client reports it
                 await lease.flush()
         if self._id.opened:  # or else, if the open arrives, that session holds nothing and runs out
             await self._doors.call("CloseSession", pb.CloseSessionRequest(session=self._id), pb.Done)

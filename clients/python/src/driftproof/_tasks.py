@@ -29,6 +29,9 @@ class Tasks:
         task.add_done_callback(self._running.discard)
         return task
 
+    def forget_current(self) -> None:
+        self._running -= {asyncio.current_task()}
+
     def cancel(self) -> None:
         for task in self._running:
             task.cancel()

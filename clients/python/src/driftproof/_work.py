@@ -12,6 +12,7 @@ from ._forks import spare_forked_children
 from ._lease import Lease
 from ._session import Session, SessionSettings, Takes, giving_up_if_cut_off
 from ._tasks import Tasks, log, wait_for_either, wait_up_to
+from ._unreported import Report
 
 _FIRST_DELAY, _LONGEST_DELAY = 0.1, 30.0
 _HEALTHY_RUN = 60.0  # a handler that ran this long was not failing, however it ended
@@ -37,7 +38,8 @@ def stop_on_signals() -> asyncio.Event:
 
 class Worker:
     def __init__(self, doors: Doors, settings: SessionSettings, pool: str, takes: Takes, handler: Handler) -> None:
-        self.stop = asyncio.Event()
+        self.stop, self.handed_on = asyncio.Event(), asyncio.Event()
+        self.exit: SystemExit | None = None  # from a handler
         self._doors, self._settings, self._pool, self._handler = doors, settings, pool, handler
         self._takes, self._handlers = takes, Tasks()
         # For each shard whose last handler here returned early: its token, the delay, and when it returned.
@@ -62,12 +64,21 @@ class Worker:
                 await self._await_handlers(session)
                 for each in self._sessions:
                     await each.close()
+            self.handed_on.set()  # a handler that is still running may be waiting for the client's close
+            await self._handlers.wait()
             if session.error and not isinstance(session.error, ClosedError | SessionEndedError):
                 raise session.error
         finally:
             self._handlers.cancel()
             for each in self._sessions:
+                if any(lease._outbox.pending for lease in each.leases.values()):
+                    failure = LostError("the worker was cancelled before all of its appends were stored")
+                    self._settings.unreported.note(Report(), failure)
                 each.abort(LostError("the worker was cancelled"))
+
+    def excuse_caller(self) -> None:
+        """Stop waiting for the running task, if it is a handler's, since it is about to wait for the worker."""
+        self._handlers.forget_current()
 
     async def _await_handlers(self, session: Session) -> None:
         """A handler that is stuck gives up its shard after a lease time, as it would after a recall."""
@@ -78,7 +89,6 @@ class Worker:
             if not lease._refusal:
                 log.warning("the handler of %r has not returned within a lease time, so it is released", lease.shard)
                 lease._start_release()
-        await self._handlers.wait()
 
     def _start(self, lease: Lease) -> None:
         if self.stop.is_set():
@@ -97,6 +107,9 @@ class Worker:
                 await wait_up_to(wait, lease._draining)
             if not lease.draining:
                 await self._handler(lease)
+        except SystemExit as request:  # it would end the event loop, with the appends that are on their way
+            self.exit = self.exit or request
+            self.stop.set()
         except Exception as error:
             if not isinstance(error.reason if isinstance(error, AppendError) else error, LostError):
                 log.exception("the handler of %r failed under token %d", lease.shard, lease.token)
