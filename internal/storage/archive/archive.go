@@ -51,7 +51,7 @@ type Bucket interface {
 func OpenBucket(location, cluster string) (Bucket, error) {
 	if !IsURL(location) {
 		return Folder{FS: disk.WriteOnce{Dir: disk.Dir(location)}, Dir: cluster, Local: func() bool { return !onNetwork(location, mountTable) },
-			mounted: func() error { return checkTables(location, "/etc/fstab", mountTable) }}, nil
+			mounted: func() error { return CheckMounted(location) }}, nil
 	}
 	address, err := parseURL(location)
 	if err != nil {
@@ -83,6 +83,9 @@ func New(b Bucket, c clock.Clock) *Archive {
 
 // call makes a request until it succeeds, up to so many times. One that hangs gets only the quick tries.
 func (a *Archive) call(ctx context.Context, what string, tries int, timeout time.Duration, f func(context.Context) error) error {
+	if cause, ok := ctx.Value(leftOut{a}).(error); ok {
+		return cause
+	}
 	for try, pause, busyPause := 1, firstPause, firstBusyPause; ; try++ {
 		timedOut, moved, err := a.callOnce(ctx, timeout, f)
 		if err == nil {
@@ -147,12 +150,31 @@ func (a *Archive) remove(ctx context.Context, name string) error {
 	return err
 }
 
-// Sync makes what a listing has shown durable. A process that was killed may have added or removed an object without syncing the folder.
-func (a *Archive) Sync() error {
-	if f, ok := a.bucket.(*detached); ok {
-		return f.doInTime(func() error { return f.FS.SyncDir(f.path(".")) })
+// Sync makes what a listing has shown durable, and the bytes of some objects too. Whoever added or removed an object may have
+// been killed before syncing it, or may be an operator's cp.
+func (a *Archive) Sync(objects ...string) error {
+	f, ok := a.bucket.(*detached)
+	if !ok {
+		return nil
 	}
-	return nil
+	return f.doInTime(func() error {
+		for _, name := range objects {
+			file, err := f.FS.Open(f.path(name))
+			if err != nil {
+				return err
+			} else if err := errors.Join(file.Sync(), file.Close()); err != nil {
+				return err
+			}
+		}
+		return f.FS.SyncDir(f.path("."))
+	})
+}
+
+type leftOut struct{ *Archive }
+
+// LeaveOut returns a context in which each request to this archive fails at once, for a cause.
+func (a *Archive) LeaveOut(ctx context.Context, cause error) context.Context {
+	return context.WithValue(ctx, leftOut{a}, cause)
 }
 
 // Forget empties the cache, which may hold bytes that turned out wrong.

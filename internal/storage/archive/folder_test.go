@@ -107,7 +107,7 @@ func TestEveryCallToAFolderThatHangsFails(t *testing.T) {
 		a, ctx := New(Folder{FS: share}, clock.System{}), t.Context()
 		read := func() error { _, err := a.Reader(ctx, "run", 3, false).ReadAt(make([]byte, 3), 0); return err }
 		put := func() error { return a.Put(ctx, "run", section([]byte("new"))) }
-		for name, call := range map[string]func() error{"read": read, "put": put, "claim": a.MakeFolderOnShare, "check": a.CheckPresent, "sync": a.Sync,
+		for name, call := range map[string]func() error{"read": read, "put": put, "claim": a.MakeFolderOnShare, "check": a.CheckPresent, "sync": func() error { return a.Sync() },
 			"list": func() error { _, err := a.List(ctx); return err }, "delete": func() error { return a.Delete(ctx, "other") }} {
 			if call() == nil {
 				t.Errorf("a %s succeeded", name)

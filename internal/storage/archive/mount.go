@@ -103,12 +103,17 @@ func (f Folder) checkPresent() error {
 	return err
 }
 
-// checkTables fails if the machine is set up to mount something on a folder, and has not. It passes where the tables cannot be read.
-func checkTables(folder, wanted, mounted string) error {
-	folder = resolve(folder)
+// CheckMounted fails if the machine is set up to mount something on a path or above it, and has not. The path need not exist.
+func CheckMounted(path string) error { return checkTables(path, "/etc/fstab", mountTable) }
+
+// checkTables passes where the tables cannot be read.
+func checkTables(path, wanted, mounted string) error {
 	wants, _ := readTable(wanted)
-	if mounts, err := readTable(mounted); wants[folder] != "" && err == nil && mounts[folder] == "" {
-		return fmt.Errorf("%s lists the archive's folder, and nothing is mounted there", wanted)
+	mounts, err := readTable(mounted)
+	for path = resolve(path); err == nil && path != filepath.Dir(path) && mounts[path] == ""; path = filepath.Dir(path) {
+		if wants[path] != "" {
+			return fmt.Errorf("%s lists the folder %q, and nothing is mounted there", wanted, path)
+		}
 	}
 	return nil
 }
@@ -123,11 +128,15 @@ func onNetwork(folder, mounted string) bool {
 	return slices.Contains(networkTypes, mounts[folder])
 }
 
-func resolve(folder string) string {
-	if resolved, err := filepath.EvalSymlinks(folder); err == nil {
-		folder, _ = filepath.Abs(resolved)
+// resolve follows the links in as much of a path as exists.
+func resolve(path string) string {
+	path, _ = filepath.Abs(path)
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	} else if above := filepath.Dir(path); len(above) < len(path) {
+		return filepath.Join(resolve(above), filepath.Base(path))
 	}
-	return folder
+	return path
 }
 
 // readTable returns the type of file system at each mount point in a file of the format of /etc/fstab. A later line covers an earlier one.

@@ -22,8 +22,14 @@ func TestAMountPointWithNothingMountedIsRefused(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if err := checkTables(dir, filepath.Join(tables, "fstab"), filepath.Join(tables, "mounts")); (err != nil) != c.refused {
-			t.Errorf("%+v gave %v", c, err)
+		link := filepath.Join(tables, "link")
+		if err := os.Symlink(dir, link); err != nil {
+			t.Fatal(err)
+		}
+		for _, folder := range []string{dir, filepath.Join(dir, "not", "made"), filepath.Join(link, "not made")} {
+			if err := checkTables(folder, filepath.Join(tables, "fstab"), filepath.Join(tables, "mounts")); (err != nil) != c.refused {
+				t.Errorf("%+v gave %v for %s", c, err, folder)
+			}
 		}
 	}
 }

@@ -189,5 +189,8 @@ func (s *s3) List(ctx context.Context) (names []string, _ error) {
 
 func (s *s3) Delete(ctx context.Context, name string) error {
 	_, err := request(ctx, s.s3Client, s.DeleteObject, &sdk.DeleteObjectInput{Bucket: &s.bucket, Key: s.key(name)})
+	if refusalIn(err).noObject() { // Amazon's store reports success instead
+		return nil
+	}
 	return err
 }

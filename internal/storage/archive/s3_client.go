@@ -75,7 +75,7 @@ func request[In, Out any](ctx context.Context, c *s3Client, call func(context.Co
 	if cause, ok := errors.AsType[smithy.APIError](err); ok {
 		r.code, r.message = cause.ErrorCode(), cause.ErrorMessage()
 	}
-	if r.status == http.StatusForbidden || r.status == http.StatusUnauthorized {
+	if r.blamesKeys() {
 		if c.keys.forget(); noKeys != nil {
 			return new(Out), fmt.Errorf("%w, and the request had no S3 keys: %v", r, noKeys) //nolint:errorlint // a missing file is no missing object
 		}
@@ -105,6 +105,12 @@ func refusalIn(err error) refusal {
 
 func (r refusal) noObject() bool {
 	return r.status == http.StatusNotFound && (r.code == "NoSuchKey" || r.code == "NotFound")
+}
+
+// blamesKeys goes by the code too, since temporary keys that have expired are refused with status 400.
+func (r refusal) blamesKeys() bool {
+	return r.status == http.StatusForbidden || r.status == http.StatusUnauthorized ||
+		slices.Contains([]string{"ExpiredToken", "InvalidToken", "TokenRefreshRequired"}, r.code)
 }
 
 // unsupported goes by the code too, which some stores send with status 400.

@@ -123,3 +123,34 @@ func TestKeysThatWereNotFoundAreNamedAsTheCause(t *testing.T) {
 		t.Error("another address was asked")
 	}
 }
+
+func TestKeysThatHaveExpiredAreReadAgain(t *testing.T) {
+	a := archiveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.Header.Get("Authorization"), "Credential=old/") {
+			refuse(w, http.StatusBadRequest, "ExpiredToken")
+		} else {
+			answerEmpty(w, r)
+		}
+	})
+	file := filepath.Join(t.TempDir(), "credentials")
+	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": "", "AWS_PROFILE": "", "AWS_SHARED_CREDENTIALS_FILE": file} {
+		t.Setenv(name, value)
+	}
+	for _, key := range []string{"old", "new"} {
+		if err := os.WriteFile(file, []byte("[default]\naws_access_key_id = "+key+"\naws_secret_access_key = s\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := a.List(t.Context()); (err == nil) != (key == "new") {
+			t.Errorf("with the %s keys, a listing gave %v", key, err)
+		}
+	}
+}
+
+func TestDeletingAnObjectThatTheStoreSaysIsGoneSucceeds(t *testing.T) {
+	for code, succeeds := range map[string]bool{"NoSuchKey": true, "NoSuchBucket": false} {
+		a := archiveBehind(t, func(w http.ResponseWriter, _ *http.Request) { refuse(w, http.StatusNotFound, code) })
+		if err := a.Delete(t.Context(), "run"); (err == nil) != succeeds {
+			t.Errorf("after %s, the deletion gave %v", code, err)
+		}
+	}
+}

@@ -23,12 +23,13 @@ const deleteGrace = time.Minute
 //
 // A run moves in three steps. The node that leads uploads it and reads all of it back. Its name is committed.
 // Each node then reads all of the object too, and only then replaces its own copy by the index.
-// An object is deleted only once a committed run supersedes it.
-// That stays true for good, so a former leader or a late commit cannot delete what is needed.
+// An object is deleted only once a committed run supersedes it, whose own object has just read back sound.
+// The commit stays true for good, so a former leader or a late commit cannot delete what is needed.
 func (ar *Archiver) Round(ctx context.Context, lead bool) (change *pb.ArchiveChange, err error) {
 	ar.working.Lock()
 	defer ar.working.Unlock()
 	ar.leads.Store(lead)
+	ctx = ar.cfg.Places.withoutSilent(ctx)
 	ar.RetryUnread(ctx)
 	state, whole := ar.set.Ledger()
 	names := state.GetArchived()
@@ -284,13 +285,13 @@ func (ar *Archiver) collect(ctx context.Context, committed []string, archived ca
 			}
 		}
 		c.listedAt, c.listedMilli, c.needless, c.uploadFailed = committed, now, needless, false
-		if ar.spareLastCopies(names, archived) {
-			c.listedAt = nil // the successor may be put back
-		}
 	}
+	checked := successors{}
 	for name, since := range c.needless {
 		if now-since >= grace.Milliseconds() {
-			if err := ar.deleteObject(ctx, name); err != nil {
+			if err := ar.deleteObject(ctx, name, checked); errors.Is(err, errUnsound) {
+				c.listedAt = nil // the successor may be put back
+			} else if err != nil {
 				return err
 			}
 			delete(c.needless, name)
@@ -316,18 +317,6 @@ func (ar *Archiver) collected(committed, superseded []string) []string {
 		_, waits := ar.collector.needless[ar.ObjectName(info)]
 		return waits || !slices.Equal(committed, ar.collector.listedAt)
 	})
-}
-
-// spareLastCopies takes the objects whose successors a listing lacks off the collector's list, and reports whether there were any.
-func (ar *Archiver) spareLastCopies(names []string, archived catalog.Runs) (spared bool) {
-	for name := range ar.collector.needless {
-		info, _ := ar.ParseObject(name)
-		if a, _ := archived.Next(info.After); info.Events > 0 && a.Events > 0 && name == ar.ObjectName(info) && !slices.Contains(names, ar.ObjectName(a.Info)) {
-			delete(ar.collector.needless, name)
-			spared = true
-		}
-	}
-	return spared
 }
 
 // replaces reports whether a committed run makes an object needless. Log indexes do not show that, since an object that

@@ -121,12 +121,7 @@ var errNotAttached = errors.New("the archive is not attached yet")
 func (ar *Archiver) listOwn(ctx context.Context) (all []string, _ error) {
 	places, err := ar.cfg.Places.holding()
 	for i, at := range places {
-		names, err := at.List(ctx)
-		if err == nil && i < len(places)-1 {
-			err = at.checkClaimed(names)
-		} else if err == nil {
-			err = ar.checkOwn(at, names)
-		}
+		names, err := ar.listPlace(ctx, at, i < len(places)-1)
 		if err != nil {
 			return nil, err
 		}
@@ -136,12 +131,23 @@ func (ar *Archiver) listOwn(ctx context.Context) (all []string, _ error) {
 	return slices.Compact(all), err
 }
 
+// listPlace does the same for one place, which the archive may have left.
+func (ar *Archiver) listPlace(ctx context.Context, at place, left bool) ([]string, error) {
+	names, err := at.List(ctx)
+	if err != nil {
+		return nil, err
+	} else if left {
+		return names, at.checkClaimed(names)
+	}
+	return names, ar.checkOwn(at, names)
+}
+
 // List returns the names of all objects, in whichever places answer at the archive's addresses.
 func (ar *Archiver) List(ctx context.Context) (all []string, _ error) {
 	places, err := ar.cfg.Places.holding()
 	for _, at := range places {
 		names, err := at.List(ctx)
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // a folder that is gone has none
 			return nil, err
 		}
 		all = append(all, names...)

@@ -86,6 +86,6 @@ func (ar *Archiver) checkShared(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer func() { _ = ar.deleteObject(ctx, ar.ObjectName(probe)) }() // or else the collector does
+	defer func() { _ = ar.deleteObject(ctx, ar.ObjectName(probe), nil) }() // or else the collector does
 	return ar.askMajorityToFind(ctx, probe)
 }

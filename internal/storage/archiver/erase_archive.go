@@ -73,7 +73,7 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64) error {
 		switch {
 		case !ours || !dirty(name) || err != nil:
 		case name != ar.ObjectName(info): // a broken upload, or one that must fail now
-			clean, err = false, ar.deleteObject(ctx, name) // it may have ended since the listing
+			clean, err = false, ar.deleteObject(ctx, name, successors{}) // it may have ended since the listing
 		case covered && (a.Info == info || ar.replaces(a.Info, info)):
 			clean = false
 		case (!covered || !a.Supersedes(info)) && ar.IsOfThisHistory(info):

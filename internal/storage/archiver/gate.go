@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"github.com/driftproof/driftproof/internal/pb"
@@ -17,12 +18,32 @@ func (ar *Archiver) allowIfCurrent() error {
 
 // deleteObject deletes an object from every place, unless it is that of a committed run that no other supersedes.
 // The caller has found that it is superseded, or that it is left over from a broken upload. A probe holds nothing.
-func (ar *Archiver) deleteObject(ctx context.Context, name string) error {
+func (ar *Archiver) deleteObject(ctx context.Context, name string, checked successors) error {
 	info, ours := ar.ParseObject(name)
+	if err := ar.checkSuccessor(ctx, name, checked); err != nil {
+		return fmt.Errorf("%s may have the last copy of some events: %w", name, err)
+	}
 	return ar.deleteIf(ctx, name, func(state *pb.SetState) bool {
 		a, covered := Counting(state.GetArchived()).Next(info.After)
 		return ours && (isProbe(info) || name != ar.ObjectName(info) || covered && a.Supersedes(info))
 	})
+}
+
+// successors has the outcome of CheckHolds for the committed runs that one pass has looked at.
+type successors map[run.Info]error
+
+// checkSuccessor fails unless the kept events of an object are safe elsewhere. A commit shows only that they were once.
+// Even an unfinished upload may be the last copy, if a power cut has undone its rename.
+func (ar *Archiver) checkSuccessor(ctx context.Context, name string, checked successors) error {
+	info, _ := ar.ParseObject(name)
+	a, covered := Counting(ar.state().GetArchived()).Next(info.After)
+	if !covered || info.Events == 0 || a.Events == 0 || name != ar.ObjectName(info) && ar.holdsLocally(info) {
+		return nil
+	}
+	if _, seen := checked[a.Info]; !seen {
+		checked[a.Info] = ar.CheckHolds(ctx, a.Info)
+	}
+	return checked[a.Info]
 }
 
 // deleteTrimmed deletes the object of a committed run, if this node has a sealed run with no events in its place. It wrote that

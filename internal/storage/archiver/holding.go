@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +101,7 @@ func (ar *Archiver) Verify(ctx context.Context, info run.Info) error {
 }
 
 // CheckHolds fails unless a run's object can be trusted with the only copy of its events: a majority of the set finds it,
-// this node has just read all of it, and one listing shows it beside the cluster's claim. The cheap checks come first.
+// this node has just read all of it, one listing shows it beside the cluster's claim, and it is synced. The cheap checks come first.
 func (ar *Archiver) CheckHolds(ctx context.Context, info run.Info) error {
 	if err := ar.Find(ctx, info); err != nil {
 		return unsound(err)
@@ -115,14 +116,13 @@ func (ar *Archiver) CheckHolds(ctx context.Context, info run.Info) error {
 		return err
 	}
 	name := ar.ObjectName(info)
-	if at, err := ar.cfg.Places.current(); err == nil && ar.cfg.Places.moving() { // the old place need not answer for a new upload
-		if names, err := at.List(ctx); err == nil && at.checkOpen(names) == nil && slices.Contains(names, name) {
-			return nil
+	places, err := ar.cfg.Places.holding()
+	for i, at := range slices.Backward(places) { // so a place that was left need not answer for a new upload
+		if names, err := ar.listPlace(ctx, at, i < len(places)-1); err != nil {
+			return err
+		} else if slices.Contains(names, name) {
+			return at.Sync(name)
 		}
 	}
-	names, err := ar.listOwn(ctx)
-	if err == nil && !slices.Contains(names, name) {
-		return errNotListed(name)
-	}
-	return err
+	return cmp.Or(err, errNotListed(name))
 }

@@ -90,37 +90,43 @@ func (p *Places) emptyOnce(ctx context.Context, from, to place, remain func(int)
 		return 0, false, err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !isOfARun(name) })
-	var damaged error
+	var failure error
 	for i, name := range names {
 		remain(len(names) - i)
-		if info, whole, _ := parseAnyObject(name); whole && !isProbe(info) {
-			err = p.copyObject(ctx, from, to, name, info)
-		}
-		if errors.Is(err, errUnmovable) {
-			damaged, err = cmp.Or(damaged, err), nil
-		} else if err == nil {
-			err = from.deleteMoved(ctx, name)
-		}
-		if err != nil {
-			return 0, false, err
+		if err := p.moveObject(ctx, from, to, name); err != nil {
+			// One object holds up no other, as long as both places still answer.
+			if failure = cmp.Or(failure, err); !errors.Is(err, errUnmovable) || from.Find(ctx, claimName(from.ArchivePlace)) != nil {
+				return 0, false, err
+			}
 		}
 	}
-	if remain(0); damaged == nil && len(names) > 0 {
-		damaged = clock.Sleep(ctx, p.cfg.Clock, firstRelistPause)
+	if remain(0); failure == nil && len(names) > 0 {
+		failure = clock.Sleep(ctx, p.cfg.Clock, firstRelistPause)
 	}
-	return len(names), true, damaged
+	return len(names), true, failure
 }
 
+// errUnmovable marks a failure of the old place that may be that of one object alone.
 var errUnmovable = errors.New("the object cannot be moved")
+
+func (p *Places) moveObject(ctx context.Context, from, to place, name string) error {
+	if info, whole, _ := parseAnyObject(name); whole && !isProbe(info) {
+		if err := p.copyObject(ctx, from, to, name, info); err != nil {
+			return err
+		}
+	}
+	if err := from.deleteMoved(ctx, name); err != nil {
+		return fmt.Errorf("%w: %w", errUnmovable, err)
+	}
+	return nil
+}
 
 // copyObject sees to it that the new place has a sound copy of an object. It never writes over one, nor sends damaged bytes.
 func (p *Places) copyObject(ctx context.Context, from, to place, name string, info run.Info) error {
 	err := to.verify(ctx, name, info)
 	if errors.Is(err, fs.ErrNotExist) || IsDamage(err) {
-		if err := from.verify(ctx, name, info); IsDamage(err) || errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w: %v. If the status names it too, put it back or accept its loss. Otherwise nothing needs it, so delete it", errUnmovable, err) //nolint:errorlint // only the first counts
-		} else if err != nil {
-			return err
+		if err := from.verify(ctx, name, info); err != nil {
+			return fmt.Errorf("%w: %w. If that lasts, put a sound copy there, or else take the object out and run `driftproof set accept-loss`", errUnmovable, err)
 		}
 		from.Forget() // the bytes are read once the upload shows, so it fails if another move and an erasure have ended meanwhile
 		if err = p.send(ctx, to, name, from.Reader(ctx, name, info.Bytes, true)); err == nil {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -115,17 +116,25 @@ func (p *Places) Save() error {
 // Any reports whether the node has an archive to go to, attached or not.
 func (p *Places) Any() bool { return p.Known() != nil || p.cfg.Bucket != nil }
 
-// UnknownSetting returns the node's setting, unless that is known to lead to a place that the archive has or has had.
+// UnknownSetting returns the node's setting, unless that is known to lead to the archive, or to an address that the archive has left
+// and has not come back to.
 func (p *Places) UnknownSetting() string {
-	if slices.ContainsFunc(p.Known().GetPlaces(), func(place *pb.ArchivePlace) bool { return sets.LeadsTo(p.cfg.Setting, place) }) {
+	current, reached := sets.CurrentPlace(p.Known()), p.reachedBySetting()
+	cameBack := slices.ContainsFunc(reached, func(at *pb.ArchivePlace) bool { return sets.LeadsTo(current.GetAddress(), at) })
+	if sets.LeadsTo(p.cfg.Setting, current) || len(reached) > 0 && !cameBack {
 		return ""
 	}
 	return p.cfg.Setting
 }
 
+// reachedBySetting returns the places, past or present, to which the node's setting is known to lead.
+func (p *Places) reachedBySetting() []*pb.ArchivePlace {
+	return slices.DeleteFunc(slices.Clone(p.Known().GetPlaces()), func(at *pb.ArchivePlace) bool { return !sets.LeadsTo(p.cfg.Setting, at) })
+}
+
 // checkSetting fails if the node was told of another archive than the cluster's.
 func (p *Places) checkSetting() error {
-	if current, own := sets.CurrentPlace(p.Known()), p.UnknownSetting(); current != nil && own != "" {
+	if current, own := sets.CurrentPlace(p.Known()), p.cfg.Setting; current != nil && own != "" && len(p.reachedBySetting()) == 0 {
 		return fmt.Errorf("its --archive is %q, but the cluster's archive is %q, and nothing is sent elsewhere: "+
 			"remove that setting, or run `driftproof archive move` if the archive should go there", own, current.GetAddress())
 	}
@@ -205,6 +214,21 @@ func (p *Places) holding() (all []place, _ error) {
 }
 
 func (p *Places) moving() bool { return len(sets.LeftPlaces(p.Known())) > 0 }
+
+// leftPatience is how long a place that the archive has left may take to answer, before other work goes on without it.
+const leftPatience = 3 * time.Second
+
+// withoutSilent returns a context in which no request waits for such a place. The archive may be moving because it hangs.
+func (p *Places) withoutSilent(ctx context.Context) context.Context {
+	for _, at := range sets.LeftPlaces(p.Known()) {
+		asking, cancel := clock.WithTimeout(ctx, p.cfg.Clock, leftPatience)
+		if left, err := p.open(at); err == nil && left.Find(asking, claimName(at)) != nil && asking.Err() != nil {
+			ctx = left.LeaveOut(ctx, fmt.Errorf("the archive's old address %q does not answer", at.GetAddress()))
+		}
+		cancel()
+	}
+	return ctx
+}
 
 // object reads an object wherever it now is.
 type object struct {
