@@ -2560,10 +2560,16 @@ type PublishRequest struct {
 	Events [][]byte `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	// As in AppendRequest. An event goes to the partition XXH64(subject) mod the number of partitions.
 	Subjects []string `protobuf:"bytes,3,rep,name=subjects,proto3" json:"subjects,omitempty"`
-	// An id that the inbox has issued, or a name of your own. Without one, a call that is made twice is stored twice.
+	// An id that the inbox has issued, or a name of your own.
 	Producer string `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	// The producer's number for the first event. A producer numbers its events from 1, with no gaps.
-	Number        uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	// From the last answer that this process got for the producer. With it, the inbox compares all the events that are sent
+	// again, and refuses a producer with a name of your own after a recovery.
+	Mark string `protobuf:"bytes,6,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Lets the call have events and no producer. It is off because such a call is stored twice if it is made twice.
+	// Set it if your readers tolerate that. See journal/bugs/publish-without-a-producer-is-stored-twice.md.
+	AtLeastOnce   bool `protobuf:"varint,7,opt,name=at_least_once,json=atLeastOnce,proto3" json:"at_least_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2633,6 +2639,20 @@ func (x *PublishRequest) GetNumber() uint64 {
 	return 0
 }
 
+func (x *PublishRequest) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
+}
+
+func (x *PublishRequest) GetAtLeastOnce() bool {
+	if x != nil {
+		return x.AtLeastOnce
+	}
+	return false
+}
+
 type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These two are left out if the call had events and no producer.
@@ -2640,7 +2660,9 @@ type PublishResponse struct {
 	// The number after the call's last event, or with no events the first that the inbox lacks.
 	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	// How many of the call's first events had been stored before.
-	Repeated      uint32 `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated uint32 `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// For the producer's next call. It is empty before cluster version 6.
+	Mark          string `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2694,6 +2716,13 @@ func (x *PublishResponse) GetRepeated() uint32 {
 		return x.Repeated
 	}
 	return 0
+}
+
+func (x *PublishResponse) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
 }
 
 type StampRequest struct {
@@ -6760,17 +6789,20 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"c\n" +
 	"\x12ListShardsResponse\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.driftproof.v1.ShardInfoR\x06shards\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x8e\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xc6\x01\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\fR\x06events\x12\x1a\n" +
 	"\bsubjects\x18\x03 \x03(\tR\bsubjects\x12\x1a\n" +
 	"\bproducer\x18\x04 \x01(\tR\bproducer\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"]\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04mark\x18\x06 \x01(\tR\x04mark\x12\"\n" +
+	"\rat_least_once\x18\a \x01(\bR\vatLeastOnce\"q\n" +
 	"\x0fPublishResponse\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1a\n" +
-	"\brepeated\x18\x03 \x01(\rR\brepeated\"\x0e\n" +
+	"\brepeated\x18\x03 \x01(\rR\brepeated\x12\x12\n" +
+	"\x04mark\x18\x04 \x01(\tR\x04mark\"\x0e\n" +
 	"\fStampRequest\"%\n" +
 	"\rStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\xf4\x02\n" +

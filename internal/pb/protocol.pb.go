@@ -2138,9 +2138,13 @@ type Inbox struct {
 	// That of an id that is issued now.
 	Birth uint64 `protobuf:"varint,5,opt,name=birth,proto3" json:"birth,omitempty"`
 	// The producer's next number, and the checksums of its first and its latest event.
-	Next          uint64 `protobuf:"varint,6,opt,name=next,proto3" json:"next,omitempty"`
-	FirstSum      uint32 `protobuf:"fixed32,7,opt,name=first_sum,json=firstSum,proto3" json:"first_sum,omitempty"`
-	LastSum       uint32 `protobuf:"fixed32,8,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
+	Next     uint64 `protobuf:"varint,6,opt,name=next,proto3" json:"next,omitempty"`
+	FirstSum uint32 `protobuf:"fixed32,7,opt,name=first_sum,json=firstSum,proto3" json:"first_sum,omitempty"`
+	LastSum  uint32 `protobuf:"fixed32,8,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
+	// These are 0 before version 6. The epoch changes with each recovery. The running checksum covers all of the producer's
+	// events, and is 0 too if some were published without one.
+	Epoch         uint32 `protobuf:"fixed32,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RunningSum    uint64 `protobuf:"fixed64,10,opt,name=running_sum,json=runningSum,proto3" json:"running_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2227,6 +2231,20 @@ func (x *Inbox) GetFirstSum() uint32 {
 func (x *Inbox) GetLastSum() uint32 {
 	if x != nil {
 		return x.LastSum
+	}
+	return 0
+}
+
+func (x *Inbox) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Inbox) GetRunningSum() uint64 {
+	if x != nil {
+		return x.RunningSum
 	}
 	return 0
 }
@@ -4334,7 +4352,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04body\"D\n" +
 	"\x10FindInboxRequest\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x1a\n" +
-	"\bproducer\x18\x02 \x01(\tR\bproducer\"\xd7\x01\n" +
+	"\bproducer\x18\x02 \x01(\tR\bproducer\"\x8e\x02\n" +
 	"\x05Inbox\x12\x1f\n" +
 	"\vfirst_shard\x18\x01 \x01(\rR\n" +
 	"firstShard\x12\x1e\n" +
@@ -4346,7 +4364,11 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05birth\x18\x05 \x01(\x04R\x05birth\x12\x12\n" +
 	"\x04next\x18\x06 \x01(\x04R\x04next\x12\x1b\n" +
 	"\tfirst_sum\x18\a \x01(\aR\bfirstSum\x12\x19\n" +
-	"\blast_sum\x18\b \x01(\aR\alastSum\"\xbe\x01\n" +
+	"\blast_sum\x18\b \x01(\aR\alastSum\x12\x14\n" +
+	"\x05epoch\x18\t \x01(\aR\x05epoch\x12\x1f\n" +
+	"\vrunning_sum\x18\n" +
+	" \x01(\x06R\n" +
+	"runningSum\"\xbe\x01\n" +
 	"\fPackedEvents\x12\x14\n" +
 	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
 	"\bpayloads\x18\x02 \x03(\fR\bpayloads\x123\n" +
