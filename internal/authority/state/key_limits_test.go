@@ -73,3 +73,16 @@ func TestRevokedKeysLeaveRoomAndAreForgottenInTheEnd(t *testing.T) {
 		t.Fatalf("a forgotten key works, or a later one does not; the last are %v", listed)
 	}
 }
+
+func TestTheOldestAdminKeyStaysThatWhenEarlierKeysAreForgotten(t *testing.T) {
+	r := lockedRig(t)
+	r.m.addKey(numberedKey(2, pb.Role_ROLE_READ, ""))
+	admin := r.m.addKey(numberedKey(3, pb.Role_ROLE_ADMIN, ""))
+	r.doAs(admin.GetId(), &pb.RevokeKeyRequest{Id: 1})
+	for n := 4; n <= 2*maxKeys+1; n++ {
+		r.m.markRevoked(r.m.addKey(numberedKey(n, pb.Role_ROLE_READ, "")))
+	}
+	if id, _ := r.m.OldestAdmin(); id != admin.GetId() {
+		t.Fatalf("key %d counts as the oldest admin key, which is %d", id, admin.GetId())
+	}
+}

@@ -112,7 +112,7 @@ func isRoot(k *pb.Key) bool { return k.GetRole() == pb.Role_ROLE_ADMIN && k.GetP
 
 // OldestAdmin returns the id of the oldest key that may do everything, unless the cluster needs no keys.
 func (kr *keyring) OldestAdmin() (id uint64, needsKeys bool) {
-	return uint64(slices.IndexFunc(kr.keys, isRoot) + 1), kr.needsKeys()
+	return kr.RootKey(), kr.needsKeys()
 }
 
 func withoutHash(k *pb.Key) *pb.Key {
