@@ -19,6 +19,8 @@ func (r *Replica) logCommand(c state.Administered, index uint64) {
 		k.Hash = nil
 	} else if change := req.GetChangeArchive(); change != nil && c.Err != nil {
 		change.Address = "" // a refused one may hold a password
+	} else if split := req.GetSplitGroup(); split != nil {
+		req.Body = &pb.Request_ResizeGroup{ResizeGroup: split.GetResize()}
 	}
 	body := req.ProtoReflect().WhichOneof(req.ProtoReflect().Descriptor().Oneofs().ByName("body"))
 	spaced, _ := protojson.Marshal(req.ProtoReflect().Get(body).Message().Interface()) // it was parsed, so neither can fail

@@ -230,7 +230,7 @@ func (m *Machine) applyCommands(commands []*pb.Request) {
 		}
 		r.KeyId = m.KeyOf(r)
 		response, err := m.command(r)
-		if wire.IsStamped(r) || r.GetErase() != nil {
+		if wire.IsStamped(r) || r.GetErase() != nil || r.GetSplitGroup() != nil || r.GetChangeSet() != nil {
 			m.out.Administered = append(m.out.Administered, Administered{r, m.KeyName(r.GetKeyId()), err})
 		}
 		m.reindex()
