@@ -20,6 +20,9 @@ list on a connection of its own, and they keep it in a file, since they serve re
 A removed server is still the source of its events until the others have copied them, so it is barred only once no set lists it either. The leader waits 3 s more, because that server's door may be carrying
 the answer to `member remove`.
 
+The state forgets a storage node once it has left its set. So before the leader logs a command that may take one out, it enters the node in the roster as one whose bar is lifted.
+Any later leader bars such a node once nothing lists it.
+
 A bar is not for good. A storage node can be put in a set again, as after `set cancel`, and a recovery can lose a removal. So the leader lifts the bar of a node that is listed, and each server admits those that it lists itself.
 
 A removed server used to learn of its removal from the first member that it reached, and then judged no key. It is now refused before that, so it takes the refusal for the same news, until it restarts.

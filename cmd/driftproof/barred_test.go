@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/net/datagram"
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/net/transport"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -104,4 +106,16 @@ func TestCertificatesOfRemovedNodesAreRefused(t *testing.T) {
 	s.ok("set", "replace", fmt.Sprint(spare.ID), spec(storage))
 	s.equal(storage.Stop(), nil)
 	c.await(false, storage, rest[:4]...)
+}
+
+// A node with a certificate of that CA may have heard them.
+func TestDroppingACAOutdatesTheSecretsOfDatagrams(t *testing.T) {
+	s, c := openCluster(t, local.Config{Servers: 1, Secure: true})
+	for _, step := range []string{"new-ca", "renew", "drop-old-ca"} {
+		s.ok("cert", step, filepath.Dir(c.CAFile))
+	}
+	eventually(t, "a secret of a later generation", func() bool {
+		secrets := bytes.Split(must(os.ReadFile(filepath.Join(c.Servers[0].Dir, "passes"))), []byte("\n"))
+		return datagram.GenerationOf(secrets[len(secrets)-1]) > 0
+	})
 }

@@ -6,8 +6,8 @@ import (
 )
 
 // A node that has left the cluster still has a valid certificate, so a leader bars its holder (security.Holder). The roster keeps
-// that, and passes it on, as an entry under this id whose Name is the holder, or zero once the node is wanted again. Unlike the
-// state, the roster reaches a server that has no log, outlives a rollback of the disks, and needs no new version.
+// that, and passes it on, as an entry under this id whose Name is the holder, or zero while the node is still wanted, or is wanted
+// again. Unlike the state, the roster reaches a server that has no log, outlives a rollback of the disks, and needs no new version.
 func barOf(holder uint64) uint64 { return holder | dummyID | dummyID>>1 }
 
 // maxBars leaves half of the roster for the members, and for the ids that are retired.
@@ -38,9 +38,10 @@ func (c *Core) setBar(holder uint64, barred bool) error {
 	return nil
 }
 
-// Bars returns the holders whose certificates are barred, and the ids of the servers that were ever removed.
+// Bars returns the holders whose certificates are barred, and the ids of the nodes that must be unless they are in use: the
+// servers that were ever removed, and those of MayLeave.
 // The generation grows with each change of the bars, and is the same on all servers that know of the same changes.
-func (n *Node) Bars() (holders, retired []uint64, generation uint64) {
+func (n *Node) Bars() (holders, leavers []uint64, generation uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, in := range n.core.incarnations.Known {
@@ -48,11 +49,14 @@ func (n *Node) Bars() (holders, retired []uint64, generation uint64) {
 		case in.Server == id || id == noServer || id == earlierLeaders:
 		case in.Server == barOf(id):
 			generation += in.Term<<16 + in.Serial
+			if node := in.Server &^ barOf(noServer); in.Name == 0 && node != noServer {
+				leavers = append(leavers, node)
+			}
 		default:
-			retired = append(retired, id)
+			leavers = append(leavers, id)
 		}
 	}
-	return n.core.bars(), retired, generation
+	return n.core.bars(), leavers, generation
 }
 
 // SetBar bars a holder, or ends that. Only the leader can do this, and a majority has it on disk with the next commit.
@@ -61,4 +65,19 @@ func (n *Node) SetBar(holder uint64, barred bool) (err error) {
 		return errStopped
 	}
 	return err
+}
+
+// MayLeave notes a storage node in the roster before a command that may take it out of its set. The state forgets such a
+// node, and so a later leader could not otherwise know to bar it.
+func (n *Node) MayLeave(id uint64) {
+	n.run(func(clock.Instant) {
+		if c := n.core; c.leading() && c.incarnations.of(barOf(id)).Server == 0 && len(c.bars()) < maxBars {
+			c.incarnations.enter(c, barOf(id), 0, leaderSerial)
+		}
+	})
+}
+
+// RaiseGeneration begins a new generation of the bars, and bars nobody. Any server can do this.
+func (n *Node) RaiseGeneration() {
+	n.run(func(clock.Instant) { n.core.incarnations.enter(n.core, barOf(noServer), 0, leaderSerial) })
 }

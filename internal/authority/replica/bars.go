@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -14,7 +15,7 @@ import (
 const (
 	// barAfterBeats is how long a node that has left is still admitted. Its door may be passing on the answer to its own removal.
 	barAfterBeats = int64(3 * time.Second / beat)
-	// tellBarsBeats is how often storage nodes are told of the bars though nothing has changed, since one may have lost its disk.
+	// tellBarsBeats is how often storage nodes are told of the bars though nothing has changed, since one may have been away.
 	tellBarsBeats = int64(5 * time.Second / beat)
 	// newSecretBeats after a bar, the node's links have closed, and so it cannot hear of the next secret for passes.
 	newSecretBeats = int64(time.Second / beat)
@@ -32,6 +33,7 @@ type bars struct {
 	newSecretAt int64
 	// dropSecretsAt is when to forget those of earlier generations, or 0. A door that restarts needs them until then.
 	dropSecretsAt int64
+	droppedCAs    uint64
 }
 
 // keepBars applies the bars that the server knows of, before it admits anyone, and then keeps them up to date.
@@ -61,7 +63,11 @@ func (r *Replica) listed() map[uint64]*pb.Member {
 func (b *bars) update() {
 	s, now := b.raft.Load(), b.beats.Load()
 	listed := b.listed()
-	barred, retired, generation := b.node.Bars()
+	if dropped := b.cfg.Net.DroppedCAs(); dropped != b.droppedCAs { // which bars all that they have signed
+		b.droppedCAs = dropped
+		b.node.RaiseGeneration()
+	}
+	barred, leavers, generation := b.node.Bars()
 	if s.MembersIndex != 0 { // or else they are only the config's
 		for id := range listed {
 			b.listedAt[id] = now
@@ -69,7 +75,7 @@ func (b *bars) update() {
 	}
 	leads := s.Leading && b.leader.appliedTerm.Load() >= s.Term
 	if leads {
-		b.decide(listed, barred, retired, now)
+		b.decide(listed, barred, leavers, now)
 	}
 	// A node that this server lists is admitted in any case: a recovery may have lost its removal.
 	isListed := func(id uint64) bool { return listed[id] != nil }
@@ -77,7 +83,7 @@ func (b *bars) update() {
 		barred, generation = slices.DeleteFunc(barred, isListed), b.generation
 	}
 	b.apply(barred, generation, now)
-	if leads && (!slices.Equal(barred, b.told) || len(barred) > 0 && now >= b.toldAt+tellBarsBeats) {
+	if leads && (!slices.Equal(barred, b.told) || now >= b.toldAt+tellBarsBeats) {
 		b.told, b.toldAt = barred, now
 		for _, n := range listed {
 			if n.GetDoorAddr() == "" { // servers have the roster
@@ -108,25 +114,46 @@ func (b *bars) replaceSecret() {
 }
 
 // decide is the leader's part. What fails is tried again at the next beat.
-func (b *bars) decide(listed map[uint64]*pb.Member, barred, retired []uint64, now int64) {
+func (b *bars) decide(listed map[uint64]*pb.Member, barred, leavers []uint64, now int64) {
 	for _, id := range barred {
 		if listed[id] != nil {
 			_ = b.node.SetBar(id, false)
 		}
 	}
-	for _, id := range slices.Concat(retired, slices.Sorted(maps.Keys(b.listedAt))) { // the retired may have left under an earlier release
+	for _, id := range slices.Concat(leavers, slices.Sorted(maps.Keys(b.listedAt))) {
 		if at, seen := b.listedAt[id]; listed[id] == nil && (!seen || now >= at+barAfterBeats) && !slices.Contains(barred, id) {
 			_ = b.node.SetBar(id, true)
 		}
 	}
 }
 
+// noteLeavers comes before a change of the sets is logged, so that whoever has the change also knows whom it may leave to bar.
+func (r *Replica) noteLeavers(req *pb.ChangeSetsRequest) error {
+	views, err := r.viewSets(r.raft.Load())
+	if err != nil {
+		return err
+	}
+	command, _, err := sets.Plan(views, req)
+	keepsAll := []pb.SetRequest_Action{pb.SetRequest_ACTION_ADD, pb.SetRequest_ACTION_DRAIN, pb.SetRequest_ACTION_RESUME}
+	if set := int(command.GetSet()); err == nil && set < len(views) && !views[set].OnServers && !slices.Contains(keepsAll, command.GetAction()) {
+		for _, n := range sets.Nodes(views[set]) {
+			if sets.Find(command.GetMembers(), n.GetId()) == nil {
+				r.node.MayLeave(n.GetId())
+			}
+		}
+	}
+	return err
+}
+
 // revokeCertificate bars a gateway, or a node that the cluster has no memory of.
-func (r *Replica) revokeCertificate(holder uint64) error {
+func (a asked) revokeCertificate(ctx context.Context, stamp, holder uint64) error {
 	if holder == 0 {
 		return pb.Errorf(pb.Code_CODE_INVALID, "the request names no certificate's holder")
-	} else if r.listed()[holder] != nil {
+	} else if a.listed()[holder] != nil {
 		return pb.Errorf(pb.Code_CODE_INVALID, "node %d is a member or in a set: remove or replace it, which also bars its certificate", holder)
 	}
-	return r.node.SetBar(holder, true)
+	if err := a.node.SetBar(holder, true); err != nil {
+		return err
+	}
+	return a.memberTurn(ctx, stamp, false) // a majority saves the bar with the next entry
 }

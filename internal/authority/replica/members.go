@@ -11,7 +11,7 @@ import (
 const memberTimeout = 10 * time.Second
 
 func (a asked) changeMembers(stamp uint64, req *pb.MemberRequest) error {
-	return a.inMemberTurn(stamp, func(ctx context.Context) error { return a.actOnMembers(ctx, req) })
+	return a.inMemberTurn(stamp, func(ctx context.Context) error { return a.actOnMembers(ctx, stamp, req) })
 }
 
 // inMemberTurn acts on a request about servers or sets once the log has given it the turn. That checks its key
@@ -26,9 +26,6 @@ func (a asked) inMemberTurn(stamp uint64, act func(context.Context) error) error
 		return a.unavailable("is busy with another change of members")
 	}
 	if err := a.memberTurn(ctx, stamp, false); err != nil {
-		if ctx.Err() != nil {
-			return a.unavailable("cannot commit to the log: see `driftproof status`")
-		}
 		return err
 	}
 	err := act(ctx)
@@ -41,28 +38,32 @@ func (a asked) inMemberTurn(stamp uint64, act func(context.Context) error) error
 }
 
 func (a asked) memberTurn(ctx context.Context, stamp uint64, over bool) error {
-	return a.submit(ctx, a.raft.Load(), &pb.Request{KeyId: a.key, Stamp: stamp, Body: &pb.Request_MemberTurn{MemberTurn: &pb.MemberTurn{Over: over}}})
+	err := a.submit(ctx, a.raft.Load(), &pb.Request{KeyId: a.key, Stamp: stamp, Body: &pb.Request_MemberTurn{MemberTurn: &pb.MemberTurn{Over: over}}})
+	if err != nil && ctx.Err() != nil {
+		return a.unavailable("cannot commit to the log: see `driftproof status`")
+	}
+	return err
 }
 
-func (r *Replica) actOnMembers(ctx context.Context, req *pb.MemberRequest) error {
+func (a asked) actOnMembers(ctx context.Context, stamp uint64, req *pb.MemberRequest) error {
 	switch req.GetAction() {
 	case pb.MemberRequest_ACTION_ADD:
-		if err := r.controller.CheckNewServer(req.GetMember().GetId()); err != nil {
+		if err := a.controller.CheckNewServer(req.GetMember().GetId()); err != nil {
 			return err
 		}
-		if err := r.controller.CheckServerZones(ctx, req); err != nil {
+		if err := a.controller.CheckServerZones(ctx, req); err != nil {
 			return err
 		}
-		return r.node.AddMember(ctx, req.GetMember())
+		return a.node.AddMember(ctx, req.GetMember())
 	case pb.MemberRequest_ACTION_REMOVE:
-		if err := r.controller.CheckServerZones(ctx, req); err != nil {
+		if err := a.controller.CheckServerZones(ctx, req); err != nil {
 			return err
 		}
-		return r.removeMember(ctx, req.GetMember().GetId())
+		return a.removeMember(ctx, req.GetMember().GetId())
 	case pb.MemberRequest_ACTION_REVOKE_CERTIFICATE:
-		return r.revokeCertificate(req.GetMember().GetId())
+		return a.revokeCertificate(ctx, stamp, req.GetMember().GetId())
 	case pb.MemberRequest_ACTION_TRANSFER_LEADERSHIP:
-		return r.node.Transfer(ctx, req.GetMember().GetId())
+		return a.node.Transfer(ctx, req.GetMember().GetId())
 	}
 	return pb.Errorf(pb.Code_CODE_INVALID, "a member request needs an action")
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -36,7 +37,7 @@ func TestASecretOfPassesIsSavedOnceTheDiskHasRoom(t *testing.T) {
 func TestANewPassSecretFollowsABar(t *testing.T) {
 	r := startAlone(t)
 	known := r.passes.current()
-	if err := r.revokeCertificate(99); err != nil {
+	if _, err := r.try(r.root, &pb.Request{Body: &pb.Request_Member{Member: &pb.MemberRequest{Action: pb.MemberRequest_ACTION_REVOKE_CERTIFICATE, Member: &pb.Member{Id: 99}}}}); err != nil {
 		t.Fatal(err)
 	}
 	r.until("there is a new secret", func() bool { return !bytes.Equal(r.passes.current(), known) && len(r.passes.all()) > 0 })

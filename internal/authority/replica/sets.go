@@ -15,7 +15,9 @@ func (a asked) changeSets(r *pb.Request) (*pb.Response, error) {
 	}
 	changed := new(pb.Response_Set)
 	return &pb.Response{Body: changed}, a.inMemberTurn(stamp, func(ctx context.Context) (err error) {
-		changed.Set, err = a.controller.ChangeSets(ctx, r)
+		if err = a.noteLeavers(req); err == nil {
+			changed.Set, err = a.controller.ChangeSets(ctx, r)
+		}
 		return err
 	})
 }

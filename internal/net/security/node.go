@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,9 @@ type Node struct {
 	startBoot clock.Instant
 
 	current atomic.Pointer[credentials]
+
+	reloading sync.Mutex
+	onDropped []func()
 }
 
 type credentials struct {
@@ -54,9 +58,17 @@ func Load(files Files, self Identity, c clock.Clock) (*Node, error) {
 	return n, nil
 }
 
-// Reload reads the files again, for the connections made from now on. After an error, such as a
-// new certificate whose key has yet to arrive, the old ones stay in use.
+// OnDroppedCA has f called after each reload that ends the trust in a CA.
+func (n *Node) OnDroppedCA(f func()) {
+	n.reloading.Lock()
+	defer n.reloading.Unlock()
+	n.onDropped = append(n.onDropped, f)
+}
+
+// Reload reads the files again. After an error, such as a new certificate whose key has yet to arrive, the old ones stay in use.
 func (n *Node) Reload() (changed bool, err error) {
+	n.reloading.Lock()
+	defer n.reloading.Unlock()
 	next := &credentials{roots: x509.NewCertPool()}
 	for i, path := range []string{n.files.Cert, n.files.Key, n.files.CA} {
 		if next.pem[i], err = disk.ReadText(path); err != nil {
@@ -90,8 +102,18 @@ func (n *Node) Reload() (changed bool, err error) {
 	if next.tickets, err = ticketSealer(next.pem[0], next.pem[1]); err != nil {
 		return false, err
 	}
-	n.current.Store(next)
+	if old := n.current.Swap(next); old != nil && !next.trustsAllOf(old) {
+		for _, f := range n.onDropped {
+			f()
+		}
+	}
 	return true, nil
+}
+
+func (c *credentials) trustsAllOf(old *credentials) bool {
+	both := c.roots.Clone()
+	both.AppendCertsFromPEM(old.pem[2])
+	return both.Equal(c.roots)
 }
 
 // Watch reloads the files when they change, and warns of expiry, until the context ends.
@@ -146,19 +168,21 @@ func (n *Node) PeerTLS() *tls.Config {
 	c.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &n.current.Load().cert, nil }
 	c.SessionTicketsDisabled = true
 	c.DynamicRecordSizingDisabled = true
-	// Nodes are known by identity and not by host name, so verifyPeer replaces the standard check.
-	c.ClientAuth, c.InsecureSkipVerify, c.VerifyConnection = tls.RequireAnyClientCert, true, n.verifyPeer
+	// Nodes are known by identity and not by host name, so VerifyPeer replaces the standard check.
+	c.ClientAuth, c.InsecureSkipVerify = tls.RequireAnyClientCert, true
+	c.VerifyConnection = func(state tls.ConnectionState) error { return n.VerifyPeer(state.PeerCertificates) }
 	return c
 }
 
-func (n *Node) verifyPeer(state tls.ConnectionState) (err error) {
-	if len(state.PeerCertificates) == 0 {
+// VerifyPeer checks that a chain of certificates is that of a node of this cluster, by the CAs that are trusted now.
+func (n *Node) VerifyPeer(chain []*x509.Certificate) (err error) {
+	if len(chain) == 0 {
 		return errors.New("the other node sent no certificate")
 	}
 	creds := n.current.Load()
-	for _, at := range n.checkTimes(creds.cert.Leaf, state.PeerCertificates[0]) {
+	for _, at := range n.checkTimes(creds.cert.Leaf, chain[0]) {
 		var id Identity
-		if id, err = verifyChain(state.PeerCertificates, creds.roots, at); err != nil {
+		if id, err = verifyChain(chain, creds.roots, at); err != nil {
 			continue
 		}
 		if id.Cluster != n.self.Cluster {

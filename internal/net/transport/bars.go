@@ -2,11 +2,12 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -33,8 +34,10 @@ const (
 type bars struct {
 	mu      sync.Mutex
 	holders []uint64
-	// callers has the holder of each connection that another node has dialled.
-	callers map[io.Closer]uint64
+	// peers has who is at the other end of each connection, whichever node has dialled it.
+	peers map[io.Closer]*peer
+	// droppedCAs counts the reloads that have ended the trust in a CA. It changes under mu.
+	droppedCAs atomic.Uint64
 	// self says that another node has refused this one.
 	self atomic.Bool
 }
@@ -48,48 +51,66 @@ func (n *Network) Bar(holders []uint64) {
 		return
 	}
 	b.holders = holders
-	for conn, holder := range b.callers {
-		if slices.Contains(holders, holder) {
+	for conn, who := range b.peers {
+		if who.dialledUs && slices.Contains(holders, who.holder) {
 			go conn.Close() // closing TLS may block for a while
 		}
 	}
 }
 
+// closeUntrusted closes the connections whose certificates no trusted CA has signed.
+func (n *Network) closeUntrusted() {
+	n.bars.mu.Lock()
+	n.bars.droppedCAs.Add(1)
+	peers := maps.Clone(n.bars.peers)
+	n.bars.mu.Unlock()
+	for conn, who := range peers {
+		if n.config.TLS.VerifyPeer(who.chain) != nil {
+			go conn.Close()
+		}
+	}
+}
+
+// DroppedCAs returns how often the node has stopped trusting a CA since it started.
+func (n *Network) DroppedCAs() uint64 { return n.bars.droppedCAs.Load() }
+
 // Barred reports whether another node has refused this one for having left the cluster.
 func (n *Network) Barred() bool { return n.bars.self.Load() }
 
-// admit refuses a barred caller. It remembers any other until forget is called.
-func (b *bars) admit(conn net.Conn, who *caller) error {
+// admit refuses a barred caller. It remembers any other peer until forget is called. A barred node may still be dialled,
+// as it is before it is put in a set again.
+func (b *bars) admit(conn net.Conn, who *peer) error {
 	if who == nil {
 		return nil
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if slices.Contains(b.holders, who.holder) {
+	if who.dialledUs && slices.Contains(b.holders, who.holder) {
 		return pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "the certificate of %v is barred, since that node was removed or the certificate revoked: stop the node", who.Identity)
 	}
-	if b.callers == nil {
-		b.callers = map[io.Closer]uint64{}
+	if who.droppedCAs != b.droppedCAs.Load() {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the trusted CAs changed during the handshake")
 	}
-	b.callers[conn] = who.holder
+	if b.peers == nil {
+		b.peers = map[io.Closer]*peer{}
+	}
+	b.peers[conn] = who
 	return nil
 }
 
 func (b *bars) forget(conn io.Closer) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	delete(b.callers, conn)
+	delete(b.peers, conn)
 }
 
-// caller is who a certificate says that the other end is.
-type caller struct {
+// peer is who a certificate says that the other end is.
+type peer struct {
 	security.Identity
-	holder uint64
-}
-
-func callerOf(state tls.ConnectionState) (*caller, error) {
-	id, err := security.IdentityOf(state.PeerCertificates[0])
-	return &caller{id, security.Holder(id, state.PeerCertificates[0])}, err
+	holder     uint64
+	chain      []*x509.Certificate
+	droppedCAs uint64 // the count from before the chain was checked
+	dialledUs  bool
 }
 
 // TellBars gives a storage node this node's list. The caller repeats that, so a failure does not matter.

@@ -75,18 +75,21 @@ func (n *Network) sayHello(conn net.Conn, svc Service, to uint64) error {
 
 // greet is the dialling side of the handshake. It closes raw if it fails.
 func (n *Network) greet(raw net.Conn, to *pb.Member, svc Service) (_ net.Conn, err error) {
-	conn, certified, err := n.secure(raw, tls.Client)
+	conn, certified, err := n.secure(raw, false)
 	if err != nil {
 		return nil, err
 	}
 	defer func() {
 		if err != nil {
-			_ = conn.Close()
+			_ = n.release(conn)
 		}
 	}()
 	want := security.Identity{Cluster: n.config.Cluster, Server: to.GetId()}
 	if certified != nil && certified.Identity != want {
 		return nil, wrongServer(want.Server, certified.Identity)
+	}
+	if err := n.bars.admit(conn, certified); err != nil {
+		return nil, err
 	}
 	began := n.config.Clock.Now()
 	if err := n.sayHello(conn, svc, want.Server); err != nil {
@@ -128,7 +131,7 @@ func parseRefusal(t wire.Type, body []byte) error {
 
 // answer is the accepting side of the handshake. It closes raw if it fails.
 func (n *Network) answer(raw net.Conn) (net.Conn, hello, error) {
-	conn, certified, err := n.secure(raw, tls.Server)
+	conn, certified, err := n.secure(raw, true)
 	if err != nil {
 		return nil, hello{}, err
 	}
@@ -154,7 +157,7 @@ func (n *Network) answer(raw net.Conn) (net.Conn, hello, error) {
 	return conn, h, err
 }
 
-func (n *Network) admit(conn net.Conn, h hello, certified *caller, remote net.Addr) error {
+func (n *Network) admit(conn net.Conn, h hello, certified *peer, remote net.Addr) error {
 	switch {
 	case h.from.Cluster != n.config.Cluster:
 		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "%v reached server %d of cluster %q; check its cluster id and member addresses",
@@ -176,20 +179,26 @@ func (n *Network) admit(conn net.Conn, h hello, certified *caller, remote net.Ad
 }
 
 // secure starts TLS if the node has it, and then also says who is at the other end.
-func (n *Network) secure(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (net.Conn, *caller, error) {
+func (n *Network) secure(raw net.Conn, dialledUs bool) (net.Conn, *peer, error) {
 	if n.config.TLS == nil {
 		return raw, nil, nil
 	}
+	side := tls.Client
+	if dialledUs {
+		side = tls.Server
+	}
 	conn := socket.Secure(raw, side, n.config.TLS.PeerTLS())
-	var who *caller
+	who := &peer{droppedCAs: n.DroppedCAs(), dialledUs: dialledUs}
 	err := conn.Handshake()
 	if err == nil {
-		who, err = callerOf(conn.ConnectionState())
+		who.chain = conn.ConnectionState().PeerCertificates
+		who.Identity, err = security.IdentityOf(who.chain[0])
 	}
 	if err != nil {
 		_ = raw.Close()
 		return nil, nil, fmt.Errorf("TLS between nodes: %w", err)
 	}
+	who.holder = security.Holder(who.Identity, who.chain[0])
 	return conn, who, nil
 }
 

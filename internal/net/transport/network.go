@@ -117,6 +117,9 @@ func New(c Config) *Network {
 	n := &Network{config: c, process: rand.Uint64(), handlers: map[Service]func(net.Conn, uint64){}, open: map[io.Closer]answerer{}, latest: map[uint64]uint64{}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.Handle(identify, func(conn net.Conn, _ uint64) { _ = conn.Close() })
+	if c.TLS != nil {
+		c.TLS.OnDroppedCA(n.closeUntrusted)
+	}
 	return n
 }
 

@@ -2,8 +2,6 @@ package nodesim
 
 import (
 	"context"
-	"crypto/x509"
-	"net/url"
 	"testing"
 	"time"
 )
@@ -18,8 +16,7 @@ func TestDatagramsKeepALeaseThroughABarAndARestartOfAllDoors(t *testing.T) {
 			storm{w, d}.reset(h.p.host, 1)
 		})
 		c := w.cluster.connectTo(w.leader())
-		cert := &x509.Certificate{URIs: []*url.URL{{Scheme: "driftproof", Host: "server", Path: "/99/" + c.Cluster()}}}
-		w.must(c.Admin().RevokeCertificate(context.Background(), cert), "barring a certificate")
+		w.must(c.Admin().RevokeCertificate(context.Background(), certificateOf(c, 99)), "barring a certificate")
 		w.sleep(3 * time.Second)
 		w.locked(func() {
 			for _, n := range w.cluster.nodesThat((*node).isDoor) {
