@@ -73,7 +73,7 @@ func (r Repository) Add(ctx context.Context, cluster string, full bool, sources 
 			return a.Added, err
 		case errors.Is(err, errDiverged) && !a.Diverged:
 			a.ID.Chain, a.Diverged = a.ID.Chain+1, true
-		case errors.Is(err, errDamagedRun) && a.Damage == nil:
+		case a.Damage == nil && (errors.Is(err, errDamagedRun) || errors.Is(err, errUnreadRun) && a.ID.Chain == latest.Chain && a.answers(ctx)):
 			a.ID.Chain, a.Damage = a.ID.Chain+1, err
 		case errors.Is(err, errDamagedRun) || errors.Is(err, ErrUnchecked) || errors.Is(err, errLostTrim):
 			return a.Added, err
@@ -97,6 +97,12 @@ func (r Repository) Add(ctx context.Context, cluster string, full bool, sources 
 			a.ID.Chain = l.latest.Chain
 		}
 	}
+}
+
+// answers tells an outage from a failure to read one object.
+func (r Repository) answers(ctx context.Context) bool {
+	_, err := r.list(ctx)
+	return err == nil
 }
 
 func otherCluster(latest ID, cluster string) error {
@@ -174,6 +180,9 @@ func (a *adding) withListing(ctx context.Context, check func(*listing) error) (e
 // been stored, and the new events can be restored meanwhile. Any damage that it finds is in the last backup too.
 func (a *adding) checkAll(ctx context.Context) error {
 	check := func(l *listing) error {
+		if !slices.ContainsFunc(l.states, func(o object) bool { return o.ID == a.ID }) {
+			return fmt.Errorf("the repository does not list its state: %w", fs.ErrNotExist)
+		}
 		_, err := a.soundPaths(ctx, l, a.ID, a.Sets, everyRun)
 		return err
 	}

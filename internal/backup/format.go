@@ -127,7 +127,8 @@ func (w *Writer) record(k kind, body []byte) error {
 func (w *Writer) Write(state []byte) (int, error) { return len(state), w.record(kindState, state) }
 
 // Run adds a set's next run. write writes all of its bytes, and returns what they were. If it fails, the backup
-// goes on as if it had not been called. Calls for different sets may overlap.
+// goes on as if it had not been called. An empty write is a sign of progress, which the backup's reader gets at once.
+// Calls for different sets may overlap.
 func (w *Writer) Run(set wire.SetID, write func(io.Writer) (run.Info, error)) error {
 	pieces := &pieceWriter{to: w, set: set}
 	info, err := write(pieces)
@@ -154,7 +155,18 @@ func (w *pieceWriter) record(k kind, body []byte) error {
 	return w.to.record(k, body)
 }
 
+// showProgress names the present set again, which means nothing to a reader.
+func (w *Writer) showProgress() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	_ = w.record(kindSet, []byte{byte(w.set)})
+	return w.buffer.Flush()
+}
+
 func (w *pieceWriter) Write(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, w.to.showProgress()
+	}
 	for rest := b; len(rest) > 0; {
 		if len(w.piece) == pieceSize {
 			if err := w.record(kindPiece, w.piece); err != nil {

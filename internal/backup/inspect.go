@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"sync"
 
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -67,7 +68,7 @@ func (in *inspector) read(ctx context.Context, o object) error {
 // command may have stored the same name, and deleted what that stands in for.
 func (in *inspector) putChecked(ctx context.Context, o object, d *draft) (err error) {
 	for try, put := 0, in.Objects.PutNew; try < putTries; try, put = try+1, in.Objects.Put {
-		if err = put(ctx, o.name(), io.NewSectionReader(d, 0, d.size)); err != nil {
+		if err = put(ctx, o.name(), io.NewSectionReader(d, 0, d.size)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 		if err = in.verifyAgain(ctx, o); !isDamage(err) {
@@ -79,6 +80,9 @@ func (in *inspector) putChecked(ctx context.Context, o object, d *draft) (err er
 
 // errDamagedRun says that a backup needs a damaged run, for which the repository has no stand-in.
 var errDamagedRun = errors.New("reading the backup's history")
+
+// errUnreadRun says that a run could not be read. A store that keeps checksums of its own answers so for a damaged one.
+var errUnreadRun = errors.New("reading the backup's history")
 
 func everyRun(object) bool { return true }
 func noRun(object) bool    { return false }
@@ -103,7 +107,7 @@ func (in *inspector) soundPaths(ctx context.Context, l *listing, id ID, sets int
 			}
 			return nil
 		}); err != nil {
-			return nil, fmt.Errorf("reading the backup's history: %w", err)
+			return nil, fmt.Errorf("%w: %w", errUnreadRun, err)
 		}
 		if cmp.Or(found...) == nil {
 			return objects, nil

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
@@ -133,8 +134,19 @@ func (p *pruning) checkKept(ctx context.Context, l *listing) (used map[string]bo
 	return used, nil
 }
 
+// stopRivalUploads ends the unfinished uploads of runs that the repository has. A slower prune's could land damaged on one that has been read as sound.
+func (p *pruning) stopRivalUploads(ctx context.Context, l *listing) error {
+	return p.delete(ctx, slices.DeleteFunc(slices.Clone(l.names), func(name string) bool {
+		object, isNote := archive.NotedObject(name)
+		return !isNote || !slices.Contains(l.names, object)
+	}))
+}
+
 // sweep marks and deletes the older backups, and then the runs and unfinished uploads that no other can need.
 func (p *pruning) sweep(ctx context.Context, l *listing) error {
+	if err := p.stopRivalUploads(ctx, l); err != nil {
+		return err
+	}
 	used, err := p.checkKept(ctx, l)
 	if err != nil {
 		return err
@@ -375,12 +387,23 @@ func (p *pruning) replace(ctx context.Context, old []object, write func(io.Write
 	if err := (storedRun{o.Info, o.set, d}).verify(ctx); err != nil {
 		return err
 	}
+	stored := func() bool { // or it cannot tell
+		err := p.verifyAgain(ctx, o)
+		return !isDamage(err) && !errors.Is(err, fs.ErrNotExist)
+	}
 	// If it stays damaged, every backup passes over it for the old ones.
-	if err := p.putChecked(ctx, o, d); err != nil {
+	if err := p.putChecked(archive.UnlessStored(ctx, stored), o, d); err != nil {
 		return err
 	}
 	p.freed(-o.Bytes)
-	if _, err := p.listAgain(ctx); err != nil {
+	l, err := p.listAgain(ctx)
+	if err == nil {
+		err = p.stopRivalUploads(ctx, l)
+	}
+	if p.Objects.Forget(); err == nil && !p.Objects.IsFolder() { // one may have ended before the listing
+		err = p.verifyAgain(ctx, o)
+	}
+	if err != nil {
 		return err
 	}
 	var names []string

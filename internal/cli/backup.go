@@ -18,6 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/door/web"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -62,6 +63,11 @@ func (c backupCmd) Run(a *app) error {
 		return fmt.Errorf("%s exists, and is a folder: to add a backup to it, use --to", c.File)
 	} else if c.File != "-" && !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s exists, and a backup replaces nothing: name a new file", c.File))
+	}
+	if path := cmp.Or(c.To, c.File); path != "-" && isFolder(path) {
+		if err := archive.CheckMounted(path); err != nil {
+			return fmt.Errorf("no backup was taken: %w", err)
+		}
 	}
 	status, err := a.status(false)
 	if err != nil {

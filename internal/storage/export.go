@@ -7,11 +7,13 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // export gives add each run between two cuts. Archived runs are read from object storage, and every checksum is
@@ -49,8 +51,14 @@ const splitGroups = 64
 // exportRun gives add what a run holds above after, through through. Merges go on during an export, so it may
 // hold more at either end.
 func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, tip Tip, through uint64, first firstKept,
-	add func(func(io.Writer) (run.Info, error)) error) error {
-	after, blocks := tip.Index, s.blocks(ctx, r, h, scan)
+	send func(func(io.Writer) (run.Info, error)) error) error {
+	after, blocks := tip.Index, &showingProgress{src: s.blocks(ctx, r, h, scan), clock: s.cfg.Clock, last: s.cfg.Clock.Boot()}
+	add := func(write func(io.Writer) (run.Info, error)) error {
+		return send(func(dst io.Writer) (run.Info, error) {
+			blocks.dst = dst
+			return write(dst)
+		})
+	}
 	if r.After != after && !slices.ContainsFunc(h.Cuts(), func(c run.Cut) bool { return c.Index == after }) {
 		return pb.Errorf(pb.Code_CODE_CONFLICT, "no run of set %d has ended at log index %d", s.id, after)
 	}
@@ -81,6 +89,25 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, t
 		}
 	}
 	return nil
+}
+
+const progressPause = 2 * time.Second
+
+// showingProgress makes an empty write now and then, for as long as blocks are read. A pass through a large run may give no
+// bytes for minutes, and the backup's caller would take that for a node that hangs.
+type showingProgress struct {
+	src   io.ReaderAt
+	dst   io.Writer
+	clock clock.Clock
+	last  clock.Instant
+}
+
+func (p *showingProgress) ReadAt(b []byte, offset int64) (int, error) {
+	if now := p.clock.Boot(); now.Sub(p.last).Abs() >= progressPause {
+		p.last = now
+		_, _ = p.dst.Write(nil) // the run is not to blame for a failure, and the next write meets it too
+	}
+	return p.src.ReadAt(b, offset)
 }
 
 // unknownNext has every part keep the whole of each trimmed span that may begin in it. Any part may be the last that

@@ -284,6 +284,9 @@ func (h remoteSet) Export(ctx context.Context, after Tip, at At, first func(wire
 	defer stop()
 	for t, body, more := next(); more; t, body, more = next() {
 		if err := add(func(dst io.Writer) (run.Info, error) {
+			if t == typeBytes && len(body) == 0 { // it says only that the run has begun
+				t, body, more = next()
+			}
 			for ; more && t == typeBytes; t, body, more = next() {
 				if _, err := dst.Write(body); err != nil {
 					return run.Info{}, err

@@ -178,8 +178,11 @@ func (c *historyCall) long(ctx context.Context, t wire.Type) error {
 	return fmt.Errorf("%w: a call of type %d", wire.ErrGarbled, t)
 }
 
-// Write sends bytes of a run that is being exported.
+// Write sends bytes of a run that is being exported, or none as a sign of progress.
 func (c *historyCall) Write(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, c.conn.Send(typeBytes, nil)
+	}
 	for piece := range slices.Chunk(b, frameBytes) {
 		if err := c.conn.Send(typeBytes, piece); err != nil {
 			return 0, err

@@ -32,7 +32,7 @@ func (c Config) serveBackup(w http.ResponseWriter, r *http.Request) {
 	err = c.Backup(r.Context(), func(ctx context.Context, req *pb.Request) error {
 		_, err := c.Door.Call(ctx, keyOf(ctx), req)
 		return err
-	}, want, out)
+	}, want, flushing{out})
 	logger := c.Logger.With("key", keyOf(r.Context()).GetName(), "to", r.RemoteAddr, "bytes", out.written)
 	switch code := pb.CodeOf(err); {
 	case err == nil:
@@ -51,4 +51,12 @@ func (c Config) serveBackup(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	}
 	logger.Warn("a backup failed", "error", err)
+}
+
+// flushing sends each write at once. A backup's are large, but for its signs of progress.
+type flushing struct{ to *timedWriter }
+
+func (f flushing) Write(b []byte) (int, error) {
+	defer f.to.Flush()
+	return f.to.Write(b)
 }

@@ -25,6 +25,8 @@ type s3 struct {
 	bucket, prefix string
 	// versioned says that the bucket was found to have had versioning, which cannot be undone.
 	versioned atomic.Bool
+	// hidesVersions says that it has listed its objects, and has refused to list their versions.
+	hidesVersions atomic.Bool
 }
 
 func openS3(address s3Address, cluster string) *s3 {
@@ -170,18 +172,30 @@ func (s *s3) Get(ctx context.Context, name string, b []byte, offset int64) error
 	return nil
 }
 
-func (s *s3) List(ctx context.Context) (names []string, _ error) {
-	for query := (&sdk.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &s.prefix, Delimiter: new("/")}); ; {
+func (s *s3) List(ctx context.Context) ([]string, error) {
+	names, _, err := s.list(ctx, s.prefix)
+	if err != nil {
+		return nil, err
+	}
+	return s.completed(ctx, names)
+}
+
+// list returns the objects under a prefix, without the prefix, and the whole paths of the folders there.
+func (s *s3) list(ctx context.Context, prefix string) (names, folders []string, _ error) {
+	for query := (&sdk.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix, Delimiter: new("/")}); ; {
 		page, err := request(ctx, s.s3Client, s.ListObjectsV2, query)
 		for _, object := range page.Contents {
 			if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") { // a console makes such an object for a folder
-				names = append(names, strings.TrimPrefix(key, s.prefix))
+				names = append(names, strings.TrimPrefix(key, prefix))
 			}
 		}
+		for _, folder := range page.CommonPrefixes {
+			folders = append(folders, strings.TrimSuffix(aws.ToString(folder.Prefix), "/"))
+		}
 		if more, err := hasNextPage(page.IsTruncated, page.NextContinuationToken, err); err != nil {
-			return nil, err
+			return nil, nil, err
 		} else if !more {
-			return names, nil
+			return names, folders, nil
 		}
 		query.ContinuationToken = page.NextContinuationToken
 	}

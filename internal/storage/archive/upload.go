@@ -39,8 +39,8 @@ type multipart interface {
 // whole name. So an empty object, named NAME.RANDOM.uploading, is a note of each upload in parts for as long as it lasts.
 const noteExt = ".uploading"
 
-// notedObject returns the name of the object that a note is of.
-func notedObject(name string) (_ string, isNote bool) {
+// NotedObject returns the name of the object that a note is of.
+func NotedObject(name string) (_ string, isNote bool) {
 	name, isNote = strings.CutSuffix(name, noteExt)
 	return strings.TrimSuffix(name, path.Ext(name)), isNote
 }
@@ -67,8 +67,13 @@ func uploadTimeout(bytes int64) time.Duration {
 func (a *Archive) Put(ctx context.Context, name string, data *io.SectionReader) error {
 	defer a.Forget()
 	b, inParts := a.bucket.(multipart)
-	if inParts && data.Size() > partSize {
-		return a.putInParts(ctx, b, name, data, func(string, string) error { return nil })
+	if stored, given := ctx.Value(unlessStored{}).(func() bool); inParts && (given || data.Size() > partSize) {
+		return a.putInParts(ctx, b, name, data, func(string, string) error {
+			if given && stored() {
+				return fs.ErrExist
+			}
+			return nil
+		})
 	}
 	return a.call(ctx, "writing "+name, quickTries, uploadTimeout(data.Size()), func(ctx context.Context) error {
 		return a.bucket.Put(ctx, name, sending(ctx, data, 0, data.Size()))
@@ -95,6 +100,15 @@ func (a *Archive) PutRevocable(ctx context.Context, name string, data *io.Sectio
 type keepExisting struct{}
 
 func keepsExisting(ctx context.Context) bool { return ctx.Value(keepExisting{}) != nil }
+
+type unlessStored struct{}
+
+// UnlessStored returns a context for an upload that must not replace another's sound one, even in a bucket that has no conditional writes.
+// It goes in parts, and once its note is there it gives fs.ErrExist if stored says so. Whoever has stored the name before that is safe, and
+// whoever does so later can stop the upload by deleting the note.
+func UnlessStored(ctx context.Context, stored func() bool) context.Context {
+	return context.WithValue(ctx, unlessStored{}, stored)
+}
 
 // PutNew is Put, but it leaves an object of that name as it is. Another may have checked that one, and rely on it.
 func (a *Archive) PutNew(ctx context.Context, name string, data *io.SectionReader) error {

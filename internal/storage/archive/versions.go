@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
 
 // DeleteVersions deletes for good the old versions of the objects whose names match, which a versioned bucket keeps of each
@@ -22,20 +24,58 @@ func (a *Archive) DeleteVersions(ctx context.Context, match func(name string) bo
 	return a.call(ctx, "deleting old versions", quickTries, 10*callTimeout, func(ctx context.Context) error { return b.deleteVersions(ctx, match) })
 }
 
-func (s *s3) deleteVersions(ctx context.Context, match func(name string) bool) error {
-	var old []*sdk.DeleteObjectInput
-	for query, more := (&sdk.ListObjectVersionsInput{Bucket: &s.bucket, Prefix: &s.prefix, Delimiter: new("/")}), true; more; {
+// eachVersion visits the versions of the objects whose names come after one, or of all if that is "".
+func (s *s3) eachVersion(ctx context.Context, after string, visit func(name string, _ types.ObjectVersion)) error {
+	query := &sdk.ListObjectVersionsInput{Bucket: &s.bucket, Prefix: &s.prefix, Delimiter: new("/")}
+	if after != "" {
+		query.KeyMarker = s.key(after)
+	}
+	for more := true; more; {
 		page, err := request(ctx, s.s3Client, s.ListObjectVersions, query)
 		if more, err = hasNextPage(page.IsTruncated, page.NextKeyMarker, err); err != nil {
-			return s.unlessUnversioned(ctx, err)
+			return err
 		}
 		for _, v := range page.Versions {
-			// With no version's id, a request would delete the current object.
-			if !aws.ToBool(v.IsLatest) && aws.ToString(v.VersionId) != "" && match(strings.TrimPrefix(aws.ToString(v.Key), s.prefix)) {
-				old = append(old, &sdk.DeleteObjectInput{Bucket: &s.bucket, Key: v.Key, VersionId: v.VersionId})
-			}
+			visit(strings.TrimPrefix(aws.ToString(v.Key), s.prefix), v)
 		}
 		query.KeyMarker, query.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
+	}
+	return nil
+}
+
+// completed returns a listing, or a whole one in its place. SeaweedFS counts delete markers toward a page's size, and then calls the short page
+// the last. The listing of versions shows whether any object follows. The two are not joined, since they may have reached two buckets.
+func (s *s3) completed(ctx context.Context, names []string) ([]string, error) {
+	if s.hidesVersions.Load() {
+		return names, nil
+	}
+	objectsAfter := func(last string) (found []string, _ error) {
+		err := s.eachVersion(ctx, last, func(name string, v types.ObjectVersion) {
+			if aws.ToBool(v.IsLatest) && name > last && !strings.Contains(name, "/") {
+				found = append(found, name)
+			}
+		})
+		return found, err
+	}
+	switch later, err := objectsAfter(slices.Max(append(slices.Clip(names), ""))); {
+	case errors.Is(err, errWrongReply) || refusalIn(err).status != 0 && !refusalIn(err).passes():
+		s.hidesVersions.Store(refusalIn(err).code == "AccessDenied" || refusalIn(err).unsupported())
+		return names, nil
+	case err != nil || len(later) == 0:
+		return names, err
+	}
+	return objectsAfter("")
+}
+
+func (s *s3) deleteVersions(ctx context.Context, match func(name string) bool) error {
+	var old []*sdk.DeleteObjectInput
+	if err := s.eachVersion(ctx, "", func(name string, v types.ObjectVersion) {
+		// With no version's id, a request would delete the current object.
+		if !aws.ToBool(v.IsLatest) && aws.ToString(v.VersionId) != "" && match(name) {
+			old = append(old, &sdk.DeleteObjectInput{Bucket: &s.bucket, Key: v.Key, VersionId: v.VersionId})
+		}
+	}); err != nil {
+		return s.unlessUnversioned(ctx, err)
 	}
 	for _, version := range old {
 		if _, err := request(ctx, s.s3Client, s.DeleteObject, version); err != nil {

@@ -20,6 +20,8 @@ import (
 type versionedBucket struct {
 	mu           sync.Mutex
 	current, old map[string][]byte
+	// parts has the only one of each unfinished upload.
+	parts sync.Map
 }
 
 func (b *versionedBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -38,8 +40,20 @@ func (b *versionedBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		list("ListVersionsResult", "Version", b.old)
 	case query.Has("list-type"):
 		list("ListBucketResult", "Contents", b.current)
+	case query.Has("uploads") && r.Method == http.MethodGet:
+		list("ListMultipartUploadsResult", "Upload", nil)
+	case query.Has("uploads"):
+		fmt.Fprint(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+	case query.Has("uploadId") && r.Method == http.MethodPut:
+		b.parts.Store(name, body)
+	case query.Has("uploadId") && r.Method == http.MethodPost:
+		part, _ := b.parts.LoadAndDelete(name)
+		b.current[name], _ = part.([]byte)
+		fmt.Fprint(w, "<CompleteMultipartUploadResult></CompleteMultipartUploadResult>")
 	case r.Method == http.MethodPut:
 		b.current[name] = body
+	case r.Method == http.MethodGet && b.current[name] == nil:
+		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 	case r.Method == http.MethodGet:
 		http.ServeContent(w, r, "", time.Now(), bytes.NewReader(b.current[name]))
 	case query.Has("versionId"):
