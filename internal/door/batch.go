@@ -8,8 +8,8 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// check says why a cluster of some version cannot take the batch.
-func (b *Batch) check(cluster uint8) (err error) {
+// check says why the batch is not valid.
+func (b *Batch) check() (err error) {
 	switch {
 	case b.Save != 0:
 		err = wire.CheckSave(b.Cursor, b.Items)
@@ -20,9 +20,6 @@ func (b *Batch) check(cluster uint8) (err error) {
 	}
 	if err != nil {
 		return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
-	}
-	if wire.AnySubject(b.Messages, b.Items) {
-		return wire.AllowSubjects(cluster)
 	}
 	return nil
 }

@@ -122,7 +122,7 @@ func Start(cfg Config) *Door {
 		d.cfg.TLS, d.handshakes = pacedTLS(cfg.TLS), newHandshakes(cfg)
 	}
 	d.upstream = upstream.New(d.ctx, upstream.Config{Server: cfg.Server, Addr: cfg.Addr, Net: cfg.Net, Clock: cfg.Clock, Logger: cfg.Logger})
-	d.bundler = bundler.New(d.ctx, bundler.Config{Upstream: d.upstream, Net: cfg.Net, Clock: cfg.Clock, Version: d.version, InServer: cfg.Server != 0})
+	d.bundler = bundler.New(d.ctx, bundler.Config{Upstream: d.upstream, Net: cfg.Net, Clock: cfg.Clock, InServer: cfg.Server != 0})
 	d.intakes.New = func() any { return d.bundler.NewIntake(connOutlet{}) }
 	d.publishIntakes.New = func() any { return d.bundler.NewIntake(publishOutlet{}) }
 	d.poller = socket.NewPoller(socket.PollerConfig{Period: bundler.RoundPeriod, AfterRound: d.bundler.SendDue})

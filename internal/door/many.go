@@ -82,7 +82,7 @@ func (s *AppendStream) Start(batches []Batch) *Appends {
 	for i := range batches {
 		if b := &batches[i]; b.Err != nil {
 			continue
-		} else if b.Err = b.check(s.door.version()); b.Err == nil {
+		} else if b.Err = b.check(); b.Err == nil {
 			a.left++
 		}
 	}

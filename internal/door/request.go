@@ -92,7 +92,7 @@ func (d *Door) Append(ctx context.Context, key *pb.Key, b *Batch) (wire.Status, 
 	if err := d.mayAppend(key); err != nil {
 		return 0, err
 	}
-	if err := b.check(d.version()); err != nil {
+	if err := b.check(); err != nil {
 		return 0, err
 	}
 	coded := make([]bundler.Tagged, 1)

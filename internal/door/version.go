@@ -13,13 +13,6 @@ func (d *Door) version() uint8 { return d.cfg.Net.Versions().Current() }
 // refuseUnknown keeps what the cluster's version does not know out of the log, where it would stop the servers.
 // It returns a coded refusal, or nil. Queries change nothing, so their unknown fields are ignored.
 func (d *Door) refuseUnknown(req *pb.Request) []byte {
-	if req.GetRead().GetSubject() != "" || req.GetFeed().GetSubject() != "" || req.GetFindInbox() != nil { // an earlier release would ignore a subject
-		if d.cfg.Net.Versions().Known() == 0 {
-			return wire.Failure(pb.Code_CODE_UNAVAILABLE, "this door has not yet heard from the cluster: ask again")
-		} else if err := wire.AllowSubjects(d.version()); err != nil {
-			return wire.AppendMessage(nil, pb.Failure(err))
-		}
-	}
 	if wire.Lane(req) == 0 && !wire.IsStamped(req) {
 		return nil
 	}

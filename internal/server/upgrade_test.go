@@ -149,6 +149,8 @@ func (c *oldCluster) startAll() (failure error) {
 	options := storage.Options{FanIn: c.FanIn}
 	if c.bucket != nil {
 		options.Bucket = archive.Folder{FS: c.bucket, Dir: c.Cluster}
+		// From version 5 on, the state has the address at which the archive lay when the data was made.
+		options.OpenBucket = func(string, uint32) (archive.Bucket, error) { return options.Bucket, nil }
 	}
 	for i, mem := range c.disks {
 		var s server.Running
@@ -198,7 +200,7 @@ func (c *oldCluster) revive(powerCut bool) {
 }
 
 func (c *oldCluster) door(i int, key string) *driftproof.Client {
-	return c.dial(driftproof.Config{Addrs: []string{c.sockets.to[c.Doors[i]].String()}, Key: key, NoDiscovery: true, LocalReads: true})
+	return c.dial(driftproof.Config{Cluster: c.Cluster, Addrs: []string{c.sockets.to[c.Doors[i]].String()}, Key: key, NoDiscovery: true, LocalReads: true})
 }
 
 func oldEvent(shard string, seq driftproof.Seq) string { return fmt.Sprintf("%s #%d", shard, seq) }

@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 
@@ -17,17 +16,16 @@ import (
 
 // Items of a page.
 const (
-	itemEvent   = iota // shard, number, token, time label, log index, service time and wire.SizeWord
-	itemGone           // shard, before
-	itemStretch        // after, through and the service time
-	itemGoneBy         // shard, before, log index. From version 5 on, it takes the place of itemGone
+	itemEvent = iota // shard, number, token, time label, log index, service time and wire.SizeWord
+	_
+	itemStretch // after, through and the service time
+	itemGone    // shard, before and log index
 )
 
 // pageCoder is the PageSink of a node that answers a server.
 type pageCoder struct {
 	items, payloads, packed []byte
 	events                  int
-	atVersion5              bool
 }
 
 type labelCoder struct{ *pageCoder }
@@ -51,11 +49,7 @@ func (c *pageCoder) Event(id wire.ShardID, e Event) {
 }
 
 func (c *pageCoder) Gone(id wire.ShardID, before wire.Seq, index uint64) {
-	if c.atVersion5 {
-		c.items = varint.Append(c.items, itemGoneBy, uint64(id), uint64(before), index)
-	} else {
-		c.items = varint.Append(c.items, itemGone, uint64(id), uint64(before))
-	}
+	c.items = varint.Append(c.items, itemGone, uint64(id), uint64(before), index)
 }
 
 func (c *pageCoder) Stretch(after, through uint64, serviceMilli int64) {
@@ -86,7 +80,6 @@ func (c *historyCall) page(ctx context.Context) error {
 		}
 	}
 	coder := newPageCoder()
-	coder.atVersion5 = c.node.atVersion5()
 	var to PageSink = coder
 	if a.GetLabels() {
 		to = labelCoder{coder}
@@ -206,17 +199,15 @@ func (p *Fetched) replay(match func(wire.ShardID) bool, to PageSink, withPayload
 		case itemEvent:
 			e.Token, e.UnixMilli, e.Index, e.ServiceMilli = wire.Token(r.Next()), int64(r.Next()), r.Next(), int64(r.Next())
 			e.TakeData(&data, r.Next())
-		case itemGoneBy:
+		case itemGone:
 			e.Index = r.Next()
 		}
 		switch {
 		case r.Bad || data.Bad || match != nil && !match(id):
 		case kind == itemEvent:
 			to.Event(id, e)
-		case kind == itemGoneBy:
-			to.Gone(id, seq, e.Index)
 		default:
-			to.Gone(id, seq, math.MaxUint64)
+			to.Gone(id, seq, e.Index)
 		}
 	}
 	return errors.Join(err, garbledUnless(!r.Bad && !data.Bad))

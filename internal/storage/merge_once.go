@@ -16,7 +16,7 @@ const savedGroups = 2
 
 // toMergeOnce returns the groups of windows that are worth merging straight to the top level. The last may not be whole yet.
 func (s *set) toMergeOnce(runs catalog.Runs) (groups []catalog.Runs) {
-	if s.node.archive.Any() || !s.node.atVersion5() { // an earlier release would not wait for the whole group
+	if s.node.archive.Any() {
 		return nil
 	}
 	n := s.cfg.FanIn

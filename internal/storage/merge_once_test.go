@@ -11,7 +11,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // large has no group that is small enough to be merged at once.
@@ -98,28 +97,6 @@ func TestSmallRunsAreMergedOnADiskWithLittleRoom(t *testing.T) {
 	if must(t, n.tidy(Trims{})); levelsOf(n.runs()) != "1" {
 		t.Errorf("the runs have the levels %s", levelsOf(n.runs()))
 	}
-}
-
-func TestRunsKeepTheReleasedFormatUntilVersion5(t *testing.T) {
-	t.Parallel()
-	v := newVoter(t, newHistory(1, 1))
-	v.version = version.V4
-	n := v.add(newMem(1), small)
-	formats := func() (later []bool) {
-		for _, r := range n.runs() {
-			must(t, n.withIndex(t.Context(), r, func(h *catalog.Handle) error { later = append(later, h.Version3()); return nil }))
-		}
-		return later
-	}
-	v.poll()
-	v.addWindows(4, 100)
-	v.settle()
-	must(t, n.net.Versions().Learn(version.V5, ""))
-	if v.addWindows(2, 100); !slices.Equal(formats(), []bool{false, false, true, true}) {
-		t.Errorf("these say which runs are of version 3: %v", formats())
-	}
-	v.settle()
-	n.check()
 }
 
 func TestABurstDoesNotKeepLaterRunsFromBeingMerged(t *testing.T) {

@@ -82,7 +82,7 @@ func (n *Node) TakeCopies(ctx context.Context, id wire.SetID, from *pb.Member) (
 type salvagedSet struct{ repairedSet }
 
 func newSalvager(s *set) *salvage.Node {
-	return &salvage.Node{Version3: s.node.atVersion5, Set: salvagedSet{repairedSet{s}}, Catalog: s.catalog, Log: s.log, Archiver: s.archiver, Repairer: s.repairer,
+	return &salvage.Node{Set: salvagedSet{repairedSet{s}}, Catalog: s.catalog, Log: s.log, Archiver: s.archiver, Repairer: s.repairer,
 		Epochs: s.follower.epochs, Clock: s.cfg.Clock, Logger: s.problems.logger}
 }
 

@@ -9,11 +9,13 @@ const (
 	First = 3
 	// V4 is the version of release 0.4.0.
 	V4 = 4
-	// V5 guards whatever a program of version 4 does not understand: rules of apply, messages and files.
+	// V5 is the version of release 0.5.0.
 	V5 = 5
+	// V6 guards whatever a program of version 5 does not understand: rules of apply, messages and files.
+	V6 = 6
 
 	// Newest is the highest version that this program supports.
-	Newest = 5
+	Newest = 6
 	// Oldest is the lowest version at which this program serves. It opens data of any earlier one, and its
 	// leader then commits this version before the doors serve.
 	Oldest = Newest - 1

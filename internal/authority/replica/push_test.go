@@ -71,9 +71,3 @@ func TestAPageThatWaitedForItsReaderMeetsATrim(t *testing.T) {
 	c.out.SendCall(wire.TypeRequest, 1, &pb.Request{PushBytes: 1 << 20})
 	c.wantEnd()
 }
-
-func TestNothingIsPushedWhileADoorMayBeOfTheEarlierRelease(t *testing.T) {
-	r := startOld(t)
-	r.append(r.acquire("a"), 1, "x")
-	r.follow(r.root, 1<<20).wantPage(0, "x")
-}

@@ -12,7 +12,6 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -62,9 +61,7 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 			continue
 		}
 		a := &asked{Replica: r, key: req.GetKeyId(), binding: req.GetKeyBinding()}
-		if r.version.Load() >= version.V5 { // an older door passes the field on, and takes only one reply
-			a.push = query.NewPush(req.GetPushBytes())
-		}
+		a.push = query.NewPush(req.GetPushBytes())
 		a.ctx, a.withdraw = context.WithCancel(ctx)
 		running.Store(id, a)
 		go func() {

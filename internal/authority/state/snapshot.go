@@ -15,11 +15,11 @@ import (
 // A snapshot is its magic and version, then blocks: length u32, CRC-32C u32, whole items. The items
 // are the head; the keys, retention rules, archived runs and stamps; the sets and their verdicts; the shards by id, a chunk to an
 // item; and the sessions by id. records.go has their layouts. Version 1 has no stamps, no sets and no indexes of trims.
-// Version 2 does not record the cluster's version. Versions 4 and 5 add sections to the head, and each is
+// Version 2 does not record the cluster's version. Later versions add sections to the head, and each is
 // written only once the cluster has that version.
 const (
 	snapshotMagic   = "DPSTATE"
-	snapshotVersion = version.V5
+	snapshotVersion = version.V6
 	blockHeader     = 8
 	// blockTarget is about 100 µs of work.
 	blockTarget = 24 << 10

@@ -24,8 +24,6 @@ type Config struct {
 	Upstream *upstream.Upstream
 	Net      *transport.Network
 	Clock    clock.Clock
-	// Version returns the cluster's.
-	Version func() uint8
 	// InServer says that the door belongs to a server, which could lead.
 	InServer bool
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/driftproof/driftproof/internal/door/upstream"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // peer sends the appends of one shard.
@@ -228,8 +227,7 @@ type fleet struct {
 const inABatch, inABundle = 32, 128
 
 func newFleet() *fleet {
-	s := New(context.Background(), Config{Upstream: upstream.New(context.Background(), upstream.Config{}), Clock: clock.System{},
-		Version: func() uint8 { return version.Newest }})
+	s := New(context.Background(), Config{Upstream: upstream.New(context.Background(), upstream.Config{}), Clock: clock.System{}})
 	s.SetConnections(crowd)
 	f := &fleet{queue: s.queues()[0], peers: make([]peer, 40_000), random: rand.New(rand.NewPCG(1, 2))}
 	f.intake = s.NewIntake(f)

@@ -3,7 +3,6 @@ package bundler
 import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // Intake gathers the appends that one goroutine reads, from any number of senders, so that they share one turn at each
@@ -58,9 +57,6 @@ func (in *Intake) parse(body []byte, binding wire.Binding) (err error) {
 		}
 		if err := t.CheckEvents(t.Coded); err != nil {
 			return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
-		}
-		if v := in.bundler.cfg.Version(); v < version.V5 && wire.HasSubjects(t.Coded) {
-			return wire.AllowSubjects(v)
 		}
 		t.Secret = t.Secret.Bound(binding)
 	}

@@ -9,15 +9,11 @@ import (
 	"github.com/driftproof/driftproof/internal/net/rpc"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // FetchSmall gets many small blobs in one round trip. Those that do not come are nil: use Fetch to get one, or to learn why.
 func (e *Exchange) FetchSmall(ctx context.Context, from *pb.Member, names []string) [][]byte {
 	blobs, total := make([][]byte, len(names)), 0
-	if e.client.Net.Versions().Current() < version.V5 {
-		return blobs
-	}
 	_ = e.client.Do(ctx, from, rpc.Call{Type: typeSmall, Request: []byte(strings.Join(names, "\n")),
 		Frame: func(_ *rpc.Conn, _ wire.Type, piece []byte) error {
 			i, blob, err := wire.SplitID(piece)

@@ -144,15 +144,5 @@ func AnySubject(messages []Message, items []Item) bool {
 		slices.ContainsFunc(items, func(item Item) bool { return item.Subject != "" })
 }
 
-// HasSubjects reports whether any of some coded events has a subject.
-func HasSubjects(events []byte) bool {
-	for _, subjectLen, rest, ok := NextEvent(events); ok; _, subjectLen, rest, ok = NextEvent(rest) {
-		if subjectLen > 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // SubjectHash is what indexes know a subject by. It is part of the formats of runs and bundles.
 func SubjectHash(subject []byte) uint64 { return xxhash.Sum64(subject) }

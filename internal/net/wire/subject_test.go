@@ -33,7 +33,7 @@ func TestClientsAndDoorsAgreeOnSubjects(t *testing.T) {
 			t.Errorf("of the subject %q a client says %v, and a door %v", c.Subject, client, door)
 		}
 		event, n, rest, _ := NextEvent(coded)
-		if string(event[:n]) != c.Subject || len(event[n:]) != len(c.Data) || len(rest) > 0 || !HasSubjects(coded) ||
+		if string(event[:n]) != c.Subject || len(event[n:]) != len(c.Data) || len(rest) > 0 ||
 			int(SizeAbout(c.Subject, c.Data)) != len(coded) || EventSum(event, n) != MessageSum(c.Message) {
 			t.Errorf("the event with the subject %q does not read back", c.Subject)
 		}

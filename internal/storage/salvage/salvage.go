@@ -76,8 +76,6 @@ type Node struct {
 	Repairer *repair.Repairer
 	// Epochs are those of the folder.
 	Epochs epoch.Chain
-	// Version3 says whether runs may have that format yet.
-	Version3 func() bool
-	Clock    clock.Clock
-	Logger   *slog.Logger
+	Clock  clock.Clock
+	Logger *slog.Logger
 }

@@ -71,7 +71,7 @@ func (s *Node) standInForRun(ctx context.Context, lost Holding) error {
 	}
 	draft, err := s.Catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
 		info, err := run.Write(ctx, dst, run.Contents{Header: header, Spans: &withMarks{Cursor: sorted.Seek(0, 0), marks: marks}, Ended: sorted.Ended,
-			Version3: s.Version3()})
+			Version3: true})
 		return catalog.Run{Info: info}, err
 	})
 	if err != nil {
