@@ -2,10 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/driftproof/driftproof"
 )
@@ -21,11 +18,12 @@ func (p *projector) consume(ctx context.Context, group string) error {
 		slog.Info("consuming", "share", share.Name(), "token", share.Token())
 		for page, err := range share.PagesFrom(position, driftproof.PageOptions{}) {
 			if err == nil {
-				err = p.writePage(ctx, share, page)
+				err = p.writePage(ctx, share, position, page)
 			}
 			if err != nil {
 				return err
 			}
+			position = page.Position
 		}
 		return nil
 	})
@@ -33,17 +31,16 @@ func (p *projector) consume(ctx context.Context, group string) error {
 
 // claimShare shuts out every earlier holder, and only then learns where they stopped.
 func (p *projector) claimShare(ctx context.Context, share *driftproof.Share) (position []byte, err error) {
-	err = p.db.QueryRow(ctx, `
+	err = p.claimRow(ctx, `
 		INSERT INTO shares (share, token) VALUES ($1, $2)
 		ON CONFLICT (share) DO UPDATE SET token = $2 WHERE shares.token <= $2
-		RETURNING position`, share.Name(), share.Token()).Scan(&position)
-	if errors.Is(err, pgx.ErrNoRows) {
-		return nil, errFenced
-	}
+		RETURNING position`, share.Name(), share.Token(), &position)
 	return position, err
 }
 
-// writePage commits a page's effects and its position together, unless a later holder has claimed the share.
-func (p *projector) writePage(ctx context.Context, share *driftproof.Share, page driftproof.FeedPage) error {
-	return p.fenced(ctx, page.Events, `UPDATE shares SET position = $3 WHERE share = $1 AND token = $2`, share.Name(), share.Token(), page.Position)
+// writePage commits a page's effects and its position together, unless a later holder has claimed the share,
+// or the database has gone back from the position before the page.
+func (p *projector) writePage(ctx context.Context, share *driftproof.Share, before []byte, page driftproof.FeedPage) error {
+	return p.fenced(ctx, page.Events, `UPDATE shares SET position = $3 WHERE share = $1 AND token = $2 AND position IS NOT DISTINCT FROM $4`,
+		share.Name(), share.Token(), page.Position, before)
 }

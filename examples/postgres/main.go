@@ -60,6 +60,7 @@ func connect(ctx context.Context, url, stream string, lease time.Duration) (*pro
 	// A holder that freezes inside a transaction keeps its row lock, and the next holder waits for
 	// that lock. This makes the server end such a transaction.
 	config.ConnConfig.RuntimeParams["idle_in_transaction_session_timeout"] = fmt.Sprint(lease.Milliseconds())
+	config.ConnConfig.RuntimeParams["application_name"] = application
 	db, err := pgxpool.NewWithConfig(ctx, config)
 	if err != nil {
 		return nil, err
@@ -72,7 +73,7 @@ func connect(ctx context.Context, url, stream string, lease time.Duration) (*pro
 	if err != nil {
 		return nil, err
 	}
-	return &projector{client: client, db: db, stream: stream, apply: countScan}, nil
+	return &projector{client: client, db: db, stream: stream, apply: countScan, patience: lease}, nil
 }
 
 // countScan is the part to replace. It takes each event for the name of a place.

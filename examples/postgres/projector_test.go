@@ -46,6 +46,7 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		log.Fatal(err)
 	}
+	p.patience = time.Hour // so that only the database stops a holder that was frozen
 	if group != "" {
 		log.Fatal(consumeWithMishap(context.Background(), p, group, os.Getenv("TEST_PAUSE")))
 	}
@@ -183,16 +184,16 @@ func TestOnlyAClaimFences(t *testing.T) {
 	p, err := connect(ctx, url, rand.Text(), lease)
 	must(t, err)
 	defer p.client.Close()
-	_, err = p.claim(ctx, 1)
+	_, _, err = p.claim(ctx, 1)
 	must(t, err)
 	must(t, p.write(ctx, 1, driftproof.Event{Shard: p.stream, Seq: 1}))
-	if next, err := p.claim(ctx, 2); next != 2 || err != nil {
+	if next, _, err := p.claim(ctx, 2); next != 2 || err != nil {
 		t.Fatalf("the next holder starts at %d, %v", next, err)
 	}
 	if err := p.write(ctx, 1, driftproof.Event{Shard: p.stream, Seq: 2}); !errors.Is(err, errFenced) {
 		t.Fatalf("a late write got %v", err)
 	}
-	if _, err := p.claim(ctx, 1); !errors.Is(err, errFenced) {
+	if _, _, err := p.claim(ctx, 1); !errors.Is(err, errFenced) {
 		t.Fatalf("a late claim got %v", err)
 	}
 }
@@ -202,7 +203,7 @@ func TestTheLargestEventIsProjected(t *testing.T) {
 	p, err := connect(t.Context(), url, rand.Text(), lease)
 	must(t, err)
 	defer p.client.Close()
-	_, err = p.claim(t.Context(), 1)
+	_, _, err = p.claim(t.Context(), 1)
 	must(t, err)
 	place := make([]byte, 1<<20)
 	_, _ = rand.Read(place) // so that it does not compress

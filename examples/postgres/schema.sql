@@ -5,8 +5,16 @@ SELECT pg_advisory_xact_lock(hashtext('projections'));
 CREATE TABLE IF NOT EXISTS projections (
     stream   text PRIMARY KEY,
     token    bigint NOT NULL,
-    next_seq bigint NOT NULL DEFAULT 1
+    next_seq bigint NOT NULL DEFAULT 1,
+    mark     text NOT NULL DEFAULT ''
 );
+
+-- The table of release 0.5.0 has no mark. Even ADD COLUMN IF NOT EXISTS would wait for every open transaction.
+DO $$ BEGIN
+    PERFORM mark FROM projections LIMIT 0;
+EXCEPTION WHEN undefined_column THEN
+    ALTER TABLE projections ADD COLUMN mark text NOT NULL DEFAULT '';
+END $$;
 
 -- The projection itself. Adding one is not safe to repeat, so a second writer would show.
 CREATE TABLE IF NOT EXISTS scan_counts (
