@@ -3,6 +3,7 @@ package driftproof
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/client/holder"
 )
@@ -13,11 +14,15 @@ func (c *Client) WorkBlocks(ctx context.Context, pool string, handler func(*Bloc
 	if handler == nil {
 		return c.Work(ctx, pool, nil)
 	}
-	return c.work(ctx, pool, (*holder.Session).JoinBlocks, func(l *Lease) error { return handler(&Block{l}) })
+	return c.work(ctx, pool, (*holder.Session).JoinBlocks, func(l *Lease) error { return handler(&Block{lease: l, stopping: ctx.Done()}) })
 }
 
 // Block is one grant of adjacent shards of a pool, with one token and one cursor for them all.
-type Block struct{ lease *Lease }
+type Block struct {
+	lease        *Lease
+	stopping     <-chan struct{} // is closed when its worker is told to stop, and is nil if it has none
+	readingInbox atomic.Bool
+}
 
 // Item is an event for one shard of a block. Shard is the shard's index in the pool, and Subject is as in a Message.
 type Item = struct {
@@ -44,6 +49,8 @@ func (b *Block) Token() Token { return b.lease.Token() }
 // Cursor returns the cursor of the last batch that was stored before this grant, or nil. The caller must not change it.
 func (b *Block) Cursor() []byte { return b.lease.Cursor() }
 
+func (b *Block) latestCursor() []byte { return b.lease.latestCursor() }
+
 // Held is as for a Lease.
 func (b *Block) Held() bool { return b.lease.Held() }
 
@@ -69,13 +76,20 @@ func (b *Block) Send(ctx context.Context, cursor []byte, items ...Item) error {
 }
 
 func (b *Block) send(ctx context.Context, cursor []byte, items []Item, f *flush) error {
+	if err := b.checkShards(items); err != nil {
+		return b.lease.refuse(invalid(err))
+	}
+	return b.lease.send(ctx, &batch{cursor: cursor, items: items, ofBlock: true}, f)
+}
+
+func (b *Block) checkShards(items []Item) error {
 	first, end := b.First(), b.First()+b.Len()
 	for _, item := range items {
 		if item.Shard < first || item.Shard >= end {
-			return b.lease.refuse(invalid(fmt.Errorf("the block has the shards %d to %d, and an item is for shard %d", first, end-1, item.Shard)))
+			return fmt.Errorf("the block has the shards %d to %d, and an item is for shard %d", first, end-1, item.Shard)
 		}
 	}
-	return b.lease.send(ctx, &batch{cursor: cursor, items: items, ofBlock: true}, f)
+	return nil
 }
 
 // Flush waits for the outcome of every batch made so far under the grant. It returns how many of them are known
@@ -101,7 +115,7 @@ func (c *Client) AcquireBlock(ctx context.Context, pool string, index int) (*Blo
 	if err != nil {
 		return nil, err
 	}
-	return &Block{lease}, nil
+	return &Block{lease: lease}, nil
 }
 
 // Release is as for a Lease. WorkBlocks does it when the handler returns.

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // ErrSourceChanged means that going on from the cursor would skip items: the source has dropped some that were
@@ -23,6 +24,8 @@ type SourceInfo struct {
 	Origin uint64
 	// First is the number of the oldest item that is kept, and End that of the next to be written.
 	First, End uint64
+	// NewestDropped says that the item before End is gone, although older ones may be kept, as when it had a time to live of its own.
+	NewestDropped bool
 	// Copies lets reading go on in another history that has the last stored item at the same number, as a restored
 	// stream has. Set it only if no writer can repeat an item's identity: JetStream's times are the server's, but Kafka's are not.
 	Copies bool
@@ -31,7 +34,8 @@ type SourceInfo struct {
 	NeverReuses bool
 }
 
-// Appender is a *Block, for which T is Item, or a *Lease, for which T is []byte.
+// Appender is a *Block, for which T is Item, or a *Lease, for which T is []byte. Another type's Cursor
+// must return the cursor that it has last sent, if a source is to be resumed twice.
 type Appender[T any] interface {
 	Cursor() []byte
 	Send(ctx context.Context, cursor []byte, events ...T) error
@@ -44,12 +48,16 @@ type Appender[T any] interface {
 // item, which must not have changed. The history must be the same too, unless SourceInfo.Copies allows another.
 //
 // The cursor is the text "COUNT HISTORY ITEM", where COUNT is how many numbers lie between Origin and the next
-// item. COUNT alone is a cursor too, and is trusted. A "~" at the end says that a holder saw the source drop the
-// last item, so that it need not be shown again. A "!" says that another item was seen in its place, so that it must be.
+// item. COUNT alone is a cursor too, and is trusted. A "~" at the end says that a holder saw the source drop all items
+// up to the last, and a "*" that it saw it drop only the last, so that this need not be shown again. A "!" says that the
+// source was seen not to fit the cursor, so that it must be.
 //
-// A Source is for one goroutine. If the connection to the source breaks, return from the handler, so that the next
-// grant makes these checks again.
+// Calls take turns, and once one has returned ErrSourceChanged, all do. If the connection to the source breaks, return from
+// the handler or call ResumeSource again. Check is not enough then, since it does not compare the last item.
 type Source[T any] struct {
+	mu      sync.Mutex
+	refusal error
+
 	to      Appender[T]
 	origin  uint64
 	history string // the checksum of the history that is being read
@@ -60,25 +68,33 @@ type Source[T any] struct {
 	savedHistory, savedItem string
 	mark                    string
 	neverReuses             bool
+	// A source that began with no cursor is starting until it stores an item. It may start at any that it had then, or just after them.
+	starting         bool
+	earliest, latest uint64
 }
 
-// ResumeSource checks the grant's cursor against the source. Read from Source.Next on, and give each item to Source.Send.
+// ResumeSource checks the grant's latest cursor against the source. Read from Source.Next on, and give each item to Source.Send.
 // A reader that names its source can find a new one, so once it is open, ask the source again and call Source.Check.
 //
 // With no cursor, reading starts at the oldest item that is kept. It then sends a cursor for that place, as the
 // Appender's Send does, so that a later grant notices if the source drops items before any is stored.
 func ResumeSource[T any](to Appender[T], info SourceInfo) (*Source[T], error) {
 	s := &Source[T]{to: to, origin: info.Origin, history: checksum([]byte(info.History)), due: max(info.First, info.Origin), neverReuses: info.NeverReuses}
-	if len(to.Cursor()) == 0 {
+	cursor := to.Cursor()
+	if grant, ok := to.(interface{ latestCursor() []byte }); ok {
+		cursor = grant.latestCursor()
+	}
+	if len(cursor) == 0 {
+		s.starting, s.earliest, s.latest = true, s.due, info.End
 		return s.placed()
 	}
-	fields := cursorForm.FindStringSubmatch(strings.TrimSpace(string(to.Cursor())))
+	fields := cursorForm.FindStringSubmatch(strings.TrimSpace(string(cursor)))
 	if fields == nil {
-		return nil, invalid(fmt.Errorf("the cursor %q is not a source's: it must be a number, alone or with two checksums", to.Cursor()))
+		return nil, invalid(fmt.Errorf("the cursor %q is not a source's: it must be a number, alone or with two checksums", cursor))
 	}
 	count, err := strconv.ParseUint(fields[1], 10, 63)
 	if err != nil {
-		return nil, invalid(fmt.Errorf("the count in the cursor %q is too large", to.Cursor()))
+		return nil, invalid(fmt.Errorf("the count in the cursor %q is too large", cursor))
 	}
 	s.due, s.savedHistory, s.savedItem, s.mark = info.Origin+count, fields[2], fields[3], fields[4]
 	s.unchecked = count > 0
@@ -104,16 +120,20 @@ func (s *Source[T]) placed() (*Source[T], error) {
 }
 
 func (s *Source[T]) save(ctx context.Context, due uint64, item string, events ...T) error {
-	err := s.to.Send(ctx, s.cursor(due, item), events...)
+	err := s.to.Send(ctx, s.cursor(due, s.history, item), events...)
 	if err == nil {
 		s.due, s.unchecked, s.savedHistory, s.savedItem, s.mark = due, false, s.history, item, ""
+		s.starting = s.starting && item == noItem
 	}
 	return err
 }
 
 // note saves the same cursor with a mark.
 func (s *Source[T]) note(mark string) error {
-	err := s.to.Send(context.Background(), s.cursor(s.due, cmp.Or(s.savedItem, noItem)+mark))
+	if s.mark == mark {
+		return nil
+	}
+	err := s.to.Send(context.Background(), s.cursor(s.due, cmp.Or(s.savedHistory, s.history), cmp.Or(s.savedItem, noItem)+mark))
 	if err == nil {
 		s.mark = mark
 	}
@@ -122,9 +142,6 @@ func (s *Source[T]) note(mark string) error {
 
 // doubt returns a refusal, and notes it in the cursor, so that it lasts even if the source then drops the evidence.
 func (s *Source[T]) doubt(refusal error) error {
-	if s.mark == doubtMark {
-		return refusal
-	}
 	return errors.Join(refusal, s.note(doubtMark))
 }
 
@@ -134,35 +151,60 @@ func (s *Source[T]) recreated() bool { return s.savedHistory != "" && s.savedHis
 
 // Next returns the number of the item to read next. At first that is the last one stored, if the source still has it.
 func (s *Source[T]) Next() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.unchecked {
 		return s.due - 1
 	}
 	return s.due
 }
 
-// Check compares the cursor with what the source says now. Call it after opening a reader and before sending any of
-// its items, and every few seconds while the source is quiet: if that has dropped the last stored item, Check notes
-// so in the cursor, without which the next grant would refuse to go on.
+// inTurn makes a call, unless an earlier one was refused.
+func (s *Source[T]) inTurn(call func() error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.refusal != nil {
+		return s.refusal
+	}
+	err := call()
+	if errors.Is(err, ErrSourceChanged) {
+		s.refusal = err
+	}
+	return err
+}
+
+// Check compares the cursor with what the source says now. Call it every few seconds while the source is quiet: if that has
+// dropped the last stored item, Check notes so in the cursor, without which the next grant would refuse to go on. Call it
+// also before you send a reader's first item, or its first after a quiet time, since the source may have begun again meanwhile.
 func (s *Source[T]) Check(info SourceInfo) error {
-	var refusal error
+	return s.inTurn(func() error { return s.check(info) })
+}
+
+func (s *Source[T]) check(info SourceInfo) error {
+	first, otherHistory := max(info.First, s.origin), checksum([]byte(info.History)) != s.history
 	switch {
-	case checksum([]byte(info.History)) != s.history:
-		refusal = errRecreated
-	case info.End < s.due: // which is no proof, since a deposed leader says the same
-		refusal = fmt.Errorf("%w: it ends before item %d, which was stored, so it has lost items or an outdated server has answered", ErrSourceChanged, s.due-1)
-	case info.First > s.due:
-		return s.dropped(info.First)
-	case info.First < s.due:
-		return nil
-	case s.unchecked:
+	case otherHistory && s.savedHistory == "": // the next grant would trust the count, whatever items it then finds
+		return s.doubt(errRecreated)
+	case otherHistory:
+		return errRecreated
+	case info.End < s.due:
+		return s.doubt(fmt.Errorf("%w: it ends before item %d, which was stored, so it has lost items or an outdated server has answered", ErrSourceChanged, s.due-1))
+	case first > s.due && s.starting && first <= s.latest:
+		return s.save(context.Background(), first, noItem)
+	case first > s.due:
+		return s.dropped(first)
+	case first < s.due && (s.mark == agedMark || s.savedItem == noItem && s.mark == ""):
+		return s.doubt(fmt.Errorf("%w: it has the item %d, which it had dropped, so it has gone back or an outdated server has answered", ErrSourceChanged, first))
+	case s.unchecked && first == s.due:
 		return s.doWithoutLast()
-	case s.mark == "" && s.knowsLast():
+	case s.unchecked || !s.knowsLast():
+		return nil
+	case first == s.due:
 		return s.note(agedMark)
+	case info.NewestDropped && info.End == s.due:
+		return s.note(deletedMark)
 	}
-	if refusal != nil && s.savedHistory == "" { // the next grant would trust the count, whatever items it then finds
-		return s.doubt(refusal)
-	}
-	return refusal
+	return nil
 }
 
 func (s *Source[T]) knowsLast() bool { return s.savedItem != "" && s.savedItem != noItem }
@@ -174,7 +216,8 @@ func (s *Source[T]) doWithoutLast() error {
 	case s.recreated():
 		return errRecreated
 	case s.mark == doubtMark:
-		return fmt.Errorf("%w: it has lost items that were stored, and has dropped whatever got their numbers", ErrSourceChanged)
+		return fmt.Errorf("%w: it was seen to have lost items, and has dropped whatever got their numbers. If only an outdated server had answered, set the cursor to %d with `driftproof pool seek`",
+			ErrSourceChanged, s.due-s.origin)
 	case s.mark == "" && s.knowsLast() && !s.neverReuses:
 		return fmt.Errorf("%w: it dropped the last stored item while no worker looked, so it may have used numbers again. If it has not, set the cursor to %d with `driftproof pool seek`",
 			ErrSourceChanged, s.due-s.origin)
@@ -191,14 +234,18 @@ func (s *Source[T]) dropped(next uint64) error {
 // The identity must tell the item from any other that could get its number: give its time of writing and its content.
 // For an item that you do not want, give no events.
 func (s *Source[T]) Send(ctx context.Context, number uint64, identity []byte, events ...T) error {
-	item := checksum(identity)
+	return s.inTurn(func() error { return s.send(ctx, number, checksum(identity), events) })
+}
+
+func (s *Source[T]) send(ctx context.Context, number uint64, item string, events []T) error {
 	switch {
+	case s.starting && s.earliest <= number && number <= s.due: // the reader got it before it was dropped
 	case s.unchecked && number == s.due-1:
 		return s.compareLast(ctx, item)
 	case s.unchecked && s.recreated():
 		return errRecreated
 	case number < s.due:
-		return fmt.Errorf("%w: it gave item %d where %d was due", ErrSourceChanged, number, s.due)
+		return s.doubt(fmt.Errorf("%w: it gave item %d where %d was due", ErrSourceChanged, number, s.due))
 	case number > s.due:
 		return s.dropped(number)
 	case s.unchecked:
@@ -218,22 +265,20 @@ func (s *Source[T]) compareLast(ctx context.Context, item string) error {
 		return s.save(ctx, s.due, item) // only the cursor's checksums are new
 	case s.recreated():
 		return errRecreated
-	case s.savedItem == noItem && s.mark != doubtMark:
-		return fmt.Errorf("%w: it has the item %d, which it had dropped, so it has gone back or an outdated server has answered", ErrSourceChanged, s.due-1)
 	}
 	return s.doubt(fmt.Errorf("%w: its item %d is not the one that was stored, so it has lost items and used their numbers again", ErrSourceChanged, s.due-1))
 }
 
 const (
-	doubtMark, agedMark = "!", "~"
+	doubtMark, agedMark, deletedMark = "!", "~", "*"
 	// noItem stands in a cursor for the checksum of the last item, until there is one.
 	noItem = "-"
 )
 
-var cursorForm = regexp.MustCompile(`^([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~]?))?$`)
+var cursorForm = regexp.MustCompile(`^([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~*]?))?$`)
 
-func (s *Source[T]) cursor(due uint64, item string) []byte {
-	return fmt.Appendf(nil, "%d %s %s", due-s.origin, s.history, item)
+func (s *Source[T]) cursor(due uint64, history, item string) []byte {
+	return fmt.Appendf(nil, "%d %s %s", due-s.origin, history, item)
 }
 
 func checksum(data []byte) string {

@@ -55,6 +55,7 @@ The last column marks each entry whose design has been replaced since.
 | [inboxes](inboxes.md) | Events from any producer, stored once with bounded memory and no clock | |
 | [subjects](subjects.md) | Where an event's subject lies, so that events without one cost nothing | |
 | [deleting-pools](deleting-pools.md) | Undoing a mistyped `pool create`, and using its shards' ids again | |
+| [inbox-cursors](inbox-cursors.md) | A block's cursor names its inbox, and one that does not fit is refused until a seek | |
 | [source-cursors](source-cursors.md) | A cursor names its source's history and last item, so that reused numbers skip nothing | |
 | [prefixes](prefixes.md) | One meaning for prefixes, and what keys can see | |
 | [adoption-faults](adoption-faults.md) | The grown pool that stopped all appends, and two more faults of adoption | |

@@ -36,11 +36,17 @@ even on an idle partition. An operator can type one.
 
 With `read_committed`, an aborted transaction and compaction leave the same gap. Refusing topics whose `cleanup.policy` is `compact` needs one more
 permission, and misses a policy that was changed and changed back. So the example reads each gap again with `read_uncommitted`: aborted records are there,
-and compacted ones are not. It costs a connection for each gap, which would matter only where many transactions abort.
+and compacted ones are not. It costs a second connection for each fetch that has gaps.
 Markers move the cursor too, which cures the stopped partition. The library can thus demand numbers with no gap at all.
 
 ## Reconnecting
 
 A check at the start of a grant is useless if the source's client resumes by number behind the handler's back, as JetStream's ordered consumer does.
 The example now uses a plain consumer in memory, which ends with its server. The handler fails, and the next grant checks again.
-A restart of NATS thus pauses a partition for up to 5 s, or 10 s in a cluster, where the consumer comes back empty. franz-go checks the leader epoch when it reconnects, and reports a loss as an error.
+A restart of NATS thus pauses a partition for up to 5 s, or 10 s in a cluster, where the consumer comes back empty. franz-go checks the leader epoch only once it has consumed a record, so the Kafka worker
+compares the last item again whenever a record comes from a later epoch.
+
+## What ends a refusal
+
+Every sign that the source has gone back is noted in the cursor, even if an outdated server could explain it. A seek ends that refusal, and so does the
+last stored item if the source shows it again. That is the same proof as any grant needs, and without it every deposed leader would cost a seek.

@@ -188,6 +188,10 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, _ error) {
 		err = client.Work(d.working, c.Pool, func(l *driftproof.Lease) error { return d.handle(ctx, l, c) })
 	case "work_blocks":
 		err = client.WorkBlocks(d.working, c.Pool, func(b *driftproof.Block) error { return d.handleBlock(ctx, b, c) })
+	case "read_inbox":
+		err = client.WorkBlocks(d.working, c.Pool, func(b *driftproof.Block) error { return d.readInbox(b, c) })
+	case "copy_source":
+		err = copySource(ctx, lease, events)
 	case "consume":
 		err = client.Consume(d.working, c.Pool, func(s *driftproof.Share) error { return d.handleShare(s, c) })
 	case "stop":

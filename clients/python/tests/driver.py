@@ -71,6 +71,25 @@ class Driver:
                 say(stored=block.name, token=block.token, next=start + await block.flush() + 1)
         await block.wait_draining()
 
+    async def read_inbox(self, block: driftproof.Block, c: dict[str, Any]) -> None:
+        async def place(e: driftproof.Event) -> list[tuple[int, bytes]]:
+            if e.data == b"flaky":
+                await self.fail_at_first(c)
+            if e.data == b"slow":
+                say(stored=block.name, seq=e.seq)
+                with contextlib.suppress(asyncio.CancelledError):
+                    await block.wait_draining()
+                return []
+            return [(block.shards.stop if e.data == b"misplaced" else block.shards.start, e.data)]
+
+        try:
+            await block.read_inbox(c["shard"], place)
+        except driftproof.DriftproofError as error:
+            say(stored=block.name, message=str(error))
+            raise
+        except RuntimeError:
+            await self.read_inbox(block, c)
+
     async def handle_share(self, share: driftproof.Share, c: dict[str, Any]) -> None:
         pages = share.pages(max_events=c["items"])
         if c["own"]:
@@ -172,6 +191,14 @@ class Driver:
                         raise
 
                 await (await self.client()).work_blocks(c["pool"], handle_block, stop=self.stop)
+            case "read_inbox":
+                client = await self.client()
+                await client.work_blocks(c["pool"], lambda block: self.read_inbox(block, c), stop=self.stop)
+            case "copy_source":
+                info = driftproof.SourceInfo(history="", first=0, end=len(events))
+                source = await driftproof.resume_source(self.leases[shard], info)
+                for n in range(source.next, len(events)):
+                    await source.send(n, events[n], events[n])
             case "consume":
                 client = await self.client()
                 await client.consume(c["pool"], lambda s: self.handle_share(s, c), stop=self.stop)

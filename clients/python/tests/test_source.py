@@ -1,5 +1,6 @@
 """The stories in clients/conformance/testdata/sources.json, which every client follows."""
 
+import asyncio
 import json
 import unittest
 from pathlib import Path
@@ -15,6 +16,7 @@ class Letters:
 
     async def send(self, *events: bytes, cursor: bytes) -> None:
         self.cursor, self.stored = cursor, self.stored + b"".join(events)
+        await asyncio.sleep(0)
 
     async def grant(self, step: dict[str, Any]) -> None:
         def info(items: str) -> driftproof.SourceInfo:
@@ -23,11 +25,14 @@ class Letters:
                 origin=1,
                 first=1 + len(items) - len(items.lstrip(".")),
                 end=1 + len(items),
+                newest_dropped=items.endswith("."),
                 copies=step.get("copies", False),
                 never_reuses=step.get("never_reuses", False),
             )
 
-        source = await driftproof.resume_source(self, info(step["items"]))
+        source = await driftproof.resume_source(self, info(step.get("at_first", step["items"])))
+        if "at_first" in step:
+            await source.check(info(step["items"]))
         for number in range(source.next, len(step["items"]) + 1):
             if (item := step["items"][number - 1].encode()) != b".":
                 await source.send(number, item, item)
@@ -56,3 +61,13 @@ class Sources(unittest.IsolatedAsyncioTestCase):
                     self.assertEqual(letters.stored.decode(), step["stored"])
                     if "cursor" in step:
                         self.assertEqual(letters.cursor.decode(), step["cursor"])
+
+    async def test_calls_take_turns_and_a_refusal_lasts(self) -> None:
+        letters = Letters()
+        source = await driftproof.resume_source(letters, driftproof.SourceInfo(history="", first=0, end=1))
+        await source.send(0, "a", b"a")
+        await asyncio.gather(source.send(1, "b", b"b"), source.check(driftproof.SourceInfo(history="", first=1, end=2)))
+        self.assertEqual(letters.cursor.split()[0], b"2")
+        for call in source.check(driftproof.SourceInfo(history="", first=0, end=0)), source.send(2, "z", b"z"):
+            with self.assertRaises(driftproof.SourceChangedError):
+                await call

@@ -1,7 +1,9 @@
 import { checkInteger, type Data, type Message } from "./checks.js";
 import type { Doors } from "./doors.js";
+import { invalid } from "./errors.js";
 import type { Grant } from "./grant.js";
-import { followPartition } from "./inbox.js";
+import { InboxReader } from "./inbox.js";
+import type { Outbox } from "./outbox.js";
 import { type FeedPage, feed, type StoredEvent } from "./reads.js";
 
 /** What blocks and shares have in common. Each has one lease under it, and these are as for a Lease. */
@@ -43,7 +45,7 @@ export interface Item extends Message {
   readonly shard: number;
 }
 
-type Items = Item | readonly Item[];
+export type Items = Item | readonly Item[];
 
 /** One grant of adjacent shards of a pool, with one token and one cursor for them all. */
 export class Block extends Dealt {
@@ -55,6 +57,7 @@ export class Block extends Dealt {
   readonly cursor: Buffer;
   readonly #grant: Grant;
   readonly #doors: Doors;
+  #readingInbox = false;
 
   /** @internal */
   constructor(grant: Grant, doors: Doors) {
@@ -64,6 +67,11 @@ export class Block extends Dealt {
     this.first = this.index * this.length;
     this.cursor = grant.cursor;
     this.#grant = grant;
+  }
+
+  /** @internal */
+  get outbox(): Outbox {
+    return this.#grant.outbox;
   }
 
   /** How many of this grant's batches are known to be stored. They are the earliest. */
@@ -95,14 +103,18 @@ export class Block extends Dealt {
   /**
    * Follows its partition of an inbox from its cursor on, and appends the items that `handle` gives for each event. It
    * resolves once the block is draining. Each event's items are stored exactly once. But a later holder handles the
-   * event again if they were not stored, so `handle` should have no other effect.
+   * event again if they were not stored, so `handle` should have no other effect. After an error it may be called
+   * again, and goes on where it stopped.
    */
   async readInbox(inbox: string, handle: (event: StoredEvent) => Items | Promise<Items>): Promise<void> {
+    if (this.#readingInbox) throw invalid(`${this.name} is reading an inbox already, and has only one cursor`);
+    this.#readingInbox = true;
     try {
-      for await (const event of await followPartition(this.#doors, inbox, this))
-        await this.send(await handle(event), { cursor: `${event.seq}` });
+      await new InboxReader(this.#doors, this, inbox).read(handle);
     } catch (error) {
       if (!this.draining || error !== this.signal.reason) throw error;
+    } finally {
+      this.#readingInbox = false;
     }
   }
 

@@ -1,29 +1,109 @@
+// Reads a block's partition of an inbox. The Go client's `ReadInbox` has the same cursors.
+
 import { checkName } from "./checks.js";
-import type { Block } from "./dealt.js";
+import type { Block, Items } from "./dealt.js";
 import type { Doors } from "./doors.js";
-import { DriftproofError, invalid } from "./errors.js";
-import { read, type StoredEvent } from "./reads.js";
+import { AppendError, DriftproofError, invalid, TrimmedError } from "./errors.js";
+import { describe, read, type StoredEvent } from "./reads.js";
+import { checksum, latestCursor } from "./source.js";
 
-async function specOf(doors: Doors, name: string, signal: AbortSignal) {
-  try {
-    return (await doors.call((service, call) => service.listPools({ name }, call), { signal })).pools[0]?.spec;
-  } catch (error) {
-    if (error instanceof DriftproofError && error.code === "not_found") return undefined;
-    throw error;
+/** The reader of block 0 compares the inbox with the pool this often, since either may change. */
+const CHECK_GAP_MS = 5000;
+const CURSOR = /^([0-9]{1,15})(|[+!]| [0-9a-f]+)$/;
+const PAST_END = "has been past the end of its partition";
+
+/** @internal */
+export class InboxReader {
+  readonly #doors: Doors;
+  readonly #block: Block;
+  readonly #inbox: string;
+  readonly #partition: string;
+  /** It follows the number in the cursors. */
+  readonly #suffix: string;
+  #checkedAt = 0;
+
+  constructor(doors: Doors, block: Block, inbox: string) {
+    checkName(inbox);
+    this.#doors = doors;
+    this.#block = block;
+    this.#inbox = inbox;
+    this.#partition = `${inbox}/${block.index}`;
+    this.#suffix = ` ${checksum(inbox)}`;
   }
-}
 
-/** @internal It refuses an inbox of which some partition would have no reader, or that would look empty for ever. */
-export async function followPartition(doors: Doors, inbox: string, block: Block): Promise<AsyncIterable<StoredEvent>> {
-  const { name, index, signal } = block;
-  checkName(inbox);
-  const cursor = block.cursor.toString().trim();
-  if (!/^[0-9]*$/.test(cursor))
-    throw invalid(`the cursor ${JSON.stringify(cursor)} of ${name} is not a number in an inbox: set it with pool seek`);
-  const spec = await specOf(doors, inbox, signal);
-  if (!spec?.inbox) throw new DriftproofError("not_found", `there is no inbox ${JSON.stringify(inbox)}: create it`);
-  const blocks = (await specOf(doors, name.slice(0, name.lastIndexOf("/block/")), signal))?.partitions;
-  if (spec.shards !== blocks)
-    throw invalid(`the inbox has ${spec.shards} partitions and the pool has ${blocks}, and they must be equal`);
-  return read(doors, `${inbox}/${index}`, { from: Number(cursor) + 1, follow: true, signal });
+  async read(handle: (event: StoredEvent) => Items | Promise<Items>): Promise<void> {
+    const block = this.#block;
+    await this.#checkPartitions();
+    for await (const event of this.#eventsAfter(await this.#resume())) {
+      const items = await handle(event);
+      if (block.draining) return; // a function that has swallowed the abort may have returned too little
+      try {
+        await block.send(items, { cursor: `${event.seq}${this.#suffix}` });
+      } catch (error) {
+        if (!(error instanceof AppendError && error.code === "invalid" && error.cause instanceof Error)) throw error;
+        const refusal = `the items for event ${event.seq} of ${event.shard} are refused: ${error.cause.message}`;
+        throw new AppendError(error, error.outcome, error.seq, invalid(refusal));
+      }
+    }
+  }
+
+  async *#eventsAfter(last: number): AsyncGenerator<StoredEvent, void> {
+    const { name, signal } = this.#block;
+    try {
+      const options = { from: last + 1, follow: true, signal };
+      yield* read(this.#doors, this.#partition, options, () => this.#checkIfDue());
+    } catch (error) {
+      if (!(error instanceof TrimmedError)) throw error;
+      const seek = `driftproof pool seek ${name} --cursor ${error.first - 1}+`;
+      throw new TrimmedError(`${error.message}; to go on without those events, run \`${seek}\``, error.first);
+    }
+  }
+
+  /** Resolves with the last event that was handled. It refuses a cursor that would pass over others. */
+  async #resume(): Promise<number> {
+    const block = this.#block;
+    const cursor = latestCursor(block);
+    if (!cursor) return 0;
+    const refusal = (why: string) =>
+      invalid(`the cursor ${JSON.stringify(cursor)} of ${block.name} ${why}: set it with \`driftproof pool seek\``);
+    const [, digits, suffix = ""] = CURSOR.exec(cursor.trim()) ?? [];
+    if (!digits) throw refusal("is not a number in an inbox");
+    if (suffix === "!") throw refusal(PAST_END);
+    if (!["", "+", this.#suffix].includes(suffix)) throw refusal("belongs to another inbox");
+    const kept = await describe(this.#doors, this.#partition, block);
+    let last = Number(digits);
+    if (last >= kept.next) {
+      await block.send([], { cursor: `${last}!` }); // the refusal must outlast the partition's growth
+      throw refusal(PAST_END);
+    }
+    if (suffix === "+") last = Math.max(last, kept.first - 1);
+    if (suffix !== this.#suffix) await block.send([], { cursor: `${last}${this.#suffix}` });
+    return last;
+  }
+
+  async #checkIfDue(): Promise<void> {
+    if (this.#block.index === 0 && performance.now() - this.#checkedAt >= CHECK_GAP_MS) await this.#checkPartitions();
+  }
+
+  /** Refuses an inbox of which some partition would have no reader, or that would look empty for ever. */
+  async #checkPartitions(): Promise<void> {
+    const { name } = this.#block;
+    const spec = await this.#specOf(this.#inbox);
+    if (!spec?.inbox)
+      throw new DriftproofError("not_found", `there is no inbox ${JSON.stringify(this.#inbox)}: create it`);
+    const blocks = (await this.#specOf(name.slice(0, name.lastIndexOf("/block/"))))?.partitions;
+    if (spec.shards !== blocks)
+      throw invalid(`the inbox has ${spec.shards} partitions and the pool has ${blocks}, and they must be equal`);
+    this.#checkedAt = performance.now();
+  }
+
+  async #specOf(name: string) {
+    const { signal } = this.#block;
+    try {
+      return (await this.#doors.call((service, call) => service.listPools({ name }, call), { signal })).pools[0]?.spec;
+    } catch (error) {
+      if (error instanceof DriftproofError && error.code === "not_found") return undefined;
+      throw error;
+    }
+  }
 }

@@ -38,6 +38,8 @@ export class Outbox {
   confirmed = 0;
   doubted = 0;
   size = 0;
+  /** That of the latest append. */
+  cursor: Uint8Array | undefined;
   /** Window keeps these two. */
   parked = false;
   answeredIn = 0;
@@ -73,6 +75,7 @@ export class Outbox {
   add({ events, subjects, shards, cursor, size }: Append): void {
     const last = this.#batches.at(-1);
     const made = ++this.made;
+    this.cursor = cursor;
     if (last && !last.sent && last.size + size <= JOINED_BYTES) {
       if (subjects) {
         last.subjects = padded(last.subjects, last.events.length);

@@ -100,7 +100,12 @@ function stored(shard: string, { seq, token, timeUnixMs, subject, data }: Event)
 }
 
 /** @internal */
-export async function* read(doors: Doors, shard: string, options: ReadOptions): AsyncGenerator<MarkedEvent, void> {
+export async function* read(
+  doors: Doors,
+  shard: string,
+  options: ReadOptions,
+  afterPage?: () => Promise<void>,
+): AsyncGenerator<MarkedEvent, void> {
   const { signal, follow } = options;
   const stale = Boolean(options.stale);
   checkName(shard);
@@ -129,6 +134,7 @@ export async function* read(doors: Doors, shard: string, options: ReadOptions): 
       yield Object.assign(stored(shard, event), { mark: page.mark });
     }
     if (!follow && page.next >= end) return;
+    await afterPage?.();
   }
 }
 

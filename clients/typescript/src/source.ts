@@ -2,6 +2,8 @@
 
 import { checkInteger, type Data } from "./checks.js";
 import { DriftproofError, invalid } from "./errors.js";
+import type { Outbox } from "./outbox.js";
+import { Turns } from "./turns.js";
 
 /** What a source says about one of its partitions. */
 export interface SourceInfo {
@@ -11,6 +13,8 @@ export interface SourceInfo {
   first: number;
   /** The number of the next item to be written. */
   end: number;
+  /** The item before `end` is gone, although older ones may be kept, as when it had a time to live of its own. */
+  newestDropped?: boolean | undefined;
   /** The number of a new partition's first item: 0 in Kafka, which is the default, and 1 in JetStream. */
   origin?: number | undefined;
   /** Goes on in another history that has the last stored item. Set it only if no writer can repeat an identity. */
@@ -25,20 +29,25 @@ export interface SourceInfo {
 /** A Block, for which T is Item, or a Lease, for which T is Data. */
 export interface Appender<T> {
   readonly cursor: Buffer;
+  /** @internal */
+  readonly outbox?: Outbox;
   send(events: T | readonly T[], options: { cursor: Data }): Promise<unknown>;
 }
 
 const DOUBTED = "!";
 const AGED = "~";
+const DELETED = "*";
 const NO_ITEM = "-";
-const CURSOR = /^([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~]?))?$/;
+const CURSOR = /^([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~*]?))?$/;
 const RECREATED = "it has been created again, and its numbers are those of other items";
 
-const changed = (why: string) =>
-  new DriftproofError("source_changed", `the source no longer matches the cursor: ${why}`);
+/** @internal Returns the cursor that a block or a lease has last sent, or else that of its grant. */
+export function latestCursor<T>(to: Appender<T>): string {
+  return Buffer.from(to.outbox?.cursor ?? to.cursor).toString();
+}
 
-/** FNV-1a of 64 bits, in two halves. Its prime is 2^40 + 0x1b3. */
-function checksum(data: Data): string {
+/** @internal FNV-1a of 64 bits, in two halves. Its prime is 2^40 + 0x1b3. */
+export function checksum(data: Data): string {
   let high = 0xcbf29ce4;
   let low = 0x84222325;
   for (const byte of typeof data === "string" ? Buffer.from(data) : data) {
@@ -58,6 +67,7 @@ function checkNumbers({ first, end, origin = 0 }: SourceInfo): void {
 /**
  * Checks the cursor of a block or a lease against its source, and rejects with `source_changed` if items may be skipped.
  * Read from `Source.next` on, and give each item to `Source.send`. With no cursor, reading starts at the oldest item.
+ * A second call under one grant goes on from the latest cursor that was sent.
  */
 export async function resumeSource<T>(to: Appender<T>, info: SourceInfo): Promise<Source<T>> {
   checkNumbers(info);
@@ -66,7 +76,10 @@ export async function resumeSource<T>(to: Appender<T>, info: SourceInfo): Promis
   return source;
 }
 
-/** Keeps a source's cursor. Await each call. If the connection to the source breaks, return from the handler. */
+/**
+ * Keeps a source's cursor. Calls take turns, and once one has rejected with `source_changed`, all do. If the connection
+ * to the source breaks, return from the handler or call `resumeSource` again.
+ */
 export class Source<T> {
   readonly #to: Appender<T>;
   readonly #origin: number;
@@ -78,6 +91,10 @@ export class Source<T> {
   #unchecked = false;
   /** What the latest cursor says. All are empty if it is a count alone. */
   #saved = { history: "", item: "", mark: "" };
+  /** With no cursor, these are the numbers at which it may start, until it has stored an item. */
+  #starts: { earliest: number; latest: number } | undefined;
+  readonly #turns = new Turns(1);
+  #refusal: DriftproofError | undefined;
 
   /** @internal */
   constructor(to: Appender<T>, info: SourceInfo) {
@@ -90,8 +107,8 @@ export class Source<T> {
 
   /** @internal */
   async resume(info: SourceInfo): Promise<void> {
-    if (this.#to.cursor.length > 0) {
-      const text = this.#to.cursor.toString();
+    const text = latestCursor(this.#to);
+    if (text) {
       const [, digits, history = "", item = "", mark = ""] = CURSOR.exec(text.trim()) ?? [];
       const count = Number(digits);
       if (!Number.isSafeInteger(count)) {
@@ -102,8 +119,10 @@ export class Source<T> {
       this.#unchecked = count > 0;
       this.#saved = { history, item, mark };
       const shown = this.#unchecked && info.first < this.#due && this.#due <= info.end;
-      if (this.#recreated && !(shown && info.copies)) throw changed(RECREATED);
+      if (this.#recreated && !(shown && info.copies)) throw this.#changed(RECREATED);
       await this.check(info);
+    } else {
+      this.#starts = { earliest: this.#due, latest: info.end };
     }
     if (!this.#unchecked && !this.#saved.history) await this.#save(this.#due, NO_ITEM);
   }
@@ -114,29 +133,40 @@ export class Source<T> {
   }
 
   /**
-   * Compares the cursor with what the source says now. Call it after opening a reader, and every few seconds while the
-   * source is quiet: if that has dropped the last stored item, this notes so in the cursor, without which the next
-   * grant would refuse to go on.
+   * Compares the cursor with what the source says now. Call it every few seconds while the source is quiet: if that
+   * has dropped the last stored item, this notes so in the cursor, without which the next grant would refuse to go on.
+   * Call it also before you send a reader's first item, or its first after a quiet time, since the source may have
+   * begun again meanwhile.
    */
   async check(info: SourceInfo): Promise<void> {
     checkNumbers(info);
-    const due = this.#due;
-    let refusal = "";
-    if (checksum(info.history) !== this.#history) {
-      refusal = RECREATED;
-    } else if (info.end < due) {
-      // This is no proof, since a deposed leader says the same.
-      refusal = `it ends before item ${due - 1}, which was stored, so it has lost items or an outdated server has answered`;
-    } else if (info.first > due) {
-      throw this.#dropped(info.first);
-    } else if (info.first === due && this.#unchecked) {
-      this.#doWithoutLast();
-    } else if (info.first === due && this.#needsLast) {
+    await this.#inTurn(() => this.#check(info));
+  }
+
+  #inTurn(call: () => Promise<void>): Promise<void> {
+    return this.#turns.run(() => (this.#refusal ? Promise.reject(this.#refusal) : call()));
+  }
+
+  async #check(info: SourceInfo): Promise<void> {
+    const [due, saved, first] = [this.#due, this.#saved, Math.max(info.first, this.#origin)];
+    const outdated = "or an outdated server has answered";
+    // With a count alone, the next grant would trust it, whatever items it then finds.
+    if (checksum(info.history) !== this.#history)
+      throw saved.history ? this.#changed(RECREATED) : await this.#doubt(RECREATED);
+    if (info.end < due)
+      throw await this.#doubt(`it ends before item ${due - 1}, which was stored, so it has lost items ${outdated}`);
+    if (first > due) {
+      if (!this.#mayStartAt(first)) throw this.#dropped(first);
+      await this.#save(first, NO_ITEM);
+    } else if (first < due && (saved.mark === AGED || (saved.item === NO_ITEM && !saved.mark))) {
+      throw await this.#doubt(`it has the item ${first}, which it had dropped, so it has gone back ${outdated}`);
+    } else if (this.#unchecked) {
+      if (first === due) this.#doWithoutLast();
+    } else if (this.#knowsLast && first === due) {
       await this.#note(AGED);
+    } else if (this.#knowsLast && info.newestDropped && info.end === due) {
+      await this.#note(DELETED);
     }
-    if (!refusal) return;
-    if (!this.#saved.history) await this.#note(DOUBTED); // the next grant would trust the count, whatever it finds
-    throw changed(refusal);
   }
 
   /**
@@ -146,9 +176,14 @@ export class Source<T> {
   async send(number: number, identity: Data, events: T | readonly T[] = []): Promise<void> {
     checkInteger("an item's number", number, 0);
     const item = checksum(identity);
+    await this.#inTurn(() => this.#send(number, item, events));
+  }
+
+  async #send(number: number, item: string, events: T | readonly T[]): Promise<void> {
     if (this.#unchecked && number === this.#due - 1) return this.#compareLast(item);
-    if (this.#unchecked && this.#recreated) throw changed(RECREATED);
-    if (number < this.#due) throw changed(`it gave item ${number} where ${this.#due} was due`);
+    if (this.#unchecked && this.#recreated) throw this.#changed(RECREATED);
+    if (number < this.#due && !this.#mayStartAt(number))
+      throw await this.#doubt(`it gave item ${number} where ${this.#due} was due`);
     if (number > this.#due) throw this.#dropped(number);
     if (this.#unchecked) this.#doWithoutLast();
     await this.#save(number + 1, item, events);
@@ -158,24 +193,40 @@ export class Source<T> {
     return this.#saved.history !== "" && this.#saved.history !== this.#history;
   }
 
-  get #needsLast(): boolean {
-    const { item, mark } = this.#saved;
-    return !mark && item !== "" && item !== NO_ITEM;
+  get #knowsLast(): boolean {
+    return this.#saved.item !== "" && this.#saved.item !== NO_ITEM;
+  }
+
+  #mayStartAt(number: number): boolean {
+    return this.#starts !== undefined && this.#starts.earliest <= number && number <= this.#starts.latest;
+  }
+
+  #changed(why: string): DriftproofError {
+    this.#refusal = new DriftproofError("source_changed", `the source no longer matches the cursor: ${why}`);
+    return this.#refusal;
+  }
+
+  /** Notes a refusal in the cursor, so that it lasts even if the source then drops the evidence. */
+  async #doubt(why: string): Promise<DriftproofError> {
+    const refusal = this.#changed(why);
+    await this.#note(DOUBTED);
+    return refusal;
   }
 
   #dropped(next: number): DriftproofError {
-    return changed(`it has dropped the items ${this.#due} to ${next - 1}, which were not yet stored`);
+    return this.#changed(`it has dropped the items ${this.#due} to ${next - 1}, which were not yet stored`);
   }
 
   #doWithoutLast(): void {
-    if (this.#recreated) throw changed(RECREATED);
-    if (this.#saved.mark === DOUBTED)
-      throw changed("it has lost items that were stored, and has dropped whatever got their numbers");
-    if (this.#needsLast && !this.#neverReuses) {
-      const remedy = `If it has not, set the cursor to ${this.#due - this.#origin} with \`driftproof pool seek\``;
-      throw changed(
-        `it dropped the last stored item while no worker looked, so it may have used numbers again. ${remedy}`,
-      );
+    if (this.#recreated) throw this.#changed(RECREATED);
+    const seek = `set the cursor to ${this.#due - this.#origin} with \`driftproof pool seek\``;
+    if (this.#saved.mark === DOUBTED) {
+      const why = "it was seen to have lost items, and has dropped whatever got their numbers";
+      throw this.#changed(`${why}. If only an outdated server had answered, ${seek}`);
+    }
+    if (this.#knowsLast && !this.#saved.mark && !this.#neverReuses) {
+      const why = "it dropped the last stored item while no worker looked, so it may have used numbers again";
+      throw this.#changed(`${why}. If it has not, ${seek}`);
     }
     this.#unchecked = false;
   }
@@ -188,23 +239,20 @@ export class Source<T> {
     } else if (saved.item === item || !saved.item) {
       await this.#save(this.#due, item);
     } else if (this.#recreated) {
-      throw changed(RECREATED);
-    } else if (saved.item === NO_ITEM && saved.mark !== DOUBTED) {
-      const cause = "so it has gone back or an outdated server has answered";
-      throw changed(`it has the item ${number}, which it had dropped, ${cause}`);
+      throw this.#changed(RECREATED);
     } else {
-      await this.#note(DOUBTED);
       const cause = "so it has lost items and used their numbers again";
-      throw changed(`its item ${number} is not the one that was stored, ${cause}`);
+      throw await this.#doubt(`its item ${number} is not the one that was stored, ${cause}`);
     }
   }
 
-  #cursor(due: number, item: string): string {
-    return `${due - this.#origin} ${this.#history} ${item}`;
+  #cursor(due: number, history: string, item: string): string {
+    return `${due - this.#origin} ${history} ${item}`;
   }
 
   async #save(due: number, item: string, events: T | readonly T[] = []): Promise<void> {
-    await this.#to.send(events, { cursor: this.#cursor(due, item) });
+    await this.#to.send(events, { cursor: this.#cursor(due, this.#history, item) });
+    if (item !== NO_ITEM) this.#starts = undefined;
     this.#due = due;
     this.#unchecked = false;
     this.#saved = { history: this.#history, item, mark: "" };
@@ -212,7 +260,8 @@ export class Source<T> {
 
   async #note(mark: string): Promise<void> {
     if (this.#saved.mark === mark) return;
-    await this.#to.send([], { cursor: this.#cursor(this.#due, (this.#saved.item || NO_ITEM) + mark) });
+    const { history, item } = this.#saved;
+    await this.#to.send([], { cursor: this.#cursor(this.#due, history || this.#history, (item || NO_ITEM) + mark) });
     this.#saved.mark = mark;
   }
 }

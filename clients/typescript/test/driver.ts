@@ -10,6 +10,7 @@ import {
   type Lease,
   LostEventsError,
   type Producer,
+  resumeSource,
   type Share,
 } from "driftproof";
 
@@ -98,6 +99,23 @@ async function handleBlock(block: Block, { items, shift }: Command): Promise<voi
   await block.untilDraining();
 }
 
+async function readInbox(block: Block, c: Command): Promise<void> {
+  try {
+    await block.readInbox(c.shard, async ({ seq, data }) => {
+      const text = data.toString();
+      if (text === "flaky" && ++calls <= (c.fail ?? 0)) throw new Error("this function is meant to fail");
+      if (text !== "slow") return { shard: block.first + (text === "misplaced" ? block.length : 0), data };
+      say({ stored: block.name, seq });
+      await block.untilDraining();
+      return [];
+    });
+  } catch (error) {
+    if (!(error instanceof DriftproofError)) return readInbox(block, c);
+    say({ stored: block.name, message: error.message });
+    throw error;
+  }
+}
+
 async function handleShare(share: Share, { fail = 0, own, position, items, event_ms }: Command): Promise<void> {
   const from = own && { position: position === undefined ? undefined : Buffer.from(position, "base64") };
   for await (const page of share.pages({ maxEvents: items, ...from })) {
@@ -149,6 +167,14 @@ const operations: Record<string, (c: Command) => Promise<object | undefined>> = 
   },
   async work_blocks(c): Promise<undefined> {
     await (await connect()).workBlocks(c.pool, (block) => handleBlock(block, c), { signal: stop.signal });
+  },
+  async read_inbox(c): Promise<undefined> {
+    await (await connect()).workBlocks(c.pool, (block) => readInbox(block, c), { signal: stop.signal });
+  },
+  async copy_source(c): Promise<undefined> {
+    const items = c.events ?? [];
+    const source = await resumeSource(leaseOf(c), { history: "", first: 0, end: items.length });
+    for (const item of items.slice(source.next)) await source.send(source.next, item, item);
   },
   async consume(c): Promise<undefined> {
     await (await connect()).consume(c.pool, (share) => handleShare(share, c), { signal: stop.signal });

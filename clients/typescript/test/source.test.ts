@@ -3,7 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { type Block, type Data, type Lease, resumeSource, type SourceInfo } from "../src/index.js";
 
-type Step = Partial<Record<"history" | "then" | "seek" | "refusal" | "cursor", string>> &
+type Step = Partial<Record<"history" | "at_first" | "then" | "seek" | "refusal" | "cursor", string>> &
   Partial<Record<"copies" | "never_reuses", boolean>> & { items: string; stored: string };
 
 const path = new URL("../../../conformance/testdata/sources.json", import.meta.url);
@@ -24,10 +24,12 @@ class Letters {
       origin: 1,
       first: 1 + items.search(/[^.]|$/),
       end: 1 + items.length,
+      newestDropped: items.endsWith("."),
       copies: step.copies,
       neverReuses: step.never_reuses,
     });
-    const source = await resumeSource<string>(this, info(step.items));
+    const source = await resumeSource<string>(this, info(step.at_first ?? step.items));
+    if (step.at_first) await source.check(info(step.items));
     for (let number = source.next; number <= step.items.length; number++) {
       const item = step.items.charAt(number - 1);
       if (item !== ".") await source.send(number, item, item);
@@ -53,3 +55,13 @@ for (const [name, steps] of Object.entries(stories)) {
     }
   });
 }
+
+test("calls take turns, and a refusal lasts", async () => {
+  const letters = new Letters();
+  const source = await resumeSource<string>(letters, { history: "", first: 0, end: 1 });
+  await source.send(0, "a", "a");
+  await Promise.all([source.send(1, "b", "b"), source.check({ history: "", first: 1, end: 2 })]);
+  assert.match(letters.cursor.toString(), /^2 /);
+  await assert.rejects(source.check({ history: "", first: 0, end: 0 }), /has lost items/);
+  await assert.rejects(source.send(2, "z", "z"), /has lost items/);
+});

@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"testing"
@@ -25,6 +27,7 @@ type letters struct {
 	copies bool
 
 	neverReuses bool
+	atFirst     string // unless it is empty, what the source has until its reader is open
 }
 
 func (l *letters) Cursor() []byte { return l.cursor }
@@ -41,9 +44,13 @@ func (l *letters) read(history, items string, origin uint64, later ...string) er
 	info := func(items string) driftproof.SourceInfo {
 		end := origin + uint64(len(items))
 		first := end - uint64(len(strings.TrimLeft(items, ".")))
-		return driftproof.SourceInfo{History: history, Origin: origin, First: first, End: end, Copies: l.copies, NeverReuses: l.neverReuses}
+		return driftproof.SourceInfo{History: history, Origin: origin, First: first, End: end, Copies: l.copies, NeverReuses: l.neverReuses,
+			NewestDropped: strings.HasSuffix(items, ".")}
 	}
-	source, err := driftproof.ResumeSource(l, info(items))
+	source, err := driftproof.ResumeSource(l, info(cmp.Or(l.atFirst, items)))
+	if err == nil && l.atFirst != "" {
+		err = source.Check(info(items))
+	}
 	if err != nil {
 		return err
 	}
@@ -58,19 +65,20 @@ func (l *letters) read(history, items string, origin uint64, later ...string) er
 	return err
 }
 
-// The clients for Python and TypeScript follow the same stories.
+// The other clients follow the same stories.
 func TestSourceStories(t *testing.T) {
 	var stories map[string][]struct {
 		History, Items, Then, Seek, Refusal, Stored, Cursor string
 
 		Copies      bool
-		NeverReuses bool `json:"never_reuses"`
+		NeverReuses bool   `json:"never_reuses"`
+		AtFirst     string `json:"at_first"`
 	}
 	check(t, json.Unmarshal(must(os.ReadFile("../../../clients/conformance/testdata/sources.json"))(t), &stories))
 	for name, steps := range stories {
 		var l letters
 		for _, step := range steps {
-			if l.copies, l.neverReuses = step.Copies, step.NeverReuses; step.Seek != "" {
+			if l.copies, l.neverReuses, l.atFirst = step.Copies, step.NeverReuses, step.AtFirst; step.Seek != "" {
 				l.cursor = []byte(step.Seek)
 			}
 			err := l.read(step.History, step.Items, 1, strings.Fields(step.Then)...)
@@ -78,6 +86,63 @@ func TestSourceStories(t *testing.T) {
 				step.Cursor != "" && string(l.cursor) != step.Cursor {
 				t.Errorf("%s: the step %+v gave %v, with %q stored and the cursor %q", name, step, err, l.stored, l.cursor)
 			}
+		}
+	}
+}
+
+// A source grows, drops its oldest items and loses its newest at random. The cursor must pass no item that any grant could have seen.
+func TestNoHistoryOfASourceMakesItsCursorSkip(t *testing.T) {
+	for seed := range uint64(5000) {
+		var l letters
+		var items []byte
+		random, first, next, seen := rand.New(rand.NewPCG(seed, 0)), 0, byte('0'), map[byte]bool{}
+		change := func() string {
+			for range random.IntN(4) {
+				switch random.IntN(5) {
+				case 0, 1:
+					first += random.IntN(len(items) - first + 1)
+				case 2:
+					items = items[:random.IntN(len(items)+1)]
+					first = min(first, len(items))
+				default:
+					items, next = append(items, next), next+1
+				}
+			}
+			return strings.Repeat(".", first) + string(items[first:])
+		}
+		for range 12 {
+			_ = l.read("", change(), 1) // a refusal is always safe
+			for _, item := range items[first:] {
+				seen[item] = true
+			}
+			skipped := false
+			for _, item := range items {
+				stored := strings.Count(l.stored, string(item))
+				if stored > 1 || stored == 1 && skipped {
+					t.Fatalf("seed %d: the source has had %q, and %q is stored", seed, items, l.stored)
+				}
+				skipped = skipped || seen[item] && stored == 0
+			}
+		}
+	}
+}
+
+func TestASourceThatWasRefusedTakesNothingMore(t *testing.T) {
+	var l letters
+	source := must(driftproof.ResumeSource(&l, driftproof.SourceInfo{}))(t)
+	check(t, source.Send(t.Context(), 0, nil, 'a'))
+	wantError(t, source.Check(driftproof.SourceInfo{}), driftproof.ErrSourceChanged)
+	wantError(t, source.Send(t.Context(), 1, nil, 'z'), driftproof.ErrSourceChanged)
+}
+
+// This is what the manual tells a handler to do after a reconnect.
+func TestResumingAgainComparesTheLastItem(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	lease := must(cluster.Client(longLease).Acquire(ctx, "dock"))(t)
+	for _, item := range []string{"stored", "reused"} {
+		source := must(driftproof.ResumeSource(lease, driftproof.SourceInfo{End: 1}))(t)
+		if err := source.Send(ctx, source.Next(), []byte(item), []byte(item)); errors.Is(err, driftproof.ErrSourceChanged) != (item == "reused") {
+			t.Fatalf("the %s item gave %v", item, err)
 		}
 	}
 }

@@ -1,8 +1,7 @@
 """What a pool with partitions and a consumer group deal: blocks and shares. Each has one lease under it."""
 
-import inspect
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import AbstractAsyncContextManager
 from types import EllipsisType
 from typing import Any
@@ -10,13 +9,11 @@ from typing import Any
 from . import _reads
 from ._doors import Doors
 from ._errors import InvalidError
-from ._inbox import follow_partition
+from ._inbox import InboxReader, Items
 from ._lease import Lease
 from ._reads import Event, FeedPage
 from ._subjects import Data
 from .v1 import driftproof_pb2 as pb
-
-Items = Iterable[tuple[int, Data]]
 
 
 class _Dealt:
@@ -59,12 +56,12 @@ class Block(_Dealt):
     def __init__(self, lease: Lease) -> None:
         super().__init__(lease)
         self.shards = range(self.index * lease._block_shards, (self.index + 1) * lease._block_shards)
-        self.cursor = lease.cursor
+        self.cursor, self._outbox, self._reading_inbox = lease.cursor, lease._outbox, False
 
     @property
     def stored(self) -> int:
         """How many of this grant's batches are known to be stored. They are the earliest."""
-        return self._lease._outbox.confirmed
+        return self._outbox.confirmed
 
     async def send(self, *items: tuple[int, Data], cursor: bytes) -> None:
         """Send pairs of a shard and an event, and the cursor, as one batch: all of it is stored, or none.
@@ -104,14 +101,17 @@ class Block(_Dealt):
         """Follow its partition of an inbox from its cursor on, and append the items that `handle` gives for each event.
 
         It returns once the block is draining. Each event's items are stored exactly once. But a later holder handles
-        the event again if they were not stored, so `handle` should have no other effect.
+        the event again if they were not stored, so `handle` should have no other effect. After an error it may be
+        called again, and goes on where it stopped.
         """
-        async with self.until_draining():
-            async for event in await follow_partition(self._lease._session._doors, inbox, self.name, self.cursor):
-                items = handle(event)
-                if not isinstance(items, (list, tuple)) and inspect.isawaitable(items):  # the first test is far quicker
-                    items = await items
-                await self.send(*items, cursor=b"%d" % event.seq)
+        if self._reading_inbox:
+            raise InvalidError(f"{self.name} is reading an inbox already, and has only one cursor")
+        self._reading_inbox = True
+        try:
+            async with self.until_draining():
+                await InboxReader(self, inbox).read(handle)
+        finally:
+            self._reading_inbox = False
 
 
 class Share(_Dealt):

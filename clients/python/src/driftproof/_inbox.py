@@ -1,32 +1,105 @@
-"""Reads a block's partition of an inbox."""
+"""Reads a block's partition of an inbox. The Go client's `ReadInbox` has the same cursors."""
 
-from collections.abc import AsyncIterator
+import contextlib
+import inspect
+import re
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TYPE_CHECKING
 
 from . import _reads
-from ._doors import Doors
-from ._errors import InvalidError, NotFoundError
+from ._errors import InvalidError, NotFoundError, NotStoredError, TrimmedError
 from ._reads import Event
 from ._settings import check_name
+from ._source import checksum, latest_cursor
+from ._subjects import Data
+from ._tasks import now
 from .v1 import driftproof_pb2 as pb
 
+if TYPE_CHECKING:
+    from ._dealt import Block
 
-async def _spec(doors: Doors, name: str) -> pb.PoolSpec:
-    try:
-        return (await doors.call("ListPools", pb.ListPoolsRequest(name=name), pb.ListPoolsResponse)).pools[0].spec
-    except NotFoundError:
-        return pb.PoolSpec()
+Items = Iterable[tuple[int, Data]]
+
+_CHECK_GAP = 5.0  # the reader of block 0 compares the inbox with the pool this often, since either may change
+_CURSOR = re.compile(rb"([0-9]{1,15})(|[+!]| [0-9a-f]+)")
+_PAST_END = "has been past the end of its partition"
 
 
-async def follow_partition(doors: Doors, inbox: str, block: str, cursor: bytes) -> AsyncIterator[Event]:
-    """Refuse an inbox of which some partition would have no reader, or that would look empty for ever."""
-    check_name(inbox)
-    pool, _, index = block.rpartition("/block/")
-    if cursor and not cursor.strip().isdigit():
-        raise InvalidError(f"the cursor {cursor!r} of {block} is not a number in an inbox: set it with `pool seek`")
-    if not (spec := await _spec(doors, inbox)).HasField("inbox"):
-        raise NotFoundError(f"there is no inbox {inbox!r}: create it with `driftproof inbox create`")
-    if spec.shards != (blocks := (await _spec(doors, pool)).partitions):
-        raise InvalidError(f"the inbox has {spec.shards} partitions and the pool has {blocks}, and they must be equal")
-    request = pb.ReadRequest(shard=f"{inbox}/{index}")
-    setattr(request, "from", int(cursor or b"0") + 1)
-    return _reads.read(doors, request, follow=True)
+class InboxReader:
+    def __init__(self, block: "Block", inbox: str) -> None:
+        check_name(inbox)
+        self._block, self._doors = block, block._lease._session._doors
+        self._inbox, self._partition = inbox, f"{inbox}/{block.index}"
+        self._suffix = b" " + checksum(inbox).encode()  # it follows the number in the cursors
+        self._checked_at = now()
+
+    async def read(self, handle: Callable[[Event], Items | Awaitable[Items]]) -> None:
+        await self._check_partitions()
+        block, request = self._block, pb.ReadRequest(shard=self._partition)
+        setattr(request, "from", await self._resume() + 1)
+        async with contextlib.aclosing(_reads.read(self._doors, request, True, self._check_if_due)) as events:
+            while True:
+                try:
+                    event = await anext(events)
+                except TrimmedError as gone:
+                    seek = f"`driftproof pool seek {block.name} --cursor {gone.first - 1}+`"
+                    raise TrimmedError(f"{gone}; to go on without those events, run {seek}", gone.first) from None
+                items = handle(event)
+                if not isinstance(items, (list, tuple)) and inspect.isawaitable(items):  # the first test is far quicker
+                    items = await items
+                if block.draining:  # a function that has swallowed the cancellation may have returned too little
+                    return
+                try:
+                    await block.send(*items, cursor=b"%d%b" % (event.seq, self._suffix))
+                except NotStoredError as error:
+                    if not isinstance(error.reason, InvalidError):
+                        raise
+                    refusal = f"the items for event {event.seq} of {event.shard} are refused: {error.reason}"
+                    raise block._lease._invalid(refusal) from None
+
+    async def _resume(self) -> int:
+        """Return the last event that was handled. Refuse a cursor that would pass over others."""
+        block = self._block
+        if not (cursor := latest_cursor(block)):
+            return 0
+
+        def refusal(why: str) -> InvalidError:
+            return InvalidError(f"the cursor {cursor!r} of {block.name} {why}: set it with `driftproof pool seek`")
+
+        if not (fields := _CURSOR.fullmatch(cursor.strip())):
+            raise refusal("is not a number in an inbox")
+        last, suffix = int(fields[1]), fields[2]
+        if suffix == b"!":
+            raise refusal(_PAST_END)
+        if suffix not in (b"", b"+", self._suffix):
+            raise refusal("belongs to another inbox")
+        kept = await self._doors.call("Describe", pb.DescribeRequest(shard=self._partition), pb.ShardInfo)
+        if last >= kept.next:
+            await block.send(cursor=b"%d!" % last)  # the refusal must outlast the partition's growth
+            raise refusal(_PAST_END)
+        if suffix == b"+":
+            last = max(last, kept.first - 1)
+        if suffix != self._suffix:
+            await block.send(cursor=b"%d%b" % (last, self._suffix))
+        return last
+
+    async def _check_if_due(self) -> None:
+        if self._block.index == 0 and now() - self._checked_at >= _CHECK_GAP:
+            await self._check_partitions()
+
+    async def _check_partitions(self) -> None:
+        """Refuse an inbox of which some partition would have no reader, or that would look empty for ever."""
+        if not (spec := await self._spec(self._inbox)).HasField("inbox"):
+            raise NotFoundError(f"there is no inbox {self._inbox!r}: create it with `driftproof inbox create`")
+        blocks = (await self._spec(self._block.name.rpartition("/block/")[0])).partitions
+        if spec.shards != blocks:
+            counts = f"the inbox has {spec.shards} partitions and the pool has {blocks}"
+            raise InvalidError(f"{counts}, and they must be equal")
+        self._checked_at = now()
+
+    async def _spec(self, name: str) -> pb.PoolSpec:
+        try:
+            listed = await self._doors.call("ListPools", pb.ListPoolsRequest(name=name), pb.ListPoolsResponse)
+        except NotFoundError:
+            return pb.PoolSpec()
+        return listed.pools[0].spec

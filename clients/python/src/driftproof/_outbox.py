@@ -41,6 +41,7 @@ class Outbox:
         self.next = self.stored = seq
         self.made = self.confirmed = 0  # counts of appends, with or without events
         self.size = self._saves = 0
+        self.cursor = b""  # that of the latest append
         self.has_messages = False  # until then its events are all bytes, which are quicker to code
         self.flying: deque[Batch] = deque()
         self.waiting: deque[Batch] = deque()
@@ -58,6 +59,7 @@ class Outbox:
 
     def add(self, events: tuple[Data, ...], shards: list[int] | None, cursor: bytes, size: int) -> None:
         """Join appends that gather before the next request into one batch, which costs far less than one each."""
+        self.cursor = cursor
         self.made += 1
         self.size += size
         if self.waiting and not (last := self.waiting[-1]).sent and last.size + size <= _JOINED_BYTES:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from time import monotonic
@@ -88,7 +88,9 @@ class ShardInfo:
     cursor: bytes
 
 
-async def read(doors: Doors, request: pb.ReadRequest, follow: bool) -> AsyncIterator[MarkedEvent]:
+async def read(
+    doors: Doors, request: pb.ReadRequest, follow: bool, after_page: Callable[[], Awaitable[None]] | None = None
+) -> AsyncGenerator[MarkedEvent, None]:
     shard, since, end, mark = request.shard, request.since_unix_ms, 0, ""
     turn = Slice()
     async with contextlib.aclosing(stream_pages(doors, request)) as pages:
@@ -108,6 +110,8 @@ async def read(doors: Doors, request: pb.ReadRequest, follow: bool) -> AsyncIter
                     yield event
             if not follow and page.next >= end:
                 return
+            if after_page:
+                await after_page()
 
 
 async def feed(doors: Doors, request: pb.FeedRequest, follow: bool) -> AsyncIterator[FeedPage]:

@@ -1,15 +1,17 @@
 """The cursor of a source that numbers its items. The Go client's `Source` explains it, and has the same cursors."""
 
+import asyncio
 import re
 from dataclasses import dataclass
 from typing import Generic, Protocol, TypeVar
 
 from ._errors import InvalidError, SourceChangedError
+from ._outbox import Outbox
 
 T_contra = TypeVar("T_contra", contravariant=True)
 
-_DOUBTED, _AGED, _NO_ITEM = "!", "~", "-"
-_CURSOR = re.compile(r"([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~]?))?")
+_DOUBTED, _AGED, _DELETED, _NO_ITEM = "!", "~", "*", "-"
+_CURSOR = re.compile(r"([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~*]?))?")
 _RECREATED = "it has been created again, and its numbers are those of other items"
 
 
@@ -23,6 +25,8 @@ class SourceInfo:
     """The number of the oldest item that is kept."""
     end: int
     """The number of the next item to be written."""
+    newest_dropped: bool = False
+    """The item before `end` is gone, although older ones may be kept, as when it had a time to live of its own."""
     origin: int = 0
     """The number of a new partition's first item: 0 in Kafka, and 1 in JetStream."""
     copies: bool = False
@@ -40,7 +44,13 @@ class _Appender(Protocol[T_contra]):
     async def send(self, *events: T_contra, cursor: bytes) -> object: ...
 
 
-def _checksum(data: str | bytes) -> str:
+def latest_cursor(to: _Appender[T_contra]) -> bytes:
+    """Return the cursor that a block or a lease has last sent, or else that of its grant."""
+    outbox: Outbox | None = getattr(to, "_outbox", None)
+    return (outbox.cursor if outbox else b"") or to.cursor
+
+
+def checksum(data: str | bytes) -> str:
     """FNV-1a of 64 bits."""
     value = 0xCBF29CE484222325
     for byte in data.encode() if isinstance(data, str) else data:
@@ -52,6 +62,7 @@ async def resume_source(to: _Appender[T_contra], info: SourceInfo) -> "Source[T_
     """Check the cursor of a block or a lease against its source, and raise SourceChangedError if items may be skipped.
 
     Read from `Source.next` on, and give each item to `Source.send`. With no cursor, reading starts at the oldest item.
+    A second call under one grant goes on from the latest cursor that was sent.
     """
     source = Source(to, info)
     await source._resume(info)
@@ -59,25 +70,33 @@ async def resume_source(to: _Appender[T_contra], info: SourceInfo) -> "Source[T_
 
 
 class Source(Generic[T_contra]):
-    """Keeps a source's cursor, for one task. If the connection to the source breaks, return from the handler."""
+    """Keeps a source's cursor. Calls take turns, and once one has raised SourceChangedError, all do.
+
+    If the connection to the source breaks, return from the handler or call `resume_source` again.
+    """
 
     def __init__(self, to: _Appender[T_contra], info: SourceInfo) -> None:
         self._to, self._origin, self._never_reuses = to, info.origin, info.never_reuses
-        self._history, self._due = _checksum(info.history), max(info.first, info.origin)
+        self._history, self._due = checksum(info.history), max(info.first, info.origin)
         self._unchecked = False  # until the item before `_due` has been read again, or may be done without
         self._saved_history = self._saved_item = self._mark = ""  # what the latest cursor says
+        self._starts = range(0)  # with no cursor, the numbers at which it may start, until it has stored an item
+        self._turn = asyncio.Lock()
+        self._refusal = ""
 
     async def _resume(self, info: SourceInfo) -> None:
-        if self._to.cursor:
-            fields = _CURSOR.fullmatch(self._to.cursor.decode(errors="replace").strip())
+        if cursor := latest_cursor(self._to):
+            fields = _CURSOR.fullmatch(cursor.decode(errors="replace").strip())
             if not fields or int(fields[1]) >= 1 << 63:
                 rule = "it must be a number, alone or with two checksums"
-                raise InvalidError(f"the cursor {self._to.cursor!r} is not a source's: {rule}")
+                raise InvalidError(f"the cursor {cursor!r} is not a source's: {rule}")
             count, self._saved_history, self._saved_item, self._mark = fields.groups("")
             self._due, self._unchecked = info.origin + int(count), int(count) > 0
             if self._recreated and not (self._unchecked and info.first < self._due <= info.end and info.copies):
-                raise SourceChangedError(_RECREATED)
+                raise self._changed(_RECREATED)
             await self.check(info)
+        else:
+            self._starts = range(self._due, info.end + 1)
         if not self._unchecked and not self._saved_history:
             await self._save(self._due, _NO_ITEM)
 
@@ -89,39 +108,54 @@ class Source(Generic[T_contra]):
     async def check(self, info: SourceInfo) -> None:
         """Compare the cursor with what the source says now.
 
-        Call it after opening a reader, and every few seconds while the source is quiet: if that has dropped the last
-        stored item, this notes so in the cursor, without which the next grant would refuse to go on.
+        Call it every few seconds while the source is quiet: if that has dropped the last stored item, this notes so in
+        the cursor, without which the next grant would refuse to go on. Call it also before you send a reader's first
+        item, or its first after a quiet time, since the source may have begun again meanwhile.
         """
-        refusal = ""
-        if _checksum(info.history) != self._history:
-            refusal = _RECREATED
-        elif info.end < self._due:  # which is no proof, since a deposed leader says the same
-            refusal = f"it ends before item {self._due - 1}, which was stored, "
-            refusal += "so it has lost items or an outdated server has answered"
-        elif info.first > self._due:
-            raise self._dropped(info.first)
-        elif info.first == self._due and self._unchecked:
-            self._do_without_last()
-        elif info.first == self._due and self._needs_last:
+        async with self._turn:
+            if self._refusal:
+                raise self._changed(self._refusal)
+            await self._check(info, max(info.first, self._origin))
+
+    async def _check(self, info: SourceInfo, first: int) -> None:
+        due, outdated = self._due, "or an outdated server has answered"
+        if checksum(info.history) != self._history:
+            # With a count alone, the next grant would trust it, whatever items it then finds.
+            raise self._changed(_RECREATED) if self._saved_history else await self._doubt(_RECREATED)
+        if info.end < due:
+            raise await self._doubt(f"it ends before item {due - 1}, which was stored, so it has lost items {outdated}")
+        if first > due:
+            if first not in self._starts:
+                raise self._dropped(first)
+            await self._save(first, _NO_ITEM)
+        elif first < due and (self._mark == _AGED or (self._saved_item == _NO_ITEM and not self._mark)):
+            raise await self._doubt(f"it has the item {first}, which it had dropped, so it has gone back {outdated}")
+        elif self._unchecked:
+            if first == due:
+                self._do_without_last()
+        elif self._knows_last and first == due:
             await self._note(_AGED)
-        if refusal:
-            if not self._saved_history:  # the next grant would trust the count, whatever items it then finds
-                await self._note(_DOUBTED)
-            raise SourceChangedError(refusal)
+        elif self._knows_last and info.newest_dropped and info.end == due:
+            await self._note(_DELETED)
 
     async def send(self, number: int, identity: str | bytes, *events: T_contra) -> None:
         """Send the events of the item with this number, unless they are stored already. An item may have none.
 
         The identity must tell the item from any other that could get its number: give its time and its content.
         """
-        item = _checksum(identity)
+        async with self._turn:
+            if self._refusal:
+                raise self._changed(self._refusal)
+            await self._send(number, checksum(identity), events)
+
+    async def _send(self, number: int, item: str, events: tuple[T_contra, ...]) -> None:
         if self._unchecked and number == self._due - 1:
             await self._compare_last(item)
             return
         if self._unchecked and self._recreated:
-            raise SourceChangedError(_RECREATED)
-        if number < self._due:
-            raise SourceChangedError(f"it gave item {number} where {self._due} was due")
+            raise self._changed(_RECREATED)
+        if number < self._due and number not in self._starts:
+            raise await self._doubt(f"it gave item {number} where {self._due} was due")
         if number > self._due:
             raise self._dropped(number)
         if self._unchecked:
@@ -133,21 +167,35 @@ class Source(Generic[T_contra]):
         return self._saved_history not in ("", self._history)
 
     @property
-    def _needs_last(self) -> bool:
-        return not self._mark and self._saved_item not in ("", _NO_ITEM)
+    def _knows_last(self) -> bool:
+        return self._saved_item not in ("", _NO_ITEM)
+
+    def _changed(self, why: str) -> SourceChangedError:
+        self._refusal = why
+        return SourceChangedError(why)
+
+    async def _doubt(self, why: str) -> SourceChangedError:
+        """Note a refusal in the cursor, so that it lasts even if the source then drops the evidence."""
+        refusal = self._changed(why)
+        await self._note(_DOUBTED)
+        return refusal
 
     def _dropped(self, next_kept: int) -> SourceChangedError:
-        return SourceChangedError(f"it has dropped the items {self._due} to {next_kept - 1}, which were not yet stored")
+        return self._changed(f"it has dropped the items {self._due} to {next_kept - 1}, which were not yet stored")
 
     def _do_without_last(self) -> None:
         if self._recreated:
-            raise SourceChangedError(_RECREATED)
+            raise self._changed(_RECREATED)
+        seek = f"set the cursor to {self._due - self._origin} with `driftproof pool seek`"
         if self._mark == _DOUBTED:
-            raise SourceChangedError("it has lost items that were stored, and has dropped whatever got their numbers")
-        if self._needs_last and not self._never_reuses:
-            raise SourceChangedError(
+            raise self._changed(
+                "it was seen to have lost items, and has dropped whatever got their numbers. "
+                f"If only an outdated server had answered, {seek}"
+            )
+        if self._knows_last and not self._mark and not self._never_reuses:
+            raise self._changed(
                 "it dropped the last stored item while no worker looked, so it may have used numbers again. "
-                f"If it has not, set the cursor to {self._due - self._origin} with `driftproof pool seek`"
+                f"If it has not, {seek}"
             )
         self._unchecked = False
 
@@ -158,24 +206,23 @@ class Source(Generic[T_contra]):
         elif same or not self._saved_item:
             await self._save(self._due, item)
         elif self._recreated:
-            raise SourceChangedError(_RECREATED)
-        elif self._saved_item == _NO_ITEM and self._mark != _DOUBTED:
-            cause = "so it has gone back or an outdated server has answered"
-            raise SourceChangedError(f"it has the item {number}, which it had dropped, {cause}")
+            raise self._changed(_RECREATED)
         else:
-            await self._note(_DOUBTED)
             cause = "so it has lost items and used their numbers again"
-            raise SourceChangedError(f"its item {number} is not the one that was stored, {cause}")
+            raise await self._doubt(f"its item {number} is not the one that was stored, {cause}")
 
-    def _cursor(self, due: int, item: str) -> bytes:
-        return f"{due - self._origin} {self._history} {item}".encode()
+    def _cursor(self, due: int, history: str, item: str) -> bytes:
+        return f"{due - self._origin} {history} {item}".encode()
 
     async def _save(self, due: int, item: str, *events: T_contra) -> None:
-        await self._to.send(*events, cursor=self._cursor(due, item))
+        await self._to.send(*events, cursor=self._cursor(due, self._history, item))
         self._due, self._unchecked = due, False
         self._saved_history, self._saved_item, self._mark = self._history, item, ""
+        if item != _NO_ITEM:
+            self._starts = range(0)
 
     async def _note(self, mark: str) -> None:
         if self._mark != mark:
-            await self._to.send(cursor=self._cursor(self._due, (self._saved_item or _NO_ITEM) + mark))
+            history, item = self._saved_history or self._history, self._saved_item or _NO_ITEM
+            await self._to.send(cursor=self._cursor(self._due, history, item + mark))
             self._mark = mark

@@ -4,11 +4,11 @@ import io.github.driftproof.internal.core.Entry;
 import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Waits;
-import io.github.driftproof.internal.read.Partitions;
 import io.github.driftproof.internal.session.Grant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * the waiting and the errors are those of a {@link Lease}.
  */
 public final class Block extends Holding {
-  private volatile Cursor latest = cursor();
+  private final AtomicBoolean readingInbox = new AtomicBoolean();
 
   Block(Grant grant) {
     super(grant);
@@ -70,14 +70,7 @@ public final class Block extends Holding {
 
   private <T> T add(List<Item> items, Cursor cursor, boolean waitForRoom, Supplier<T> then)
       throws InterruptedException {
-    return grant.add(
-        () -> entries(items, cursor),
-        cursor.coded,
-        waitForRoom,
-        seq -> {
-          latest = cursor;
-          return then.get();
-        });
+    return grant.add(() -> entries(items, cursor), cursor.coded, waitForRoom, seq -> then.get());
   }
 
   private List<Entry> entries(List<Item> items, Cursor cursor) {
@@ -117,24 +110,18 @@ public final class Block extends Holding {
    * gives for each event, until the block is draining.
    *
    * <p>Each event's items are stored exactly once. But a later holder handles the event again if
-   * they were not stored, so the function should have no other effect.
+   * they were not stored, so the function should have no other effect. After an exception it may be
+   * called again, and goes on where it stopped.
    */
   public void readInbox(String inbox, Function<Event, List<Item>> place)
       throws InterruptedException {
-    untilDraining(
-        () -> {
-          try (var events =
-              new Results<>(Partitions.follow(grant.doors(), inbox, grant.change(), latest))) {
-            for (Event event = events.next();
-                event != null && !isDraining();
-                event = events.next()) {
-              List<Item> items = place.apply(event);
-              // A function that has swallowed the interrupt may have returned too little.
-              if (!isDraining()) {
-                send(items, Cursor.of(event.seq()));
-              }
-            }
-          }
-        });
+    if (readingInbox.getAndSet(true)) {
+      throw Errors.invalid("%s is reading an inbox already, and has only one cursor", name());
+    }
+    try {
+      untilDraining(() -> new InboxReader(this, inbox).read(place));
+    } finally {
+      readingInbox.set(false);
+    }
   }
 }

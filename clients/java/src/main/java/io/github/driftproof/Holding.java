@@ -52,6 +52,12 @@ public abstract sealed class Holding permits Lease, Block, Share {
     return Cursor.of(grant.change().getCursor().toByteArray());
   }
 
+  /** Returns the cursor of the latest append that it has taken, or else that of the grant. */
+  Cursor latestCursor() {
+    var sent = loop.get(grant.outbox()::cursor);
+    return sent.isEmpty() ? cursor() : Cursor.of(sent.toByteArray());
+  }
+
   /**
    * Says whether it is held at this instant. The process may pause right after, so only the token
    * is safe.

@@ -5,16 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.github.driftproof.internal.core.Errors;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Keeps the cursor of a source that numbers its items, such as Kafka, for one thread. The cursors
- * are those of the other clients.
+ * Keeps the cursor of a source that numbers its items, such as Kafka. The cursors are those of the
+ * other clients.
  *
  * <p>Read from {@link #next} on, and give each item to {@link #send}. A method fails with {@link
- * ErrorCode#SOURCE_CHANGED} rather than skip any item. If the connection to the source breaks,
- * return from the handler.
+ * ErrorCode#SOURCE_CHANGED} rather than skip any item, and all later calls then do. Calls take
+ * turns. If the connection to the source breaks, return from the handler or resume the source
+ * again.
  *
  * @param <T> a {@link Message} for a lease, or an {@link Item} for a block
  */
@@ -25,9 +27,10 @@ public final class Source<T> {
 
   private static final String DOUBTED = "!";
   private static final String AGED = "~";
+  private static final String DELETED = "*";
   private static final String NO_ITEM = "-";
   private static final Pattern CURSOR =
-      Pattern.compile("([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~]?))?");
+      Pattern.compile("([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~*]?))?");
   private static final String RECREATED =
       "it has been created again, and its numbers are those of other items";
 
@@ -48,6 +51,13 @@ public final class Source<T> {
   private String savedItem = "";
   private String mark = "";
 
+  // With no cursor, it may start at any of these numbers, until it has stored an item.
+  private long earliestStart;
+  private long latestStart = -1;
+
+  private final ReentrantLock turn = new ReentrantLock(true);
+  private DriftproofException refusal;
+
   private Source(Sink<T> sink, SourceInfo info) {
     this.sink = sink;
     origin = info.origin();
@@ -57,15 +67,16 @@ public final class Source<T> {
   }
 
   /**
-   * Checks a lease's cursor against its source. With no cursor, reading starts at the oldest item.
+   * Checks a lease's latest cursor against its source. With no cursor, reading starts at the oldest
+   * item.
    */
   public static Source<Message> resume(Lease lease, SourceInfo info) throws InterruptedException {
-    return resume(lease::send, lease.cursor(), info);
+    return resume(lease::send, lease.latestCursor(), info);
   }
 
   /** Does the same for a block. */
   public static Source<Item> resume(Block block, SourceInfo info) throws InterruptedException {
-    return resume(block::send, block.cursor(), info);
+    return resume(block::send, block.latestCursor(), info);
   }
 
   static <T> Source<T> resume(Sink<T> sink, Cursor cursor, SourceInfo info)
@@ -75,9 +86,12 @@ public final class Source<T> {
       source.load(cursor);
       boolean hasLast = source.unchecked && info.first() < source.due && source.due <= info.end();
       if (source.isRecreated() && !(hasLast && info.copies())) {
-        throw changed(RECREATED);
+        throw source.changed(RECREATED);
       }
       source.check(info);
+    } else {
+      source.earliestStart = source.due;
+      source.latestStart = info.end();
     }
     if (!source.unchecked && source.savedHistory.isEmpty()) {
       source.save(source.due, NO_ITEM, List.of());
@@ -106,41 +120,76 @@ public final class Source<T> {
    * source still has it.
    */
   public long next() {
-    return unchecked ? due - 1 : due;
+    turn.lock();
+    try {
+      return unchecked ? due - 1 : due;
+    } finally {
+      turn.unlock();
+    }
   }
 
   /**
-   * Compares the cursor with what the source says now. Call it after opening a reader, and every
-   * few seconds while the source is quiet: if that has dropped the last stored item, this notes so
-   * in the cursor, without which the next grant would refuse to go on.
+   * Compares the cursor with what the source says now. Call it every few seconds while the source
+   * is quiet: if that has dropped the last stored item, this notes so in the cursor, without which
+   * the next grant would refuse to go on. Call it also before you send a reader's first item, or
+   * its first after a quiet time, since the source may have begun again meanwhile.
    */
   public void check(SourceInfo info) throws InterruptedException {
-    if (!checksum(info.history().getBytes(UTF_8)).equals(history)) {
-      throw doubt(changed(RECREATED));
-    } else if (info.end() < due) {
-      // That is no proof, since a deposed leader says the same.
-      throw doubt(
-          changed(
-              "it ends before item %d, which was stored, so it has lost items or an outdated server"
-                  + " has answered",
-              due - 1));
-    } else if (info.first() > due) {
-      throw dropped(info.first());
-    } else if (info.first() == due && unchecked) {
-      doWithoutLast();
-    } else if (info.first() == due && needsLast()) {
-      note(AGED);
+    inTurn(() -> compare(info));
+  }
+
+  private void inTurn(Holding.Task<RuntimeException> call) throws InterruptedException {
+    turn.lockInterruptibly();
+    try {
+      if (refusal != null) {
+        throw refusal;
+      }
+      call.run();
+    } finally {
+      turn.unlock();
     }
   }
 
-  /**
-   * With a bare count for a cursor, the next grant would trust it, whatever items it then finds.
-   */
-  private DriftproofException doubt(DriftproofException refusal) throws InterruptedException {
-    if (savedHistory.isEmpty()) {
-      note(DOUBTED);
+  private void compare(SourceInfo info) throws InterruptedException {
+    long first = Math.max(info.first(), origin);
+    String outdated = " or an outdated server has answered";
+    if (!checksum(info.history().getBytes(UTF_8)).equals(history)) {
+      // With a count alone, the next grant would trust it, whatever items it then finds.
+      throw savedHistory.isEmpty() ? doubt(RECREATED) : changed(RECREATED);
+    } else if (info.end() < due) {
+      throw doubt(
+          "it ends before item %d, which was stored, so it has lost items" + outdated, due - 1);
+    } else if (first > due) {
+      if (!mayStartAt(first)) {
+        throw dropped(first);
+      }
+      save(first, NO_ITEM, List.of());
+    } else if (first < due && hadDroppedAll()) {
+      throw doubt(
+          "it has the item %d, which it had dropped, so it has gone back" + outdated, first);
+    } else {
+      noteDrops(info, first);
     }
-    return refusal;
+  }
+
+  private void noteDrops(SourceInfo info, long first) throws InterruptedException {
+    if (unchecked) {
+      if (first == due) {
+        doWithoutLast();
+      }
+    } else if (knowsLast() && first == due) {
+      note(AGED);
+    } else if (knowsLast() && info.newestDropped() && info.end() == due) {
+      note(DELETED);
+    }
+  }
+
+  /** Notes a refusal in the cursor, so that it lasts even if the source then drops the evidence. */
+  private DriftproofException doubt(String format, Object... arguments)
+      throws InterruptedException {
+    DriftproofException doubt = changed(format, arguments);
+    note(DOUBTED);
+    return doubt;
   }
 
   /**
@@ -149,28 +198,40 @@ public final class Source<T> {
    * and its content.
    */
   public void send(long number, byte[] identity, List<T> events) throws InterruptedException {
+    inTurn(() -> take(number, checksum(identity), events));
+  }
+
+  private void take(long number, String item, List<T> events) throws InterruptedException {
     if (unchecked && number == due - 1) {
-      compareLast(checksum(identity));
+      compareLast(item);
       return;
     }
     if (unchecked && isRecreated()) {
       throw changed(RECREATED);
-    } else if (number < due) {
-      throw changed("it gave item %d where %d was due", number, due);
+    } else if (number < due && !mayStartAt(number)) {
+      throw doubt("it gave item %d where %d was due", number, due);
     } else if (number > due) {
       throw dropped(number);
     } else if (unchecked) {
       doWithoutLast();
     }
-    save(number + 1, checksum(identity), events);
+    save(number + 1, item, events);
   }
 
   private boolean isRecreated() {
     return !savedHistory.isEmpty() && !savedHistory.equals(history);
   }
 
-  private boolean needsLast() {
-    return mark.isEmpty() && !savedItem.isEmpty() && !savedItem.equals(NO_ITEM);
+  private boolean mayStartAt(long number) {
+    return earliestStart <= number && number <= latestStart;
+  }
+
+  private boolean hadDroppedAll() {
+    return mark.equals(AGED) || (savedItem.equals(NO_ITEM) && mark.isEmpty());
+  }
+
+  private boolean knowsLast() {
+    return !savedItem.isEmpty() && !savedItem.equals(NO_ITEM);
   }
 
   private void doWithoutLast() {
@@ -178,8 +239,10 @@ public final class Source<T> {
       throw changed(RECREATED);
     } else if (mark.equals(DOUBTED)) {
       throw changed(
-          "it has lost items that were stored, and has dropped whatever got their numbers");
-    } else if (needsLast() && !neverReuses) {
+          "it was seen to have lost items, and has dropped whatever got their numbers. If only an"
+              + " outdated server had answered, set the cursor to %d with `driftproof pool seek`",
+          due - origin);
+    } else if (knowsLast() && mark.isEmpty() && !neverReuses) {
       throw changed(
           "it dropped the last stored item while no worker looked, so it may have used numbers"
               + " again. If it has not, set the cursor to %d with `driftproof pool seek`",
@@ -196,14 +259,8 @@ public final class Source<T> {
       save(due, item, List.of());
     } else if (isRecreated()) {
       throw changed(RECREATED);
-    } else if (savedItem.equals(NO_ITEM) && !mark.equals(DOUBTED)) {
-      throw changed(
-          "it has the item %d, which it had dropped, so it has gone back or an outdated server has"
-              + " answered",
-          due - 1);
     } else {
-      note(DOUBTED);
-      throw changed(
+      throw doubt(
           "its item %d is not the one that was stored, so it has lost items and used their numbers"
               + " again",
           due - 1);
@@ -211,7 +268,10 @@ public final class Source<T> {
   }
 
   private void save(long next, String item, List<T> events) throws InterruptedException {
-    sink.send(events, cursor(next, item));
+    sink.send(events, cursor(next, history, item));
+    if (!item.equals(NO_ITEM)) {
+      latestStart = -1;
+    }
     due = next;
     unchecked = false;
     savedHistory = history;
@@ -221,13 +281,15 @@ public final class Source<T> {
 
   private void note(String latest) throws InterruptedException {
     if (!mark.equals(latest)) {
-      sink.send(List.of(), cursor(due, (savedItem.isEmpty() ? NO_ITEM : savedItem) + latest));
+      String item = savedItem.isEmpty() ? NO_ITEM : savedItem;
+      sink.send(
+          List.of(), cursor(due, savedHistory.isEmpty() ? history : savedHistory, item + latest));
       mark = latest;
     }
   }
 
-  private Cursor cursor(long next, String item) {
-    return Cursor.of((next - origin) + " " + history + " " + item);
+  private Cursor cursor(long next, String ofHistory, String item) {
+    return Cursor.of((next - origin) + " " + ofHistory + " " + item);
   }
 
   private DriftproofException dropped(long nextKept) {
@@ -235,13 +297,17 @@ public final class Source<T> {
         "it has dropped the items %d to %d, which were not yet stored", due, nextKept - 1);
   }
 
-  private static DriftproofException changed(String format, Object... arguments) {
-    return Errors.of(
-        ErrorCode.SOURCE_CHANGED, "the source no longer matches the cursor: " + format, arguments);
+  private DriftproofException changed(String format, Object... arguments) {
+    refusal =
+        Errors.of(
+            ErrorCode.SOURCE_CHANGED,
+            "the source no longer matches the cursor: " + format,
+            arguments);
+    return refusal;
   }
 
   /** Returns FNV-1a of 64 bits. */
-  private static String checksum(byte[] data) {
+  static String checksum(byte[] data) {
     long sum = 0xCBF29CE484222325L;
     for (byte each : data) {
       sum = (sum ^ Byte.toUnsignedLong(each)) * 0x100000001B3L;

@@ -10,9 +10,22 @@ package io.github.driftproof;
  * @param end the number of the next item to be written
  * @param copies see {@link #allowingCopies}
  * @param neverReuses see {@link #neverReusing}
+ * @param newestDropped see {@link #withNewestDropped}
  */
 public record SourceInfo(
-    String history, long origin, long first, long end, boolean copies, boolean neverReuses) {
+    String history,
+    long origin,
+    long first,
+    long end,
+    boolean copies,
+    boolean neverReuses,
+    boolean newestDropped) {
+  /** Describes a partition that drops its oldest items first. */
+  public SourceInfo(
+      String history, long origin, long first, long end, boolean copies, boolean neverReuses) {
+    this(history, origin, first, end, copies, neverReuses, false);
+  }
+
   /** Describes a partition, with neither allowance. */
   public SourceInfo(String history, long origin, long first, long end) {
     this(history, origin, first, end, false, false);
@@ -24,7 +37,7 @@ public record SourceInfo(
    * journal/source-cursors.md.
    */
   public SourceInfo allowingCopies() {
-    return new SourceInfo(history, origin, first, end, true, neverReuses);
+    return new SourceInfo(history, origin, first, end, true, neverReuses, newestDropped);
   }
 
   /**
@@ -33,6 +46,14 @@ public record SourceInfo(
    * journal/source-cursors.md.
    */
   public SourceInfo neverReusing() {
-    return new SourceInfo(history, origin, first, end, copies, true);
+    return new SourceInfo(history, origin, first, end, copies, true, newestDropped);
+  }
+
+  /**
+   * Says that the item before the end is gone, although older ones may be kept, as when it had a
+   * time to live of its own.
+   */
+  public SourceInfo withNewestDropped() {
+    return new SourceInfo(history, origin, first, end, copies, neverReuses, true);
   }
 }

@@ -34,7 +34,8 @@ class SourceTest {
         1 + dropped,
         1 + items.length(),
         text(step, "copies").equals("true"),
-        text(step, "never_reuses").equals("true"));
+        text(step, "never_reuses").equals("true"),
+        items.endsWith("."));
   }
 
   private void store(List<String> events, Cursor latest) {
@@ -44,7 +45,11 @@ class SourceTest {
 
   private void grant(JsonObject step) throws InterruptedException {
     String items = text(step, "items");
-    Source<String> source = Source.resume(this::store, cursor, info(step, items));
+    String atFirst = step.has("at_first") ? text(step, "at_first") : items;
+    Source<String> source = Source.resume(this::store, cursor, info(step, atFirst));
+    if (step.has("at_first")) {
+      source.check(info(step, items));
+    }
     for (int number = (int) source.next(); number <= items.length(); number++) {
       String item = items.substring(number - 1, number);
       if (!item.equals(".")) {

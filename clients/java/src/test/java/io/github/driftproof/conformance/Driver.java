@@ -119,6 +119,9 @@ public final class Driver {
       case "work" -> await(client().work(command.pool, dealt -> work.count(dealt, command)));
       case "work_blocks" ->
           await(client().workBlocks(command.pool, block -> work.count(block, command)));
+      case "read_inbox" ->
+          await(client().workBlocks(command.pool, block -> work.readInbox(block, command)));
+      case "copy_source" -> Work.copySource(lease, command.messages());
       case "consume" ->
           await(client().consume(command.pool, share -> work.consume(share, command)));
       case "stop" -> stop.complete(null);

@@ -3,13 +3,17 @@ package io.github.driftproof.conformance;
 import io.github.driftproof.AppendException;
 import io.github.driftproof.Block;
 import io.github.driftproof.Cursor;
+import io.github.driftproof.DriftproofException;
 import io.github.driftproof.ErrorCode;
+import io.github.driftproof.Event;
 import io.github.driftproof.FeedPage;
 import io.github.driftproof.Item;
 import io.github.driftproof.Lease;
 import io.github.driftproof.Message;
 import io.github.driftproof.PageOptions;
 import io.github.driftproof.Share;
+import io.github.driftproof.Source;
+import io.github.driftproof.SourceInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +80,36 @@ final class Work {
       throw failure;
     }
     block.awaitDraining();
+  }
+
+  void readInbox(Block block, Command command) throws InterruptedException {
+    try {
+      block.readInbox(command.shard, event -> place(block, event, command));
+    } catch (DriftproofException failure) {
+      Driver.say(Map.of("stored", block.name(), "message", failure.getMessage()));
+      throw failure;
+    } catch (IllegalStateException meant) {
+      readInbox(block, command);
+    }
+  }
+
+  private List<Item> place(Block block, Event event, Command command) {
+    if (event.text().equals("flaky")) {
+      failAtFirst(command);
+    } else if (event.text().equals("slow")) {
+      Driver.say(Map.of("stored", block.name(), "seq", event.seq()));
+      block.whenDraining().join();
+      return List.of();
+    }
+    int shift = event.text().equals("misplaced") ? block.size() : 0;
+    return List.of(new Item(block.first() + shift, event.message()));
+  }
+
+  static void copySource(Lease lease, List<Message> items) throws InterruptedException {
+    var source = Source.resume(lease, new SourceInfo("", 0, 0, items.size()));
+    for (Message item : items.subList((int) source.next(), items.size())) {
+      source.send(source.next(), item.data(), List.of(item));
+    }
   }
 
   void consume(Share share, Command command) throws InterruptedException {

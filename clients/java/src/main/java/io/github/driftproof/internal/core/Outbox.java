@@ -36,6 +36,7 @@ public final class Outbox {
   private long confirmed;
   private long saves;
   private long size;
+  private ByteString latestCursor = ByteString.EMPTY;
 
   /** The appends after those confirmed, up to this one, were given up and may be stored. */
   private long doubted;
@@ -72,6 +73,11 @@ public final class Outbox {
   /** Returns the first number that is not known to be stored. */
   public long stored() {
     return stored;
+  }
+
+  /** Returns the cursor of the latest append. */
+  public ByteString cursor() {
+    return latestCursor;
   }
 
   public long made() {
@@ -129,6 +135,7 @@ public final class Outbox {
       last.entries.addAll(entries);
     }
     last.cursor = cursor;
+    latestCursor = cursor;
     last.made = ++made;
     last.size += cost;
     size += cost;

@@ -1,0 +1,134 @@
+package conformance
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/driftproof/driftproof"
+)
+
+const firstBlock = "parcels/block/0"
+
+// inbox creates one with these events, and the pool that reads it.
+func (w *world) inbox(name string, events ...string) {
+	w.must(w.client.Admin().PutPool(w.ctx, driftproof.Pool{Name: "parcels", Shards: 1, Partitions: 1}))
+	w.must(w.client.Admin().PutInbox(w.ctx, driftproof.Inbox{Name: name, Partitions: 1}))
+	w.publish(name, events...)
+}
+
+func (w *world) publish(inbox string, events ...string) {
+	producer, err := w.client.NewProducer(w.ctx, inbox, driftproof.ProducerOptions{})
+	w.must(err)
+	for _, e := range events {
+		w.must(producer.Publish(w.ctx, driftproof.Message{Data: []byte(e)}))
+	}
+}
+
+func (w *world) seek(cursor string) {
+	w.must(w.client.Admin().Seek(w.ctx, firstBlock, driftproof.SeekOptions{Cursor: []byte(cursor)}))
+}
+
+func (w *world) awaitParcels(events ...string) {
+	w.Helper()
+	w.await("the last event is in its shard", func() bool { return slices.Contains(w.text("parcels/0"), events[len(events)-1]) })
+	w.equal("the shard", w.text("parcels/0"), events)
+}
+
+func (d *driver) readInbox(inbox string) call {
+	return d.start(command{Op: "read_inbox", Pool: "parcels", Shard: inbox})
+}
+
+// awaitStop waits until so many more readers have stopped for this reason.
+func (d *driver) awaitStop(readers int, reason string) {
+	d.world.Helper()
+	before := len(d.confirmations())
+	d.world.await("a reader stops with: "+reason, func() bool {
+		other := func(r reply) bool { return !strings.Contains(r.Message, reason) }
+		return len(slices.DeleteFunc(d.confirmations()[before:], other)) >= readers
+	})
+}
+
+func aSecondInboxReadGoesOnWhereTheFirstStopped(w *world) {
+	w.inbox("arrivals", "a", "b", "flaky", "c")
+	w.driver(longLease).start(command{Op: "read_inbox", Pool: "parcels", Shard: "arrivals", Fail: 1})
+	w.awaitParcels("a", "b", "flaky", "c")
+	w.equal("the cursor", string(w.describe(firstBlock).Cursor), "4 b10bc22ca203cc53")
+}
+
+func aSecondResumeOfASourceGoesOnWhereTheFirstStopped(w *world) {
+	d := w.driver(longLease)
+	d.acquire("dock")
+	d.do(command{Op: "copy_source", Shard: "dock", Events: []string{"a", "b"}})
+	d.do(command{Op: "copy_source", Shard: "dock", Events: []string{"a", "b", "c"}})
+	d.do(command{Op: "flush", Shard: "dock"})
+	w.equal("the stream", w.text("dock"), "[a b c]")
+}
+
+func anEventWhoseFunctionWasInterruptedIsHandledAgain(w *world) {
+	w.inbox("arrivals", "a", "slow")
+	d := w.driver(longLease)
+	reading := d.readInbox("arrivals")
+	w.await("the function waits", func() bool { return len(d.confirmations()) > 0 })
+	d.stopWork(reading)
+	d.cursorIs(firstBlock, "1 b10bc22ca203cc53")
+}
+
+func anInboxReaderStopsJustBeforeARefusedItem(w *world) {
+	w.inbox("arrivals", "a", "b", "misplaced", "c")
+	d := w.driver(longLease)
+	d.readInbox("arrivals")
+	d.awaitStop(2, "event 3 of arrivals/0")
+	w.seek("3")
+	w.awaitParcels("a", "b", "c")
+}
+
+func aCursorPastTheEndOfAnInboxIsRefusedUntilASeek(w *world) {
+	w.inbox("arrivals", "a")
+	w.seek("2")
+	d := w.driver(longLease)
+	d.readInbox("arrivals")
+	d.awaitStop(1, "past the end")
+	w.publish("arrivals", "b", "c")
+	d.awaitStop(2, "past the end")
+	w.seek("0")
+	w.awaitParcels("a", "b", "c")
+}
+
+func theCursorOfAnotherInboxIsRefused(w *world) {
+	w.inbox("arrivals", "a")
+	w.inbox("departures", "x", "y")
+	first, second := w.driver(longLease), w.driver(longLease)
+	reading := first.readInbox("arrivals")
+	w.awaitParcels("a")
+	first.stopWork(reading)
+	second.readInbox("departures")
+	second.awaitStop(1, "another inbox")
+	w.seek("0")
+	w.awaitParcels("a", "x", "y")
+}
+
+func aTrimmedInboxSaysHowToGoOn(w *world) {
+	w.inbox("arrivals", "a", "b", "c")
+	trim := func(before driftproof.Seq) {
+		_, err := w.client.Admin().Trim(w.ctx, "arrivals/0", before)
+		w.must(err)
+	}
+	trim(2)
+	d := w.driver(longLease)
+	d.readInbox("arrivals")
+	d.awaitStop(1, "driftproof pool seek parcels/block/0 --cursor 1+")
+	trim(3) // as a rule of retention would
+	w.seek("1+")
+	w.awaitParcels("c")
+}
+
+func anInboxReaderNoticesAPartitionThatHasNoReader(w *world) {
+	w.inbox("arrivals")
+	w.seek("0")
+	d := w.driver(longLease)
+	d.readInbox("arrivals")
+	w.await("the reader has begun", func() bool { return string(w.describe(firstBlock).Cursor) != "0" })
+	w.must(w.client.Admin().DeletePool(w.ctx, "arrivals"))
+	w.must(w.client.Admin().PutInbox(w.ctx, driftproof.Inbox{Name: "arrivals", Partitions: 2}))
+	d.awaitStop(1, "they must be equal")
+}

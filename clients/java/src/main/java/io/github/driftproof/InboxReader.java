@@ -1,0 +1,165 @@
+package io.github.driftproof;
+
+import io.github.driftproof.internal.core.Checks;
+import io.github.driftproof.internal.core.Errors;
+import io.github.driftproof.internal.doors.Doors;
+import io.github.driftproof.internal.net.Rpc;
+import io.github.driftproof.internal.read.StreamRead;
+import io.github.driftproof.v1.DescribeRequest;
+import io.github.driftproof.v1.ListPoolsRequest;
+import io.github.driftproof.v1.PoolSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads a block's partition of an inbox. The Go client's ReadInbox has the same cursors. */
+final class InboxReader {
+  /** The reader of block 0 compares the inbox with the pool this often, since either may change. */
+  private static final Duration CHECK_GAP = Duration.ofSeconds(5);
+
+  private static final Pattern CURSOR = Pattern.compile("([0-9]{1,15})(|[+!]| [0-9a-f]+)");
+  private static final String PAST_END = "has been past the end of its partition";
+
+  private final Block block;
+  private final Doors doors;
+  private final String inbox;
+  private final String partition;
+
+  /** It follows the number in the cursors. */
+  private final String suffix;
+
+  private long checkedAt;
+
+  InboxReader(Block block, String inbox) {
+    this.block = block;
+    this.inbox = inbox;
+    doors = block.grant.doors();
+    partition = inbox + "/" + block.index();
+    suffix = " " + Source.checksum(Checks.name(inbox, "inbox's name").toByteArray());
+  }
+
+  void read(Function<Event, List<Item>> place) throws InterruptedException {
+    checkPartitions();
+    var request = ReadOptions.from(resume() + 1).request.toBuilder().setShard(partition).build();
+    try (var events = new Results<>(new StreamRead(doors, request, true))) {
+      for (Event event = next(events); event != null && !block.isDraining(); ) {
+        List<Item> items = place.apply(event);
+        if (block.isDraining()) {
+          return; // a function that has swallowed the interrupt may have returned too little
+        }
+        send(event, items);
+        event = next(events);
+      }
+    }
+  }
+
+  private Event next(Results<Event> events) throws InterruptedException {
+    while (true) {
+      if (block.index() == 0 && System.nanoTime() - checkedAt >= CHECK_GAP.toNanos()) {
+        checkPartitions();
+      }
+      try {
+        return events.next(CHECK_GAP);
+      } catch (TimeoutException quiet) {
+        continue;
+      } catch (TrimmedException gone) {
+        String seek = "driftproof pool seek " + block.name() + " --cursor " + (gone.first() - 1);
+        throw new TrimmedException(
+            gone.getMessage() + "; to go on without those events, run `" + seek + "+`",
+            gone.first());
+      }
+    }
+  }
+
+  private void send(Event event, List<Item> items) throws InterruptedException {
+    try {
+      block.send(items, Cursor.of(event.seq() + suffix));
+    } catch (AppendException failure) {
+      if (failure.code() != ErrorCode.INVALID) {
+        throw failure;
+      }
+      var refusal =
+          Errors.invalid(
+              "the items for event %d of %s are refused: %s",
+              event.seq(), partition, failure.getCause().getMessage());
+      throw new AppendException(
+          block.name(), block.token(), failure.seq(), failure.outcome(), refusal);
+    }
+  }
+
+  /** Returns the last event that was handled. It refuses a cursor that would pass over others. */
+  private long resume() throws InterruptedException {
+    Cursor cursor = block.latestCursor();
+    if (cursor.isEmpty()) {
+      return 0;
+    }
+    Matcher fields = CURSOR.matcher(cursor.coded.toStringUtf8().strip());
+    if (!fields.matches()) {
+      throw refusal(cursor, "is not a number in an inbox");
+    }
+    long last = Long.parseLong(fields.group(1));
+    String saved = fields.group(2);
+    if (saved.equals("!")) {
+      throw refusal(cursor, PAST_END);
+    } else if (!List.of("", "+", suffix).contains(saved)) {
+      throw refusal(cursor, "belongs to another inbox");
+    }
+    var kept = doors.await(Rpc.DESCRIBE, DescribeRequest.newBuilder().setShard(partition).build());
+    if (last >= kept.getNext()) {
+      // The refusal must outlast the partition's growth.
+      block.send(List.of(), Cursor.of(last + "!"));
+      throw refusal(cursor, PAST_END);
+    }
+    if (saved.equals("+")) {
+      last = Math.max(last, kept.getFirst() - 1);
+    }
+    if (!saved.equals(suffix)) {
+      block.send(List.of(), Cursor.of(last + suffix));
+    }
+    return last;
+  }
+
+  private DriftproofException refusal(Cursor cursor, String why) {
+    return Errors.invalid(
+        "the cursor \"%s\" of %s %s: set it with `driftproof pool seek`",
+        cursor, block.name(), why);
+  }
+
+  /**
+   * Refuses an inbox of which some partition would have no reader, or that would look empty for
+   * ever.
+   */
+  private void checkPartitions() throws InterruptedException {
+    PoolSpec spec = specOf(inbox);
+    if (!spec.hasInbox()) {
+      throw Errors.of(
+          ErrorCode.NOT_FOUND,
+          "there is no inbox \"%s\": create it with `driftproof inbox create`",
+          inbox);
+    }
+    int blocks = specOf(block.grant.change().getPool()).getPartitions();
+    if (spec.getShards() != blocks) {
+      throw Errors.invalid(
+          "the inbox has %d partitions and the pool has %d, and they must be equal",
+          spec.getShards(), blocks);
+    }
+    checkedAt = System.nanoTime();
+  }
+
+  private PoolSpec specOf(String name) throws InterruptedException {
+    try {
+      return doors
+          .await(Rpc.LIST_POOLS, ListPoolsRequest.newBuilder().setName(name).build())
+          .getPools(0)
+          .getSpec();
+    } catch (DriftproofException refusal) {
+      if (refusal.code() != ErrorCode.NOT_FOUND) {
+        throw refusal;
+      }
+      return PoolSpec.getDefaultInstance();
+    }
+  }
+}
