@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -213,4 +214,74 @@ func TestTransactionsLeaveNoGapThatStopsThePartition(t *testing.T) {
 func TestAWorkerThatCannotReachKafkaGivesUpItsBlocks(t *testing.T) {
 	k := startKafka(t)
 	sourcetest.CutOffWorker(t, k.env(), "KAFKA_BROKERS="+sourcetest.SilentAddress(t), k.publish)
+}
+
+// At first the worker is told that three records have come and gone. A new leader then begins at offset 0.
+func TestAQuietPartitionThatBeginsAgainIsRefused(t *testing.T) {
+	k := startKafka(t)
+	s := sourcetest.NewStory(t, k.env(), k.publish)
+	var begunAgain atomic.Bool
+	k.cluster.ControlKey(kmsg.ListOffsets.Int16(), func(r kmsg.Request) (kmsg.Response, error, bool) {
+		if k.cluster.KeepControl(); begunAgain.Load() {
+			return nil, nil, false
+		}
+		if r.(*kmsg.ListOffsetsRequest).Topics[0].Partitions[0].Timestamp == latest {
+			begunAgain.Store(true)
+			k.cluster.SleepControl(func() {
+				k.cluster.ShufflePartitionLeaders()
+				s.Publish("vwxyz")
+			})
+		}
+		response := r.ResponseKind().(*kmsg.ListOffsetsResponse)
+		response.Topics = []kmsg.ListOffsetsResponseTopic{{Topic: topic, Partitions: []kmsg.ListOffsetsResponseTopicPartition{{Offset: 3}}}}
+		return response, nil, true
+	})
+	s.StartWorker()
+	s.AwaitRefusal("no longer matches", "")
+}
+
+func TestANewLeaderStopsNothing(t *testing.T) {
+	k := startKafkaAs(t, []kfake.Opt{kfake.NumBrokers(1)})
+	s := sourcetest.NewStory(t, k.env(), k.publish)
+	s.Publish("ab")
+	s.StartWorker()
+	s.AwaitStored("ab")
+	k.cluster.ShufflePartitionLeaders()
+	s.Publish("cd")
+	s.AwaitStored("abcd")
+}
+
+func TestTheGapsOfOneTransactionAreReadTogether(t *testing.T) {
+	const gaps = 30
+	k := startKafka(t)
+	plain := *k
+	k.connect(kgo.TransactionalID("scanner"))
+	s := sourcetest.NewStory(t, k.env(), plain.publish)
+	sourcetest.Check(t, k.producer.BeginTransaction())
+	for range gaps {
+		sourcetest.Check(t, k.publish(0, "parcel", []byte("x")))
+		s.Publish("a")
+	}
+	sourcetest.Check(t, k.producer.EndTransaction(t.Context(), kgo.TryAbort))
+	var connections atomic.Int32
+	k.cluster.ControlKey(kmsg.ApiVersions.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		connections.Add(1)
+		return nil, nil, false
+	})
+	s.StartWorker()
+	if s.AwaitStored(strings.Repeat("a", gaps)); connections.Load() >= gaps {
+		t.Errorf("the worker made %d connections for %d gaps", connections.Load(), gaps)
+	}
+}
+
+func TestAWorkerWhoseFetchesFailGivesUpItsBlock(t *testing.T) {
+	k := startKafka(t)
+	s := sourcetest.NewStory(t, k.env(), k.publish)
+	s.Publish("a")
+	k.cluster.ControlKey(kmsg.Fetch.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+		k.cluster.KeepControl()
+		return nil, errors.New("the answer is lost"), true
+	})
+	s.StartWorker()
+	s.AwaitLog("no fetch brings them", 1)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -20,55 +21,86 @@ const (
 	topic = "scans"
 	// patience is how long Kafka may be silent. The handler then fails, so that a worker that can reach Kafka gets the block.
 	patience = 5 * time.Second
+	// The handler also fails after so many such silences in a row, if Kafka says that it has records.
+	mostEmptyPolls = 3
 	// From this version on, which came with Kafka 3.1, a fetch names its topic by id. An earlier one would go on from
 	// the same offset in a topic that was created again, and so skip that topic's first records.
 	fetchByID = 13
 	// These stand for times when Kafka is asked for an offset.
 	earliest, latest = -2, -1
+	// These are its levels of isolation.
+	uncommitted, committed = 0, 1
 )
 
-var errRewritten = errors.New("the partition has lost records since they were fetched, and the next grant reads it again")
+var (
+	errRewritten = errors.New("the partition has lost records since they were fetched, and the next grant reads it again")
+	errNoRecords = errors.New("the partition has more records, but no fetch brings them")
+	errNewLeader = errors.New("the partition has had a new leader since the cursor was checked")
+)
 
 // partition is one grant's reading of a partition. There is no consumer group: Driftproof deals the partitions and keeps the offsets.
 type partition struct {
-	block   *driftproof.Block
-	source  *driftproof.Source[driftproof.Item]
-	topicID string // of the topic that the cursor was checked against
+	block  *driftproof.Block
+	source *driftproof.Source[driftproof.Item]
+	// The cursor was checked against this topic, in this leader epoch or a later one.
+	topicID string
+	epoch   int32
+	// uncommitted has the records that passAborted has fetched and not yet used.
+	uncommitted []*kgo.Record
+	emptyPolls  atomic.Int32 // since a batch last arrived, or none was due
+}
+
+// OnFetchBatchRead implements kgo.HookFetchBatchRead. An aborted batch is progress too, though no poll returns it.
+func (p *partition) OnFetchBatchRead(kgo.BrokerMetadata, string, int32, kgo.FetchBatchMetrics) {
+	p.emptyPolls.Store(0)
 }
 
 // copyPartition stores a partition's committed records from the block's cursor on, until the block is draining.
+// A new leader may have given stored offsets to other records, which the client does not always notice. So the cursor is then checked again.
 func copyPartition(b *driftproof.Block) error {
-	kafka, err := connect(kgo.ReadCommitted())
+	for p := (&partition{block: b}); ; {
+		if err := p.resume(); !errors.Is(err, errNewLeader) {
+			return err
+		}
+	}
+}
+
+func (p *partition) resume() error {
+	kafka, err := p.connect(kgo.ReadCommitted())
 	if err != nil {
 		return err
 	}
 	defer kafka.Close()
-	p := &partition{block: b}
 	if err := p.checkVersion(kafka); err != nil {
 		return err
 	}
-	info, err := p.describe(kafka)
+	info, epoch, err := p.describe(kafka)
 	if err != nil {
 		return err
 	}
-	if p.source, err = driftproof.ResumeSource(b, info); err != nil {
+	if p.source, err = driftproof.ResumeSource(p.block, info); err != nil {
 		return err
 	}
-	p.topicID = info.History
+	p.topicID, p.epoch = info.History, max(p.epoch, epoch)
 	p.consume(kafka)
 	for {
 		records, err := p.poll(kafka)
 		if err != nil {
 			return err
 		}
+		p.uncommitted = nil // they must be no older than these
 		for _, r := range records {
+			if r.LeaderEpoch > p.epoch {
+				p.epoch = r.LeaderEpoch
+				return errNewLeader
+			}
 			if err := p.passAborted(r); err != nil {
 				return err
 			}
 			if r.Attrs.IsControl() { // the end of a transaction has an offset too
 				err = p.send(r)
 			} else {
-				err = p.send(r, itemOf(b, r.Key, r.Value))
+				err = p.send(r, itemOf(p.block, r.Key, r.Value))
 			}
 			if err != nil {
 				return err
@@ -80,43 +112,53 @@ func copyPartition(b *driftproof.Block) error {
 // passAborted moves the cursor up to a record, over the records of aborted transactions, which ReadCommitted hides.
 // It reads them, because a gap that compaction left looks the same, and that one must stop the handler.
 func (p *partition) passAborted(next *kgo.Record) error {
-	if p.source.Next() >= uint64(next.Offset) {
-		return nil
+	for p.source.Next() < uint64(next.Offset) {
+		if len(p.uncommitted) == 0 {
+			if err := p.fetchUncommitted(); err != nil {
+				return err
+			}
+		}
+		r := p.uncommitted[0]
+		switch p.uncommitted = p.uncommitted[1:]; {
+		case uint64(r.Offset) < p.source.Next():
+			continue
+		case r.Offset >= next.Offset:
+			return nil
+		case !r.Attrs.IsTransactional() || r.LeaderEpoch > next.LeaderEpoch:
+			return errRewritten
+		}
+		if err := p.send(r); err != nil {
+			return err
+		}
 	}
-	kafka, err := connect(kgo.ReadUncommitted())
+	return nil
+}
+
+func (p *partition) fetchUncommitted() error {
+	kafka, err := p.connect(kgo.ReadUncommitted())
 	if err != nil {
 		return err
 	}
 	defer kafka.Close()
-	p.consume(kafka)
-	for {
-		records, err := p.poll(kafka)
-		if err != nil {
-			return err
-		}
-		for _, r := range records {
-			if r.Offset >= next.Offset {
-				return nil
-			} else if !r.Attrs.IsTransactional() || r.LeaderEpoch > next.LeaderEpoch {
-				return errRewritten
-			}
-			if err := p.send(r); err != nil {
-				return err
-			}
-		}
+	for p.consume(kafka); len(p.uncommitted) == 0 && err == nil; {
+		p.uncommitted, err = p.poll(kafka)
 	}
+	return err
 }
 
 func (p *partition) send(r *kgo.Record, items ...driftproof.Item) error {
 	identity := fmt.Appendf(nil, "%d %d %s %s", r.LeaderEpoch, r.Timestamp.UnixMilli(), r.Key, r.Value)
-	return p.source.Send(context.Background(), uint64(r.Offset), identity, items...)
+	if err := p.source.Send(context.Background(), uint64(r.Offset), identity, items...); err != nil {
+		return fmt.Errorf("storing the record at offset %d: %w", r.Offset, err)
+	}
+	return nil
 }
 
-func connect(level kgo.IsolationLevel) (*kgo.Client, error) {
+func (p *partition) connect(level kgo.IsolationLevel) (*kgo.Client, error) {
 	var oldest kversion.Versions
 	oldest.SetMaxKeyVersion(kmsg.Fetch.Int16(), fetchByID)
 	return kgo.NewClient(kgo.SeedBrokers(strings.Split(os.Getenv("KAFKA_BROKERS"), ",")...),
-		kgo.FetchIsolationLevel(level), kgo.KeepControlRecords(), kgo.MinVersions(&oldest),
+		kgo.FetchIsolationLevel(level), kgo.KeepControlRecords(), kgo.MinVersions(&oldest), kgo.WithHooks(p),
 		kgo.ConsumeResetOffset(kgo.NoResetOffset())) // fail if Kafka no longer has the offset
 }
 
@@ -131,7 +173,7 @@ func (p *partition) poll(kafka *kgo.Client) ([]*kgo.Record, error) {
 	}
 	ctx, cancel := context.WithTimeout(p.block.Draining(), patience)
 	defer cancel()
-	fetches := kafka.PollRecords(ctx, 1000)
+	fetches := kafka.PollFetches(ctx)
 	// A client keeps to the topic that it finds at its first fetch, which may be newer than the one that was checked.
 	for _, fetch := range fetches {
 		for _, t := range fetch.Topics {
@@ -143,11 +185,28 @@ func (p *partition) poll(kafka *kgo.Client) ([]*kgo.Record, error) {
 	if err := fetches.Err(); !errors.Is(err, context.DeadlineExceeded) {
 		return fetches.Records(), err
 	}
-	info, err := p.describe(kafka)
+	return fetches.Records(), p.checkQuiet(kafka)
+}
+
+// checkQuiet also fails if small answers arrive and fetches do not, as with a wrong MTU.
+func (p *partition) checkQuiet(kafka *kgo.Client) error {
+	info, _, err := p.describe(kafka)
 	if err != nil {
-		return nil, err
+		return err
+	} else if err := p.source.Check(info); err != nil {
+		return err
 	}
-	return fetches.Records(), p.source.Check(info)
+	ctx, cancel := context.WithTimeout(p.block.Draining(), patience)
+	defer cancel()
+	switch stable, err := p.listOffset(ctx, kafka, latest, committed); { // an open transaction rightly holds a reader up
+	case err != nil:
+		return err
+	case stable <= p.source.Next():
+		p.emptyPolls.Store(0)
+	case p.emptyPolls.Add(1) >= mostEmptyPolls:
+		return errNoRecords
+	}
+	return nil
 }
 
 // checkVersion says clearly why a broker is too old. The client also refuses to fetch from any such broker.
@@ -164,8 +223,8 @@ func (p *partition) checkVersion(kafka *kgo.Client) error {
 	return nil
 }
 
-// describe asks for the topic's id and the partition's range of offsets.
-func (p *partition) describe(kafka *kgo.Client) (info driftproof.SourceInfo, err error) {
+// describe asks for the topic's id and the partition's range of offsets and leader epoch.
+func (p *partition) describe(kafka *kgo.Client) (info driftproof.SourceInfo, epoch int32, err error) {
 	ctx, cancel := context.WithTimeout(p.block.Draining(), patience)
 	defer cancel()
 	request := kmsg.NewPtrMetadataRequest()
@@ -175,17 +234,23 @@ func (p *partition) describe(kafka *kgo.Client) (info driftproof.SourceInfo, err
 		err = kerr.ErrorForCode(metadata.Topics[0].ErrorCode)
 	}
 	if err != nil {
-		return info, fmt.Errorf("asking Kafka about the topic: %w", err)
+		return info, 0, fmt.Errorf("asking Kafka about the topic: %w", err)
+	}
+	for _, each := range metadata.Topics[0].Partitions {
+		if int(each.Partition) == p.block.Index() {
+			epoch = each.LeaderEpoch
+		}
 	}
 	info.History = string(metadata.Topics[0].TopicID[:])
-	if info.First, err = p.listOffset(ctx, kafka, earliest); err == nil {
-		info.End, err = p.listOffset(ctx, kafka, latest)
+	if info.First, err = p.listOffset(ctx, kafka, earliest, uncommitted); err == nil {
+		info.End, err = p.listOffset(ctx, kafka, latest, uncommitted)
 	}
-	return info, err
+	return info, epoch, err
 }
 
-func (p *partition) listOffset(ctx context.Context, kafka *kgo.Client, which int64) (uint64, error) {
+func (p *partition) listOffset(ctx context.Context, kafka *kgo.Client, which int64, isolation int8) (uint64, error) {
 	request := kmsg.NewPtrListOffsetsRequest()
+	request.IsolationLevel = isolation
 	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{
 		{Partition: int32(p.block.Index()), Timestamp: which, CurrentLeaderEpoch: -1},
 	}}}

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
@@ -79,6 +80,12 @@ func (n *broker) publish(partition int, parcel string, scan []byte) error {
 	return err
 }
 
+func (n *broker) purge(options ...jetstream.StreamPurgeOpt) {
+	stream, err := n.js.Stream(n.t.Context(), "SCANS_0")
+	sourcetest.Check(n.t, err)
+	sourcetest.Check(n.t, stream.Purge(n.t.Context(), options...))
+}
+
 func TestEachScanIsStoredOnceAndInOrder(t *testing.T) {
 	n := startNATS(t, t.TempDir())
 	sourcetest.Run(t, n.env(), n.publish)
@@ -94,9 +101,7 @@ func TestScansThatNATSHasDroppedAreNotSkipped(t *testing.T) {
 	s := sourcetest.NewStory(t, n.env(), n.publish)
 	s.StoreAndStop("a")
 	s.Publish("bc")
-	stream, err := n.js.Stream(t.Context(), "SCANS_0")
-	sourcetest.Check(t, err)
-	sourcetest.Check(t, stream.Purge(t.Context(), jetstream.WithPurgeSequence(3)))
+	n.purge(jetstream.WithPurgeSequence(3))
 	s.StartWorker()
 	s.AwaitRefusal("dropped the items 2 to 2", "a")
 }
@@ -115,10 +120,26 @@ func TestARecreatedStreamIsRefused(t *testing.T) {
 
 // before returns the address of a proxy, which calls act before it first passes on a request that has the text.
 func (n *broker) before(text string, act func()) string {
+	once := sync.OnceFunc(act)
+	return n.proxy(func(line string) string {
+		if strings.Contains(line, text) {
+			once()
+		}
+		return line
+	})
+}
+
+// proxy returns the address of a proxy that passes each line, in either direction, through a function.
+func (n *broker) proxy(pass func(line string) string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	sourcetest.Check(n.t, err)
 	n.t.Cleanup(func() { _ = listener.Close() })
-	once := sync.OnceFunc(act)
+	copyLines := func(to, from net.Conn) {
+		lines := bufio.NewReader(from)
+		for line, err := lines.ReadString('\n'); err == nil; line, err = lines.ReadString('\n') {
+			_, _ = io.WriteString(to, pass(line)) // a failure shows in the worker
+		}
+	}
 	relay := func(worker net.Conn) {
 		defer worker.Close()
 		server, err := net.Dial("tcp", strings.TrimPrefix(n.url, "nats://"))
@@ -126,14 +147,8 @@ func (n *broker) before(text string, act func()) string {
 			return
 		}
 		defer server.Close()
-		go func() { _, _ = io.Copy(worker, server) }()
-		for lines := bufio.NewReader(worker); err == nil; {
-			var line string
-			if line, err = lines.ReadString('\n'); strings.Contains(line, text) {
-				once()
-			}
-			_, _ = io.WriteString(server, line) // a failure shows in the worker
-		}
+		go copyLines(worker, server)
+		copyLines(server, worker)
 	}
 	go func() {
 		for worker, err := listener.Accept(); err == nil; worker, err = listener.Accept() {
@@ -149,9 +164,7 @@ func TestAStreamThatIsRecreatedJustAfterItWasCheckedIsRefused(t *testing.T) {
 	s.Publish("abc")
 	s.StartWorker()
 	s.AwaitStored("abc")
-	stream, err := n.js.Stream(t.Context(), "SCANS_0")
-	sourcetest.Check(t, err)
-	sourcetest.Check(t, stream.Purge(t.Context()))
+	n.purge()
 	s.AwaitNoteOfDrop()
 	s.StopWorker()
 	s.StartWorkerWith("NATS_URL=" + n.before("CONSUMER.CREATE", func() {
@@ -197,4 +210,75 @@ func TestAWorkerLeavesNoConsumerBehind(t *testing.T) {
 	if sourcetest.Check(t, err); stream.CachedInfo().State.Consumers != 0 {
 		t.Errorf("the stream has %d consumers", stream.CachedInfo().State.Consumers)
 	}
+}
+
+// In a cluster, a stream in memory keeps its time of creation when its server restarts. A proxy that hides that time stands in for this.
+func TestAQuietStreamThatBeginsAgainIsRefused(t *testing.T) {
+	n := startNATS(t, t.TempDir())
+	s := sourcetest.NewStory(t, n.env(), n.publish)
+	s.Publish("abc")
+	n.purge()
+	beginAgain := sync.OnceFunc(func() {
+		sourcetest.Check(t, n.js.DeleteStream(t.Context(), "SCANS_0"))
+		n.createStream(0)
+		s.Publish("vwxyz")
+	})
+	s.StartWorkerWith("NATS_URL=" + n.proxy(func(line string) string {
+		if strings.Contains(line, "CONSUMER.CREATE") {
+			beginAgain()
+		}
+		return strings.ReplaceAll(line, `"created"`, `"unknown"`)
+	}))
+	s.AwaitRefusal("no longer matches", "")
+}
+
+func TestTheFirstGrantStartsThoughTheOldestScansGo(t *testing.T) {
+	n := startNATS(t, t.TempDir())
+	s := sourcetest.NewStory(t, n.env(), n.publish)
+	s.Publish("abcd")
+	s.StartWorkerWith("NATS_URL=" + n.before("CONSUMER.CREATE", func() { n.purge(jetstream.WithPurgeSequence(3)) }))
+	s.AwaitStored("cd")
+}
+
+func TestAWorkerNotesThatTheLastScanWentBeforeOlderOnes(t *testing.T) {
+	n := startNATS(t, t.TempDir())
+	s := sourcetest.NewStory(t, n.env(), n.publish)
+	s.Publish("ab")
+	s.StartWorker()
+	s.AwaitStored("ab")
+	stream, err := n.js.Stream(t.Context(), "SCANS_0")
+	sourcetest.Check(t, err)
+	sourcetest.Check(t, stream.DeleteMsg(t.Context(), 2))
+	s.AwaitNoteOfDrop()
+	s.StopWorker()
+	s.Publish("c")
+	s.StartWorker()
+	s.AwaitStored("abc")
+}
+
+func TestAHeaderNamedStatusStopsNothing(t *testing.T) {
+	n := startNATS(t, t.TempDir())
+	s := sourcetest.NewStory(t, n.env(), n.publish)
+	for _, status := range []string{"delivered", "100", "400", "408", "503"} {
+		_, err := n.js.PublishMsg(t.Context(), &nats.Msg{Subject: "scans.0.parcel", Header: nats.Header{"Status": {status}}})
+		sourcetest.Check(t, err)
+	}
+	s.StoreAndStop("a")
+	s.CheckEvents(6)
+}
+
+func TestAMarkerOfNATSIsNoScan(t *testing.T) {
+	n := startNATS(t, t.TempDir())
+	_, err := n.js.UpdateStream(t.Context(), jetstream.StreamConfig{Name: "SCANS_0", Subjects: []string{"scans.0.*"}, AllowMsgTTL: true, SubjectDeleteMarkerTTL: time.Hour, MaxMsgsPerSubject: 1})
+	sourcetest.Check(t, err)
+	_, err = n.js.Publish(t.Context(), "scans.0.parcel", []byte("a"), jetstream.WithMsgTTL(time.Second))
+	sourcetest.Check(t, err)
+	sourcetest.Await(t, "NATS adds a marker", func() bool {
+		stream, err := n.js.Stream(t.Context(), "SCANS_0")
+		return err == nil && stream.CachedInfo().State.FirstSeq == 2 && stream.CachedInfo().State.LastSeq == 2
+	})
+	s := sourcetest.NewStory(t, n.env(), n.publish)
+	s.StartWorker()
+	s.AwaitCursor(2)
+	s.CheckEvents(0)
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -21,11 +22,10 @@ const (
 	patience = 5 * time.Second
 	// forgetAfter is when NATS deletes the consumer of a worker that has died.
 	forgetAfter = 3 * patience
-	// A pull asks for at most so many messages.
-	pullMessages = 500
 )
 
 var (
+	errNotKept      = errors.New("the NATS stream deletes messages as it delivers them, so a worker that dies would lose some: give it the retention policy \"limits\"")
 	errLostOnItsWay = errors.New("a message from NATS was lost on its way, and the next grant reads it again")
 	errNoLeader     = errors.New("the NATS stream has no leader, and the next grant asks again")
 	errBegunAgain   = errors.New("the NATS consumer has begun again, as when its server restarts, and the next grant makes another")
@@ -73,29 +73,13 @@ func copyPartition(b *driftproof.Block) error {
 		defer cancel()
 		_ = stream.DeleteConsumer(ctx, consumer.CachedInfo().Name) // or else it goes after forgetAfter
 	}()
-	check := func(ctx context.Context) error {
-		info, err := stream.Info(ctx)
-		if err != nil {
-			return fmt.Errorf("asking NATS about the stream: %w", err)
-		}
-		now, err := describe(info)
-		if err != nil {
-			return err
-		}
-		return source.Check(now)
-	}
-	// The consumer names its stream, which may have been created again since the cursor was checked.
-	if err := check(opening); err != nil {
-		return err
-	}
-	messages, err := consumer.Messages(jetstream.PullMaxMessagesWithBytesLimit(pullMessages, 2*int(conn.MaxPayload())))
+	messages, err := newPuller(conn, consumer.CachedInfo())
 	if err != nil {
 		return err
 	}
-	defer messages.Stop()
-
+	checkQuiet := func(ctx context.Context) error { return check(ctx, source, stream, math.MaxUint64) }
 	for delivery := uint64(1); b.Draining().Err() == nil; delivery++ {
-		msg, err := next(b.Draining(), consumer, messages, delivery, check)
+		msg, err := next(b.Draining(), consumer, messages.receive, delivery, checkQuiet)
 		if err != nil {
 			return err
 		}
@@ -106,19 +90,50 @@ func copyPartition(b *driftproof.Block) error {
 		if meta.Sequence.Consumer != delivery {
 			return errLostOnItsWay
 		}
-		identity := append(binary.AppendVarint(nil, meta.Timestamp.UnixNano()), msg.Data()...)
-		parcel := msg.Subject()[strings.LastIndexByte(msg.Subject(), '.')+1:]
-		if err := source.Send(context.Background(), meta.Sequence.Stream, identity, itemOf(b, parcel, msg.Data())); err != nil {
-			return err
+		// The consumer names its stream, which may have begun again since the cursor was checked. Later, the count of deliveries shows that.
+		if delivery == 1 {
+			if err := check(b.Draining(), source, stream, meta.Sequence.Stream); err != nil {
+				return err
+			}
+		}
+		var items []driftproof.Item
+		if msg.Header.Get(jetstream.MarkerReasonHeader) == "" || len(msg.Data) > 0 { // NATS may add a marker when a subject's last message goes
+			items = append(items, itemOf(b, msg.Subject[strings.LastIndexByte(msg.Subject, '.')+1:], msg.Data))
+		}
+		identity := append(binary.AppendVarint(nil, meta.Timestamp.UnixNano()), msg.Data...)
+		if err := source.Send(context.Background(), meta.Sequence.Stream, identity, items...); err != nil {
+			return fmt.Errorf("storing message %d: %w", meta.Sequence.Stream, err)
 		}
 	}
 	return nil
+}
+
+// check compares the cursor with the stream. The messages from the number received on are on their way, so the stream need not have them.
+func check(ctx context.Context, source *driftproof.Source[driftproof.Item], stream jetstream.Stream, received uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	info, err := stream.Info(ctx)
+	if err != nil {
+		return fmt.Errorf("asking NATS about the stream: %w", err)
+	}
+	now, err := describe(info)
+	if err != nil {
+		return err
+	}
+	if now.First = min(now.First, received); info.State.NumDeleted > 0 {
+		_, err := stream.GetMsg(ctx, info.State.LastSeq) // after any other error, the next check asks again
+		now.NewestDropped = errors.Is(err, jetstream.ErrMsgNotFound)
+	}
+	return source.Check(now)
 }
 
 // describe refuses the answer of a replica that knows no leader. It may be behind, which would look like lost messages.
 func describe(info *jetstream.StreamInfo) (driftproof.SourceInfo, error) {
 	if info.Config.Replicas > 1 && (info.Cluster == nil || info.Cluster.Leader == "") {
 		return driftproof.SourceInfo{}, errNoLeader
+	}
+	if info.Config.Retention != jetstream.LimitsPolicy {
+		return driftproof.SourceInfo{}, errNotKept
 	}
 	return driftproof.SourceInfo{
 		History: fmt.Sprint(info.Created.UnixNano()), Origin: 1, First: info.State.FirstSeq, End: info.State.LastSeq + 1, Copies: true,
@@ -127,10 +142,10 @@ func describe(info *jetstream.StreamInfo) (driftproof.SourceInfo, error) {
 
 // next waits for the consumer's delivery with this number, for as long as NATS answers and has nothing to send. Meanwhile it calls check now and then.
 // In a cluster a consumer outlives its server, but comes back with no memory of its deliveries or of our request for more.
-func next(ctx context.Context, consumer jetstream.Consumer, messages jetstream.MessagesContext, delivery uint64, check func(context.Context) error) (jetstream.Msg, error) {
+func next(ctx context.Context, consumer jetstream.Consumer, receive func(context.Context) (*nats.Msg, error), delivery uint64, check func(context.Context) error) (*nats.Msg, error) {
 	for owed := false; ; {
 		waiting, cancel := context.WithTimeout(ctx, patience)
-		msg, err := messages.Next(jetstream.NextContext(waiting))
+		msg, err := receive(waiting)
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) {
 			return msg, err

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 )
 
@@ -18,12 +19,9 @@ type quietConsumer struct {
 
 func (c quietConsumer) Info(context.Context) (*jetstream.ConsumerInfo, error) { return &c.info, nil }
 
-type noMessages struct {
-	jetstream.MessagesContext
-	ctx context.Context
-}
+type noMessages struct{ ctx context.Context }
 
-func (m noMessages) Next(...jetstream.NextOpt) (jetstream.Msg, error) {
+func (m noMessages) receive(context.Context) (*nats.Msg, error) {
 	if time.Sleep(patience); m.ctx.Err() != nil {
 		return nil, context.Canceled
 	}
@@ -43,7 +41,7 @@ func TestAConsumerThatCameBackEmptyFailsTheHandler(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 			defer cancel()
 			consumer := quietConsumer{info: jetstream.ConsumerInfo{Delivered: jetstream.SequenceInfo{Consumer: c.delivered}, NumPending: c.pending}}
-			if _, err := next(ctx, consumer, noMessages{ctx: ctx}, c.due, func(context.Context) error { return nil }); !errors.Is(err, c.want) {
+			if _, err := next(ctx, consumer, noMessages{ctx}.receive, c.due, func(context.Context) error { return nil }); !errors.Is(err, c.want) {
 				t.Errorf("%s: got %v", name, err)
 			}
 		})
@@ -63,5 +61,11 @@ func TestAReplicaWithNoLeaderIsNotBelieved(t *testing.T) {
 		if _, err := describe(&jetstream.StreamInfo{Config: jetstream.StreamConfig{Replicas: c.replicas}, Cluster: c.cluster}); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v", name, err)
 		}
+	}
+}
+
+func TestAStreamThatDeletesWhatItDeliversIsRefused(t *testing.T) {
+	if _, err := describe(&jetstream.StreamInfo{Config: jetstream.StreamConfig{Retention: jetstream.InterestPolicy}}); !errors.Is(err, errNotKept) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -58,11 +58,13 @@ func (s *Story) StoreAndStop(scans string) {
 	s.StopWorker()
 }
 
-func (r *trial) stored() (scans string) {
+func (r *trial) stored() string { return strings.Join(r.events(), "") }
+
+func (r *trial) events() (scans []string) {
 	for page, err := range r.client.Feed(r.t.Context(), driftproof.FeedOptions{Prefix: "scans/"}) {
 		Check(r.t, err)
 		for _, e := range page.Events {
-			scans += string(e.Data)
+			scans = append(scans, string(e.Data))
 		}
 	}
 	return scans
@@ -77,6 +79,14 @@ func (s *Story) AwaitStored(scans string) {
 	}
 }
 
+// CheckEvents checks how many events are stored, including empty ones.
+func (s *Story) CheckEvents(count int) {
+	s.t.Helper()
+	if got := s.events(); len(got) != count {
+		s.t.Fatalf("the events %q are stored, and there should be %d", got, count)
+	}
+}
+
 // AwaitCursor waits until the cursor has passed this many numbers.
 func (s *Story) AwaitCursor(count int) {
 	Await(s.t, fmt.Sprint("the cursor is at ", count), func() bool { return strings.HasPrefix(string(s.block(0).Cursor), fmt.Sprint(count, " ")) })
@@ -84,7 +94,7 @@ func (s *Story) AwaitCursor(count int) {
 
 // AwaitNoteOfDrop waits until the cursor says that the source has dropped the last stored scan.
 func (s *Story) AwaitNoteOfDrop() {
-	Await(s.t, "the cursor notes the drop", func() bool { return strings.HasSuffix(string(s.block(0).Cursor), "~") })
+	Await(s.t, "the cursor notes the drop", func() bool { return strings.ContainsAny(string(s.block(0).Cursor), "~*") })
 }
 
 // AwaitLog waits until the latest worker has logged a text so many times.
