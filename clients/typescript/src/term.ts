@@ -2,11 +2,14 @@
 export type Clock = () => number;
 
 /**
- * Returns a clock that also counts the time for which the machine was asleep. Node has no CLOCK_BOOTTIME, so this
- * adds every forward jump of the wall clock to the monotonic one. A jump for another reason only costs a renewal.
+ * Returns a clock that also counts the time for which the machine was asleep. Node has no CLOCK_BOOTTIME, so only a
+ * jump of the wall clock shows a sleep. That clock may have been set too, so a jump either way can hide a sleep of any
+ * length, and counts for the longest lease. A jump for another reason only costs a renewal.
  */
 export function sleepAwareClock(monotonic: Clock = () => performance.now(), wall: Clock = Date.now): Clock {
   const toleranceMs = 5;
+  const mostDriftMs = 100; // on some systems the two clocks run at different rates
+  const longestLeaseMs = 3_600_000;
   let lead = wall() - monotonic();
   let slept = 0;
   return () => {
@@ -16,7 +19,7 @@ export function sleepAwareClock(monotonic: Clock = () => performance.now(), wall
       if (Math.abs(jump) <= toleranceMs) return now + slept;
       if (monotonic() - now > toleranceMs) continue; // the process was paused between the two readings
       lead += jump;
-      slept += Math.max(jump, 0);
+      slept += Math.abs(jump) > mostDriftMs ? longestLeaseMs : Math.max(jump, 0);
     }
   };
 }

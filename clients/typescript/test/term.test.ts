@@ -32,20 +32,28 @@ test("a backward step suspends, and voids the renewals in flight", () => {
   assert.equal(term.remaining(), 900);
 });
 
-test("the clock counts a sleep of the machine, and no backward step of the wall clock", () => {
-  let monotonic = 0;
+test("a jump of the wall clock either way suspends until the next renewal, and its drift does not", () => {
   let wall = 1e12;
   const clock = sleepAwareClock(
-    () => monotonic,
+    () => 0,
     () => wall,
   );
-  wall += 60_000;
-  assert.equal(clock(), 60_000);
-  wall -= 3_600_000;
-  monotonic += 10;
-  assert.equal(clock(), 60_010);
-  wall += 500;
-  assert.equal(clock(), 60_510);
+  const term = new Term(clock, () => {});
+  for (const [jump, left] of [
+    [20, 8980],
+    [-20, 9000],
+    [60_000, 0],
+    [-3_600_000, 0],
+    [500, 0],
+    [-500, 0],
+  ] as const) {
+    const sent = term.sending();
+    term.confirm(sent, 9000);
+    assert.equal(term.remaining(), 9000);
+    wall += jump;
+    term.confirm(sent, 9000);
+    assert.equal(term.remaining(), left);
+  }
 });
 
 test("a pause between the two readings is counted once", () => {

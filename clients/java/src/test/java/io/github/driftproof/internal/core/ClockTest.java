@@ -43,18 +43,24 @@ class ClockTest {
   }
 
   @Test
-  void aSuspendedMachineLosesThatTime() {
+  void driftCostsOnlyItsOwnLength() {
+    wallMillis += 50;
+    assertEquals(9 * SECOND - SECOND / 20, term.remaining());
+  }
+
+  @Test
+  void aSleepMayBeLongerThanTheWallClockShows() {
     wallMillis += 4000;
-    assertEquals(5 * SECOND, term.remaining());
-    wallMillis += 5000;
     assertFalse(term.isHeld());
     assertFalse(term.isHeld());
     assertEquals(1, lapses);
   }
 
   @Test
-  void aWallClockThatIsSetBackGivesNoTimeAndHidesNoLaterSleep() {
+  void aWallClockThatIsSetBackHidesNoSleep() {
     wallMillis -= 60_000;
+    assertFalse(term.isHeld());
+    term.confirm(term.sending(), 9 * SECOND);
     assertEquals(9 * SECOND, term.remaining());
     wallMillis += 9000;
     assertFalse(term.isHeld());
