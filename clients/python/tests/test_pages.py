@@ -1,4 +1,4 @@
-"""Pushed and early pages, with a made-up door and clock."""
+"""Pushed pages, with a made-up door and clock."""
 
 import asyncio
 import contextlib
@@ -71,17 +71,7 @@ class Pages(unittest.IsolatedAsyncioTestCase):
             self.clock.return_value += seq == 5
         self.assertEqual(self.service.asked, ["Read 1 ", "Follow 2 m1", "Read 4 m3", "Follow 5 m4", "Read 6 m5"])
 
-    async def test_an_early_page_does_not_say_that_the_feed_has_caught_up(self) -> None:
+    async def test_a_feed_asks_for_no_page_that_a_trim_could_overtake(self) -> None:
         pages = _pages.feed_pages(self.service, pb.FeedRequest(position=b"0"))
-        self.assertEqual([(await anext(pages)).caught_up for _ in range(4)], [False, False, False, True])
-        self.assertEqual(self.service.asked, ["Feed 0", "Feed 1", "Feed 2", "Feed 3"])
-
-    async def test_a_slow_feed_drops_its_early_page_and_a_group_has_none(self) -> None:
-        for group, asked in ("", 2), ("billing", 1):
-            self.service.asked.clear()
-            pages = _pages.feed_pages(self.service, pb.FeedRequest(position=b"0", group=group))
-            for _ in range(2):
-                await anext(pages)
-            self.clock.return_value += 1
-            self.assertTrue((await anext(pages)).caught_up)
-            self.assertEqual(self.service.asked.count("Feed 2"), asked)
+        for count in 1, 2, 3:
+            self.assertEqual(((await anext(pages)).caught_up, len(self.service.asked)), (count == 3, count))

@@ -2,9 +2,7 @@
 // the reader then asks for its next page. So only that request meets errors, and only it tells a door that has failed.
 // See journal/features-in-other-languages.md.
 
-import { setImmediate } from "node:timers/promises";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
-import type { Door, Request } from "./door.js";
 import { type Doors, POLL_MS } from "./doors.js";
 import {
   type FeedRequestSchema,
@@ -20,6 +18,10 @@ const POLL_GAP_MS = 3;
 // Pushed pages grow old while they wait for the reader, and no header comes with them.
 const QUICK_MS = 250;
 const LONGEST_PUSH_MS = 3000;
+// A reader that has spent half a round trip on its pages, within these bounds, checks that those which were pushed
+// meanwhile are not trimmed. A reply to a request would be as old.
+const LEAST_UNCHECKED_MS = 10;
+const MOST_UNCHECKED_MS = 40;
 
 function after({ shard, subject, stale, from, mark }: ReadRequest, page: ReadResponse): ReadRequest {
   page.mark ||= mark;
@@ -28,7 +30,9 @@ function after({ shard, subject, stale, from, mark }: ReadRequest, page: ReadRes
   return create(ReadRequestSchema, { shard, subject, stale, from, mark: page.mark });
 }
 
-async function* pushed(door: Door, request: ReadRequest, signal?: AbortSignal): AsyncGenerator<ReadResponse, void> {
+async function* pushed(doors: Doors, request: ReadRequest, signal?: AbortSignal): AsyncGenerator<ReadResponse, void> {
+  const door = await doors.watch.door(signal);
+  let untilCheckMs = LEAST_UNCHECKED_MS;
   const push = new AbortController();
   const end = () => push.abort();
   const listeners = [signal, door.left].map((cause) => onAbort(cause, end));
@@ -39,7 +43,16 @@ async function* pushed(door: Door, request: ReadRequest, signal?: AbortSignal): 
       const came = performance.now();
       silence.refresh();
       yield page;
-      if (push.signal.aborted || performance.now() - came > QUICK_MS) return;
+      const back = performance.now();
+      if (push.signal.aborted || back - came > QUICK_MS) return;
+      untilCheckMs -= back - came;
+      if (untilCheckMs < 0) {
+        const { first } = await doors.call((service, call) => service.describe({ shard: request.shard }, call), {
+          signal: push.signal,
+        });
+        if (first > page.next) return;
+        untilCheckMs = Math.min(Math.max((performance.now() - back) / 2, LEAST_UNCHECKED_MS), MOST_UNCHECKED_MS);
+      }
     }
   } catch {
     // The next request meets the cause again, if it lasts.
@@ -65,7 +78,7 @@ export async function* streamPages(
     request = polled;
     yield page;
     if (page.events.length > 0 && !request.stale && performance.now() - asked < QUICK_MS) {
-      for await (const more of pushed(await doors.watch.door(signal), request, signal)) {
+      for await (const more of pushed(doors, request, signal)) {
         request = after(request, more);
         yield more;
       }
@@ -77,30 +90,20 @@ export async function* streamPages(
   }
 }
 
-/** Yields a feed's pages for ever. While a quick reader is behind, its next page is on its way. A group's may not be. */
+/** Yields a feed's pages for ever. */
 export async function* feedPages(
   doors: Doors,
   start: Uint8Array,
   requestAt: (position: Uint8Array, waitMs: number) => MessageInitShape<typeof FeedRequestSchema>,
   signal?: AbortSignal,
 ): AsyncGenerator<FeedResponse> {
-  let [position, waitMs, quick] = [start, 0, false];
-  const feed: Request<FeedResponse> = (service, call) => service.feed(requestAt(position, waitMs), call);
-  const tryOnce = async () => doors.ask(await doors.watch.door(signal), feed, { signal, traffic: "reads" });
-  for (let early: FeedResponse | undefined; ; ) {
-    const page = early ?? (await doors.call(feed, { signal, waitMs, traffic: "reads" }));
-    const behind = !page.caughtUp;
-    page.caughtUp &&= !early; // the reader may have appended since it was asked for
+  for (let [position, waitMs] = [start, 0]; ; ) {
+    const request = requestAt(position, waitMs);
+    const page = await doors.call((service, call) => service.feed(request, call), { signal, waitMs, traffic: "reads" });
     position = Buffer.from(page.position);
     waitMs = page.caughtUp ? POLL_MS : 0; // no wait may delay the news that the feed has caught up
-    const began = performance.now();
-    // If this fails, the request that follows meets the cause again.
-    const next = behind && quick && !requestAt(position, 0).group ? tryOnce().catch(() => undefined) : undefined;
-    if (next) await setImmediate().then(() => setImmediate()); // Node writes the request in the second turn
     yield page;
-    quick = performance.now() - began < QUICK_MS;
     if (page.caughtUp) await pause(POLL_GAP_MS);
-    early = quick ? await next : undefined;
     signal?.throwIfAborted();
   }
 }

@@ -27,7 +27,7 @@ function madeUp(t: TestContext) {
     },
   };
   const call = (request: (to: unknown) => unknown) => Promise.resolve(request(service));
-  const doors = { call, ask: (_: unknown, request: () => unknown) => call(request), watch: { door: () => service } };
+  const doors = { call, watch: { door: () => service } };
   return { doors: doors as unknown as Doors, asked, clock };
 }
 
@@ -41,20 +41,9 @@ test("a reader asks again after a push breaks, or it has been slow", async (t) =
   assert.deepEqual(asked, ["Read 1 ", "Follow 2 m1", "Read 4 m3", "Follow 5 m4", "Read 6 m5"]);
 });
 
-test("an early page does not say that the feed has caught up", async (t) => {
+test("a feed asks for no page that a trim could overtake", async (t) => {
   const { doors, asked } = madeUp(t);
   const pages = feedPages(doors, Uint8Array.of(0), (position) => ({ position }));
-  for (const caughtUp of [false, false, false, true]) assert.equal((await pages.next()).value.caughtUp, caughtUp);
-  assert.deepEqual(asked, ["Feed 0", "Feed 1", "Feed 2", "Feed 3"]);
-});
-
-test("a slow feed drops its early page, and a group has none", async (t) => {
-  const { doors, asked, clock } = madeUp(t);
-  for (const group of ["", "billing"]) {
-    const pages = feedPages(doors, Uint8Array.of(0), (position) => ({ position, group }));
-    for (let i = 0; i < 2; i++) await pages.next();
-    clock.ms += 1000;
-    assert.ok((await pages.next()).value.caughtUp);
-    assert.equal(asked.splice(0).filter((call) => call === "Feed 2").length, group ? 1 : 2);
-  }
+  for (const count of [1, 2, 3])
+    assert.deepEqual([(await pages.next()).value.caughtUp, asked.length], [count === 3, count]);
 });

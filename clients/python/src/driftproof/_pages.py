@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 from collections.abc import AsyncGenerator
 
-from ._door import Door, NoAnswerError, PostponedError
+from ._door import NoAnswerError
 from ._doors import POLL_MS, Doors
 from ._errors import DriftproofError
 from ._tasks import now
@@ -18,7 +18,9 @@ from .v1 import driftproof_pb2 as pb
 _POLL_GAP = 0.003  # lets events gather between the polls of a reader that has caught up
 # Pushed pages grow old while they wait for the reader, and no header comes with them.
 _QUICK, _LONGEST_PUSH = 0.25, 3.0
-_TURNS_TO_SEND = 2  # of the event loop: one for our task, and one for that of gRPC
+# A reader that has spent half a round trip on its pages, within these bounds, checks that those which were pushed
+# meanwhile are not trimmed. A reply to a request would be as old.
+_LEAST_UNCHECKED, _MOST_UNCHECKED = 0.01, 0.04
 
 
 def _after(request: pb.ReadRequest, page: pb.ReadResponse) -> pb.ReadRequest:
@@ -29,8 +31,9 @@ def _after(request: pb.ReadRequest, page: pb.ReadResponse) -> pb.ReadRequest:
     return following
 
 
-async def _pushed(door: Door, request: pb.ReadRequest) -> AsyncGenerator[pb.ReadResponse, None]:
-    end = now() + _LONGEST_PUSH
+async def _pushed(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[pb.ReadResponse, None]:
+    door = await doors.watch.door()
+    end, until_check = now() + _LONGEST_PUSH, _LEAST_UNCHECKED
     with contextlib.suppress(NoAnswerError, DriftproofError, TimeoutError):
         async with door.follow(request, _LONGEST_PUSH + _QUICK) as stream:
             while now() < end and not door.left.is_set():
@@ -38,8 +41,14 @@ async def _pushed(door: Door, request: pb.ReadRequest) -> AsyncGenerator[pb.Read
                     page = pb.ReadResponse.FromString(await stream.read())
                 came = now()
                 yield page
-                if now() - came > _QUICK:
+                back = now()
+                if back - came > _QUICK:
                     return
+                if (until_check := until_check - (back - came)) < 0:
+                    info = await doors.call("Describe", pb.DescribeRequest(shard=request.shard), pb.ShardInfo)
+                    if info.first > page.next:
+                        return
+                    until_check = min(max((now() - back) / 2, _LEAST_UNCHECKED), _MOST_UNCHECKED)
 
 
 async def stream_pages(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[pb.ReadResponse, None]:
@@ -50,7 +59,7 @@ async def stream_pages(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[
         request = polled = _after(request, page)
         yield page
         if page.events and not request.stale and now() - asked < _QUICK:
-            async with contextlib.aclosing(_pushed(await doors.watch.door(), request)) as pushed:
+            async with contextlib.aclosing(_pushed(doors, request)) as pushed:
                 async for page in pushed:
                     request = _after(request, page)
                     yield page
@@ -59,34 +68,12 @@ async def stream_pages(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[
             await asyncio.sleep(_POLL_GAP)
 
 
-async def _early(doors: Doors, request: pb.FeedRequest) -> pb.FeedResponse | None:
-    """Try once. If that fails, the request that follows meets the cause again."""
-    with contextlib.suppress(NoAnswerError, PostponedError, DriftproofError):
-        return pb.FeedResponse.FromString(await doors.ask(await doors.watch.door(), "Feed", request))
-    return None
-
-
 async def feed_pages(doors: Doors, request: pb.FeedRequest) -> AsyncGenerator[pb.FeedResponse, None]:
-    """Yield pages for ever. While a quick reader is behind, its next page is on its way. A group's may not be."""
-    page, quick = None, False
+    """Yield pages for ever."""
     while True:
-        is_early = page is not None
-        page = page or await doors.call("Feed", request, pb.FeedResponse, request.wait_ms)
-        behind = not page.caught_up
-        page.caught_up = page.caught_up and not is_early  # the reader may have appended since it was asked for
+        page = await doors.call("Feed", request, pb.FeedResponse, request.wait_ms)
         request.position, request.from_now = page.position, False
         request.wait_ms = POLL_MS if page.caught_up else 0  # no wait may delay the news that the feed has caught up
-        began = now()
-        early = asyncio.create_task(_early(doors, request)) if behind and quick and not request.group else None
-        try:
-            if early:
-                for _ in range(_TURNS_TO_SEND):
-                    await asyncio.sleep(0)
-            yield page
-            quick = now() - began < _QUICK
-            if page.caught_up:
-                await asyncio.sleep(_POLL_GAP)
-            page = await early if early and quick else None
-        finally:
-            if early:
-                early.cancel()
+        yield page
+        if page.caught_up:
+            await asyncio.sleep(_POLL_GAP)

@@ -4,7 +4,6 @@ import io.github.driftproof.Cursor;
 import io.github.driftproof.Event;
 import io.github.driftproof.FeedPage;
 import io.github.driftproof.internal.doors.Doors;
-import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.net.Rpc;
 import io.github.driftproof.v1.FeedRequest;
 import io.github.driftproof.v1.FeedResponse;
@@ -20,10 +19,6 @@ public final class FeedRead implements Pull<FeedPage> {
   private final Pager<FeedResponse> pager;
   private final FeedRequest.Builder request;
   private final boolean follow;
-  private double handedAt = Double.NEGATIVE_INFINITY;
-
-  /** The page under way was asked for before the program had handled the last. */
-  private boolean early;
 
   public FeedRead(Doors doors, FeedRequest request, boolean follow) {
     this.request = request.toBuilder();
@@ -41,29 +36,21 @@ public final class FeedRead implements Pull<FeedPage> {
     if (pager.isClosed()) {
       return null;
     }
-    boolean quick = Loop.now() - handedAt < Pager.QUICK;
-    if (!pager.isAsking() || (early && !quick)) {
-      early = false;
+    if (!pager.isAsking()) {
       ask();
     }
     FeedResponse page = pager.take(timeoutNanos);
-    return page == null ? null : moveOn(page, quick);
+    return page == null ? null : moveOn(page);
   }
 
-  private FeedPage moveOn(FeedResponse page, boolean quick) {
-    // The program may have appended since an early page was asked for.
-    boolean caughtUp = page.getCaughtUp() && !early;
+  private FeedPage moveOn(FeedResponse page) {
+    boolean caughtUp = page.getCaughtUp();
     // No wait may delay the news that the feed has caught up.
     request.setPosition(page.getPosition()).setFromNow(false).setWaitMs(caughtUp ? Rpc.POLL_MS : 0);
-    // A share may ask only once it has handled the last page.
-    early = quick && !page.getCaughtUp() && request.getGroup().isEmpty();
-    if (early) {
-      ask();
-    } else if (caughtUp && !follow) {
+    if (caughtUp && !follow) {
       close();
     }
-    handedAt = Loop.now();
-    return toPage(page, caughtUp);
+    return toPage(page);
   }
 
   /** Asks for the next page ahead of its use. */
@@ -71,7 +58,7 @@ public final class FeedRead implements Pull<FeedPage> {
     pager.ask(request.build(), request.getWaitMs());
   }
 
-  private static FeedPage toPage(FeedResponse page, boolean caughtUp) {
+  private static FeedPage toPage(FeedResponse page) {
     List<Event> events = new ArrayList<>();
     for (StreamEvents stream : page.getStreamsList()) {
       stream
@@ -86,7 +73,7 @@ public final class FeedRead implements Pull<FeedPage> {
         Collections.unmodifiableList(events),
         missed,
         Cursor.of(page.getPosition().toByteArray()),
-        caughtUp,
+        page.getCaughtUp(),
         Duration.ofMillis(page.getLagMs()));
   }
 
