@@ -25,7 +25,8 @@ var ErrForgotten = errors.New("the inbox has forgotten the producer")
 type ProducerOptions struct {
 	// ID is an earlier Producer.ID, or a name of your own, such as that of the file that is being published. Under one id, a number
 	// must stand for the same event in every process. The events whose numbers the inbox has already are confirmed, and not stored again.
-	// An inbox never forgets a name, and so takes a limited number of them.
+	// An inbox never forgets a name, and so takes a limited number of them. A recovery of the cluster stops every producer
+	// that has a name, with ErrConflict.
 	ID string
 	// First is the number of the first event that this process sends. The default is 1, or with Resume the first that the inbox lacks.
 	First  uint64
@@ -82,6 +83,15 @@ func (p *Producer) Next() uint64 {
 	p.client.lock()
 	defer p.client.unlock()
 	return p.core.Next()
+}
+
+// Uncompared counts the events that were confirmed only because the inbox has their numbers. It falls to 0 when a producer that
+// began at 1 reaches the latest event under its id, since all are compared then. If your source ends sooner, it may not be the one
+// that was published before.
+func (p *Producer) Uncompared() uint64 {
+	p.client.lock()
+	defer p.client.unlock()
+	return p.core.Uncompared()
 }
 
 // Publish returns once the events are durable. Many goroutines may call it at once, and their events then travel together.

@@ -53,6 +53,7 @@ The last column marks each entry whose design has been replaced since.
 | [dealing-by-load](dealing-by-load.md) | Weights for busy shards, and two moves at most in a rolling deploy | |
 | [takeover](takeover.md) | Proving by a locked file that a worker is dead | |
 | [inboxes](inboxes.md) | Events from any producer, stored once with bounded memory and no clock | |
+| [taken-events](taken-events.md) | One rule for closing, the order of waiting calls and repeats, in all four clients | |
 | [subjects](subjects.md) | Where an event's subject lies, so that events without one cost nothing | |
 | [deleting-pools](deleting-pools.md) | Undoing a mistyped `pool create`, and using its shards' ids again | |
 | [inbox-cursors](inbox-cursors.md) | A block's cursor names its inbox, and one that does not fit is refused until a seek | |

@@ -31,7 +31,7 @@ Events are numbered, and not batches, since a later process cuts its batches els
 producer's next number, and sends the rest. That one query also explains every other refusal, so apply needs no new status.
 
 A process that uses an old id for new events would lose them as repeats. So the record has checksums of the producer's first and latest event. Checksums of all would be unbounded, and fingerprints in the runs
-would cost bytes on every event, and could not be found by a producer's number. Events between those two are not compared, and the manual says so.
+would cost bytes on every event, and could not be found by a producer's number. Version 6 adds [a running checksum](taken-events.md#repeats) for the events between those two.
 
 ## Forgetting
 

@@ -171,7 +171,7 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, _ error) {
 			} else if c.Op != "read" {
 				d.say(reply{Stored: c.Shard, Seq: e.Seq})
 			}
-			if c.Op == "slow_read" {
+			if c.Op == "slow_read" && len(r.Events) > c.Shift {
 				<-d.working.Done()
 			}
 		}

@@ -77,7 +77,9 @@ func publishScans(ctx context.Context, client *driftproof.Client, logName string
 			return err
 		}
 	}
-	_, err = producer.Flush(ctx)
+	if _, err = producer.Flush(ctx); err == nil && producer.Uncompared() > 0 {
+		err = fmt.Errorf("%d lines were left out unchecked: if this is not the log that was published as %s, give it a new name", producer.Uncompared(), logName)
+	}
 	return errors.Join(err, lines.Err())
 }
 

@@ -21,7 +21,7 @@ type publishCmd struct {
 func (publishCmd) Help() string {
 	return `Splits its input as "append" does, and exits once every line is durable. It waits out failovers and outages, and stores each line once.
 
-If it stops early, it says how to run it again so that no line is stored twice. To be safe from a kill too, choose the id yourself. An id stands for one input: its line 5 must always be the same. An inbox never forgets an id that you chose, and so takes a limited number of them.
+If it stops early, it says how to run it again so that no line is stored twice. To be safe from a kill too, choose the id yourself. An id stands for one input: its line 5 must always be the same, and an input that differs or is shorter is refused. An inbox never forgets an id that you chose, and so takes a limited number of them.
 
 Examples:
 
@@ -50,14 +50,33 @@ func (c publishCmd) Run(a *app) error {
 		end, err := c.publishLines(a, producer)
 		switch {
 		case err == nil:
-			a.out.printf("Lines published: %d\n", end-first)
-			return nil
+			return c.report(a, client, producer, first)
 		case errors.Is(err, driftproof.ErrConflict):
 			return err
 		case errors.Is(err, driftproof.ErrForgotten):
 			return fmt.Errorf("%w\nLines published: the first %d, and maybe some more", err, end-first)
 		}
 		return fmt.Errorf("%w\nLines published: at least the first %d. To go on, give the same input again with --producer %q --from %d", err, end-first, producer.ID(), first)
+	})
+}
+
+// report counts no line as published that was neither stored nor compared with a stored one.
+func (c publishCmd) report(a *app, client *driftproof.Client, producer *driftproof.Producer, first uint64) error {
+	end, uncompared := producer.Next(), producer.Uncompared()
+	if uncompared == 0 {
+		a.out.printf("Lines published: %d\n", end-first)
+		return nil
+	}
+	return a.within(func(ctx context.Context) error {
+		latest, err := client.NewProducer(ctx, c.Inbox, driftproof.ProducerOptions{ID: producer.ID(), Resume: true})
+		if err != nil {
+			return err
+		} else if latest.Next() > end {
+			return fmt.Errorf("the input ends at line %d, but %q has already published %d lines, so they cannot be compared: if this is another input, give it a new --producer",
+				end-1, producer.ID(), latest.Next()-1)
+		}
+		a.out.printf("Lines published: %d\nLines left out without a comparison, since the inbox has their numbers: %d\n", end-first-uncompared, uncompared)
+		return nil
 	})
 }
 

@@ -70,6 +70,10 @@ type Head struct {
 	Shape    uint32
 	// These are checksums of the publish's first and last event.
 	FirstSum, LastSum uint32
+	// These are coded only if the epoch is not 0, which needs version 6. Before is the sender's Mark.Sum, and Added is what
+	// the publish adds to it.
+	Epoch         uint32
+	Before, Added uint64
 }
 
 func (h *Head) appendTo(b []byte) []byte {
@@ -77,13 +81,22 @@ func (h *Head) appendTo(b []byte) []byte {
 	for _, n := range [...]uint32{h.Shape, h.FirstSum, h.LastSum} {
 		b = binary.LittleEndian.AppendUint32(b, n)
 	}
+	if le := binary.LittleEndian; h.Epoch != 0 {
+		b = le.AppendUint64(le.AppendUint64(le.AppendUint32(b, h.Epoch), h.Before), h.Added)
+	}
 	return b
 }
 
 // ParseHead reads the cursor of a publish's save.
 func ParseHead(b []byte) (_ Head, ok bool) {
 	r := varint.Reader{Rest: b}
-	h := Head{r.Next(), Producer{r.Next(), uint64(r.Uint32()) | uint64(r.Uint32())<<32}, r.Uint32(), r.Uint32(), r.Uint32()}
+	fixed64 := func() uint64 { return uint64(r.Uint32()) | uint64(r.Uint32())<<32 }
+	h := Head{Key: r.Next(), Producer: Producer{r.Next(), fixed64()}, Shape: r.Uint32(), FirstSum: r.Uint32(), LastSum: r.Uint32()}
+	if len(r.Rest) > 0 {
+		if h.Epoch, h.Before, h.Added = r.Uint32(), fixed64(), fixed64(); h.Epoch == 0 {
+			return h, false
+		}
+	}
 	return h, !r.Bad && len(r.Rest) == 0
 }
 
@@ -96,16 +109,17 @@ type Coder struct {
 	partitions uint64
 	items      []wire.Item
 	save       []byte
-	headRoom   [48]byte
+	headRoom   [64]byte
 }
 
 // NewCoder takes what a server has said of the inbox to the key that will publish.
 func NewCoder(to *pb.Inbox, from Producer) *Coder {
-	return &Coder{head: Head{Key: to.GetKeyId(), Producer: from, Shape: to.GetShape()}, first: wire.ShardID(to.GetFirstShard()), partitions: uint64(max(to.GetPartitions(), 1))}
+	return &Coder{head: Head{Key: to.GetKeyId(), Producer: from, Shape: to.GetShape(), Epoch: to.GetEpoch()}, first: wire.ShardID(to.GetFirstShard()), partitions: uint64(max(to.GetPartitions(), 1))}
 }
 
-// Code returns a publish as one item of an Appends frame, in buf if it fits. The messages have passed wire.CheckMessages.
-func (c *Coder) Code(buf []byte, mark wire.ErasureMark, number uint64, messages []wire.Message) []byte {
+// Code returns a publish as one item of an Appends frame, in buf if it fits, and the mark after it.
+// The messages have passed wire.CheckMessages.
+func (c *Coder) Code(buf []byte, erasure wire.ErasureMark, at Mark, messages []wire.Message) (coded []byte, after Mark) {
 	items := c.items[:0]
 	for _, m := range messages {
 		hash := c.head.Producer.Sum // a producer's events without a subject thus stay in order
@@ -116,34 +130,15 @@ func (c *Coder) Code(buf []byte, mark wire.ErasureMark, number uint64, messages 
 	}
 	slices.SortStableFunc(items, func(a, b wire.Item) int { return cmp.Compare(a.Shard, b.Shard) })
 	c.head.FirstSum, c.head.LastSum = sum(messages[0]), sum(messages[len(messages)-1])
-	a := wire.Save{Number: number, Cursor: c.head.appendTo(c.headRoom[:0])}.Head(c.save[:0], items)
+	c.head.Before, c.head.Added = at.Sum, added(at.Number, messages)
+	a := wire.Save{Number: at.Number, Cursor: c.head.appendTo(c.headRoom[:0])}.Head(c.save[:0], items)
 	a.Shard, a.Token = c.first, Token
 	const mostBeforeCursor = wire.MarkSize + 48
-	coded := wire.AppendTagged(mark.AppendTo(slices.Grow(buf[:0], mostBeforeCursor+len(a.Cursor)+int(a.Size))), 0, &a)
+	coded = wire.AppendTagged(erasure.AppendTo(slices.Grow(buf[:0], mostBeforeCursor+len(a.Cursor)+int(a.Size))), 0, &a)
 	for _, item := range items {
 		coded = wire.AppendAbout(coded, item.Subject, item.Data)
 	}
 	clear(items)
 	c.items, c.save = items, a.Cursor
-	return coded
-}
-
-// Stored returns how many of a producer's events from some number on the inbox has already, or why it will never take them.
-//
-// Only the producer's first and latest event can be compared. That catches a process that uses an earlier one's id for other events.
-func Stored(in *pb.Inbox, number uint64, messages []wire.Message) (int, error) {
-	next := in.GetNext()
-	if number > next {
-		return 0, pb.Errorf(pb.Code_CODE_CONFLICT, "the inbox expects this producer's number %d, and not %d: send its events in order, with no gap", next, number)
-	}
-	stored := min(next-number, uint64(len(messages)))
-	for _, known := range [...]struct {
-		number uint64
-		sum    uint32
-	}{{1, in.GetFirstSum()}, {next - 1, in.GetLastSum()}} {
-		if i := known.number - number; i < stored && sum(messages[i]) != known.sum {
-			return 0, pb.Errorf(pb.Code_CODE_CONFLICT, "this producer has already published another event as number %d: give new events a new id, or the numbers from %d on", known.number, next)
-		}
-	}
-	return int(stored), nil
+	return coded, at.plus(len(messages), c.head.Added)
 }

@@ -165,7 +165,7 @@ class Driver:
                         break
                     if c["op"] != "read":
                         say(stored=shard, seq=e.seq)
-                    if c["op"] == "slow_read":
+                    if c["op"] == "slow_read" and len(events) > c["shift"]:
                         await self.stop.wait()
                 return {"events": events, "mark": mark}
             case "feed":

@@ -207,6 +207,8 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await asyncio.gather(*map(lease.append, events)), list(range(1, 101)))
         self.assertTrue(await self.data("order") == events)
         self.assertEqual([e.seq async for e in self.client.read("order", last=2)], [99, 100])
+        with self.assertRaises(driftproof.InvalidError):
+            self.client.read("order", last=0)
 
     async def test_an_append_that_is_cancelled_while_it_waits_for_room_is_stored(self) -> None:
         async def cancel_behind_a_full_window(shard: str) -> driftproof.Lease:

@@ -47,15 +47,17 @@ export class Producer {
   readonly #answered = new Condition();
   #joined = LEAST_JOINED;
   #sending = false;
+  #mark: string;
   #next: number;
   #stored: number;
   #size = 0;
   #failure: unknown;
 
   /** @internal */
-  constructor(all: Producers, inbox: string, id: string, first: number) {
+  constructor(all: Producers, inbox: string, id: string, first: number, mark: string) {
     this.id = id;
     this.#all = all;
+    this.#mark = mark;
     this.#inbox = inbox;
     this.#next = this.#stored = first;
   }
@@ -143,9 +145,20 @@ export class Producer {
     const { doors, signal, settings } = this.#all;
     const { events, subjects, size } = this.#join();
     const most = this.#unsent.length > 0 ? Math.min(2 * this.#joined, MOST_JOINED) : this.#joined;
-    const request = { inbox: this.#inbox, producer: this.id, number: BigInt(this.#stored), events, subjects };
+    const request = {
+      inbox: this.#inbox,
+      producer: this.id,
+      number: BigInt(this.#stored),
+      mark: this.#mark,
+      events,
+      subjects,
+    };
     const began = performance.now();
-    await doors.call((service, options) => service.publish(request, options), { signal, traffic: "appends" });
+    const reply = await doors.call((service, options) => service.publish(request, options), {
+      signal,
+      traffic: "appends",
+    });
+    this.#mark = reply.mark;
     this.#stored += events.length;
     this.#size -= size;
     this.#all.confirmedAt = performance.now();
@@ -195,10 +208,12 @@ export class Producers {
       throw invalid("a producer takes at most one of first and resume, and either needs an id");
     const from = checkInteger("first", first ?? 1, 1);
     const request = { inbox, producer: id ?? "" };
-    const { producer, next } = await this.doors.call((service, call) => service.publish(request, call), { signal });
+    const { producer, next, mark } = await this.doors.call((service, call) => service.publish(request, call), {
+      signal,
+    });
     if (from > next)
       throw new DriftproofError("conflict", `the inbox expects this producer's number ${next}, and not ${from}`);
-    return new Producer(this, inbox, producer, resume ? Number(next) : from);
+    return new Producer(this, inbox, producer, resume ? Number(next) : from, mark);
   }
 
   /** Waits for all that they have taken, or else stops them once none of it has been confirmed for a lease time. */

@@ -61,7 +61,7 @@ async function read(c: Command, follow: boolean): Promise<object> {
     mark = event.mark;
     if (events.push(event.data.toString()) === c.items) break;
     if (c.op !== "read") say({ stored: c.shard, seq: event.seq });
-    while (c.op === "slow_read" && !stop.signal.aborted) await setTimeout(10);
+    while (c.op === "slow_read" && events.length > c.shift && !stop.signal.aborted) await setTimeout(10);
   }
   return { events, mark };
 }

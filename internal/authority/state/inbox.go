@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"path"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -106,6 +107,8 @@ func (m *Machine) judgePublish(p *pool, a *wire.Append) (s wire.Save, h inbox.He
 	switch {
 	case err != nil || !ok || a.Token != inbox.Token || h.Shape != p.inbox.shape || !s.HasParts() || !p.holds(0, &s):
 		return s, h, wire.Fenced
+	case h.Epoch != 0 && h.Epoch != m.publishEpoch():
+		return s, h, wire.Fenced
 	case m.halt != nil: // which stops all other appends by ending their sessions
 		return s, h, wire.Fenced
 	case m.Authorize(h.Key, pb.Role_ROLE_WRITE, p.inbox.reach) != nil || wire.Binding(a.Secret) != wire.BindingOf(m.key(h.Key)):
@@ -115,14 +118,29 @@ func (m *Machine) judgePublish(p *pool, a *wire.Append) (s wire.Save, h inbox.He
 	switch end := s.Number + uint64(a.Events()); {
 	case err != nil:
 		return s, h, wire.Fenced
+	case s.Number == known.next && inbox.Differ(h.Before, known.sum):
+		return s, h, wire.Conflict
 	case s.Number == known.next:
 		return s, h, wire.Stored
 	case s.Number > known.next:
 		return s, h, wire.OutOfOrder
 	case end > known.next, end == known.next && h.LastSum != known.lastSum, s.Number == 1 && h.FirstSum != known.firstSum:
 		return s, h, wire.Conflict
+	case end == known.next && h.Before != 0 && inbox.Differ(h.Before+h.Added, known.sum):
+		return s, h, wire.Conflict
 	}
 	return s, h, wire.Repeated
+}
+
+// publishEpoch changes with each recovery. It is 0 only while publishes may not name it.
+func (m *Machine) publishEpoch() uint32 {
+	switch last := m.epochs.Last(); {
+	case !m.has(runningSums):
+		return 0
+	case epoch.IsRecovery(last):
+		return max(uint32(last.GetId()), 2)
+	}
+	return 1
 }
 
 // publish decides a publish that is at a place in its bundle.
@@ -155,7 +173,8 @@ func (m *Machine) findInbox(key uint64, r *pb.FindInboxRequest) (*pb.Response, e
 	case p.inbox == nil:
 		return nil, invalid("%q is not an inbox, and only the holders of its shards can append: publish to an inbox that they read", p.name)
 	}
-	found := &pb.Inbox{FirstShard: uint32(p.id(0)), Partitions: p.size, Shape: p.inbox.shape, KeyId: key, Birth: p.inbox.admitted + 1, Next: 1}
+	found := &pb.Inbox{FirstShard: uint32(p.id(0)), Partitions: p.size, Shape: p.inbox.shape, KeyId: key, Birth: p.inbox.admitted + 1, Next: 1,
+		Epoch: m.publishEpoch()}
 	if r.GetProducer() != "" {
 		id, err := inbox.ParseID(r.GetProducer())
 		if err != nil {
@@ -166,6 +185,9 @@ func (m *Machine) findInbox(key uint64, r *pb.FindInboxRequest) (*pb.Response, e
 			return nil, err
 		}
 		found.Next, found.FirstSum, found.LastSum = known.next, known.firstSum, known.lastSum
+		if m.has(runningSums) {
+			found.RunningSum = known.sum
+		}
 	}
 	return &pb.Response{Body: &pb.Response_Inbox{Inbox: found}}, nil
 }

@@ -27,6 +27,7 @@ type producers struct {
 type producer struct {
 	id                inbox.Producer
 	next              uint64
+	sum               uint64 // the running checksum, or 0 if any publish has come without one
 	firstSum, lastSum uint32
 	older, newer      uint32 // places in the ring, by the last publish
 }
@@ -35,7 +36,7 @@ func newProducers() producers {
 	return producers{records: make([]producer, 1), places: map[inbox.Producer]uint32{}}
 }
 
-var newProducer = &producer{next: 1}
+var newProducer = &producer{next: 1, sum: inbox.EmptySum}
 
 // find returns a producer's record, for reading, or says why it may not publish.
 func (ps *producers) find(id inbox.Producer) (*producer, error) {
@@ -58,13 +59,18 @@ func (ps *producers) find(id inbox.Producer) (*producer, error) {
 func (ps *producers) advance(h *inbox.Head, next uint64) {
 	place := ps.places[h.Producer]
 	if place == 0 {
-		place = ps.add(producer{id: h.Producer, firstSum: h.FirstSum})
+		place = ps.add(producer{id: h.Producer, sum: inbox.EmptySum, firstSum: h.FirstSum})
 		ps.admitted++
 	} else if h.Producer.Birth != 0 {
 		ps.unlink(place)
 		ps.linkNewest(place)
 	}
-	ps.records[place].next, ps.records[place].lastSum = next, h.LastSum
+	p := &ps.records[place]
+	if p.next, p.lastSum = next, h.LastSum; h.Epoch == 0 {
+		p.sum = 0
+	} else if p.sum != 0 {
+		p.sum += h.Added
+	}
 }
 
 func (ps *producers) add(p producer) uint32 {
@@ -122,5 +128,29 @@ func (ps *producers) read(d *decoder) {
 		newer := ps.records[place].newer
 		d.require((newer == 0) == (left == 0) && (newer == 0 || ps.records[newer].id.Birth != 0), "an inbox's producers are out of order")
 		ps.records[newer].older, place = place, newer
+	}
+}
+
+// allProducers yields the records of all inboxes.
+func (m *Machine) allProducers(yield func(*producer) bool) {
+	for _, p := range m.pools {
+		for i := 1; p.inbox != nil && i < len(p.inbox.records); i++ {
+			if !yield(&p.inbox.records[i]) {
+				return
+			}
+		}
+	}
+}
+
+func (m *Machine) appendRunningSums(b []byte) []byte {
+	for p := range m.allProducers {
+		b = varint.Append(b, p.sum)
+	}
+	return b
+}
+
+func (m *Machine) readRunningSums(d *decoder) {
+	for p := range m.allProducers {
+		p.sum = d.any()
 	}
 }

@@ -25,7 +25,8 @@ func publishOf(to *pb.Inbox, from inbox.Producer, number, count uint64) (a wire.
 	for n := range count {
 		messages = append(messages, wire.Message{Subject: fmt.Sprint(number + n)})
 	}
-	_, _, _, _ = wire.ParseTagged(inbox.NewCoder(to, from).Code(nil, 0, number, messages), &a)
+	coded, _ := inbox.NewCoder(to, from).Code(nil, 0, inbox.Begin(to, number), messages)
+	_, _, _, _ = wire.ParseTagged(coded, &a)
 	return a
 }
 
@@ -64,7 +65,10 @@ func TestNoNumberOfAProducerIsStoredTwiceOrSkipped(t *testing.T) {
 		case status == wire.Stored:
 			s.next, events = s.next+count, events+count
 		}
-		if step == 1500 {
+		switch step {
+		case 1000:
+			h.add(wire.CommandsEntry(wire.KindCommands, 0, request(&pb.ClusterVersion{Version: version.V6})))
+		case 1500:
 			h.twin = reload(t, snapshotOf(h.m))
 		}
 	}
@@ -93,6 +97,7 @@ func TestAHaltedClusterStoresNoPublishUntilItRecovers(t *testing.T) {
 		t.Error("a halted cluster has given out a number again")
 	}
 	r.recover(nil)
+	a = publishOf(r.findInbox(0, "in"), inbox.Producer{Sum: 1}, 1, 1)
 	if r.apply(bundleEntry(a)); r.m.Stats().Events != 1 {
 		t.Error("the recovered cluster has not stored the publish")
 	}

@@ -18,6 +18,7 @@ var sections = []struct {
 	{version.V5, (*Machine).appendWeights, (*Machine).readWeights},
 	{version.V5, (*Machine).appendResizes, (*Machine).readResizes},
 	{version.V5, (*Machine).appendStreamCounts, (*Machine).readStreamCounts},
+	{version.V6, (*Machine).appendRunningSums, (*Machine).readRunningSums},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

@@ -40,6 +40,9 @@ const (
 	distinctGroups applyRule = version.V4 // a new group's "scans" and "scans*" differ
 	keyLimits      applyRule = version.V5 // a key may create only so many streams, and a revoked one leaves room for another
 
+	// Of inboxes.
+	runningSums applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent
+
 	// Of storage.
 	eventsInLog    applyRule = 3          // set 0's events stay in the log, where a verdict held them
 	drainedCuts    applyRule = 3          // a drained set 0 is cut when it is idle, so that it does not hold the log

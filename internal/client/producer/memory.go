@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -63,7 +64,7 @@ func (b *backlog) drop(count int) {
 // call is a publish that is on its way.
 type call struct {
 	*holder.Call
-	end    uint64
+	end    inbox.Mark
 	weight int
 
 	request pb.Request

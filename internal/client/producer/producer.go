@@ -43,7 +43,8 @@ type Producer struct {
 	// unconfirmed are the events from the number `stored` on. Those below `sent` are in calls.
 	unconfirmed  backlog
 	weight       int
-	stored, sent uint64
+	stored, sent inbox.Mark
+	uncompared   uint64
 	calls, idle  []*call
 	coded        spares
 	allowed      int // calls at a time; it is 0 while the producer waits after a refusal
@@ -62,17 +63,21 @@ func New(host Host, find *pb.FindInboxRequest, found *pb.Inbox, first uint64) (*
 	if err != nil {
 		return nil, err
 	}
-	p := &Producer{host: host, find: &pb.Request{Body: &pb.Request_FindInbox{FindInbox: find}}, id: id, stored: first, sent: first, allowed: maxCalls}
+	at := inbox.Begin(found, first)
+	p := &Producer{host: host, find: &pb.Request{Body: &pb.Request_FindInbox{FindInbox: find}}, id: id, stored: at, sent: at, allowed: maxCalls}
 	p.known, p.coder, p.credit.Bytes = found, inbox.NewCoder(found, id), callWeight
-	_, err = inbox.Stored(found, first, nil)
+	_, err = inbox.Skip(found, id, at, nil)
 	return p, err
 }
 
 // Stored returns one past the last number that is confirmed.
-func (p *Producer) Stored() uint64 { return p.stored }
+func (p *Producer) Stored() uint64 { return p.stored.Number }
+
+// Uncompared counts the confirmed events whose numbers the inbox had, and which were not compared with the ones that it has.
+func (p *Producer) Uncompared() uint64 { return p.uncompared }
 
 // Next returns the number that the next event gets.
-func (p *Producer) Next() uint64 { return p.stored + uint64(len(p.unconfirmed.all())) }
+func (p *Producer) Next() uint64 { return p.stored.Number + uint64(len(p.unconfirmed.all())) }
 
 // Full reports whether Add must wait.
 func (p *Producer) Full() bool { return p.weight >= windowWeight }
@@ -88,40 +93,54 @@ func (p *Producer) Add(messages []wire.Message) {
 		p.unconfirmed.add(m)
 		p.weight += weight(m)
 	}
-	if p.stored < p.known.GetNext() { // an earlier process has come further
-		p.skipStored()
-	}
 	p.send()
 }
 
-func (p *Producer) skipStored() {
-	if count, err := inbox.Stored(p.known, p.stored, p.unconfirmed.all()); err != nil {
+// skipStored confirms those of the events below end that the inbox has.
+func (p *Producer) skipStored(end uint64) {
+	from, next := p.stored.Number, p.known.GetNext()
+	to, err := inbox.Skip(p.known, p.id, p.stored, p.unconfirmed.all()[:end-from])
+	switch {
+	case err != nil:
 		p.fail(err)
-	} else if count > 0 {
-		p.confirm(p.stored + uint64(count))
+		return
+	case to.Number == next && to.Sum != 0 && to.Sum == p.known.GetRunningSum():
+		p.uncompared = 0
+	case max(from, 2) < min(to.Number, next-1): // the first and the latest are compared by themselves
+		p.uncompared += min(to.Number, next-1) - max(from, 2)
 	}
+	if to.Number > from {
+		p.confirm(to)
+	}
+	p.stored, p.sent = to, to
 }
 
 func (p *Producer) send() {
-	for len(p.calls) < p.allowed && p.sent+uint64(len(p.calls)/callsPerEvent) < p.Next() && (p.flying == 0 || p.flying < p.credit.Bytes) {
-		waiting, count, total := p.unconfirmed.all()[p.sent-p.stored:], 0, 0
+	// An earlier process has come further. A recovery may have lost its events since, so only a new answer can confirm these.
+	if p.allowed > 0 && p.stored.Number < min(p.known.GetNext(), p.Next()) {
+		p.stop()
+		p.lookUp()
+		return
+	}
+	for len(p.calls) < p.allowed && p.sent.Number+uint64(len(p.calls)/callsPerEvent) < p.Next() && (p.flying == 0 || p.flying < p.credit.Bytes) {
+		waiting, count, total := p.unconfirmed.all()[p.sent.Number-p.stored.Number:], 0, 0
 		for room := min(callWeight, max(p.credit.Bytes-p.flying, 1)); count < len(waiting) && total < room; count++ {
 			total += weight(waiting[count])
 		}
 		var mark wire.ErasureMark
-		if p.sent >= p.markedFrom {
+		if p.sent.Number >= p.markedFrom {
 			mark = p.credit.Mark
 		}
 		c := p.newCall()
-		c.body.Publish, c.end, c.weight = p.coder.Code(p.coded.take(), mark, p.sent, waiting[:count]), p.sent+uint64(count), total
-		p.sent = c.end
+		c.body.Publish, c.end = p.coder.Code(p.coded.take(), mark, p.sent, waiting[:count])
+		p.sent, c.weight = c.end, total
 		if c.Call = p.host.Call(&c.request, 0, c.done); p.err == nil {
 			p.calls, p.flying = append(p.calls, c), p.flying+total
 		}
 	}
 }
 
-func (p *Producer) answered(end uint64, r *pb.Response, err error) {
+func (p *Producer) answered(end inbox.Mark, r *pb.Response, err error) {
 	if credit, garbled := wire.ParseCredit(r.GetCredit()); garbled == nil {
 		if credit.Mark != p.credit.Mark {
 			p.markedFrom = p.Next()
@@ -143,20 +162,20 @@ func (p *Producer) answered(end uint64, r *pb.Response, err error) {
 	}
 }
 
-func (p *Producer) confirm(end uint64) {
-	done := p.unconfirmed.all()[:end-p.stored]
+func (p *Producer) confirm(end inbox.Mark) {
+	done := p.unconfirmed.all()[:end.Number-p.stored.Number]
 	for _, m := range done {
 		p.weight -= weight(m)
 	}
 	p.unconfirmed.drop(len(done))
-	p.stored, p.sent, p.pause = end, max(p.sent, end), 0
-	p.cancelThrough(end)
+	p.stored, p.pause = end, 0
+	p.cancelThrough(end.Number)
 	p.host.Changed()
 }
 
 func (p *Producer) cancelThrough(end uint64) {
 	count := 0
-	for ; count < len(p.calls) && p.calls[count].end <= end; count++ {
+	for ; count < len(p.calls) && p.calls[count].end.Number <= end; count++ {
 		p.flying -= p.calls[count].weight
 		p.endCall(p.calls[count])
 	}
@@ -165,7 +184,7 @@ func (p *Producer) cancelThrough(end uint64) {
 
 // stop gives up on the publishes that are on their way. Those behind a refused one are out of order.
 func (p *Producer) stop() {
-	p.cancelThrough(p.sent)
+	p.cancelThrough(p.sent.Number)
 	p.sent, p.allowed = p.stored, 0
 }
 
@@ -181,12 +200,13 @@ func (p *Producer) afterPause(goOn func()) {
 
 // lookUp asks how far the producer has come, which also explains a refusal that will last.
 func (p *Producer) lookUp() {
+	end := p.Next()
 	p.host.Call(p.find, 0, func(r *pb.Response, err error) {
 		if err != nil {
 			p.fail(err)
 		} else if p.err == nil {
 			p.known, p.coder = r.GetInbox(), inbox.NewCoder(r.GetInbox(), p.id)
-			p.skipStored()
+			p.skipStored(end)
 			p.resume()
 		}
 	})

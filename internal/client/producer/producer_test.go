@@ -55,3 +55,23 @@ func TestMemoryIsUsedAgainOnlyOnceItsPublishIsAnswered(t *testing.T) {
 		t.Errorf("each of %d publishes took %v allocations", p.Stored(), n)
 	}
 }
+
+// The cluster has version 5, so only the numbers show that a recovery has lost events.
+func TestARepeatIsConfirmedOnlyByALookUpThatFollowsIt(t *testing.T) {
+	h := new(fakeHost)
+	p, err := New(h, &pb.FindInboxRequest{Producer: "p"}, &pb.Inbox{Next: 10}, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.Add([]wire.Message{{Data: []byte("kept")}})
+	p.Add([]wire.Message{{Data: []byte("lost")}})
+	for i, step := range []struct{ confirmed, next uint64 }{{2, 10}, {3, 3}} {
+		if p.Stored() != step.confirmed || h.requests[i].GetFindInbox() == nil {
+			t.Fatalf("after %d answers, the events below %d are confirmed", i, p.Stored())
+		}
+		h.dones[i](&pb.Response{Body: &pb.Response_Inbox{Inbox: &pb.Inbox{Next: step.next}}}, nil)
+	}
+	if p.Stored() != 3 || !bytes.HasSuffix(h.requests[2].GetPublish(), []byte("lost")) {
+		t.Errorf("the events below %d are confirmed, and the requests are %v", p.Stored(), h.requests)
+	}
+}

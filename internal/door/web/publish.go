@@ -35,36 +35,44 @@ type publisher struct {
 }
 
 func (s publisher) publish(ctx context.Context, req *pb.PublishRequest) (*pb.PublishResponse, error) {
-	name, from := req.GetInbox(), numbered{req.GetProducer(), req.GetNumber()}
+	at, badMark := inbox.ParseMark(req.GetMark())
+	name, from := req.GetInbox(), numbered{req.GetProducer(), at.MovedTo(req.GetNumber())}
 	messages, err := wire.Messages(req.GetEvents(), req.GetSubjects())
-	if err != nil {
+	if err = cmp.Or(err, badMark); err != nil {
 		return nil, err
-	} else if len(messages) == 0 && from.number == 0 {
+	} else if len(messages) == 0 && from.Number == 0 {
 		from, err = s.findProducer(ctx, name, from.id)
-		return &pb.PublishResponse{Producer: from.id, Next: from.number}, err
+		return from.response(0), err
 	}
 	switch err := wire.CheckMessages(nil, messages); {
 	case err != nil:
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
-	case (from.id == "") != (from.number == 0) || from.number > inbox.MaxNumber:
+	case (from.id == "") != (from.Number == 0) || from.Number > inbox.MaxNumber:
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "`producer` and `number` go together, and a producer numbers its events from 1, with no gaps")
+	case from.id == "" && !req.GetAtLeastOnce():
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a publish needs a `producer` and a `number`, so that it is safe to send again: "+
+			"a call with no events issues both. If it may be stored twice, set `at_least_once` instead")
 	case from.id == "":
 		return &pb.PublishResponse{}, s.publishAsDoor(ctx, name, messages)
 	}
-	repeated, err := s.publishAs(ctx, name, from, messages)
-	return &pb.PublishResponse{Producer: from.id, Next: from.number + uint64(len(messages)), Repeated: uint32(repeated)}, err
+	after, repeated, err := s.publishAs(ctx, name, from, messages)
+	return numbered{from.id, after}.response(repeated), err
 }
 
-// numbered is a producer's id, and one of its numbers.
+// numbered is a producer's id, and where its sender stands.
 type numbered struct {
-	id     string
-	number uint64
+	id string
+	inbox.Mark
+}
+
+func (n numbered) response(repeated int) *pb.PublishResponse {
+	return &pb.PublishResponse{Producer: n.id, Next: n.Number, Mark: n.String(), Repeated: uint32(repeated)}
 }
 
 // findProducer returns a producer's next number. For an empty id it issues one.
 func (s publisher) findProducer(ctx context.Context, name, id string) (numbered, error) {
 	found, err := s.findInbox(ctx, name, id)
-	return numbered{cmp.Or(id, inbox.IssueID(found.GetBirth(), rand.Uint64())), found.GetNext()}, err
+	return numbered{cmp.Or(id, inbox.IssueID(found.GetBirth(), rand.Uint64())), inbox.Begin(found, found.GetNext())}, err
 }
 
 func (s publisher) findInbox(ctx context.Context, name, producer string) (*pb.Inbox, error) {
@@ -82,49 +90,63 @@ func (s publisher) publishAsDoor(ctx context.Context, name string, messages []wi
 		return err
 	}
 	// A refusal may be that of a later copy, so the call keeps its producer once anything has been sent.
-	_, err = s.publishAs(ctx, name, from, messages)
+	from.Mark, _, err = s.publishAs(ctx, name, from, messages)
 	if err == nil {
-		s.inboxes.putIdle(name, numbered{from.id, from.number + uint64(len(messages))})
-	} else if code := pb.CodeOf(err); code == pb.Code_CODE_FORGOTTEN || code == pb.Code_CODE_CONFLICT {
+		s.inboxes.putIdle(name, from)
+	} else if isLostProducer(err) {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the inbox can no longer tell whether this publish was stored")
 	}
 	return err
 }
 
-// lend returns an idle producer, or else a new one. An idle one may have been forgotten, or be of a history that a recovery has lost.
+// isLostProducer reports whether the inbox has forgotten one of the door's producers, or a recovery has lost it.
+func isLostProducer(err error) bool {
+	code := pb.CodeOf(err)
+	return code == pb.Code_CODE_FORGOTTEN || code == pb.Code_CODE_CONFLICT || code == pb.Code_CODE_INVALID
+}
+
+// lend returns an idle producer, or else a new one.
 func (s publisher) lend(ctx context.Context, name string) (numbered, error) {
 	if idle, ok := s.inboxes.takeIdle(name); ok {
-		if now, err := s.findProducer(ctx, name, idle.id); err == nil && now == idle {
-			return idle, nil
+		if now, err := s.findProducer(ctx, name, idle.id); err == nil && now.Number == idle.Number {
+			return now, nil
+		} else if err != nil && !isLostProducer(err) {
+			s.inboxes.putIdle(name, idle) // or a caller who may not publish would have the door push other producers out
+			return now, err
 		}
 	}
 	return s.findProducer(ctx, name, "")
 }
 
-// publishAs stores those of the messages that the inbox lacks, and returns how many it had.
-func (s publisher) publishAs(ctx context.Context, name string, from numbered, messages []wire.Message) (repeated int, err error) {
+// publishAs stores those of the messages that the inbox lacks, and returns the mark after them all, and how many it had.
+func (s publisher) publishAs(ctx context.Context, name string, from numbered, messages []wire.Message) (_ inbox.Mark, repeated int, _ error) {
+	at, found := from.Mark, s.inboxes.known(name, keyOf(ctx))
 	id, err := inbox.ParseID(from.id)
 	if err != nil {
-		return 0, err
+		return at, 0, err
 	}
-	found := s.inboxes.known(name, keyOf(ctx))
+	if at.Epoch != 0 && at.Epoch != found.GetEpoch() {
+		found = nil
+	}
 	for pause := time.Duration(0); ; pause = max(2*pause, firstPublishPause) {
 		if found == nil {
 			if found, err = s.findInbox(ctx, name, from.id); err == nil {
-				repeated, err = inbox.Stored(found, from.number, messages)
+				at, err = inbox.Skip(found, id, from.Mark, messages)
 			}
-			if err != nil || repeated == len(messages) {
-				return repeated, err
+			if repeated = int(at.Number - from.Number); err != nil || repeated == len(messages) {
+				return at, repeated, err
 			}
 		}
-		status, err := s.door.Publish(ctx, keyOf(ctx), inbox.NewCoder(found, id).Code(nil, 0, from.number+uint64(repeated), messages[repeated:]))
+		at.Epoch = found.GetEpoch()
+		coded, after := inbox.NewCoder(found, id).Code(nil, 0, at, messages[repeated:])
+		status, err := s.door.Publish(ctx, keyOf(ctx), coded)
 		switch {
 		case err != nil || status == wire.Stored:
-			return repeated, err
+			return after, repeated, err
 		case status == wire.Repeated:
-			return len(messages), nil
+			return after, len(messages), nil
 		case pause > lastPublishPause || clock.Sleep(ctx, s.clock, pause) != nil:
-			return 0, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the publish was pushed back (%v): send it again unchanged", status)
+			return at, 0, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the publish was pushed back (%v): send it again unchanged", status)
 		case !status.IsPushBack():
 			found = nil
 		}

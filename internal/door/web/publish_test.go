@@ -62,7 +62,7 @@ func TestOneCallWithNoProducerIsStoredOnce(t *testing.T) {
 		if in.failover = step.failover; step.forget {
 			in.forgotten++
 		}
-		_, err := door.publish(t.Context(), &pb.PublishRequest{Inbox: "in", Events: [][]byte{nil}})
+		_, err := door.publish(t.Context(), &pb.PublishRequest{Inbox: "in", Events: [][]byte{nil}, AtLeastOnce: true})
 		if (err != nil) != step.failover || err != nil && pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE || in.events != i+1 || len(in.stored) != step.producers {
 			t.Fatalf("%s: %d calls stored %d events under %d producers, and the last returned %v", step.name, i+1, in.events, len(in.stored), err)
 		}

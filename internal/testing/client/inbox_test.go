@@ -181,3 +181,17 @@ func TestABlockStoresEachEventOfItsPartitionOnce(t *testing.T) {
 		t.Fatalf("after a trim past the cursor, a block has handled %d events, and has not stopped at the trim", handled.Load())
 	}
 }
+
+func TestACancelledSendLeavesAProducersFailureToClose(t *testing.T) {
+	ctx, cluster := start(t, oneServer)
+	c := cluster.Client()
+	check(t, c.Admin().PutInbox(ctx, driftproof.Inbox{Name: "in", Partitions: 1}))
+	check(t, must(c.NewProducer(ctx, "in", driftproof.ProducerOptions{ID: "log"}))(t).Publish(ctx, message(1)))
+	wrong := must(c.NewProducer(ctx, "in", driftproof.ProducerOptions{ID: "log"}))(t)
+	check(t, wrong.Send(ctx, message(2)))
+	check(t, must(c.NewProducer(ctx, "in", driftproof.ProducerOptions{}))(t).Publish(ctx, message(1))) // by now the other has stopped
+	cancelled, cancel := context.WithCancel(ctx)
+	cancel()
+	wantError(t, wrong.Send(cancelled, message(3)), context.Canceled, driftproof.ErrNotStored)
+	wantError(t, c.Close(), driftproof.ErrConflict)
+}

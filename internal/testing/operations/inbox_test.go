@@ -34,8 +34,10 @@ func TestPublishingOverHTTPAndOnTheCommandLine(t *testing.T) {
 		{`"subjects": ["p"]`, "1 subjects for 0 events"},
 		{`"events": ["Mw=="], "number": 1, "producer": "` + issued.Producer[:len(issued.Producer)-1] + `"`, "copy it whole"},
 		{`"subjects": ["p"], "events": ["Mw=="], "number": 1, "producer": "` + issued.Producer + `"`, `"next":"2"`},
-		{`"subjects": ["p"], "events": ["NA=="]`, `"repeated":0`},
-		{`"subjects": ["p"], "events": ["NA=="]`, `"repeated":0`},
+		{`"events": ["NA=="], "producer": "me", "number": 3, "mark": "1-3"`, "copy it whole"},
+		{`"subjects": ["p"], "events": ["NA=="]`, "safe to send again"},
+		{`"subjects": ["p"], "events": ["NA=="], "at_least_once": true`, `"repeated":0`},
+		{`"subjects": ["p"], "events": ["NA=="], "at_least_once": true`, `"repeated":0`},
 	} {
 		c.post("Publish", `{"inbox": "in", `+try.rest+`}`, try.want)
 	}
@@ -57,4 +59,26 @@ func TestPublishingOverHTTPAndOnTheCommandLine(t *testing.T) {
 		t.Errorf("the inbox has %s", got)
 	}
 	check(t, contains(succeeds(t, restored.command("inbox", "list", "--json")), `"partitions":7,"producers":4,"named_producers":2`))
+}
+
+func TestPublishCountsOnlyLinesThatAreStoredOrCompared(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1})
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	for _, run := range []struct {
+		from, input string
+		fails       bool
+		want        string
+	}{
+		{"1", "header a b c footer", false, "Lines published: 5\n"},
+		{"1", "header x y", true, "cannot be compared"},
+		{"1", "header a x c footer more", true, "other events"},
+		{"1", "header a b c footer more", false, "Lines published: 6\n"},
+		{"4", "c footer more last", false, "Lines published: 2\nLines left out"},
+	} {
+		cmd := c.command("publish", "in", "--producer", "scans.csv", "--from", run.from)
+		cmd.Stdin = strings.NewReader(strings.ReplaceAll(run.input+" ", " ", "\n"))
+		if out, err := cmd.CombinedOutput(); (err != nil) != run.fails || !strings.Contains(string(out), run.want) {
+			t.Errorf("%+v gave %v: %s", run, err, out)
+		}
+	}
 }

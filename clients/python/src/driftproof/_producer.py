@@ -42,13 +42,13 @@ class Producer:
     stored: int
     """One past the last number that is known to be durable."""
 
-    def __init__(self, producers: "Producers", inbox: str, producer: str, first: int) -> None:
+    def __init__(self, producers: "Producers", inbox: str, producer: str, first: int, mark: str) -> None:
         self.id, self.next, self.stored = producer, first, first
         self._all, self._inbox, self._turn, self._report = producers, inbox, Slice(), Report()
         self._line: deque[_Waiter] = deque()  # the first is a `send`
         self._unsent: deque[tuple[tuple[Data, ...], int]] = deque()
         self._size, self._joined = 0, _LEAST_JOINED
-        self._answered = Signal()
+        self._answered, self._mark = Signal(), mark
         self._failure: DriftproofError | None = None
 
     async def send(self, *events: Data) -> int:
@@ -163,9 +163,10 @@ class Producer:
             events += more
             size += their_size
         most = min(2 * self._joined, _MOST_JOINED) if self._unsent else self._joined
-        request = pb.PublishRequest(inbox=self._inbox, producer=self.id, number=self.stored)
+        request = pb.PublishRequest(inbox=self._inbox, producer=self.id, number=self.stored, mark=self._mark)
         put_events(request, events)
-        self.stored = (await self._all.doors.call("Publish", request, pb.PublishResponse)).next
+        reply = await self._all.doors.call("Publish", request, pb.PublishResponse)
+        self.stored, self._mark = reply.next, reply.mark
         self._size -= size
         self._all.confirmed_at = now()
         self._joined = int(max(_LEAST_JOINED, min(most, size * self._all.lease / 4 / max(now() - began, 1e-6))))
@@ -200,7 +201,7 @@ class Producers:
         found = await self.doors.call("Publish", pb.PublishRequest(inbox=inbox, producer=producer), pb.PublishResponse)
         if first and first > found.next:
             raise ConflictError(f"the inbox expects this producer's number {found.next}, and not {first}")
-        return Producer(self, inbox, found.producer, found.next if resume else first or 1)
+        return Producer(self, inbox, found.producer, found.next if resume else first or 1, found.mark)
 
     def seal(self) -> None:
         self.sealed, self.confirmed_at = True, now()

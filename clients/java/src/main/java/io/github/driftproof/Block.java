@@ -3,14 +3,12 @@ package io.github.driftproof;
 import io.github.driftproof.internal.core.Entry;
 import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.loop.Loop;
-import io.github.driftproof.internal.loop.Waits;
 import io.github.driftproof.internal.session.Grant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * One grant of adjacent shards of a pool, with one token and one cursor for them all.
@@ -50,12 +48,12 @@ public final class Block extends Holding {
 
   /** Sends a batch. {@link #flush} gives the outcome. If it throws, nothing was sent. */
   public void send(List<Item> items, Cursor cursor) throws InterruptedException {
-    add(items, cursor, true, () -> null);
+    grant.send(() -> entries(items, cursor), cursor.coded, seq -> null);
   }
 
   /** Sends a batch, and returns once it is durable. */
   public void append(List<Item> items, Cursor cursor) throws InterruptedException {
-    Waits.result(add(items, cursor, false, () -> grant.outcome(0, Loop.DIRECT)));
+    grant.append(() -> entries(items, cursor), cursor.coded);
   }
 
   /**
@@ -65,12 +63,10 @@ public final class Block extends Holding {
   public CompletableFuture<Long> appendAsync(List<Item> items, Cursor cursor)
       throws InterruptedException {
     loop.callbacks().awaitRoom();
-    return add(items, cursor, true, () -> grant.outcome(grant.outbox().made(), loop.callbacks()));
-  }
-
-  private <T> T add(List<Item> items, Cursor cursor, boolean waitForRoom, Supplier<T> then)
-      throws InterruptedException {
-    return grant.add(() -> entries(items, cursor), cursor.coded, waitForRoom, seq -> then.get());
+    return grant.send(
+        () -> entries(items, cursor),
+        cursor.coded,
+        seq -> grant.outcome(grant.outbox().made(), loop.callbacks()));
   }
 
   private List<Entry> entries(List<Item> items, Cursor cursor) {
@@ -97,7 +93,7 @@ public final class Block extends Holding {
    * @throws AppendException unless all are stored
    */
   public long flush() throws InterruptedException {
-    return Waits.result(loop.get(() -> grant.flush(Loop.DIRECT)));
+    return grant.await(() -> grant.flush(Loop.DIRECT));
   }
 
   /** Is like {@link #flush}, but does not wait. */

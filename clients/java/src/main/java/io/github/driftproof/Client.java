@@ -8,6 +8,7 @@ import io.github.driftproof.internal.loop.Waits;
 import io.github.driftproof.internal.net.Rpc;
 import io.github.driftproof.internal.read.FeedRead;
 import io.github.driftproof.internal.read.StreamRead;
+import io.github.driftproof.internal.session.Draining;
 import io.github.driftproof.internal.session.Grant;
 import io.github.driftproof.internal.session.Handlers;
 import io.github.driftproof.internal.session.Parts;
@@ -189,6 +190,7 @@ public final class Client implements AutoCloseable {
     }
     request
         .setProducer(found.getProducer())
+        .setMark(found.getMark())
         .setNumber(firstOrZero == 0 ? found.getNext() : firstOrZero);
     return new Producer(loop, found.getProducer(), parts.publisher(request.build()));
   }
@@ -251,13 +253,19 @@ public final class Client implements AutoCloseable {
    * number of threads may call it, and each waits for the end, and then up to a lease time for the
    * code that is attached to futures.
    *
-   * <p>If the cluster is out of reach for a whole lease, it gives up with {@link
-   * ErrorCode#UNAVAILABLE}. An interrupt from before the call is kept for afterward, and one during
-   * it makes it give up at once.
+   * <p>It throws unless every event that was still on its way is stored. It also throws any earlier
+   * failure of a producer, or of appends under a named lease, that no call has reported.
+   *
+   * <p>It waits for as long as events are being stored, and gives up with {@link
+   * ErrorCode#UNAVAILABLE} after a whole lease with no progress. An interrupt from before the call
+   * is kept for afterward, and one during it makes it give up at once.
    */
   @Override
   public void close() {
-    boolean interrupted = Thread.interrupted();
+    Draining.sparing(this::closeAndWait);
+  }
+
+  private void closeAndWait() {
     try {
       Waits.result(loop.get(this::beginClose));
     } catch (InterruptedException interrupt) {
@@ -267,9 +275,6 @@ public final class Client implements AutoCloseable {
       loop.close();
       setup.identity().close();
       loop.callbacks().awaitAll(setup.lease());
-      if (interrupted) {
-        Thread.currentThread().interrupt();
-      }
     }
   }
 

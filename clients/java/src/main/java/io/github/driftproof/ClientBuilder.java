@@ -12,6 +12,7 @@ import io.github.driftproof.internal.net.Access;
 import io.github.driftproof.internal.net.Network;
 import io.github.driftproof.internal.net.Trust;
 import io.github.driftproof.internal.session.Setup;
+import io.github.driftproof.internal.session.Unreported;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -199,7 +200,13 @@ public final class ClientBuilder {
         Takeover.start(doors, identity);
       }
       return new Client(
-          new Setup(doors, seconds, label, clock == null ? defaultClock() : clock, identity),
+          new Setup(
+              doors,
+              seconds,
+              label,
+              clock == null ? defaultClock() : clock,
+              identity,
+              new Unreported()),
           handlerThreads);
     } catch (InterruptedException | RuntimeException failure) {
       loop.close();

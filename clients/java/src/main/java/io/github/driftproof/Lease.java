@@ -6,7 +6,7 @@ import io.github.driftproof.internal.loop.Waits;
 import io.github.driftproof.internal.session.Grant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /**
  * One grant of a shard, and the right to append to its stream.
@@ -41,7 +41,7 @@ public final class Lease extends Holding implements AutoCloseable {
    * only while the lease is suspended or 4 MiB are unanswered. If it throws, nothing was sent.
    */
   public long send(List<Message> events, Cursor cursor) throws InterruptedException {
-    return add(events, cursor, true, Long::valueOf);
+    return grant.send(entries(events), cursor.coded, Long::valueOf);
   }
 
   /** Appends one event with no cursor. */
@@ -59,7 +59,7 @@ public final class Lease extends Holding implements AutoCloseable {
    * trip. An interrupt does not withdraw the append: {@link #flush} then gives its outcome.
    */
   public long append(List<Message> events, Cursor cursor) throws InterruptedException {
-    return Waits.result(add(events, cursor, false, seq -> grant.outcome(seq, Loop.DIRECT)));
+    return grant.append(entries(events), cursor.coded);
   }
 
   /** Sends one event with no cursor, and returns its outcome. */
@@ -81,23 +81,22 @@ public final class Lease extends Holding implements AutoCloseable {
   public CompletableFuture<Long> appendAsync(List<Message> events, Cursor cursor)
       throws InterruptedException {
     loop.callbacks().awaitRoom();
-    return add(events, cursor, true, seq -> grant.outcome(seq, loop.callbacks()));
+    return grant.send(entries(events), cursor.coded, seq -> grant.outcome(seq, loop.callbacks()));
   }
 
-  private <T> T add(List<Message> events, Cursor cursor, boolean waitForRoom, LongFunction<T> then)
-      throws InterruptedException {
-    return grant.add(
-        () -> Entry.of(events, grant.doors().version()), cursor.coded, waitForRoom, then);
+  private Supplier<List<Entry>> entries(List<Message> events) {
+    return () -> Entry.of(events, grant.doors().version());
   }
 
   /**
-   * Waits for every append so far, and returns the stream's next number.
+   * Waits for every append so far, including calls that still wait for room, and returns the
+   * stream's next number.
    *
    * @throws AppendException unless all are stored, and also if one was refused because the lease
    *     was lost
    */
   public long flush() throws InterruptedException {
-    return Waits.result(loop.get(() -> grant.flush(Loop.DIRECT)));
+    return grant.await(() -> grant.flush(Loop.DIRECT));
   }
 
   /** Is like {@link #flush}, but does not wait. Use it to put a bound on the wait. */
@@ -112,7 +111,7 @@ public final class Lease extends Holding implements AutoCloseable {
    * @throws DriftproofException if an append has failed, or else if the lease was lost first
    */
   public void release() throws InterruptedException {
-    Waits.result(loop.get(grant::release));
+    grant.await(grant::release);
   }
 
   /**
@@ -120,6 +119,7 @@ public final class Lease extends Holding implements AutoCloseable {
    * calls.
    */
   public CompletableFuture<Void> releaseAsync() {
+    loop.locked(grant::told);
     return loop.forProgram(loop.get(grant::release));
   }
 

@@ -50,7 +50,7 @@ public final class Producer {
    * only while 4 MiB are unconfirmed. If it throws, nothing was sent.
    */
   public long send(List<Message> events) throws InterruptedException {
-    return publisher.add(events, true, Long::valueOf);
+    return publisher.send(events, Long::valueOf);
   }
 
   /** Publishes one event. */
@@ -63,7 +63,7 @@ public final class Producer {
    * together. An interrupt does not withdraw them: {@link #flush} then gives their outcome.
    */
   public long publish(List<Message> events) throws InterruptedException {
-    return await(publisher.add(events, false, first -> publisher.outcome(first, Loop.DIRECT)));
+    return await(publisher.publish(events));
   }
 
   /** Sends one event, and returns its outcome. */
@@ -77,24 +77,27 @@ public final class Producer {
    */
   public CompletableFuture<Long> publishAsync(List<Message> events) throws InterruptedException {
     loop.callbacks().awaitRoom();
-    return publisher.add(events, true, first -> publisher.outcome(first, loop.callbacks()));
+    return publisher.send(events, first -> publisher.outcome(first, loop.callbacks()));
   }
 
-  /** Waits for every event so far, and returns the next number. */
+  /**
+   * Waits for every event so far, including those of calls that still wait for room, and returns
+   * the next number.
+   */
   public long flush() throws InterruptedException {
-    return await(loop.get(() -> publisher.outcome(publisher.next(), Loop.DIRECT)));
+    return await(loop.get(() -> publisher.flush(Loop.DIRECT)));
   }
 
   /** Is like {@link #flush}, but does not wait. */
   public CompletableFuture<Long> flushAsync() {
-    return loop.get(() -> publisher.outcome(publisher.next(), loop.callbacks()));
+    return loop.get(() -> publisher.flush(loop.callbacks()));
   }
 
   private long await(CompletableFuture<Long> outcome) throws InterruptedException {
     try {
       return Waits.result(outcome);
     } catch (DriftproofException failure) {
-      loop.locked(publisher::reported);
+      loop.locked(publisher::told);
       throw failure;
     }
   }

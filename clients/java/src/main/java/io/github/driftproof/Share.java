@@ -1,7 +1,5 @@
 package io.github.driftproof;
 
-import io.github.driftproof.internal.loop.Loop;
-import io.github.driftproof.internal.loop.Waits;
 import io.github.driftproof.internal.read.FeedRead;
 import io.github.driftproof.internal.session.Grant;
 import java.util.List;
@@ -71,8 +69,7 @@ public final class Share extends Holding {
   }
 
   private void save(Cursor position) throws InterruptedException {
-    Waits.result(
-        grant.add(List::of, position.coded, false, seq -> grant.outcome(seq, Loop.DIRECT)));
+    grant.append(List::of, position.coded);
     saved = position;
   }
 }

@@ -103,14 +103,43 @@ class CallbacksIT extends Live {
     }
   }
 
+  /** Exits from a callback, while a handler waits for a later one. */
+  static final class ExitingAheadOfAHandler {
+    private ExitingAheadOfAHandler() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+      Client own = Client.builder().lease(Duration.ofHours(1)).connect();
+      Runtime.getRuntime().addShutdownHook(new Thread(own::close));
+      own.work(
+          "exiting",
+          lease -> {
+            Lease holder = own.acquire("callbacks/exit");
+            own.acquireAsync("callbacks/exit").whenComplete((next, closed) -> System.exit(3));
+            holder.release();
+            lease.awaitDraining();
+            lease.appendAsync(Message.of("fatal")).join();
+          });
+      Thread.currentThread().join();
+    }
+  }
+
   @Test
   void aShutdownHookDoesNotWaitForThreadsThatAreExiting() throws Exception {
+    assertExits(Exiting.class);
+  }
+
+  @Test
+  void oneThatIsExitingHoldsUpNoOther() throws Exception {
+    assertExits(ExitingAheadOfAHandler.class);
+  }
+
+  private void assertExits(Class<?> program) throws Exception {
     Process process =
         new ProcessBuilder(
                 System.getProperty("java.home") + "/bin/java",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Exiting.class.getName())
+                program.getName())
             .start();
     try {
       assertEquals(3, process.waitFor());

@@ -49,6 +49,7 @@ public final class Driver {
   private final CompletableFuture<Void> stop = new CompletableFuture<>();
   private final AtomicLong clockOffset = new AtomicLong();
   private final Work work = new Work();
+  private final Publishing publishing = new Publishing();
   private Client client;
 
   private Driver() {}
@@ -125,7 +126,7 @@ public final class Driver {
       case "consume" ->
           await(client().consume(command.pool, share -> work.consume(share, command)));
       case "stop" -> stop.complete(null);
-      default -> throw new IllegalArgumentException("there is no command " + command.op);
+      default -> publishing.run(client(), command, reply);
     }
   }
 
@@ -168,7 +169,7 @@ public final class Driver {
         if (!command.op.equals("read")) {
           say(Map.of("stored", command.shard, "seq", event.seq()));
         }
-        if (command.op.equals("slow_read")) {
+        if (command.op.equals("slow_read") && texts.size() > command.shift) {
           stop.join();
         }
       }

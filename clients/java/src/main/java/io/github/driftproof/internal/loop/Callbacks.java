@@ -132,12 +132,15 @@ public final class Callbacks implements Executor {
     }
   }
 
-  /** Any future may depend on one that is due, as the result of {@code allOf} does. */
+  /**
+   * Any future may depend on one that is due, as the result of {@code allOf} does. So may the
+   * shutdown hooks, for which {@code System.exit} waits.
+   */
   private synchronized void watch(Runner watched, long begunBefore) {
     long now = begun;
     if (now == begunBefore
-        && LockSupport.getBlocker(watched)
-            instanceof CompletableFuture.AsynchronousCompletionTask) {
+        && (LockSupport.getBlocker(watched) instanceof CompletableFuture.AsynchronousCompletionTask
+            || Waits.isExiting(watched))) {
       replace(watched);
     } else if (watched == runner) {
       A_SECOND_LATER.execute(() -> watch(watched, now));

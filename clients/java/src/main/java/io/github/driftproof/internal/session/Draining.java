@@ -7,7 +7,9 @@ import java.io.InterruptedIOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -19,6 +21,9 @@ import java.util.stream.Stream;
  * lock.
  */
 public final class Draining {
+  /** The threads that are closing a client, and whether each is owed an interrupt. */
+  private static final Map<Thread, Boolean> SPARED = new HashMap<>();
+
   private final Loop loop;
   private final CountDownLatch woken = new CountDownLatch(1);
   private final List<Thread> toInterrupt = new ArrayList<>(0);
@@ -61,10 +66,38 @@ public final class Draining {
 
   private synchronized void wake() {
     woken.countDown();
-    toInterrupt.forEach(Thread::interrupt);
+    toInterrupt.forEach(Draining::interrupt);
     CompletableFuture<Void> future = told;
     if (future != null) {
       loop.callbacks().execute(() -> future.complete(null));
+    }
+  }
+
+  private static void interrupt(Thread thread) {
+    synchronized (SPARED) {
+      if (SPARED.replace(thread, true) == null) {
+        thread.interrupt();
+      }
+    }
+  }
+
+  /**
+   * Runs an action that drains leases itself, and must not take that for the program's interrupt.
+   * Such an interrupt, or one from before, is kept for afterward.
+   */
+  public static void sparing(Runnable action) {
+    Thread thread = Thread.currentThread();
+    synchronized (SPARED) {
+      SPARED.put(thread, Thread.interrupted());
+    }
+    try {
+      action.run();
+    } finally {
+      synchronized (SPARED) {
+        if (SPARED.remove(thread)) {
+          thread.interrupt();
+        }
+      }
     }
   }
 

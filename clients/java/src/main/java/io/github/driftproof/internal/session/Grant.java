@@ -10,14 +10,15 @@ import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.core.Outbox;
 import io.github.driftproof.internal.core.Recalls;
 import io.github.driftproof.internal.doors.Doors;
+import io.github.driftproof.internal.loop.Line;
 import io.github.driftproof.internal.loop.Loop;
+import io.github.driftproof.internal.loop.Waits;
 import io.github.driftproof.v1.Change;
 import io.github.driftproof.v1.LeaseRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Condition;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -29,10 +30,11 @@ public final class Grant implements Recalls.Recalled {
   private final Outcomes outcomes;
   private final Draining draining;
   private final Condition room;
+  private final Line line;
+  private final Unreported.Report report;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private Pipeline pipeline;
   private boolean hasCursor;
-  private int waitingCalls;
 
   /** Why it takes no more appends. */
   private DriftproofException refusal;
@@ -50,9 +52,11 @@ public final class Grant implements Recalls.Recalled {
     this.session = session;
     this.change = change;
     outbox = new Outbox(ref, change.getNext(), change.getBlockShards() > 0, this::answered);
-    outcomes = new Outcomes(outbox, outcome -> failure(outbox.stored(), outcome, loss));
+    report = session.setup.unreported().newReport();
+    outcomes = new Outcomes(outbox, report, outcome -> failure(outbox.stored(), outcome, loss));
     draining = new Draining(loop());
     room = loop().lock().newCondition();
+    line = new Line(loop());
     pipeline = session.pipelineFor(change.getSet());
     hasCursor = !change.getCursor().isEmpty();
   }
@@ -85,7 +89,7 @@ public final class Grant implements Recalls.Recalled {
 
   @Override
   public long calls() {
-    return outbox.made() + waitingCalls;
+    return outbox.made() + line.size();
   }
 
   @Override
@@ -116,59 +120,97 @@ public final class Grant implements Recalls.Recalled {
     }
   }
 
-  /**
-   * Numbers an append, and returns what {@code then} makes of the first number. It takes the lock
-   * itself.
-   */
-  public <T> T add(
-      Supplier<List<Entry>> events, ByteString cursor, boolean waitForRoom, LongFunction<T> then)
-      throws InterruptedException {
-    List<Entry> entries;
-    int size;
+  private record Checked(List<Entry> entries, ByteString cursor, int size) {}
+
+  private Checked check(Supplier<List<Entry>> events, ByteString cursor) {
     try {
-      entries = events.get();
-      size = Outbox.sizeOf(entries, cursor);
+      List<Entry> entries = events.get();
+      return new Checked(entries, cursor, Outbox.sizeOf(entries, cursor));
     } catch (DriftproofException invalid) {
       throw failure(0, Outcome.NOT_STORED, invalid);
     }
-    ReentrantLock lock = loop().lock();
-    if (waitForRoom) {
-      lock.lockInterruptibly();
-    } else {
-      // Its caller may ask a flush for the outcome after an interrupt, so the append must be taken.
-      lock.lock();
-    }
+  }
+
+  /**
+   * Waits for room, numbers an append, and returns what {@code then} makes of the first number. It
+   * takes the lock itself.
+   */
+  public <T> T send(Supplier<List<Entry>> events, ByteString cursor, LongFunction<T> then)
+      throws InterruptedException {
+    Checked batch = check(events, cursor);
+    loop().lock().lockInterruptibly();
     try {
-      if (waitForRoom && !isEnding() && !pipeline.hasRoom(outbox)) {
-        awaitRoom();
+      if (isEnding() || (line.isEmpty() && pipeline.hasRoom(outbox))) {
+        return then.apply(add(batch));
       }
-      accept(cursor);
-      long seq = outbox.next();
-      pipeline.add(outbox, entries, cursor, size);
-      return then.apply(seq);
+      try (Line.Place place = line.join()) {
+        place.awaitTurn();
+        awaitRoom();
+        return then.apply(add(batch));
+      }
     } finally {
-      lock.unlock();
+      loop().lock().unlock();
     }
   }
 
-  private void awaitRoom() throws InterruptedException {
-    waitingCalls++;
+  /**
+   * Numbers an append in its turn, and returns the first number once it is stored. An interrupt
+   * ends only the wait. It takes the lock itself.
+   */
+  public long append(Supplier<List<Entry>> events, ByteString cursor) throws InterruptedException {
+    Checked batch = check(events, cursor);
+    return await(
+        () -> {
+          boolean afterRelease = letGo;
+          return line.inTurn(
+              Loop.DIRECT,
+              via -> {
+                refusedAnAppend |= isEnding() && !afterRelease;
+                return outcome(add(batch), via);
+              });
+        });
+  }
+
+  /** Begins something under the lock, and waits for its outcome. */
+  public <T> T await(Supplier<CompletableFuture<T>> outcome) throws InterruptedException {
     try {
-      while (!isEnding() && !pipeline.hasRoom(outbox)) {
-        Pipeline awaited = pipeline;
-        awaited.signalWhenRoom(outbox, room);
-        room.await();
-        // The next sender gets the lock only after this one has added its append.
-        awaited.admit(1);
+      return Waits.result(loop().get(outcome));
+    } catch (AppendException failure) {
+      if (failure.seq() != 0) {
+        loop().locked(this::told);
       }
-    } finally {
-      waitingCalls--;
+      throw failure;
     }
+  }
+
+  /** Notes that the program hears of any failure, so that a later close need not report it. */
+  public void told() {
+    report.told();
+  }
+
+  private void awaitRoom() throws InterruptedException {
+    while (!isEnding() && !pipeline.hasRoom(outbox)) {
+      Pipeline awaited = pipeline;
+      awaited.signalWhenRoom(outbox, room);
+      room.await();
+      // The next sender gets the lock only after this one has added its append.
+      awaited.admit(1);
+    }
+  }
+
+  private long add(Checked batch) {
+    accept(batch.cursor);
+    long seq = outbox.next();
+    pipeline.add(outbox, batch.entries, batch.cursor, batch.size);
+    return seq;
   }
 
   private void accept(ByteString cursor) {
     if (isEnding()) {
       refusedAnAppend |= !letGo;
+      if (refusal == loss) {
+        told();
+      }
       throw failure(0, Outcome.NOT_STORED, refusal);
     }
     if (hasCursor && cursor.isEmpty()) {
@@ -189,8 +231,15 @@ public final class Grant implements Recalls.Recalled {
     return outcomes.await(outbox.made(), result, null, via);
   }
 
-  /** Gives the next number, or a block's count of batches, once every append so far is stored. */
+  /**
+   * Gives the next number, or a block's count of batches, once every append so far is stored. That
+   * includes the calls that still wait.
+   */
   public CompletableFuture<Long> flush(Executor via) {
+    return line.inTurn(via, this::flushNumbered);
+  }
+
+  private CompletableFuture<Long> flushNumbered(Executor via) {
     long result = change.getBlockShards() > 0 ? outbox.made() : outbox.next();
     return outcomes.await(
         1,
@@ -264,10 +313,10 @@ public final class Grant implements Recalls.Recalled {
   }
 
   private void answered() {
-    if (waitingCalls > 0) {
+    if (!line.isEmpty()) {
       pipeline.signalWhenRoom(outbox, room);
     }
-    outcomes.tell();
+    outcomes.answered();
     giveBackIfDue();
   }
 }

@@ -124,6 +124,8 @@ final class Holdings {
       return;
     }
     if (session.isOpen() && !grant.change().getPool().isEmpty()) {
+      // If it is lost, the pool's next holder goes on from the cursor.
+      grant.told();
       dealt.accept(grant);
     } else {
       grant.startRelease();

@@ -25,11 +25,13 @@ final class Outcomes {
       CompletableFuture<Long> future) {}
 
   private final Outbox outbox;
+  private final Unreported.Report report;
   private final Function<Outcome, AppendException> failures;
   private final Deque<Wait> waits = new ArrayDeque<>(2);
 
-  Outcomes(Outbox outbox, Function<Outcome, AppendException> failures) {
+  Outcomes(Outbox outbox, Unreported.Report report, Function<Outcome, AppendException> failures) {
     this.outbox = outbox;
+    this.report = report;
     this.failures = failures;
   }
 
@@ -45,14 +47,26 @@ final class Outcomes {
     return future;
   }
 
-  void tell() {
+  void answered() {
+    if (!outbox.isPending() && outbox.confirmed() < outbox.made()) {
+      report.note(failureFrom(1));
+    }
+    tell();
+  }
+
+  private AppendException failureFrom(long first) {
+    return failures.apply(outbox.isInDoubt(first) ? Outcome.UNKNOWN : Outcome.NOT_STORED);
+  }
+
+  private void tell() {
     while (!waits.isEmpty()
         && (waits.element().last <= outbox.confirmed() || !outbox.isPending())) {
       Wait wait = waits.remove();
       AppendException failure =
-          wait.last <= outbox.confirmed()
-              ? wait.refusal
-              : failures.apply(outbox.isInDoubt(wait.first) ? Outcome.UNKNOWN : Outcome.NOT_STORED);
+          wait.last <= outbox.confirmed() ? wait.refusal : failureFrom(wait.first);
+      if (failure != null && wait.via instanceof Callbacks && !wait.future.isDone()) {
+        report.told();
+      }
       wait.via.execute(
           failure == null
               ? () -> wait.future.complete(wait.result)

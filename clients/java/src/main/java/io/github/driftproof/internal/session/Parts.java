@@ -1,8 +1,6 @@
 package io.github.driftproof.internal.session;
 
-import io.github.driftproof.ErrorCode;
 import io.github.driftproof.internal.core.Errors;
-import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.loop.Waits;
 import io.github.driftproof.v1.JoinPoolRequest;
@@ -17,13 +15,14 @@ public final class Parts {
   private final Setup setup;
   private final Named named;
   private final Set<Membership> workers = new HashSet<>();
-  private final Set<Publisher> busyPublishers = new HashSet<>();
+  private final Publishers publishers;
   private boolean closing;
   private Throwable failure;
 
   public Parts(Setup setup) {
     this.setup = setup;
     named = new Named(setup);
+    publishers = new Publishers(setup);
   }
 
   public Named named() {
@@ -41,12 +40,13 @@ public final class Parts {
   }
 
   public Publisher publisher(PublishRequest from) {
-    return new Publisher(setup.doors(), busyPublishers, from);
+    return new Publisher(setup, publishers, from);
   }
 
   /** Stops the work, for a thread that will wait for the end. */
   public void stopWork() {
     closing = true;
+    setup.unreported().beginClose();
     // A handler may be waiting for a named lease.
     named.stopAcquiring();
     List.copyOf(workers).forEach(Membership::stopForCaller);
@@ -62,12 +62,15 @@ public final class Parts {
           if (failure != null) {
             throw Errors.wrap(failure);
           }
-          then.run();
+          setup.unreported().first().ifPresentOrElse(scope::fail, then);
         };
     awaitAll(
         scope,
         workers.stream().map(Membership::ended).toList(),
-        () -> closeNamed(scope, () -> flushPublishers(scope, finish)));
+        () -> {
+          publishers.seal();
+          closeNamed(scope, () -> publishers.flush(scope, finish));
+        });
   }
 
   private void closeNamed(Scope scope, Runnable then) {
@@ -79,19 +82,6 @@ public final class Parts {
             });
     named.sessions().giveUpIfCutOff(releasing);
     named.sessions().close(releasing, () -> scope.run(then));
-  }
-
-  private void flushPublishers(Scope scope, Runnable then) {
-    scope.after(
-        setup.lease(),
-        () ->
-            scope.fail(
-                Errors.of(
-                    ErrorCode.UNAVAILABLE, "the client closed before all events were published")));
-    awaitAll(
-        scope,
-        busyPublishers.stream().map(publisher -> publisher.outcome(0, Loop.DIRECT)).toList(),
-        then);
   }
 
   private <T> void awaitAll(Scope scope, List<CompletableFuture<T>> futures, Runnable then) {
@@ -108,6 +98,7 @@ public final class Parts {
 
   /** Ends whatever is left, without the service's word. */
   public void abort() {
+    publishers.seal();
     List.copyOf(workers).forEach(Membership::abort);
     named.sessions().abort(Errors.closed());
   }

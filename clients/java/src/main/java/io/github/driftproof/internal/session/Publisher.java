@@ -7,6 +7,7 @@ import io.github.driftproof.internal.core.Entry;
 import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.doors.Doors;
 import io.github.driftproof.internal.loop.Callbacks;
+import io.github.driftproof.internal.loop.Line;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.net.Rpc;
 import io.github.driftproof.v1.PublishRequest;
@@ -15,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.Condition;
@@ -32,10 +32,16 @@ public final class Publisher {
    */
   private static final int EVENT_COST = 32;
 
-  private static final int JOINED_BYTES = 2 << 20;
+  /**
+   * Between these, a call is sized to take a quarter of a lease. So progress shows on a slow link,
+   * or at a key's limit.
+   */
+  private static final int LEAST_JOINED = 16 << 10;
+
+  private static final int MOST_JOINED = 2 << 20;
   private static final int WINDOW_BYTES = 4 << 20;
 
-  private record Wait(long result, Executor via, CompletableFuture<Long> future) {
+  private record Wait(long end, long result, Executor via, CompletableFuture<Long> future) {
     void tell(DriftproofException failure) {
       via.execute(
           failure == null
@@ -44,35 +50,38 @@ public final class Publisher {
     }
   }
 
-  private static final class Call {
-    final List<Entry> entries = new ArrayList<>();
-    final List<Wait> waits = new ArrayList<>();
-    int size;
-  }
+  private record Batch(List<Entry> entries, int size) {}
 
+  private final Publishers all;
   private final Doors doors;
   private final Loop loop;
-  private final Set<Publisher> busy;
+  private final double lease;
   private final PublishRequest from;
   private final Condition room;
-  private final Deque<Call> calls = new ArrayDeque<>();
+  private final Line line;
+  private final Unreported.Report report;
+  private final Deque<Batch> unsent = new ArrayDeque<>();
+  private final Deque<Wait> waits = new ArrayDeque<>();
+  private String mark;
   private long next;
   private long stored;
   private long size;
+  private int joined = LEAST_JOINED;
   private DriftproofException failure;
 
-  /**
-   * Takes a request with the inbox, the producer and its first number. It is in {@code busy} while
-   * it has something to report.
-   */
-  public Publisher(Doors doors, Set<Publisher> busy, PublishRequest from) {
-    this.doors = doors;
-    this.busy = busy;
+  /** Takes a request with the inbox, the producer, its first number and its mark. */
+  Publisher(Setup setup, Publishers all, PublishRequest from) {
+    this.all = all;
     this.from = from;
-    loop = doors.loop();
+    doors = setup.doors();
+    loop = setup.loop();
+    lease = setup.lease();
     room = loop.lock().newCondition();
+    line = new Line(loop);
+    report = setup.unreported().newReport();
     next = from.getNumber();
     stored = next;
+    mark = from.getMark();
   }
 
   public long next() {
@@ -84,99 +93,158 @@ public final class Publisher {
   }
 
   /**
-   * Numbers the events, and returns what {@code then} makes of the first number. It takes the lock
-   * itself.
+   * Waits for room, numbers the events, and returns what {@code then} makes of the first number. It
+   * takes the lock itself.
    */
-  public <T> T add(List<Message> messages, boolean waitForRoom, LongFunction<T> then)
-      throws InterruptedException {
-    List<Entry> entries = Entry.of(messages, doors.version());
-    if (entries.isEmpty()) {
-      throw Errors.invalid("a publish needs an event");
-    }
-    int cost = Checks.events(entries) + EVENT_COST * entries.size();
-    if (waitForRoom) {
-      loop.lock().lockInterruptibly();
-    } else {
-      loop.lock().lock();
-    }
+  public <T> T send(List<Message> messages, LongFunction<T> then) throws InterruptedException {
+    Batch batch = check(messages);
+    loop.lock().lockInterruptibly();
     try {
-      while (waitForRoom && size >= WINDOW_BYTES && failure == null) {
-        room.await();
+      checkOpen();
+      if (line.isEmpty() && size < WINDOW_BYTES) {
+        return then.apply(add(batch));
       }
-      if (failure != null || !loop.root().isActive()) {
-        reported();
-        throw failure == null ? Errors.closed() : Errors.forCaller(failure);
+      try (Line.Place place = line.join()) {
+        place.awaitTurn();
+        while (size >= WINDOW_BYTES && failure == null) {
+          room.await();
+        }
+        reportFailure();
+        return then.apply(add(batch));
+      } finally {
+        noteIfIdle();
       }
-      gather(entries, cost);
-      return then.apply(next - entries.size());
     } finally {
       loop.lock().unlock();
     }
   }
 
-  private void gather(List<Entry> entries, int cost) {
-    if (calls.size() < 2 || calls.getLast().size + cost > JOINED_BYTES) {
-      calls.add(new Call());
-    }
-    calls.getLast().entries.addAll(entries);
-    calls.getLast().size += cost;
-    size += cost;
-    next += entries.size();
-    if (calls.size() == 1) {
-      busy.add(this);
-      send();
-    }
+  /**
+   * Numbers the events in their turn, and gives the first number once they are stored. It takes the
+   * lock itself.
+   */
+  public CompletableFuture<Long> publish(List<Message> messages) {
+    Batch batch = check(messages);
+    return loop.get(
+        () -> {
+          checkOpen();
+          return line.inTurn(Loop.DIRECT, via -> outcome(add(batch), via));
+        });
   }
 
-  /** Gives the result once every event so far is stored. */
+  /** Gives the next number once every event so far is stored, also of the calls that still wait. */
+  public CompletableFuture<Long> flush(Executor via) {
+    return line.inTurn(via, inTurn -> outcome(next, inTurn));
+  }
+
+  /** Gives the result once every event that has a number is stored. */
   public CompletableFuture<Long> outcome(long result, Executor via) {
-    var wait = new Wait(result, via, Callbacks.futureFor(via));
-    if (calls.isEmpty()) {
-      wait.tell(failure);
-    } else {
-      calls.getLast().waits.add(wait);
-    }
+    var wait = new Wait(next, result, via, Callbacks.futureFor(via));
+    waits.add(wait);
+    tell();
     return wait.future;
   }
 
   /** Notes that the program has heard of the failure. Otherwise closing the client reports it. */
-  public void reported() {
-    busy.remove(this);
+  public void told() {
+    report.told();
   }
 
-  private void send() {
-    var request = from.toBuilder().setNumber(stored);
-    Entry.put(calls.element().entries, request::addEvents, request::addSubjectsBytes);
+  private Batch check(List<Message> messages) {
+    List<Entry> entries = Entry.of(messages, doors.version());
+    if (entries.isEmpty()) {
+      throw Errors.invalid("a publish needs an event");
+    }
+    return new Batch(entries, Checks.events(entries) + EVENT_COST * entries.size());
+  }
+
+  private void reportFailure() {
+    if (failure != null) {
+      told();
+      throw Errors.forCaller(failure);
+    }
+  }
+
+  private void checkOpen() {
+    reportFailure();
+    if (all.isSealed()) {
+      throw Errors.closed();
+    }
+  }
+
+  private long add(Batch batch) {
+    long first = next;
+    if (failure == null) {
+      unsent.add(batch);
+      size += batch.size;
+      next += batch.entries.size();
+      if (first == stored) {
+        all.noteBusy(this);
+        sendNext();
+      }
+    }
+    return first;
+  }
+
+  private Batch join() {
+    List<Entry> entries = new ArrayList<>();
+    int total = 0;
+    while (!unsent.isEmpty() && (total == 0 || total + unsent.element().size <= joined)) {
+      Batch batch = unsent.remove();
+      entries.addAll(batch.entries);
+      total += batch.size;
+    }
+    return new Batch(entries, total);
+  }
+
+  private void sendNext() {
+    Batch call = join();
+    int most = unsent.isEmpty() ? joined : Math.min(2 * joined, MOST_JOINED);
+    double began = Loop.now();
+    var request = from.toBuilder().setNumber(stored).setMark(mark);
+    Entry.put(call.entries, request::addEvents, request::addSubjectsBytes);
     loop.<PublishResponse>submit(
             Loop.DIRECT, (scope, done) -> doors.call(scope, Rpc.PUBLISH, request.build(), done))
         .whenComplete(
             (reply, refusal) -> {
               if (refusal == null) {
-                confirm();
+                double fitting = call.size * lease / 4 / (Loop.now() - began);
+                joined = (int) Math.max(LEAST_JOINED, Math.min(most, fitting));
+                mark = reply.getMark();
+                confirm(call);
               } else {
                 fail(Errors.wrap(refusal));
               }
+              room.signalAll();
+              noteIfIdle();
+              tell();
             });
   }
 
-  private void confirm() {
-    Call call = calls.remove();
+  private void confirm(Batch call) {
     stored += call.entries.size();
     size -= call.size;
-    if (calls.isEmpty()) {
-      busy.remove(this);
-    } else {
-      send();
+    all.noteProgress();
+    if (!unsent.isEmpty()) {
+      sendNext();
     }
-    room.signalAll();
-    call.waits.forEach(wait -> wait.tell(null));
   }
 
   private void fail(DriftproofException why) {
     failure = why;
-    room.signalAll();
-    while (!calls.isEmpty()) {
-      calls.remove().waits.forEach(wait -> wait.tell(why));
+    unsent.clear();
+    report.note(why);
+  }
+
+  private void noteIfIdle() {
+    if (failure != null || (stored == next && line.isEmpty())) {
+      all.noteIdle(this);
+    }
+  }
+
+  private void tell() {
+    while (!waits.isEmpty() && (failure != null || waits.element().end <= stored)) {
+      waits.remove().tell(failure);
     }
   }
 }

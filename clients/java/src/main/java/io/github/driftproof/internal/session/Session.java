@@ -118,7 +118,7 @@ public final class Session {
       closing = true;
       claims.refuseAll(Errors.closed());
       holdings.all().forEach(Grant::startRelease);
-      // A lease's own flush reports any failure.
+      // Closing the client reports any failure.
       Waits.forAll(
           holdings.all(),
           (grant, done) -> grant.flush(Loop.DIRECT).whenComplete((next, failure) -> done.run()),

@@ -7,7 +7,12 @@ import java.util.function.LongSupplier;
 
 /** What all sessions of one client share. The lease is in seconds, and the clock in nanoseconds. */
 public record Setup(
-    Doors doors, double lease, String worker, LongSupplier clock, Identity identity) {
+    Doors doors,
+    double lease,
+    String worker,
+    LongSupplier clock,
+    Identity identity,
+    Unreported unreported) {
   public Loop loop() {
     return doors.loop();
   }

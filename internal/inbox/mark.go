@@ -1,0 +1,105 @@
+package inbox
+
+import (
+	"fmt"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// Mark is where one sender stands among a producer's events.
+type Mark struct {
+	// Epoch is that of the history in which it began, or 0 if that is not known.
+	Epoch uint32
+	// Number is that of its next event, and Sum the running checksum of all earlier ones, or 0 if that is not known.
+	Number, Sum uint64
+}
+
+// EmptySum is the running checksum of no events.
+const EmptySum = 1
+
+// Begin returns the mark of a sender that starts at a number.
+func Begin(in *pb.Inbox, number uint64) Mark {
+	return Mark{in.GetEpoch(), in.GetNext(), in.GetRunningSum()}.MovedTo(number)
+}
+
+// MovedTo returns the sender's mark at any number.
+func (m Mark) MovedTo(number uint64) Mark {
+	switch number {
+	case 1:
+		return Mark{m.Epoch, 1, EmptySum}
+	case m.Number:
+		return m
+	}
+	return Mark{Epoch: m.Epoch, Number: number}
+}
+
+// added does not depend on where a sender cuts its publishes.
+func added(number uint64, messages []wire.Message) (sum uint64) {
+	for i, m := range messages {
+		term := wire.Mix(wire.Mix(0, number+uint64(i)), wire.MessageSum(m))
+		sum += term ^ term>>32 // or else the terms of two events that changed places could cancel out
+	}
+	return sum
+}
+
+func (m Mark) plus(count int, added uint64) Mark {
+	if m.Number += uint64(count); m.Sum != 0 {
+		m.Sum += added
+	}
+	return m
+}
+
+// Differ reports whether two running checksums are both known, and stand for different events.
+func Differ(a, b uint64) bool { return a != b && a != 0 && b != 0 }
+
+const markFormat = "%x-%x-%x"
+
+// String returns the form that the public API uses. It is empty before version 6, when a door may not understand it.
+func (m Mark) String() string {
+	if m.Epoch == 0 {
+		return ""
+	}
+	return fmt.Sprintf(markFormat, m.Epoch, m.Number, m.Sum)
+}
+
+// ParseMark reads what String has returned.
+func ParseMark(text string) (m Mark, _ error) {
+	if _, _ = fmt.Sscanf(text, markFormat, &m.Epoch, &m.Number, &m.Sum); m.String() != text {
+		return m, pb.Errorf(pb.Code_CODE_INVALID, "the mark is not one that a publish has returned: copy it whole, or leave it out")
+	}
+	return m, nil
+}
+
+// Skip moves a sender past those of its next events that the inbox has already, or says why it will never take them.
+//
+// The producer's first and latest event are compared by themselves. All are compared together when a sender that knows its
+// running checksum reaches the latest. That catches a process that uses an earlier one's id for other events.
+func Skip(in *pb.Inbox, id Producer, at Mark, messages []wire.Message) (Mark, error) {
+	next := in.GetNext()
+	switch {
+	// Several processes may number one source under a name, and after a recovery that source may have other events.
+	case id.Birth == 0 && at.Epoch != 0 && at.Epoch != in.GetEpoch():
+		return at, conflict("the cluster has been recovered since this producer was opened: open it again, and go on from its number %d", next)
+	case at.Number > next:
+		return at, conflict("the inbox expects this producer's number %d, and not %d: send its events in order, with no gap", next, at.Number)
+	}
+	stored := messages[:min(next-at.Number, uint64(len(messages)))]
+	for _, known := range [...]struct {
+		number uint64
+		sum    uint32
+	}{{1, in.GetFirstSum()}, {next - 1, in.GetLastSum()}} {
+		if i := known.number - at.Number; i < uint64(len(stored)) && sum(stored[i]) != known.sum {
+			return at, conflict("this producer has already published another event as number %d: give new events a new id, or the numbers from %d on", known.number, next)
+		}
+	}
+	after := at.plus(len(stored), added(at.Number, stored))
+	if after.Epoch = in.GetEpoch(); after.Number == next && Differ(after.Sum, in.GetRunningSum()) {
+		return at, conflict("this producer has already published other events under some of its numbers up to %d: give new events a new id, or the numbers from %d on", next-1, next)
+	}
+	return after, nil
+}
+
+func conflict(format string, args ...any) error {
+	return pb.Errorf(pb.Code_CODE_CONFLICT, format, args...)
+}
