@@ -96,7 +96,7 @@ receipts before entering. It does not have windows or sibling epochs.
   names the missing run. That takes logs that went back with no vouch, and an append before the halt.
 - A node is told every sum of the lineage that the state remembers, which covers about 4,000 leaders, and itself keeps those of 128. If the two have none in
   common, [it goes by its runs' digests](bugs/guessed-fork-deletes-confirmed-events.md), and may set more aside than it had to.
-- `followed` is written once a second, and on a server only at a cut. If every node loses power and the disks then go back by less than that, nothing
-  notices. Nor does anything stop an append that is confirmed before the new leader has read its first report.
+- `followed` is written once a second, and on a server only at a cut. If every node loses power and the disks then go back by less than that, only
+  [the servers' records](witness-in-the-record.md) notice.
 - After a vouch under an earlier release the digests still set a lost run aside, and the marks that it wrote are still read. Nothing rolls its trims forward
   until the next recovery.

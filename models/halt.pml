@@ -7,6 +7,7 @@
  * 1. A cluster whose log never went back never halts, and one that has recovered does not halt again for the same loss.
  * 2. If the node answers the first leader's inquiry, no number that it has seen is confirmed again before a recovery.
  * 3. Nothing is confirmed between a halt and a recovery, even if the node was away at first.
+ * 4. If the inquiry ends in a halt, no gateway has been told of a commit that the right disks lack.
  *
  * -DENTRIES, -DTERMS  bounds
  * -DFLAW  NONE, or one of the rejected rules
@@ -20,12 +21,15 @@
 #define EARLY_END    6 /* the inquiry ends with the node's answer, while the check of its mark is under way */
 #define ANY_LEADER   7 /* a server that has heard of a leader takes the inquiry for done */
 #define TRUSTS_WITNESS 8 /* so does one that restarts with its witness */
+#define EARLY_MARK   9 /* a leader tells gateways how far its log has come while it still asks */
 
 #define N 2
 #define me _pid
 
 /* The committed log. `lineage` is what new entries get. */
 byte log[ENTRIES + 1], size, lineage = 1, term, epoch;
+byte right[ENTRIES + 1]; /* the log before it went back */
+bool misled; /* a gateway has a mark which that log lacks */
 bool logged; /* the present term has an entry with data */
 bool halted, wentBack, gaveUp, everHalted;
 
@@ -59,6 +63,7 @@ end:
   :: d_step { LEADS && size < ENTRIES && !halted && !stopped[me] && (!unproven[me] || FLAW == NO_INQUIRY) ->
       assert(!everHalted && (!REUSED || gaveUp));
       size++; log[size] = lineage; logged = true }
+  :: d_step { LEADS && wentBack && (!unproven[me] || FLAW == EARLY_MARK) -> misled = misled || right[applied[me]] != lineage }
   :: d_step { leads[1 - me] != 0 && leads[1 - me] == term -> leads[me] = 0; unproven[me] = unproven[me] && !logged && FLAW != ANY_LEADER }
   :: d_step { leads[me] = 0; forget(me); stopped[me] = false; unproven[me] = FLAW != TRUSTS_WITNESS } /* its process restarts */
 
@@ -75,7 +80,7 @@ end:
   :: d_step { step[me] == CHECKING && LEADS -> applied[me] = size; if :: LACKS(shown[me]) -> step[me] = DUE :: else -> forget(me) fi }
   :: d_step { step[me] != IDLE && !LEADS -> leads[me] = 0; forget(me) }
   :: d_step { step[me] == DUE && LEADS ->
-      assert(wentBack && epoch == 0);
+      assert(wentBack && epoch == 0 && (!misled || gaveUp));
       halted = FLAW != NOT_LOGGED; stopped[me] = true; everHalted = true; forget(me) }
 
   :: d_step { leads[me] != 0 && unproven[me] && heard[me] && (step[me] == IDLE || FLAW == EARLY_END) -> unproven[me] = false }
@@ -87,6 +92,7 @@ active proctype world() {
 end:
   do
   :: atomic { !wentBack && size > 0 ->
+      d_step { for (k : 0 .. ENTRIES) { right[k] = log[k] }; skip }
       do
       :: size > 0 -> log[size] = 0; size--
       :: break

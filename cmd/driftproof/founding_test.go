@@ -94,3 +94,13 @@ func TestFoundingAgainLeavesTheFolderEmpty(t *testing.T) {
 		return strings.Contains(status.stdout.String(), "though this server has run before")
 	})
 }
+
+func TestAServerStartsWithoutARecordOnlyIfToldTo(t *testing.T) {
+	s := newShell(t)
+	addrs := freeAddrs(t, 2)
+	s = s.with("DRIFTPROOF_CLUSTER=test", "DRIFTPROOF_ID=1", "DRIFTPROOF_MEMBER=1="+addrs[1]+","+addrs[0], "DRIFTPROOF_ADDR="+addrs[0], "XDG_STATE_HOME="+os.DevNull)
+	s.ok("found", "--dir", "data")
+	s.pipe("", "server", "--dir", "data", "--witness-dir", "witness").exits(1, "cannot keep the server's record")
+	s.start("server", "--dir", "data", "--witness-dir", "witness", "--no-record")
+	s.healthy()
+}

@@ -37,7 +37,8 @@ func TestNoBackupHidesEventsThatALostTrimFreed(t *testing.T) {
 	for _, n := range v.Servers {
 		n.Kill()
 	}
-	for _, n := range v.Servers { // with no witness, this cannot be told from a reboot
+	v.check(os.RemoveAll(v.RecordDir()))
+	for _, n := range v.Servers { // with no witness and no record, this cannot be told from a reboot
 		v.check(os.RemoveAll(n.Dir))
 		v.check(os.RemoveAll(n.WitnessDir))
 		v.check(os.CopyFS(n.Dir, os.DirFS(filepath.Join(saved, n.Name))))

@@ -102,6 +102,7 @@ type serverCmd struct {
 	Listen     string `env:"DRIFTPROOF_LISTEN" placeholder:"ADDR" help:"Where to listen for clients, if not on this member's door address."`
 	PeerListen string `env:"DRIFTPROOF_PEER_LISTEN" placeholder:"ADDR" help:"Where to listen for nodes, if not on this member's peer address."`
 	WitnessDir string `file:"" env:"DRIFTPROOF_WITNESS_DIR" placeholder:"DIR" help:"A folder in memory (tmpfs) that outlives the process. The default is under /dev/shm."`
+	NoRecord   bool   `env:"DRIFTPROOF_NO_RECORD" help:"Keep no record. If all data folders are then put back from copies, the cluster may use numbers again."`
 }
 
 func (serverCmd) Help() string {
@@ -128,7 +129,7 @@ func (c serverCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
-	record, err := c.openRecord(c.Cluster, c.folderFlags, node.Logger)
+	record, err := c.openRecord()
 	if err != nil {
 		return err
 	}

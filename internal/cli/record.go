@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
+	"os/user"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
+
+const stateInHome = ".local/state"
 
 // stateDir returns a folder for what this user's commands remember, or "" if the user has no home.
 func stateDir(name string) string {
@@ -20,38 +24,45 @@ func stateDir(name string) string {
 		if err != nil {
 			return ""
 		}
-		dir = filepath.Join(home, ".local", "state")
+		dir = filepath.Join(home, stateInHome)
 	}
 	return filepath.Join(dir, "driftproof", name)
 }
 
 // recordFlag says where a server records its members.
 type recordFlag struct {
-	RecordDir string `file:"" env:"DRIFTPROOF_RECORD_DIR" placeholder:"DIR" help:"A lasting folder on another disk than --dir, where the server records its members. The default is under ~/.local/state/driftproof."`
+	RecordDir string `file:"" env:"DRIFTPROOF_RECORD_DIR" placeholder:"DIR" help:"A lasting folder on another disk than --dir, where the server records its members and how far its log has come. The default is under ~/.local/state/driftproof."`
 }
 
 var errNoHome = errors.New("the user has no home")
 
 func (f recordFlag) recordFolder(cluster string, node folderFlags) (string, error) {
 	root := cmp.Or(f.RecordDir, stateDir("servers"))
-	if root == "" {
-		return "", errNoHome
+	if root == "" { // a service manager may set no HOME
+		u, err := user.Current()
+		if err != nil || u.HomeDir == "" {
+			return "", errNoHome
+		}
+		root = filepath.Join(u.HomeDir, stateInHome, "driftproof", "servers")
 	}
 	return server.RecordFolder(root, cluster, node.ID, node.Dir)
 }
 
-// openRecord makes the folder. It returns nil if there can be no default one, as under the deployment files of earlier releases.
-func (f recordFlag) openRecord(cluster string, node folderFlags, logger *slog.Logger) (disk.FS, error) {
-	dir, err := f.recordFolder(cluster, node)
+// openRecord makes the folder. It returns nil if the operator wants none.
+func (c serverCmd) openRecord() (disk.FS, error) {
+	if c.NoRecord {
+		return nil, nil
+	}
+	dir, err := c.recordFolder(c.Cluster, c.folderFlags)
 	if err == nil {
 		err = disk.Dir(dir).MkdirAll(".")
 	}
-	switch {
-	case err == nil:
-		return disk.Dir(dir), nil
-	case f.RecordDir != "":
-		return nil, fmt.Errorf("cannot make the record's folder: %w", err)
+	if err == nil && unix.Access(dir, unix.W_OK) != nil {
+		err = fmt.Errorf("%s is not writable", dir)
 	}
-	logger.Warn("there is no folder for the record of the members, so only the config's list guards against an old disk: give --record-dir", "err", err)
-	return nil, nil
+	if err != nil {
+		return nil, fmt.Errorf("cannot keep the server's record, which guards against an old disk: %w. "+
+			"Give --record-dir a lasting folder on another disk than --dir, or give --no-record if the data folder is never put back from a copy", err)
+	}
+	return disk.Dir(dir), nil
 }

@@ -113,7 +113,7 @@ func (n *Node) Start(ctx context.Context) error {
 	}
 	args := n.Command()
 	cmd := exec.Command(args[0], args[1:]...)
-	cmd.Env = slices.Concat(inheritedEnv(), []string{childEnv + "=1", "DRIFTPROOF_RECORD_DIR=" + filepath.Join(n.cluster.config.Dir, "records")}, n.Env)
+	cmd.Env = slices.Concat(inheritedEnv(), []string{childEnv + "=1", "DRIFTPROOF_RECORD_DIR=" + n.cluster.RecordDir()}, n.Env)
 	cmd.Stdout, cmd.Stderr = log, log
 	if _, err := cmd.StdinPipe(); err != nil { // for ExitWithParent; cmd keeps it open
 		return err
@@ -162,3 +162,6 @@ func (n *Node) Done() <-chan struct{} { return n.process.Load().Done() }
 
 // Err is Process.Err.
 func (n *Node) Err() error { return n.process.Load().Err() }
+
+// RecordDir returns the folder that has all the servers' records.
+func (c *Cluster) RecordDir() string { return filepath.Join(c.config.Dir, "records") }

@@ -14,19 +14,20 @@ import (
 )
 
 // The log may have lost the entry that listed a node, and with it the node's address. Its files may be the last copy of some
-// events, and it may have seen commits that the log lacks. So a node that has files and hears from no leader calls the servers.
+// events, and it may have seen commits that the log lacks. So a node that has files keeps calling the servers. It does
+// not wait until it misses the leader, since the next one asks for only a few seconds.
 
 const (
-	callInEvery = 2 * time.Second
+	callInEvery = time.Second
 	// A server remembers so many callers, for so long.
-	maxCallers, callerLasts = 256, 3 * callInEvery
+	maxCallers, callerLasts = 256, 6 * callInEvery
 )
 
 func (n *Node) callIn() {
 	n.mu.RLock()
-	held := slices.Collect(maps.Values(n.sets))
+	held := len(n.sets)
 	n.mu.RUnlock()
-	if len(held) == 0 || slices.ContainsFunc(held, (*set).isFed) {
+	if held == 0 {
 		return
 	}
 	var calls sync.WaitGroup
@@ -34,13 +35,6 @@ func (n *Node) callIn() {
 		calls.Go(func() { _ = n.peers.Do(n.ctx, server, rpc.Call{Type: typeCallIn, Request: []byte(n.cfg.Addr)}) }) // or else the next round does
 	}
 	calls.Wait()
-}
-
-func (s *set) isFed() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_, fed := s.recent.due(s.cfg.Clock.Boot())
-	return fed
 }
 
 // callers are the nodes that have called in to a server.

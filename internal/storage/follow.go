@@ -50,6 +50,12 @@ func (f *follower) open(fs disk.FS) {
 	}
 }
 
+// hasFollowed reports whether a folder may tell of a commit, even if it has no events.
+func hasFollowed(folder disk.FS) bool {
+	names, _ := folder.List(".")
+	return slices.Contains(names, followedFile) || slices.Contains(names, epochsFile)
+}
+
 // refusal returns why the set has stopped, or nil.
 func (f *follower) refusal() error {
 	if why := f.stopped.Load(); why != nil {
@@ -152,9 +158,9 @@ func (s *set) follow(u *pb.LedgerUpdate) {
 		theirs.Earlier = seen.GetEarlier()
 	}
 	// A server has its Raft log, and must not sync a second file for its appends. Its mark need only keep up with its runs.
-	due := !same
+	due := !same || s.cfg.RaftLog == nil && theirs.GetIndex() > seen.GetIndex()
 	for _, v := range u.GetVerdicts() {
-		if due = due || v.GetCut() || s.cfg.RaftLog == nil; len(v.GetName()) > 0 {
+		if due = due || v.GetCut(); len(v.GetName()) > 0 {
 			theirs.Known = v.GetIndex()
 		}
 	}

@@ -18,6 +18,7 @@ type Disk struct {
 	log     *wal.Log
 	witness *witness
 	record  disk.FS
+	acked   ackedFile
 	written []wal.Entry // Write's buffer
 	applied []Entry     // Apply's buffer
 }
@@ -60,6 +61,7 @@ func (d *Disk) Write(w *Write) error {
 		w.damage = d.log.Damage()
 	}
 	if w.forgets && !w.witnessed {
+		d.acked.latest.Store(new(witnessRecord))
 		return d.witness.forget()
 	}
 	if !w.save || !w.witnessed {
@@ -73,7 +75,9 @@ func (d *Disk) Write(w *Write) error {
 	if w.members != nil {
 		w.recordErr = writeRecord(d.record, w.members)
 	}
-	return d.witness.record(describe(d.log))
+	acked := describe(d.log)
+	d.acked.latest.Store(&acked)
+	return d.witness.record(acked)
 }
 
 func (d *Disk) convert(entries []*raftpb.Entry) []wal.Entry {
@@ -211,4 +215,7 @@ func (d *Disk) NeedsMaintenance() bool { return d.log.NeedsMaintenance() }
 func (d *Disk) Maintain() error { return d.check(d.log.Maintain()) }
 
 // Close closes the files.
-func (d *Disk) Close() error { return errors.Join(d.log.Close(), d.witness.close()) }
+func (d *Disk) Close() error {
+	d.acked.close()
+	return errors.Join(d.log.Close(), d.witness.close())
+}

@@ -39,7 +39,8 @@ type Node struct {
 	writes  chan *Write
 	applies chan *Apply
 
-	ticks, maintenance wake.Bell
+	ticks, maintenance          wake.Bell
+	ackedChanged, ackedUnsynced wake.Bell
 
 	mu       sync.Mutex
 	core     *Core
@@ -73,7 +74,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{
 		config: cfg, remotes: map[uint64]*remote{}, offers: offers{open: map[uint64]*offer{}},
 		writes: make(chan *Write, 1), applies: make(chan *Apply, 1),
-		ticks: wake.NewBell(), maintenance: wake.NewBell(),
+		ticks: wake.NewBell(), maintenance: wake.NewBell(), ackedChanged: wake.NewBell(), ackedUnsynced: wake.NewBell(),
 	}
 	var err error
 	n.core, n.disk, err = Open(CoreConfig{
@@ -105,6 +106,10 @@ func Start(cfg Config) (*Node, error) {
 	n.group.Go(func() { consume(n.ctx, n.writes, n.write) })
 	n.group.Go(func() { consume(n.ctx, n.applies, n.apply) })
 	n.group.Go(func() { consume(n.ctx, n.maintenance, n.maintain) })
+	if cfg.Record != nil {
+		n.group.Go(func() { consume(n.ctx, n.ackedChanged, n.writeAcked) })
+		n.group.Go(func() { consume(n.ctx, n.ackedUnsynced, n.syncAcked) })
+	}
 	return n, nil
 }
 
@@ -204,6 +209,7 @@ func (n *Node) write(job *Write) {
 	began := n.config.Clock.Now()
 	err := n.disk.Write(job)
 	n.Writes.Observe(n.config.Clock.Now().Sub(began), 1)
+	n.ackedChanged.Ring()
 	n.run(func(clock.Instant) { n.core.Written(job, err) })
 	if n.disk.NeedsMaintenance() {
 		n.maintenance.Ring()

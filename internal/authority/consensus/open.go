@@ -77,7 +77,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, w.file.Close())
 	}
-	d := &Disk{log: l, witness: w, record: cfg.Record}
+	d := &Disk{log: l, witness: w, record: cfg.Record, acked: ackedFile{folder: cfg.Record}}
 	c := newCore(cfg)
 	if err = c.recover(l); err == nil {
 		c.trust.doubt, err = w.checkDisk(c, record, l)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -33,6 +34,8 @@ type record struct {
 	members  *pb.Membership
 	failure  error
 	failedAt time.Duration
+	// ackedFailure says why the copy of the witness cannot be kept.
+	ackedFailure error
 }
 
 // HasRun reports whether a record's folder shows that its server has been a working member.
@@ -81,9 +84,35 @@ func (r *record) open(c *Core, folder disk.FS, mark wal.Mark) {
 		c.logger.Warn("cannot read the record of the members, so only the config's list guards against an old disk", "err", err)
 	}
 	c.noteAddresses(r.members.GetMembers())
+	if c.trust.doubt != "" {
+		r.checkMembers(c, mark)
+	}
+	if c.trust.doubt != "" && c.trust.witnessed == (extent{}) {
+		r.checkAcked(c, folder, mark)
+	}
+}
+
+// checkAcked stands in for a witness that is gone.
+func (r *record) checkAcked(c *Core, folder disk.FS, mark wal.Mark) {
+	acked, err := readAcked(folder)
+	if err != nil && !c.state.Lost {
+		c.state.Lost, c.trust.doubt = true, fmt.Sprintf("its record, which would show lost writes, cannot be read: %v", err)
+	}
+	if acked == nil || acked.agrees(mark) || acked.isMetBy(&c.log) {
+		return
+	}
+	if !c.state.Lost {
+		c.state.Lost, c.trust.doubt = true, "its record shows that it has lost writes"
+	}
+	if acked.commit.index >= c.state.FloorIndex {
+		c.state.FloorIndex, c.trust.floorTerm = acked.commit.index, acked.commit.term
+	}
+}
+
+func (r *record) checkMembers(c *Core, mark wal.Mark) {
 	index := r.members.GetIndex()
 	switch {
-	case c.trust.doubt == "" || r.members == nil:
+	case r.members == nil:
 		return
 	case c.state.Lost:
 	case mark.Run == 0:
@@ -116,8 +145,9 @@ func (r *record) written(c *Core, job *Write) {
 }
 
 func (r *record) problem() string {
-	if r.failure == nil {
+	failure := cmp.Or(r.failure, r.ackedFailure)
+	if failure == nil {
 		return ""
 	}
-	return fmt.Sprintf("it cannot write its record of the members, which guards against an old disk: %v", r.failure)
+	return fmt.Sprintf("it cannot write its record of the members, which guards against an old disk: %v", failure)
 }

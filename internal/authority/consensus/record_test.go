@@ -48,6 +48,40 @@ func TestOldDiskKnowsThatItLacksTheChangeInItsRecord(t *testing.T) {
 	stays.expectProblem("was committed, and the freshest log")
 }
 
+func TestRecordsNoticeThatAllDisksWentBackInAReboot(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		w := recordingWorld(t, size)
+		old := w.images()
+		w.run(5 * ms)
+		w.blackout()
+		right := w.images()
+		each(w.all(), old, (*server).start)
+		w.expectNoLeader(3 * time.Second)
+		w.servers[1].expectProblem("its record shows that it has lost writes")
+
+		w.blackout() // the old disks' runs must leave the records as they were
+		each(w.all(), old, (*server).start)
+		w.expectNoLeader(3 * time.Second)
+		w.blackout()
+		each(w.all(), right, (*server).start)
+		w.settle()
+	}
+}
+
+func TestRecordsThatAreOutOfDateStopNothing(t *testing.T) {
+	w := recordingWorld(t, 3)
+	earlier := map[*server]disk.FS{}
+	for _, s := range w.all() {
+		earlier[s] = s.record.(*disk.Mem).Clone()
+	}
+	for range 2 {
+		w.run(100 * ms)
+		w.blackout()
+		each(w.all(), func(s *server) { s.record = earlier[s].(*disk.Mem).Clone() }, (*server).start)
+		w.settle()
+	}
+}
+
 func (s *server) foundAgain() {
 	s.wipe()
 	s.digest = 0

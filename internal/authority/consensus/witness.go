@@ -127,7 +127,9 @@ func witnessSum(b []byte) uint32 {
 	return crc32.Update(sum, castagnoli, b[min(firstLineSize, len(b)):])
 }
 
-func (w *witness) record(t witnessRecord) error {
+func (w *witness) record(t witnessRecord) error { return w.write(t.code(), 0) }
+
+func (t *witnessRecord) code() []byte {
 	b := append(make([]byte, 0, witnessSize), witnessVersion)
 	for _, line := range t.lines() {
 		for _, n := range line {
@@ -135,7 +137,7 @@ func (w *witness) record(t witnessRecord) error {
 		}
 		b = le.AppendUint32(b, witnessSum(b))
 	}
-	return w.write(b, 0)
+	return b
 }
 
 func (w *witness) keepLead(commit position) error {
@@ -188,7 +190,10 @@ func (w *witness) checkDisk(c *Core, record *witnessRecord, log *wal.Log) (doubt
 		doubt = "its witness is gone, as after a reboot"
 	}
 	if record == nil {
-		return doubt, w.forget()
+		if !onlyFounded {
+			err = w.noteUnwitnessed()
+		}
+		return doubt, errors.Join(err, w.forget())
 	}
 	c.trust.lastAcked = record.last
 	if lead := w.lead(); lead.term != 0 && lead.term == record.last.term {
@@ -209,3 +214,24 @@ func (w *witness) checkDisk(c *Core, record *witnessRecord, log *wal.Log) (doubt
 	}
 	return doubt, err
 }
+
+// unwitnessedName is an empty file beside the witness. It outlasts a restart, by which time the server may have a new witness.
+const unwitnessedName = "unwitnessed"
+
+func (w *witness) noteUnwitnessed() error {
+	file, err := openOrCreate(w.fs, unwitnessedName)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// Unwitnessed reports whether a server has started without its witness since the last call of ClearUnwitnessed.
+// Even once it is sure, its disk may then have gone back together with all the others.
+func Unwitnessed(witness disk.FS) bool {
+	_, err := disk.ReadFile(witness, unwitnessedName)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// ClearUnwitnessed says that the log has been checked against what other nodes have seen.
+func ClearUnwitnessed(witness disk.FS) error { return witness.Remove(unwitnessedName) }

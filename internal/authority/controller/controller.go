@@ -93,6 +93,7 @@ type Controller struct {
 	news  wake.Bell
 	// managed are the nodes that this server sends the ledgers: its own, and as the leader those that are not servers.
 	managed    atomic.Pointer[[]*Node]
+	asked      atomic.Pointer[askedNodes]
 	freshPolls freshPolls
 	learners   learners
 	health     atomic.Pointer[Health] // nil unless it leads
@@ -115,7 +116,7 @@ func (c *Controller) Start() {
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.updateSweeps) })
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.surveyLabels) })
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.lendLedgers) })
-	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.visitCallers) })
+	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, visitEvery, c.visitCallers) })
 	c.tasks.Go(func() { clock.Every(c.ctx, c.cfg.Clock, UpkeepPause, c.recordZones) })
 	c.startUpkeep(c.ctx, c.Nodes.own)
 	c.startArchiveKeeper()

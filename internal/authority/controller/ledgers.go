@@ -61,7 +61,7 @@ func (c *Controller) sendLedgersTo(n *Node, beat bool) {
 	f := &n.ledgers
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if n != c.Nodes.own && f.term != c.server.Raft().Term {
+	if n != c.Nodes.own && (f.term != c.server.Raft().Term || c.server.Inquiring()) {
 		return // its state may be older than what other leaders have told the node
 	}
 	updates := make([]*pb.LedgerUpdate, 0, 4)

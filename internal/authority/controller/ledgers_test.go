@@ -21,6 +21,7 @@ type fixedServer struct {
 
 func (s *fixedServer) Raft() *RaftView                 { return &RaftView{View: s.view} }
 func (s *fixedServer) RLock() (*state.Machine, uint64) { return s.machine, 1 }
+func (s *fixedServer) Inquiring() bool                 { return false }
 func (s *fixedServer) RUnlock()                        {}
 
 // termsTold is a node that notes the term of each update.

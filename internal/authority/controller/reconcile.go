@@ -68,6 +68,9 @@ func (c *Controller) reconcile(s *RaftView) {
 		}
 	}
 	c.managed.Store(&managed)
+	if c.server.Inquiring() {
+		c.noteAsked(s, views)
+	}
 	c.judgeNodes(views)
 	found := judgeSets(views, votersOf(s), reports)
 	c.Placement().describe(found, views)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -81,13 +83,18 @@ func (c *Controller) recoverSets(ctx context.Context, s *RaftView, n *Node, due 
 	}
 }
 
+// visitEvery gives a node that calls in several visits during a leader's inquiry.
+const visitEvery = 500 * time.Millisecond
+
 // visitCallers has the leader treat the nodes that call in as it does the listed ones: it reads their marks, and has them enter its epoch.
 func (c *Controller) visitCallers() {
 	s := c.server.Raft()
 	if views, err := c.viewSets(s); err == nil && s.Leading {
+		var visits sync.WaitGroup
 		for _, m := range c.unlistedCallers(views) {
-			c.visit(s.Ctx, s, m)
+			visits.Go(func() { c.visit(s.Ctx, s, m) })
 		}
+		visits.Wait()
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 // commitKnownVersion has a leader commit a version that it knows of and its state lacks. Data from before the program's
 // oldest version is raised in this way, and so is a cluster that has lost the end of its log.
 func (c *Controller) commitKnownVersion(s *RaftView) {
-	if c.server.Version() >= version.V4 && c.server.Inquiring() {
+	if c.server.Inquiring() {
 		return // the rest of this round must ask the nodes first
 	}
 	versions := c.cfg.Net.Versions()

@@ -40,7 +40,7 @@ func (r *Replica) noteRecovery(out *state.Outcome) {
 	}
 }
 
-// describeWait says why no session can be opened yet, if a recovery or a restore is the reason.
+// describeWait says why no session can be opened yet, if a recovery, a restore or an inquiry is the reason.
 func (r *Replica) describeWait() (reasons []string) {
 	_, _ = r.view(func(m *state.Machine) error {
 		if wait := m.OpensIn(); wait > 0 {
@@ -48,7 +48,7 @@ func (r *Replica) describeWait() (reasons []string) {
 		}
 		return nil
 	})
-	return reasons
+	return append(reasons, r.describeInquiry()...)
 }
 
 // ownCommand returns an entry whose answer nobody waits for.

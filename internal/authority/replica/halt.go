@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/state"
@@ -12,29 +13,56 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
-// If every server's disk goes back and no witness is left, the servers cannot tell. A storage node, a gateway or a server's own
-// record may. So the first leader after any start logs nothing until it has asked them, and no server answers a read
-// until then. Any leader halts the cluster when it is shown a commit that its log lacks.
+// If every server's disk goes back, and no witness or record is left, the servers cannot tell. A storage node or a gateway may.
+// So after any start the log is unproven until a leader has asked them, and gives out nothing: no entry, no answer to a read,
+// no ledger and no mark. Any leader halts the cluster when it is shown a commit that its log lacks.
 
-// longestInquiry bounds the first leader's wait. It covers a poll that times out, and then that of a far node.
-const longestInquiry = 3 * sets.ReportTimeout
+const (
+	// briefInquiry covers a poll that times out, and then that of a far node. Gateways and unlisted nodes call within it.
+	briefInquiry = 3 * sets.ReportTimeout
+	// longestInquiry is for storage nodes that boot more slowly than the servers. It has to end, since draining a set that is
+	// gone takes an entry.
+	longestInquiry = time.Minute
+)
 
 // halting is a leader's check of its log against what others have seen.
 type halting struct {
-	// unproven says that no leader is known to have asked the other nodes since this process started.
+	// unproven says that no leader is known to have asked the other nodes since this process started. Then proven is closed.
 	unproven atomic.Bool
-	checking atomic.Bool // NoteSeen is at work
-	due      atomic.Pointer[dueHalt]
+	proven   chan struct{}
+	// unwitnessed says that the server has also been without its witness since the log was last proven.
+	unwitnessed atomic.Bool
+	checking    atomic.Bool // NoteSeen is at work
+	due         atomic.Pointer[dueHalt]
 	// proposedIn is the latest term in which this server has proposed a halt.
 	proposedIn atomic.Uint64
 	// checkedIn is the latest term in which the gateways' marks and the record have been looked at.
 	checkedIn atomic.Uint64
-	// The inquiry of a term began at a time. These need the leader's lock.
-	term  uint64
-	began clock.Instant
+	inquiry   inquiry
+}
+
+// inquiry is how long this server has asked as the leader. It needs the leader's lock.
+type inquiry struct {
+	term, raisedIn uint64
+	at             clock.Instant
+	inTerm, inAll  time.Duration
+}
+
+// advance counts little for a pause or a jump of the clock, in which nobody was asked.
+func (q *inquiry) advance(term uint64, now clock.Instant) {
+	if q.term != term {
+		q.term, q.at, q.inTerm = term, now, 0
+	}
+	step := min(now.Sub(q.at).Abs(), sets.ReportTimeout)
+	q.at, q.inTerm, q.inAll = now, q.inTerm+step, q.inAll+step
+}
+
+func (h *halting) prove() {
+	if h.unproven.CompareAndSwap(true, false) {
+		close(h.proven)
+	}
 }
 
 // dueHalt is a halt that the leader of a term has yet to propose.
@@ -52,15 +80,53 @@ func (r *Replica) inquire(term uint64, now clock.Instant) (wait bool, entries []
 	} else if halts := h.proposedIn.Load() == term; halts || !h.unproven.Load() {
 		return halts, nil
 	}
-	if h.term != term {
-		h.term, h.began = term, now
+	if h.checkedIn.Load() == term && r.checkVersion() != nil && h.inquiry.raisedIn != term { // nobody can be asked about so old a state
+		h.inquiry.raisedIn = term
+		return true, [][]byte{r.raiseForEpochs()}
 	}
-	// A state below version 4 must first be raised through the lanes. Each step here ends only after it has begun the next, so their order matters.
-	asked := h.checkedIn.Load() == term && (r.version.Load() < version.V4 || r.controller.HeardAll()) && !h.checking.Load() && h.due.Load() == nil
-	if asked || now.Sub(h.began).Abs() > longestInquiry {
-		h.unproven.Store(false)
+	// Each step here ends only after it has begun the next, so their order matters.
+	if h.inquiry.advance(term, now); r.hasAsked(term) && !h.checking.Load() && h.due.Load() == nil {
+		h.prove()
 	}
 	return h.unproven.Load(), nil
+}
+
+// hasAsked reports whether the leader of a term has given the other nodes their chance. It needs the leader's lock.
+func (r *Replica) hasAsked(term uint64) bool {
+	h := &r.epochs.halt
+	latest := r.doors.reached.Load().chain().Last()
+	switch {
+	case h.checkedIn.Load() != term, r.checkVersion() != nil:
+		h.inquiry.inAll, h.inquiry.inTerm = h.inquiry.inAll-h.inquiry.inTerm, 0 // nobody is asked while the log is replayed
+		return false
+	case !h.unwitnessed.Load(), epoch.IsRecovery(latest) && latest.GetTerm() == term:
+		return r.controller.HeardAll() || h.inquiry.inTerm > briefInquiry
+	}
+	return h.inquiry.inTerm > briefInquiry && (r.controller.HeardASet(term) || h.inquiry.inAll > longestInquiry)
+}
+
+// awaitProof gives out what was held back.
+func (r *Replica) awaitProof() {
+	h := &r.epochs.halt
+	select {
+	case <-h.proven:
+	case <-r.ctx.Done():
+		return
+	}
+	r.announce()
+	r.controller.SendLedgers()
+	if h.unwitnessed.Load() {
+		_ = consensus.ClearUnwitnessed(r.cfg.Witness) // or else the next start asks for longer than it must
+	}
+}
+
+// describeInquiry says why a leader serves nothing yet, if that may take a while.
+func (r *Replica) describeInquiry() []string {
+	if h := &r.epochs.halt; !h.unproven.Load() || !h.unwitnessed.Load() {
+		return nil
+	}
+	return []string{fmt.Sprintf("the leader has started without its witness, and serves nothing until the other nodes have said what they know to be committed: "+
+		"that takes %v, or up to %v while no storage set has a majority that answers", briefInquiry, longestInquiry)}
 }
 
 // readBarrier is barrier for a client's question. A majority is not enough for that while the log may have gone back.
@@ -81,7 +147,7 @@ func (r *Replica) noteInquired(e consensus.Entry) {
 		parsed, err := wire.ParseEntry(e.Data)
 		own := err != nil || parsed.Kind == wire.KindCommands && parsed.Link == ownLink
 		if s := r.raft.Load(); !own && s.Leader != 0 && e.Term == s.Term && !r.proposed(e) {
-			h.unproven.Store(false)
+			h.prove()
 		}
 	}
 }
@@ -112,7 +178,10 @@ func (r *Replica) NoteSeen(who string, seen *pb.LogMark) {
 	go func() {
 		defer h.checking.Store(false)
 		// The mark may be from a later leader, or from a server that has applied more than this one.
-		if r.barrier(s.Ctx) != nil || s.Ctx.Err() != nil || !lacks() {
+		for r.barrier(s.Ctx) != nil && s.Ctx.Err() == nil {
+			_ = clock.Sleep(s.Ctx, r.cfg.Clock, beat)
+		}
+		if s.Ctx.Err() != nil || !lacks() {
 			return
 		}
 		halt := &pb.Halt{SeenBy: who, Seen: seen}

@@ -128,6 +128,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.passes = loadPassSecrets(cfg.FS, cfg.Logger)
 	r.space.recheck, r.epochs.unsaved = wake.NewBell(), wake.NewBell()
 	r.loadRemembered()
+	r.epochs.halt.proven = make(chan struct{})
 	r.epochs.halt.unproven.Store(true)
 
 	var err error
@@ -154,6 +155,7 @@ func Start(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.replayed.Store(r.node.Status().Commit)
+	r.epochs.halt.unwitnessed.Store(consensus.Unwitnessed(cfg.Witness))
 	close(r.started)
 	cfg.Net.Handle(transport.Link, r.serveLink)
 	cfg.Net.Handle(transport.Query, r.serveQueries)
@@ -177,6 +179,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(r.eraseLogs)
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, balance.Span, r.endSpan) })
 	r.tasks.Go(r.keepRemembered)
+	r.tasks.Go(r.awaitProof)
 	r.tasks.Go(func() { r.passes.keepSaving(r.ctx, cfg.Clock) })
 	r.watchSpace()
 	r.keepBars()

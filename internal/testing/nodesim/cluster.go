@@ -266,7 +266,9 @@ func (n *node) kill(power bool) {
 	}
 	n.process.kill(power)
 	n.stop, n.doom = nil, nil
-	if n.record != nil {
+	if n.record != nil && power {
+		n.record.Crash()
+	} else if n.record != nil {
 		n.record.Restart()
 	}
 	switch {

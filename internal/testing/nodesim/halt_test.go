@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"regexp"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,11 +75,7 @@ func tellOfAHalt(t *testing.T, meanwhile func(w *world, firstLeader *node)) {
 	tell(t, func(w *world, d dice) {
 		nodes, servers, h := w.withASet(d), w.cluster.serversNow(), w.nextHolder(time.Minute, 1)
 		w.must(w.cluster.connectTo(servers[0]).Admin().PutInbox(context.Background(), driftproof.Inbox{Name: "in", Partitions: 1}), "making an inbox")
-		w.locked(func() {
-			for _, n := range servers {
-				n.oldCopies = []*drive{{Mem: n.data.Clone()}}
-			}
-		})
+		putBack := w.imageServers(true)
 		w.store(d, h.Lease)
 		w.sleep(2 * time.Second)
 
@@ -97,9 +92,7 @@ func tellOfAHalt(t *testing.T, meanwhile func(w *world, firstLeader *node)) {
 			for _, n := range w.cluster.nodes[:len(servers)+1] { // the gateway too
 				n.kill(true)
 			}
-			for _, n := range servers {
-				rollBack(n)
-			}
+			putBack()
 		})
 		for watch.leader.Load() == 0 {
 			w.sleep(10 * time.Millisecond)
@@ -114,10 +107,6 @@ func tellOfAHalt(t *testing.T, meanwhile func(w *world, firstLeader *node)) {
 		}
 		meanwhile(w, servers[first-1])
 		all(heals...)()
-		w.within("a halt", func() {
-			for !strings.Contains(w.cluster.lastStatus(), "has seen a commit") {
-				w.sleep(100 * time.Millisecond)
-			}
-		})
+		w.awaitStatus(halted)
 	})
 }

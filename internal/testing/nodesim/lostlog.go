@@ -49,6 +49,9 @@ func (w *world) copyLogs() {
 	w.followCopies(w.oldLogs)
 }
 
+// asksForVouches matches what the status says after a halt, and when the servers' records know better.
+var asksForVouches = regexp.MustCompile(`vouch for (a majority|the disks that went back)`)
+
 var missingBundle = regexp.MustCompile(`the bundle of log entry ([0-9]+)`)
 
 // lacksOverwritten reports whether a set lacks the bundle of an entry that the lost history may have overwritten.
@@ -75,7 +78,7 @@ func (w *world) acceptUnconfirmed(d dice) {
 			return
 		} else if w.lacksOverwritten(status) {
 			break
-		} else if strings.Contains(strings.Join(status.Reasons, "\n"), "vouch for a majority") {
+		} else if asksForVouches.MatchString(strings.Join(status.Reasons, "\n")) {
 			w.vouchForAll(c)
 		}
 	}
@@ -119,7 +122,7 @@ func (w *world) vouchForAll(c *driftproof.Client) {
 	}
 }
 
-// loseLogs puts every server's log back, and leaves the events on the disks. The nodes know better, so the cluster halts until
+// loseLogs puts every server's log back, and leaves the events on the disks. The nodes or records know better, so the cluster stops until
 // the operator vouches. It must then go on from the old log, and never serve an event of the history that it gave up.
 func (w *world) loseLogs(d dice) {
 	w.notef("the servers' logs go back")

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -83,6 +84,9 @@ func contains(text string, wanted ...string) error {
 func command(env []string, args ...string) *exec.Cmd {
 	cmd := exec.Command(os.Args[0], args...)
 	cmd.Env = append(env, commandEnv+"=1")
+	if slices.Contains(args, "--witness-dir") && !slices.Contains(args, "--record-dir") { // the default is in the user's home
+		cmd.Env = append(cmd.Env, "DRIFTPROOF_NO_RECORD=true")
+	}
 	return cmd
 }
 

@@ -181,6 +181,10 @@ func TestServersThatGoBackPastARecoveryHaltBeforeTheyGrant(t *testing.T) {
 		n.Kill()
 		check(t, os.RemoveAll(n.WitnessDir))
 	}
+	copies, _ := filepath.Glob(filepath.Join(c.RecordDir(), "*", "acknowledged"))
+	for _, path := range copies { // which leaves only the token floor, as in a record of release 0.5.0
+		check(t, os.Remove(path))
+	}
 	go func() {
 		defer close(acquired)
 		if lease, err := client.Acquire(deadline(t), "s"); err == nil {

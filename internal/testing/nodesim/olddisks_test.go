@@ -1,0 +1,139 @@
+package nodesim
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+)
+
+const halted = "has seen a commit"
+
+func (w *world) awaitStatus(words string) {
+	w.within("a status that says: "+words, func() {
+		for !strings.Contains(w.cluster.lastStatus(), words) {
+			w.sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+// imageServers copies the servers' disks. putBack reboots them from the copies, and needs world.mu.
+func (w *world) imageServers(withRecords bool) (putBack func()) {
+	var steps []func()
+	w.locked(func() {
+		for _, n := range w.cluster.servers() {
+			data, record := n.data.Clone(), n.record.Clone()
+			steps = append(steps, func() {
+				n.kill(true)
+				if n.data = (&drive{Mem: data}); withRecords {
+					n.record = &drive{Mem: record}
+				}
+			})
+		}
+	})
+	return all(steps...)
+}
+
+// powerOff cuts some nodes' power, and needs world.mu.
+func (w *world) powerOff(nodes ...*node) (start func()) {
+	for _, n := range nodes {
+		n.keptDown = true
+		n.kill(true)
+	}
+	return func() {
+		for _, n := range nodes {
+			w.locked(func() { n.keptDown = false })
+		}
+	}
+}
+
+func (w *world) putPool(name string) error {
+	return w.cluster.connectTo(w.cluster.serversNow()[0]).Admin().PutPool(context.Background(), driftproof.Pool{Name: name, Shards: 1})
+}
+
+func (w *world) expectNoCommit() {
+	go func() { w.assert(w.putPool("on-old-disks") != nil, "a command was committed on the old disks") }()
+}
+
+func (w *world) withAnIdleSet(d dice) []*node {
+	operator{w: w, p: w.observer, c: w.cluster.connectTo(w.leader()), dice: d}.addSet(3)
+	w.leader()
+	return w.cluster.nodesOf(w.cluster.sets[0])
+}
+
+func (w *world) gateway() *node { return w.cluster.nodes[w.setup.Servers] }
+
+func TestOnlyTheRecordsKnowThatAllDisksWentBack(t *testing.T) {
+	tell(t, func(w *world, _ dice) {
+		putBack := w.imageServers(false)
+		w.must(w.putPool("lost"), "making a pool")
+		w.sleep(200 * time.Millisecond)
+		w.locked(func() { w.powerOff(w.gateway()); putBack() })
+		w.expectNoCommit()
+		w.awaitStatus("vouch for the disks that went back")
+		w.sleep(5 * time.Second)
+	})
+}
+
+func TestOnlyAGatewayThatDialsLateKnowsThatAllDisksWentBack(t *testing.T) {
+	tell(t, func(w *world, _ dice) {
+		putBack := w.imageServers(true)
+		w.sleep(time.Second)
+		heal := w.mute(w.gateway().host)
+		w.locked(putBack)
+		w.expectNoCommit()
+		w.sleep(time.Second)
+		heal()
+		w.awaitStatus(halted)
+	})
+}
+
+func TestOnlyASetThatTheOldDisksLackKnowsThatTheyWentBack(t *testing.T) {
+	tell(t, func(w *world, d dice) {
+		putBack := w.imageServers(true)
+		w.withAnIdleSet(d)
+		w.locked(func() { w.powerOff(w.gateway()); putBack() })
+		w.expectNoCommit()
+		w.awaitStatus(halted)
+	})
+}
+
+// The set has never stored an event, and loses power too. The gateway meets only the old disks, through several elections.
+func TestAnIdleSetBootsLateAndTheRightDisksReturn(t *testing.T) {
+	tell(t, func(w *world, d dice) {
+		nodes := w.withAnIdleSet(d)
+		w.sleep(2 * time.Second)
+		putBack := w.imageServers(true)
+		w.sleep(3 * time.Second)
+		putRight := w.imageServers(true)
+		var start func()
+		w.locked(func() { start = w.powerOff(nodes...); w.gateway().kill(true); putBack() })
+		for range 3 {
+			w.sleep(6 * time.Second)
+			w.awaitStatus("started without its witness")
+			first := w.cluster.serversNow()[w.statusAfter(0).Leader-1]
+			w.locked(func() { first.kill(false) })
+		}
+		start()
+		w.awaitStatus(halted)
+		w.sleep(time.Second)
+		w.locked(putRight)
+		w.sleep(time.Second)
+		w.leader()
+		w.within("a command through the gateway", func() {
+			w.must(w.cluster.connectTo(w.gateway()).Admin().PutPool(context.Background(), driftproof.Pool{Name: "new", Shards: 1}), "making a pool")
+		})
+	})
+}
+
+func TestServersGoOnAfterARebootWithoutASetThatIsGone(t *testing.T) {
+	tell(t, func(w *world, d dice) {
+		nodes := w.withAnIdleSet(d)
+		reboot := w.imageServers(true)
+		w.locked(func() { w.powerOff(append(nodes, w.gateway())...); reboot() })
+		w.sleep(time.Minute)
+		w.within("a command", func() { w.must(w.putPool("new"), "making a pool") })
+	})
+}
