@@ -158,7 +158,8 @@ func loopback(machine int) string {
 func (c *cluster) install(p *process, id int) {
 	p.id, p.config = id, c.path("setup", fmt.Sprint("server-", id), "driftproof.toml")
 	p.argv = []string{c.binary, "server", "--config", p.config, "--listen", p.host + ":27401", "--peer-listen", p.host + ":27451",
-		"--dir", c.path("data", p.name), "--witness-dir", filepath.Join(c.witnesses, p.name)}
+		"--dir", c.path("data", p.name), "--witness-dir", filepath.Join(c.witnesses, p.name),
+		"--outage-keys", "1"} // so that the admin's stale reads show a server as it is
 	p.argv = append(p.argv, c.nodeFlags...)
 }
 

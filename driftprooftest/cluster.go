@@ -26,7 +26,7 @@ const timeout = time.Minute
 // Options describe a cluster. The zero value is three servers.
 type Options struct {
 	Servers, Gateways int
-	// Secure turns on TLS and keys. Config then has the CA and an admin key.
+	// Secure turns on TLS and keys. Config then has the CA and an admin key, which is an outage key.
 	Secure bool
 	// Logger hears from the nodes. By default nobody does.
 	Logger *slog.Logger
@@ -150,7 +150,9 @@ func (c *Cluster) Start(addr string) {
 	if n.ID == 0 {
 		started, err = server.StartGateway(server.GatewayConfig{Node: node})
 	} else {
-		started, err = server.Start(server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir})
+		config := server.Config{Node: node, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir}
+		config.OutageKeys.IDs = []uint64{1}
+		started, err = server.Start(config)
 	}
 	c.check(err)
 	c.running[addr] = started

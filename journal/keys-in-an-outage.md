@@ -17,11 +17,12 @@ follows if every key must get everything in an outage.
 With no majority, any known key still gets the status and the metrics, since alerts need them most then. They show nothing that the key could not see before its revoke, apart from the
 nodes' health. Stale reads, profiles and a vouch take a read barrier, unless the key is an outage key. The stale reads of other keys thereby also see every trim.
 
-The oldest admin key may vouch and read stale by default. The operator needs some key for a vouch, and `init` puts this one beside `ca.key`, whose holder controls the cluster anyway. "Key 1" was the first
+The oldest admin key may vouch by default. The operator needs some key for a vouch, and `init` puts this one beside `ca.key`, whose holder controls the cluster anyway. "Key 1" was the first
 idea, and is wrong after a restore or once that key has been replaced. So the old hole is left for exactly the keys that an operator has named, and that one, unless `outage_keys` is `none`.
 
 A second reader found that only the vouch is strictly needed, so we took the rest away. That broke three scripts which read stale in an outage with the key from `init`, as the
-released manual allows. So stale reads came back, and profiles did not.
+released manual allows. So stale reads came back in 0.5.0, and profiles did not. That was a mistake: it kept
+[a hole](bugs/removed-server-serves-a-revoked-admin-key.md) open for the sake of scripts, which could have named their key. Stale reads now need a named key.
 
 The price is that a stale read with any other key now waits out an outage until its key is named. That and "a revoke takes effect at once" cannot both hold for one key, by the first paragraph.
 

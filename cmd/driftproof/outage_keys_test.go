@@ -48,7 +48,7 @@ func TestServerWithNoMajorityTrustsOnlyItsOutageKeys(t *testing.T) {
 
 	at(named).pipe("", staleRead...).exits(0, "secret")
 	admin.equal(get(named, "/debug/pprof/heap"), http.StatusOK)
-	at(c.Key).pipe("", staleRead...).exits(0, "secret")
+	at(c.Key).pipe("", append(staleRead, "--timeout", "3s")...).exits(1)
 	admin.equal(get(c.Key, "/debug/pprof/heap") == http.StatusOK, false)
 	admin.equal(get(revoked, "/metrics"), http.StatusOK)
 	admin.equal(get(revoked, "/debug/pprof/heap") == http.StatusOK, false)

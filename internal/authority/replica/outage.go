@@ -9,31 +9,31 @@ import (
 
 // OutageKeys are the keys that a server trusts with more than its health while it reaches no majority. It cannot know
 // then whether a key has been revoked: it may have been removed while it was away, or be on an old disk.
-// In the zero value, the oldest admin key with no prefix may vouch and read stale, which are the operator's last ways to the data.
+// In the zero value, the oldest admin key with no prefix may vouch, and no key may read.
 type OutageKeys struct {
 	// All is off, and IDs empty, because a revoke may never reach this server. Name the keys whose stale reads must
 	// go on in an outage. See journal/keys-in-an-outage.md.
 	All bool
 	IDs []uint64
-	// NoAdmin takes that from the oldest admin key. It is off because a vouch then takes a restart with another setting.
+	// NoAdmin takes the vouch from the oldest admin key. It is off because a vouch then takes a restart with another setting.
 	NoAdmin bool
 }
 
-func (o OutageKeys) has(m *state.Machine, key uint64, forProfile bool) bool {
+func (o OutageKeys) has(m *state.Machine, key uint64, toRead bool) bool {
 	oldest, needsKeys := m.OldestAdmin()
-	return !needsKeys || o.All || !forProfile && key == oldest && !o.NoAdmin || slices.Contains(o.IDs, key)
+	return !needsKeys || o.All || !toRead && key == oldest && !o.NoAdmin || slices.Contains(o.IDs, key)
 }
 
 // confirmKey returns once the state machine is as current as the key must be judged by, or else fails with this code.
-func (a asked) confirmKey(code pb.Code, forProfile bool) error {
+func (a asked) confirmKey(code pb.Code, toRead bool) error {
 	var trusted bool
 	_ = a.peek(func(m *state.Machine) error {
-		trusted = a.cfg.OutageKeys.has(m, a.key, forProfile)
+		trusted = a.cfg.OutageKeys.has(m, a.key, toRead)
 		return nil
 	})
 	if trusted || a.barrier(a.ctx) == nil {
 		return nil
 	}
 	return pb.Errorf(code, "server %d cannot confirm with a majority that key %d has not been revoked. Until it can, it takes this request "+
-		"only with a key that the servers' --outage-keys names, or a stale read or a vouch with the oldest admin key", a.cfg.ID, a.key)
+		"only with a key that the servers' --outage-keys names, or a vouch with the oldest admin key", a.cfg.ID, a.key)
 }

@@ -80,7 +80,7 @@ func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 	}
 	a.key = req.GetKeyId()
 	if err == nil && req.GetRead().GetStale() {
-		err = a.confirmKey(pb.Code_CODE_UNAVAILABLE, false)
+		err = a.confirmKey(pb.Code_CODE_UNAVAILABLE, true)
 	}
 	call := a.readers.Call(a.ctx, door, req, a.push)
 	switch {
