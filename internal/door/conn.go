@@ -252,7 +252,7 @@ func (c *conn) onRequest(body []byte) error {
 			c.unanswered.Add(-1)
 		}
 		pushed := wire.PushedOf(response) > 0
-		if !pushed && (!paged || len(response) <= smallPage) {
+		if !pushed && len(response) <= smallPage {
 			c.out.SendBytes(wire.TypeReply, id, response)
 		} else if !unread.send(c.out, id, response) && pushed {
 			c.door.upstream.Queries.EndPush(from.conn, from.call)

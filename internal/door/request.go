@@ -78,12 +78,23 @@ func (d *Door) callerOf(ctx context.Context) caller {
 
 // Call handles a request as if a client with this key had sent it. An error in the response is returned as a *pb.Error.
 func (d *Door) Call(ctx context.Context, key *pb.Key, req *pb.Request) (*pb.Response, error) {
-	from := d.callerOf(ctx)
-	resp, err := d.await(ctx, func(reply upstream.Reply) { d.handle(from, key, req, reply) })
+	coded, err := d.CallCoded(ctx, key, req, bytes.Clone)
+	if err != nil {
+		return nil, err
+	}
+	return d.Decode(ctx, coded, nil)
+}
+
+// CallCoded is the first half of Call. It returns what keep makes of the coded response, which is valid only until keep
+// returns. keep must not wait, and may be called after CallCoded has given up.
+func (d *Door) CallCoded(ctx context.Context, key *pb.Key, req *pb.Request, keep func([]byte) []byte) ([]byte, error) {
+	from, replied := d.callerOf(ctx), make(chan []byte, 1)
+	d.handle(from, key, req, func(response []byte) { replied <- keep(response) })
+	coded, err := receive(ctx, d, replied)
 	if err != nil && isReading(req) {
 		d.upstream.Queries.Withdraw(from.conn, from.call)
 	}
-	return resp, err
+	return coded, err
 }
 
 // Append sends one append as if a client with this key had, and waits for the answer. After an
@@ -125,8 +136,18 @@ func (d *Door) await(ctx context.Context, start func(upstream.Reply)) (*pb.Respo
 	if err != nil {
 		return nil, err
 	}
-	resp := new(pb.Response)
-	parse, pageBytes := func() error { return wire.ParseMessage(coded, resp) }, 0
+	return d.Decode(ctx, coded, nil)
+}
+
+// Decode is the second half of Call. Unless admit is nil, it decodes what that returns in the response's place.
+func (d *Door) Decode(ctx context.Context, coded []byte, admit func([]byte) []byte) (*pb.Response, error) {
+	resp, pageBytes := new(pb.Response), 0
+	parse := func() error {
+		if admit != nil {
+			coded = admit(coded)
+		}
+		return wire.ParseMessage(coded, resp)
+	}
 	if isPage(coded) {
 		pageBytes = len(coded)
 	}
@@ -152,12 +173,12 @@ func receive[T any](ctx context.Context, d *Door, answer <-chan T) (none T, _ er
 	}
 }
 
-// isReading reports whether a request only reads, so that it may be dropped, and no lease depends on it.
+// isReading reports whether a request only reads, so that it may be dropped once its caller has gone.
 func isReading(req *pb.Request) bool {
 	switch req.GetBody().(type) {
-	case *pb.Request_Read, *pb.Request_Feed, *pb.Request_ConfirmPage, *pb.Request_Describe, *pb.Request_Settle,
+	case *pb.Request_Read, *pb.Request_Feed, *pb.Request_ConfirmPage, *pb.Request_Describe, *pb.Request_Settle, *pb.Request_Changes,
 		*pb.Request_FindInbox, *pb.Request_ListShards, *pb.Request_ListPools, *pb.Request_ListRetention, *pb.Request_ListKeys:
 		return true
 	}
-	return req.GetChanges().GetWaitMs() > 0
+	return false
 }

@@ -31,10 +31,13 @@ func (u *unreadPages) isBehind(out *wire.Outbox) bool {
 	return out.Queued() >= pageBacklog || u.isShort() && out.Unwritten() >= smallPageBytes
 }
 
-// send sends a page, or else a refusal, and reports which.
+// send sends a page or another large reply, or else a refusal, and reports which. A session's update is shortened, and never refused.
 func (u *unreadPages) send(out *wire.Outbox, id uint64, page []byte) (sent bool) {
 	if u.isBehind(out) || len(page) > 2*smallPageBytes && u.bytes.Load() >= maxAllUnread {
-		out.SendBytes(wire.TypeReply, id, behind)
+		if page = wire.ShortenUpdate(page); page == nil {
+			page = behind
+		}
+		out.SendBytes(wire.TypeReply, id, page)
 		return false
 	}
 	u.bytes.Add(int64(len(page)))

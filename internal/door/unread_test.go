@@ -4,7 +4,10 @@ import (
 	"net"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/testing/doortest"
 )
 
@@ -42,4 +45,24 @@ func TestStuckConnectionsTogetherHoldABoundedAmountAndStopNobody(t *testing.T) {
 		unread.recount()
 		return unread.bytes.Load() == 0
 	})
+}
+
+func TestAConnectionThatIsBehindGetsItsRenewalConfirmedWithFewerChanges(t *testing.T) {
+	var unread unreadPages
+	near, far := net.Pipe()
+	defer far.Close()
+	unread.bytes.Store(maxAllUnread)
+	update := &pb.SessionUpdate{Version: 4096, HoldMs: 9000}
+	for v := range update.Version {
+		update.Changes = append(update.Changes, &pb.Change{Version: v + 1, Shard: "the-name-of-a-shard"})
+	}
+	unread.send(wire.NewOutbox(near, maxUnread), 1, wire.AppendMessage(nil, &pb.Response{Body: &pb.Response_Update{Update: update}}))
+	_, frame, _ := wire.NewReader(far).Next()
+	_, coded, _ := wire.SplitID(frame)
+	resp := new(pb.Response)
+	must(0, wire.ParseMessage(coded, resp))
+	got := resp.GetUpdate()
+	if update.Changes = update.Changes[:len(got.GetChanges())]; len(coded) > 2*smallPage || len(update.Changes) == 0 || !proto.Equal(got, update) {
+		t.Errorf("the client got %v", resp)
+	}
 }

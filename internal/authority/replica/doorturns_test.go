@@ -35,7 +35,7 @@ func TestADoorWorksOnALargePageOnlyInAReadersTurn(t *testing.T) {
 	site := web.Start(web.Config{Door: d, Metrics: prometheus.NewRegistry(), Clock: r.cfg.Clock, Logger: r.cfg.Logger})
 	defer site.Close()
 	d.Serve(l, site.Serve)
-	for shard, want := range map[string]int32{"small": 0, "large": 3} { // to parse it, to size it and to code it
+	for shard, want := range map[string]int32{"small": 0, "large": 2} { // to size and parse it, and to code it
 		r.until("the read is answered", func() bool {
 			voter.turns.Store(0)
 			req := must(http.NewRequestWithContext(r.ctx, http.MethodPost, "http://"+l.Addr().String()+"/driftproof.v1.Driftproof/Read",

@@ -12,11 +12,12 @@ import (
 // takes any. Above, it takes only those of a connection that has few, and it keeps the rest of maxQueries
 // for sessions and for itself.
 const (
-	placeBytes = 4 << 10
-	CalmPlaces = maxQueries / 2
-	fewPlaces  = 256
-	maxPlaces  = maxQueries * 3 / 4
-	maxRepeats = 64
+	placeBytes    = 4 << 10
+	CalmPlaces    = maxQueries / 2
+	fewPlaces     = 256
+	maxPlaces     = maxQueries * 3 / 4
+	sessionPlaces = maxQueries * 7 / 8
+	maxRepeats    = 64
 )
 
 // reader is a connection that has queries unanswered.
@@ -47,12 +48,16 @@ func (qs *Queries) Read(conn net.Conn, call uint64, req *pb.Request, reply Reply
 	asked := len(q.request)
 	q.request = wire.AppendMessage(q.request, &pb.Request{Caller: r.number, PageBytes: pageBytes})
 	q.asked = q.request[:asked]
+	limit := maxPlaces
+	if changes := req.GetChanges(); changes != nil && changes.GetWaitMs() == 0 { // a lease depends on it
+		limit = sessionPlaces
+	}
 	switch earlier := r.calls[call]; {
 	case earlier != nil && bytes.Equal(earlier.asked, q.asked):
 		earlier.repeats = min(earlier.repeats+1, maxRepeats)
 	case earlier != nil:
 		reply(wire.Failure(pb.Code_CODE_INVALID, "the id %d belongs to another request that is unanswered", call))
-	case qs.places >= maxPlaces || qs.places >= CalmPlaces && r.places >= fewPlaces:
+	case qs.places >= limit || qs.places >= CalmPlaces && r.places >= fewPlaces:
 		reply(wire.Failure(pb.Code_CODE_UNAVAILABLE, "the door is full of unanswered reads, and %d are this connection's: add a gateway", len(r.calls)))
 	default:
 		if qs.readers == nil {

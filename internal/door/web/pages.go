@@ -12,26 +12,29 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// A page stays in memory until its caller has taken it. Pages of full size may hold roomyPageBytes in
+// A reply stays in memory until its caller has taken it. Pages of full size may hold roomyPageBytes in
 // all. Past that, callers get small ones, so that those who are stuck slow the others and do not stop
-// them. A small page that turns out large, because an event is, must fit in maxPageBytes.
+// them. A reply that cannot be made small, such as a list or a large event, must fit in maxPageBytes, and its
+// connection must hold less than modestConnBytes. A connection that holds less than idleConnBytes always gets a small page.
 const (
-	smallPageBytes = 32 << 10
-	roomyPageBytes = 64 << 20
-	maxPageBytes   = 256 << 20
+	smallPageBytes  = 32 << 10
+	roomyPageBytes  = 128 << 20
+	maxPageBytes    = 256 << 20
+	modestConnBytes = 16 << 20
+	idleConnBytes   = 1 << 20
 	// eventBytes is what a decoded event takes besides its payload.
 	eventBytes = 112
 	// JSON makes a small event six times as large, and the last one of a page may have 1 MiB. This keeps the two under 4 MiB.
 	jsonPageBytes = 384 << 10
 )
 
-// pageBudget counts the memory of the pages that wait for their callers.
+// pageBudget counts the memory of the pages and other large replies that wait for their callers.
 type pageBudget struct{ used atomic.Int64 }
 
-// take counts a page of this cost, unless it does not fit.
-func (b *pageBudget) take(cost int64, askedSmall bool) bool {
+// take counts so much more for a connection whose other replies hold so much, unless it does not fit.
+func (b *pageBudget) take(cost, others int64, indivisible bool) bool {
 	used := b.used.Add(cost)
-	if used <= roomyPageBytes || cost <= 4*smallPageBytes || askedSmall && used <= maxPageBytes {
+	if used <= roomyPageBytes || cost <= 4*smallPageBytes && others < idleConnBytes || indivisible && used <= maxPageBytes && others < modestConnBytes {
 		return true
 	}
 	b.used.Add(-cost)
@@ -40,7 +43,7 @@ func (b *pageBudget) take(cost int64, askedSmall bool) bool {
 
 // takeSpare is take for a page that nobody has asked for. However small, it must fit in half of roomyPageBytes.
 func (b *pageBudget) takeSpare(cost int64) bool {
-	return b.used.Load()+cost <= roomyPageBytes/2 && b.take(cost, false)
+	return b.used.Load()+cost <= roomyPageBytes/2 && b.take(cost, 0, false)
 }
 
 // costOf counts a page both decoded and coded.
@@ -61,22 +64,9 @@ func (s service) page(ctx context.Context, req *pb.Request, bytes uint32) (resp 
 		if req.PageBytes = bytes; small {
 			req.PageBytes = smallPageBytes
 		}
-		if resp, err = call(ctx, s, req, func(r *pb.Response) *pb.Response { return r }); err != nil {
-			return nil, nil, err
-		}
-		var cost int64
-		if err := s.door.InReadersTurn(ctx, pageWeight(resp.GetRead())+pageWeight(resp.GetFeed()), func() error {
-			cost = costOf(resp)
-			return nil
-		}); err != nil {
-			return nil, nil, connectError(err)
-		}
-		if s.pages.take(cost, small) {
-			return resp, func() { s.pages.used.Add(-cost) }, nil
-		}
-		if small {
-			return nil, nil, connectError(pb.Errorf(pb.Code_CODE_UNAVAILABLE,
-				"the door holds %d MiB of pages that their callers have not read: ask again, or add a gateway", maxPageBytes>>20))
+		reply := &heldReply{budget: s.pages, conn: useOf(ctx), indivisible: small}
+		if resp, err = s.ask(ctx, req, reply); small || !reply.wasDropped() || ctx.Err() != nil {
+			return resp, reply.release, err
 		}
 	}
 }

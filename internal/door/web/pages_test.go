@@ -10,13 +10,13 @@ func TestStuckCallersHoldABoundedAmountAndLeaveRoomForSmallPages(t *testing.T) {
 		want       int64
 	}{{false, roomyPageBytes}, {true, maxPageBytes}} {
 		for range 2000 {
-			b.take(full, step.askedSmall)
+			b.take(full, 0, step.askedSmall)
 		}
 		if b.used.Load() != step.want {
 			t.Errorf("pages hold %d bytes, and not %d", b.used.Load(), step.want)
 		}
 	}
-	if !b.take(2*smallPageBytes, true) {
+	if !b.take(2*smallPageBytes, 0, true) {
 		t.Error("a small page is refused")
 	}
 }

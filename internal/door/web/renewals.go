@@ -20,11 +20,19 @@ const (
 	maxStreams = 2 * maxCalls
 )
 
-type callsInContext struct{}
+// connUse is what the calls of one connection hold.
+type connUse struct {
+	calls      atomic.Int32
+	replyBytes atomic.Int64
+}
+
+type connUseInContext struct{}
+
+func useOf(ctx context.Context) *connUse { return ctx.Value(connUseInContext{}).(*connUse) }
 
 // withConn prepares the context of a connection's calls.
 func withConn(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(door.WithConn(ctx, conn), callsInContext{}, new(atomic.Int32))
+	return context.WithValue(door.WithConn(ctx, conn), connUseInContext{}, new(connUse))
 }
 
 // sparingRenewals sends renewals to a handler of their own, and keeps other calls from taking all of a connection's streams.
@@ -35,7 +43,7 @@ func sparingRenewals(renewals, others http.Handler) http.Handler {
 			renewals.ServeHTTP(w, r)
 			return
 		}
-		calls := r.Context().Value(callsInContext{}).(*atomic.Int32)
+		calls := &useOf(r.Context()).calls
 		defer calls.Add(-1)
 		if calls.Add(1) > maxCalls {
 			_ = refusals.Write(w, r, connectError(pb.Errorf(pb.Code_CODE_UNAVAILABLE,

@@ -28,13 +28,30 @@ type service struct {
 	inboxes *inboxCache
 }
 
+// call counts a large reply until ctx ends, which it does once the reply is written.
 func call[T any](ctx context.Context, s service, req *pb.Request, body func(*pb.Response) *T) (*T, error) {
+	reply := &heldReply{budget: s.pages, conn: useOf(ctx), indivisible: true}
+	resp, err := s.ask(ctx, req, reply)
+	if err == nil && reply.isCounted() {
+		context.AfterFunc(ctx, reply.release)
+	}
+	return body(resp), err
+}
+
+// ask releases the reply only if it fails.
+func (s service) ask(ctx context.Context, req *pb.Request, reply *heldReply) (resp *pb.Response, _ error) {
 	wait := req.GetRead().GetWaitMs() | req.GetFeed().GetWaitMs() | req.GetDescribe().GetWaitMs() | req.GetChanges().GetWaitMs()
 	ctx, cancel := clock.WithTimeout(ctx, s.clock, callTimeout+min(time.Duration(wait)*time.Millisecond, wire.MaxWait))
 	defer cancel()
 	req.Stamp = stampOf(ctx)
-	resp, err := s.door.Call(ctx, keyOf(ctx), req)
-	return body(resp), connectError(err)
+	coded, err := s.door.CallCoded(ctx, keyOf(ctx), req, reply.keep)
+	if err == nil {
+		resp, err = s.door.Decode(ctx, coded, reply.admitItems)
+	}
+	if err != nil {
+		reply.release()
+	}
+	return resp, connectError(err)
 }
 
 // requireSession refuses a request that leaves out its session, or half of it. The service would
