@@ -10,21 +10,32 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
-// Changes waits for a session's next change. The server must have seen the session open.
-func (a Call) Changes(req *pb.Request) (*pb.Response, error) {
+// fewChanges take no more memory than a query does, and so are told without a turn.
+const fewChanges = 32
+
+// Changes waits for a session's next change. The server must have seen the session open. It returns a small answer, and sends a large one itself.
+func (a Call) Changes(id uint64, req *pb.Request) (*pb.Response, error) {
 	known := req.GetChanges()
-	return a.watch(req, known.GetWaitMs(), func(_ *state.Machine, resp *pb.Response) []Topic {
+	few := func(m *state.Machine) *pb.Response { return m.Changes(req.GetKeyId(), known, fewChanges+1) }
+	resp, err := a.watch(known.GetWaitMs(), few, func(_ *state.Machine, resp *pb.Response) []Topic {
 		if resp.GetUpdate().GetVersion() > known.GetHave() {
 			return nil
 		}
 		return []Topic{{Changed: wire.Secret(known.GetSession().GetSecret())}}
 	})
+	if err != nil || len(resp.GetUpdate().GetChanges()) <= fewChanges {
+		return resp, err
+	}
+	return nil, a.SendLarge(id, func() (*pb.Response, error) { return a.LookUp(req) })
 }
 
 // Describe tells of a shard, once it differs from what the caller knows or the wait is over.
 func (a Call) Describe(req *pb.Request) (*pb.Response, error) {
 	known := req.GetDescribe()
-	return a.watch(req, known.GetWaitMs(), func(m *state.Machine, resp *pb.Response) []Topic {
+	if known.GetWaitMs() == 0 {
+		return a.LookUp(req)
+	}
+	return a.watch(known.GetWaitMs(), func(m *state.Machine) *pb.Response { return m.Query(req) }, func(m *state.Machine, resp *pb.Response) []Topic {
 		if resp.GetShard().GetToken() != known.GetKnownToken() || resp.GetShard().GetHeld() != known.GetKnownHeld() {
 			return nil
 		}
@@ -39,13 +50,15 @@ func (a Call) Describe(req *pb.Request) (*pb.Response, error) {
 	})
 }
 
-// List is LookUp for answers that take long enough to need a turn.
-func (a Call) List(req *pb.Request) (resp *pb.Response, err error) {
-	err = a.InTurn(0, func(context.Context) (err error) {
-		resp, err = a.LookUp(req)
+// SendLarge makes and sends an answer that may be large, under the same bounds as a page.
+func (a Call) SendLarge(id uint64, answer func() (*pb.Response, error)) error {
+	return a.withRoom(0, func(context.Context) error {
+		resp, err := answer()
+		if err == nil {
+			a.door.SendCall(wire.TypeReply, id, resp)
+		}
 		return err
 	})
-	return resp, err
 }
 
 // LookUp answers from the state machine alone.
@@ -71,14 +84,11 @@ func (a Call) pollContext(waitMs uint32) (context.Context, context.CancelFunc) {
 }
 
 // watch asks the state machine until its answer is an error, awaits finds nothing in it to wait for, or the wait is over.
-func (a Call) watch(req *pb.Request, waitMs uint32, awaits func(*state.Machine, *pb.Response) []Topic) (resp *pb.Response, err error) {
-	if waitMs == 0 {
-		return a.LookUp(req)
-	}
+func (a Call) watch(waitMs uint32, ask func(*state.Machine) *pb.Response, awaits func(*state.Machine, *pb.Response) []Topic) (resp *pb.Response, err error) {
 	ctx, cancel := a.pollContext(waitMs)
 	defer cancel()
 	err = a.Until(ctx, func(m *state.Machine) []Topic {
-		if resp = m.Query(req); resp.GetError() != nil {
+		if resp = ask(m); resp.GetError() != nil || waitMs == 0 {
 			return nil
 		}
 		return awaits(m, resp)

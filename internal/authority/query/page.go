@@ -183,31 +183,38 @@ func appendEvent(b []byte, n protowire.Number, e storage.Event) []byte {
 	return append(append(b, head...), payload...)
 }
 
-// sendPage has fill code a page in a turn, and if that is ready sends it as field n of a pb.Response.
-// A page exists only during a turn, and only when the door has room for it.
-func (a Call) sendPage(id uint64, n protowire.Number, fill func(context.Context, *page) (ready bool, _ error)) (sent bool, err error) {
+// withRoom runs work in a turn, once the door has room for what it sends. A large answer exists only during such work.
+func (a Call) withRoom(kind protowire.Number, work func(context.Context) error) (err error) {
 	for full := true; full && err == nil; {
 		a.door.WaitBelow(doorBacklog)
-		err = a.InTurn(n, func(ctx context.Context) error {
+		err = a.InTurn(kind, func(ctx context.Context) error {
 			if full = a.door.Queued() >= doorBacklog; full {
 				return nil
 			}
-			p := newPage()
-			defer pages.Put(p)
-			ready, err := fill(ctx, p)
-			err = cmp.Or(err, ctx.Err()) // a withdrawal ends a wait too, and must not pass for its end
-			if sent = ready && err == nil; sent {
-				a.reading.Charge(time.Duration((len(p.body)+len(p.packed))>>10) * sendingKiB)
-				a.door.Send(wire.TypeReply, func(b []byte) []byte {
-					b = a.push.stamp(wire.AppendID(b, id), max(p.size(), len(p.packed)), p.more)
-					if b = appendBytes(b, n, p.body); len(p.packed) > 0 {
-						b = appendBytes(b, responsePacked, p.packed)
-					}
-					return b
-				})
-			}
-			return err
+			return work(ctx)
 		})
 	}
+	return err
+}
+
+// sendPage has fill code a page, and if that is ready sends it as field n of a pb.Response.
+func (a Call) sendPage(id uint64, n protowire.Number, fill func(context.Context, *page) (ready bool, _ error)) (sent bool, err error) {
+	err = a.withRoom(n, func(ctx context.Context) error {
+		p := newPage()
+		defer pages.Put(p)
+		ready, err := fill(ctx, p)
+		err = cmp.Or(err, ctx.Err()) // a withdrawal ends a wait too, and must not pass for its end
+		if sent = ready && err == nil; sent {
+			a.reading.Charge(time.Duration((len(p.body)+len(p.packed))>>10) * sendingKiB)
+			a.door.Send(wire.TypeReply, func(b []byte) []byte {
+				b = a.push.stamp(wire.AppendID(b, id), max(p.size(), len(p.packed)), p.more)
+				if b = appendBytes(b, n, p.body); len(p.packed) > 0 {
+					b = appendBytes(b, responsePacked, p.packed)
+				}
+				return b
+			})
+		}
+		return err
+	})
 	return sent, err
 }

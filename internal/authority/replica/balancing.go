@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"context"
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/authority/balance"
-	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
@@ -54,22 +52,20 @@ func (r *Replica) endSpan() {
 }
 
 // describePool answers a request for one pool with its workers.
-func (a asked) describePool(call query.Call, req *pb.Request) (*pb.Response, error) {
+func (a asked) describePool(req *pb.Request) (*pb.Response, error) {
 	const shownFailing, shardsAtOnce = 100, 2048
-	resp, err := call.List(req)
+	resp, err := a.readers.LookUp(req)
 	name := req.GetListPools().GetName()
 	if err != nil || name == "" || resp.GetError() != nil {
 		return resp, err
 	}
 	info := resp.GetPools().GetPools()[0]
-	return resp, call.InTurn(0, func(context.Context) error {
-		info.Busiest = a.balancing.latest().Busiest(a.viewState, name)
-		var failing []string
-		for from, more := uint32(0), true; more && len(failing) < min(int(info.GetFailing()), shownFailing); from += shardsAtOnce {
-			more = false
-			a.viewState(func(m *state.Machine) { failing, more = m.FailingIn(failing, name, from, shardsAtOnce) })
-		}
-		info.FailingShards = failing[:min(len(failing), shownFailing)]
-		return nil
-	})
+	info.Busiest = a.balancing.latest().Busiest(a.viewState, name)
+	var failing []string
+	for from, more := uint32(0), true; more && len(failing) < min(int(info.GetFailing()), shownFailing); from += shardsAtOnce {
+		more = false
+		a.viewState(func(m *state.Machine) { failing, more = m.FailingIn(failing, name, from, shardsAtOnce) })
+	}
+	info.FailingShards = failing[:min(len(failing), shownFailing)]
+	return resp, nil
 }

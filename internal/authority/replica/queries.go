@@ -90,7 +90,7 @@ func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 	case req.GetFeed() != nil:
 		err = call.Feed(id, req.GetFeed())
 	default:
-		resp, err = a.respond(call, req)
+		resp, err = a.respond(call, id, req)
 		a.logIfCommand(req, err)
 	}
 	if a.ctx.Err() != nil {
@@ -110,14 +110,15 @@ func (a asked) reply(door *wire.Outbox, id uint64, req *pb.Request) {
 	}
 }
 
-func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
+// respond returns no response if it has sent one itself.
+func (a asked) respond(call query.Call, id uint64, req *pb.Request) (*pb.Response, error) {
 	switch body := req.GetBody().(type) {
 	case *pb.Request_Changes:
 		// Changes are numbered and never altered, so any server that has seen the session open may tell them.
 		if err := a.waitApplied(a.ctx, body.Changes.GetSession().GetOpened()); err != nil {
 			return nil, err
 		}
-		return call.Changes(req)
+		return call.Changes(id, req)
 	case *pb.Request_Screen:
 		return a.screen(body.Screen, req.GetScreenFor())
 	case *pb.Request_Authenticate:
@@ -136,7 +137,7 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 	case *pb.Request_Incarnation:
 		return &pb.Response{Body: &pb.Response_Stamp{Stamp: &pb.StampResponse{Stamp: a.incarnation}}}, nil
 	case *pb.Request_Activity:
-		return a.activity()
+		return nil, call.SendLarge(id, a.activity)
 	case *pb.Request_CheckAdmin:
 		return a.checkKey(req.GetCheckAdmin().GetToRead())
 	case *pb.Request_ChangeSets:
@@ -171,10 +172,10 @@ func (a asked) respond(call query.Call, req *pb.Request) (*pb.Response, error) {
 		return &pb.Response{}, a.resizeGroup(req)
 	case *pb.Request_ListPools:
 		if body.ListPools.GetWorkers() {
-			return a.describePool(call, req)
+			return nil, call.SendLarge(id, func() (*pb.Response, error) { return a.describePool(req) })
 		}
 	}
-	return call.List(req)
+	return nil, call.SendLarge(id, func() (*pb.Response, error) { return call.LookUp(req) })
 }
 
 func (a asked) authorize(role pb.Role, name string) error {

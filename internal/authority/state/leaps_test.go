@@ -135,11 +135,11 @@ func TestANewChangeDoesNotPassForOneThatAVouchHasLost(t *testing.T) {
 		r.deal()
 		r.twin = reload(t, snapshotOf(r.m))
 		fetch := &pb.ChangesRequest{Session: waiter, Have: kept}
-		if _, err := r.m.changes(0, fetch); log.version() != kept+1 || pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
+		if _, err := r.m.changes(0, fetch, maxChangesPerPage); log.version() != kept+1 || pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
 			t.Fatalf("at version %d, asking for the changes before a renewal gave %v", log.version(), err)
 		}
 		ended := r.as(0, nil, &pb.RenewRequest{Session: waiter, Number: 1, Have: kept + have}) == pb.Code_CODE_SESSION_ENDED
-		if changes, _ := r.m.changes(0, fetch); ended != (have == 1) || len(changes.GetUpdate().GetChanges()) != one(!ended) {
+		if changes, _ := r.m.changes(0, fetch, maxChangesPerPage); ended != (have == 1) || len(changes.GetUpdate().GetChanges()) != one(!ended) {
 			t.Errorf("with %d changes lost, the session has ended: %v, and is given %v", have, ended, changes)
 		}
 	}

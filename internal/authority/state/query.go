@@ -24,7 +24,7 @@ func (m *Machine) query(r *pb.Request) (*pb.Response, error) {
 	key := r.GetKeyId()
 	switch b := r.GetBody().(type) {
 	case *pb.Request_Changes:
-		return m.changes(key, b.Changes)
+		return m.changes(key, b.Changes, maxChangesPerPage)
 	case *pb.Request_Describe:
 		return m.describe(key, b.Describe.GetShard())
 	case *pb.Request_ListShards:
@@ -43,7 +43,12 @@ func (m *Machine) query(r *pb.Request) (*pb.Response, error) {
 	return nil, invalid("the request is not a query that this server knows")
 }
 
-func (m *Machine) changes(key uint64, r *pb.ChangesRequest) (*pb.Response, error) {
+// Changes is Query for at most so many of a session's changes.
+func (m *Machine) Changes(key uint64, r *pb.ChangesRequest, limit int) *pb.Response {
+	return respond(m.changes(key, r, limit))
+}
+
+func (m *Machine) changes(key uint64, r *pb.ChangesRequest, limit int) (*pb.Response, error) {
 	// "Ended" is final, so a server that lags must not say it of a session that it has yet to hear of.
 	if r.GetSession().GetOpened() > m.index {
 		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this server has not yet heard of the session: ask again")
@@ -54,7 +59,7 @@ func (m *Machine) changes(key uint64, r *pb.ChangesRequest) (*pb.Response, error
 	} else if s.unsent > 0 {
 		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the session has not been renewed since a vouch: renew it, and ask again")
 	}
-	return &pb.Response{Body: &pb.Response_Update{Update: m.page(s, r.GetHave(), maxChangesPerPage)}}, nil
+	return &pb.Response{Body: &pb.Response_Update{Update: m.page(s, r.GetHave(), limit)}}, nil
 }
 
 func (m *Machine) describe(key uint64, name string) (*pb.Response, error) {

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+func TestLargeAnswersAreMadeOnlyWhileTheirDoorHasRoom(t *testing.T) {
+	r := startAlone(t)
+	acquire := &pb.AcquireRequest{Session: r.acquire("first").session, Counter: 2}
+	for i := range wire.MaxShardsPerCall {
+		acquire.Shards = append(acquire.Shards, fmt.Sprintf("%0250d", i))
+	}
+	r.call(&pb.Request{Body: &pb.Request_Acquire{Acquire: acquire}})
+	const calls = 100 // of over 1 MiB each
+	for _, req := range []*pb.Request{
+		{Body: &pb.Request_Changes{Changes: &pb.ChangesRequest{Session: acquire.Session}}},
+		{Body: &pb.Request_Changes{Changes: &pb.ChangesRequest{Session: acquire.Session, WaitMs: 1000}}},
+		{Body: &pb.Request_ListShards{ListShards: &pb.ListShardsRequest{Limit: wire.MaxShardsPerCall}}},
+	} {
+		near, far := net.Pipe()
+		door := wire.NewOutbox(near, maxDoorSend)
+		var asking sync.WaitGroup
+		for id := range uint64(calls) {
+			asking.Go(func() {
+				asked{Replica: r.Replica, ctx: r.ctx}.reply(door, id, &pb.Request{KeyId: r.root.GetId(), Body: req.Body})
+			})
+		}
+		r.until("the door is behind", func() bool { return door.Queued() >= 16<<20 })
+		for before := 0; before != door.Queued(); time.Sleep(200 * time.Millisecond) {
+			before = door.Queued()
+		}
+		if door.Queued() > 80<<20 {
+			t.Errorf("%d MiB of answers to %T wait for a door that reads none", door.Queued()>>20, req.Body)
+		}
+		frames := wire.NewReader(far)
+		for range calls {
+			if _, answer, err := frames.Next(); len(answer) < 1<<20 {
+				t.Fatalf("once it reads, the door gets %q: %v", answer, err)
+			}
+		}
+		asking.Wait()
+		door.Close()
+	}
+}
