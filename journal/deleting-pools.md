@@ -37,7 +37,7 @@ These were found by reading every use of the count of shards and of the extents.
 | --- | --- |
 | A late append, release or revoke | It has a token. Every grant after a deletion is above the pool's highest token |
 | Someone who fences with the tokens of a name | The same. The floor is the whole cluster's, since a floor for each name would have to be kept for good |
-| `Settle` | A token at or below that floor, for an id that no shard has, has stored nothing. For an id that was taken again, the usual rules give the same answer |
+| `Settle` | A token at or below that floor, for an id that no shard has, has stored nothing. For an id that was taken again, we thought that the usual rules gave the same answer. [They did not](settling-reused-ids.md) |
 | A session's unsent changes | They get their names only when sent, so a deletion is refused until they are acknowledged |
 | Retention, `group skip` and the hottest shards | They name only streams that have events |
 | A late `PutPool`, pause or seek | Their stamps are ordered against the deletion's |

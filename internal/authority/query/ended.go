@@ -15,6 +15,12 @@ func (a Call) endOf(ctx context.Context, o olderToken) (wire.Range, error) {
 		return before.Range, err
 	}
 	stored, err := a.endWithNoRange(ctx, o.stream, o.token, before.Range)
+	if err == nil && max(before.End, stored.End) <= 1 && len(o.otherSets) > 0 { // the stream had no event yet
+		other, err := a.lastEnded(ctx, stream{id: o.stream.id, sources: o.otherSets}, o.token)
+		if err != nil || other.Token == o.token {
+			return other.Range, err
+		}
+	}
 	// Only its range tells of a save that came after a token's last event.
 	if err == nil && before.NextMayBeLost() && o.savedAt >= max(before.End, stored.End, 1) {
 		return wire.Range{}, errEndUnknown

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,12 +21,15 @@ type olderToken struct {
 	stream     stream
 	token      wire.Token
 	savedAt    wire.Seq // the stream's next number at its last save
+	otherSets  []Source // those besides the stream's own that may have the record of a token with only saves
+	denied     error    // why the key may not learn what the shard that now has the id has stored
 	settlement *pb.Settlement
 }
 
 // Settle tells what became of some leases. A storage set that does not answer holds up only its own: they count
 // as not yet ended, so the caller asks again. The call fails for such a set only if it has settled no lease.
-// It fails with errEndUnknown, at which clients stop asking, only if that holds for all its leases.
+// Likewise it fails for an end that is unknown, or that is hidden from the key only by the id's present name, only if
+// it can tell of no other lease. Clients stop asking at those errors.
 func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 	leases := req.GetLeases()
 	if len(leases) > wire.MaxShardsPerCall {
@@ -38,34 +42,52 @@ func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 	settlements := make([]*pb.Settlement, len(leases))
 	bySets := map[string][]olderToken{}
 	anyEnded, anyKnown := false, false
+	var hidden error
 	for i, l := range leases {
 		id, token := wire.ShardID(l.GetShardId()), wire.Token(l.GetToken())
 		settlements[i] = &pb.Settlement{}
 		_, err := a.server.View(func(m *state.Machine) error {
-			if m.Deleted(id, token) || len(epochs) > 0 && m.LostGrant(epochs[i], id, token) {
+			if m.Gone(id, token) || len(epochs) > 0 && m.LostGrant(epochs[i], id, token) {
 				settlements[i], anyEnded, anyKnown = &pb.Settlement{Ended: true}, true, true
 				return nil
-			} else if int(id) >= m.Shards() {
-				return pb.Errorf(pb.Code_CODE_NOT_FOUND, "no shard has the id %d", id)
+			} else if err := m.CheckGrant(id, token); err != nil {
+				return err
 			}
-			id = m.GrantedAs(id, token)
-			if ended, end, older := m.Settle(id, token); older {
-				s := streamOf(m, id)
-				bySets[s.sets()] = append(bySets[s.sets()], olderToken{s, token, m.LastSavedAt(id), settlements[i]})
-			} else {
+			denied := m.Authorize(a.key, pb.Role_ROLE_READ, string(m.AppendName(nil, id)))
+			if denied != nil && (pb.CodeOf(denied) != pb.Code_CODE_DENIED || !m.MayBeOfEarlierShard(token)) {
+				return denied
+			}
+			switch ended, end, older := m.Settle(id, token); {
+			case older:
+				o := olderToken{stream: streamOf(m, id), token: token, savedAt: m.LastSavedAt(id), denied: denied, settlement: settlements[i]}
+				if o.savedAt != 0 && m.MayHaveLeftAPool(id) {
+					own := m.Holders(id)
+					o.otherSets = slices.DeleteFunc(AllSources(m), func(s Source) bool { return slices.Contains(own, s.Set) })
+				}
+				bySets[o.stream.sets()] = append(bySets[o.stream.sets()], o)
+			case denied != nil && (!ended || end != 0):
+				hidden = denied
+			default:
 				settlements[i], anyEnded = &pb.Settlement{Ended: ended, End: uint64(end), Saves: m.Saves(id, token)}, anyEnded || ended
 				anyKnown = true
 			}
-			return m.Authorize(a.key, pb.Role_ROLE_READ, string(m.AppendName(nil, id)))
+			return nil
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	if err := a.settleOlder(bySets, anyEnded); err != nil && (!anyKnown || !errors.Is(err, errEndUnknown)) {
+	if err := a.settleOlder(bySets, anyEnded); err != nil && (!anyKnown || !concernsOneLease(err)) {
 		return nil, err
+	} else if hidden != nil && !anyKnown && !slices.ContainsFunc(settlements, (*pb.Settlement).GetEnded) {
+		return nil, hidden
 	}
 	return &pb.Response{Body: &pb.Response_Settle{Settle: &pb.SettleResponse{Settlements: settlements}}}, nil
+}
+
+// concernsOneLease reports whether an error is the final answer about a lease, and says nothing about the others.
+func concernsOneLease(err error) bool {
+	return errors.Is(err, errEndUnknown) || pb.CodeOf(err) == pb.Code_CODE_DENIED
 }
 
 // sets names the sets that may hold the stream's history.
@@ -107,14 +129,14 @@ func (a Call) settleOlder(groups map[string][]olderToken, anyEnded bool) (failur
 			for _, o := range group {
 				err := a.settleOne(o)
 				mu.Lock()
-				unknown := errors.Is(err, errEndUnknown)
+				final := concernsOneLease(err)
 				if err == nil {
 					progress()
-				} else if !unknown || failure == nil {
+				} else if !final || failure == nil {
 					failure = err
 				}
 				mu.Unlock()
-				if err != nil && !unknown {
+				if err != nil && !final {
 					return
 				}
 			}
@@ -133,7 +155,9 @@ func (a Call) settleOne(o olderToken) error {
 	a.nodes.AwaitOwn(a.ctx, o.stream.sources[0])
 	return a.admittedTo(o.stream.sources).InTurn(0, func(ctx context.Context) error {
 		stored, err := a.endOf(ctx, o)
-		if err == nil {
+		if o.denied != nil && (stored.End != 0 || errors.Is(err, errEndUnknown)) {
+			return o.denied
+		} else if err == nil {
 			o.settlement.Ended, o.settlement.End, o.settlement.Saves = true, uint64(stored.End), stored.Saves
 		}
 		return err

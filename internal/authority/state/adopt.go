@@ -140,11 +140,3 @@ func (m *Machine) checkBlockCursors(p *pool) error {
 	}
 	return nil
 }
-
-// GrantedAs returns the shard that a token of a stream was granted for. That is its block, if it had one then.
-func (ps *poolTable) GrantedAs(id wire.ShardID, token wire.Token) wire.ShardID {
-	if p, _ := ps.poolOf(id); p != nil && token <= p.adoptedToken && ps.adopted(id) {
-		return id
-	}
-	return ps.LeaseOf(id)
-}

@@ -215,11 +215,6 @@ func (m *Machine) giveBack(e extent) {
 // DeletedPools counts the deletions and shrinkings since the machine was loaded. While it stays the same, no id that has a name gets another.
 func (ps *poolTable) DeletedPools() uint64 { return ps.deletedPools }
 
-// Deleted reports whether a token can only be of a shard that was given back, and which thus stored nothing.
-func (m *Machine) Deleted(id wire.ShardID, token wire.Token) bool {
-	return token != 0 && token <= m.deletedToken && !m.exists(id)
-}
-
 // fixWidestRange keeps a group's WidestRange, which can no longer be worked out once ids are used again.
 func (ps *poolTable) fixWidestRange(p *pool) {
 	if p.group != nil && p.group.widest == nil {

@@ -98,7 +98,7 @@ func TestAPoolThatWasGrownByMistakeShrinksAndIsDealtAgain(t *testing.T) {
 	shrink(4, 0)
 	typo.Stamp, typo.StampedByDoor = c.must(&pb.StampRequest{}).GetStamp().GetStamp(), true
 	c.do(typo, request(&pb.SetPoolStateRequest{Name: "p", State: pb.PoolState_POOL_STATE_ACTIVE}))
-	if c.run(time.Second, nothingFails); c.m.Shards() != 4 || !slices.Equal(c.loads(), []int{2, 2}) || !c.m.Deleted(399, token) {
+	if c.run(time.Second, nothingFails); c.m.Shards() != 4 || !slices.Equal(c.loads(), []int{2, 2}) || !c.m.Gone(399, token) {
 		t.Errorf("there are %d shards, and the workers have %v", c.m.Shards(), c.loads())
 	}
 }

@@ -4,12 +4,18 @@ import (
 	"math/bits"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // Settle says whether a token has ended, and one past the last number that it stored, or 0 if it
 // stored nothing. If older is set, the state no longer knows, and end is in the history store.
+//
+// Deletions and recoveries free ids, so the token may be of an earlier shard with that id. Every grant of a later one
+// has a higher token. Events that came with no grant of their own stream say nothing about a token.
 func (m *Machine) Settle(id wire.ShardID, token wire.Token) (ended bool, end wire.Seq, older bool) {
 	switch sh := m.shard(id); {
+	case m.neverGranted(id, token):
+		return !m.IsLive(m.LeaseOf(id), token), 0, false
 	case token < sh.token:
 		switch stored, storedSince, known := sh.earlier.look(sh.token - token); {
 		case known && !stored:
@@ -25,6 +31,41 @@ func (m *Machine) Settle(id wire.ShardID, token wire.Token) (ended bool, end wir
 	default:
 		return !m.live(sh), sh.last + 1, false
 	}
+}
+
+// neverGranted reports whether a shard got its events without a grant of its own, at the time of a token. An inbox's
+// partition always does. A block's stream does, unless the token is from before the pool adopted it.
+func (ps *poolTable) neverGranted(id wire.ShardID, token wire.Token) bool {
+	p, _ := ps.poolOf(id)
+	return p != nil && (p.inbox != nil || p.inner != nil && (token > p.adoptedToken || !ps.adopted(id)))
+}
+
+// MayBeOfEarlierShard reports whether a token is so old that its shard may have gone, with a deletion or a recovery.
+func (m *Machine) MayBeOfEarlierShard(token wire.Token) bool {
+	return token != 0 && token <= m.grantsAbove()
+}
+
+// Gone reports whether a token can only be of a shard that has gone, and of which no event is thus stored.
+func (m *Machine) Gone(id wire.ShardID, token wire.Token) bool {
+	return m.MayBeOfEarlierShard(token) && !m.exists(id)
+}
+
+// CheckGrant says why no grant can ever have had an id and a token.
+func (m *Machine) CheckGrant(id wire.ShardID, token wire.Token) error {
+	switch {
+	case m.MayBeOfEarlierShard(token):
+	case !m.exists(id):
+		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "no shard has the id %d", id)
+	case m.neverGranted(id, token):
+		return invalid("the shard with the id %d is part of a block or an inbox, and was never granted: give the id that the grant had", id)
+	}
+	return nil
+}
+
+// MayHaveLeftAPool reports whether a stream may once have been adopted by a pool that was then deleted. Nothing says
+// in which set it was meanwhile. It stored no event there, but its tokens may have saved cursors.
+func (ps *poolTable) MayHaveLeftAPool(id wire.ShardID) bool {
+	return ps.extentOf(id) == nil || ps.adopted(id)
 }
 
 // LatestRange returns the numbers that a shard's latest token has stored so far.
