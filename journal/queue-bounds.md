@@ -21,6 +21,7 @@ can meet. This entry has them all, with what happens when each is reached. "Unav
 | Acquires that wait in queues | 65,536 for a shard, 65,536 for a session, 4,194,304 in all | that acquire is refused |
 | Producers that an inbox remembers | 65,536 unless it says otherwise, and 8,388,608 for all | the idlest issued id is forgotten, and a new name is refused |
 | Changes that a session has not applied | 262,144 | it is dealt nothing, and its acquires are unavailable |
+| Those of all the sessions of a key, beyond one for each shard that they hold | 524,288; 1,048,576 | at the first limit, the requests of sessions that have any are unavailable; at the second, so are joins, and requests for over 4 shards |
 | Times that pools and groups are created or grown. When a pool adopts streams, each range that was created in order counts once, and so does each gap between ranges | 16,384 in all | invalid |
 | Rules, pools and other subjects of administrative commands whose latest stamp is remembered | 16,384 | the older half is forgotten, and a command with a stamp that old needs a new one |
 | A restore's token floor | 2^53 − 2^40, which the clock reaches in the year 2255 | the restore fails |
@@ -44,7 +45,7 @@ connections that are within the share B, so that one client's flood does not shu
 | The Go client's datagrams that wait for one socket | 65,536 | dropped, and sent again |
 | An administrative command that waits for the door to take its stamp | 2 KiB | invalid |
 | Unanswered queries | 262,144 | unavailable |
-| Among those queries: reads, feeds, watches, lists and comparisons of repeated appends. A query counts once more for each 4 KiB of its size, and takes about 10 KiB at a server | 131,072 freely; then 256 for each connection; 196,608 in all | unavailable |
+| Among those queries: reads, feeds, watches, lists and comparisons of repeated appends. A query counts once more for each 4 KiB of its size, and takes about 10 KiB at a server | 131,072 freely; then 256 for each connection; 196,608 in all, or 229,376 for a session that fetches its changes | unavailable |
 | A query that no server can answer | about 1 s | unavailable |
 
 | On one connection | Limit | Past it |
@@ -52,8 +53,8 @@ connections that are within the share B, so that one client's flood does not shu
 | The client's first message | 4 KiB, within 10 s | closed |
 | A frame | 6 MiB, within 60 s of its start | closed |
 | Unanswered requests other than reads, feeds, watches and lists | 32,768 | unavailable |
-| Replies that the client has not read | 16 MiB | further pages of events are unavailable. At 128 MiB the connection is closed |
-| Pages that all of a door's clients have not read | 128 MiB; 256 MiB, beyond at most about 100 KiB for each connection | at the first limit, pages shrink to 32 KiB, and a connection with any unread gets none; at the second, larger ones are unavailable |
+| Replies that the client has not read | 16 MiB | further large replies are unavailable, and a session's are shortened. At 128 MiB the connection is closed |
+| Large replies that all of a door's clients have not read | 128 MiB; 256 MiB, beyond at most about 100 KiB for each connection | at the first limit, pages shrink to 32 KiB, and a connection with any unread gets none; at the second, larger ones are unavailable |
 | A write that the client does not take | 60 s, or over HTTP 2 minutes | closed |
 | The Go client's calls in flight | 98,304 that wait for events or changes, and 16,384 others | the rest wait their turn |
 | The Go client's unanswered appends | For each storage set, 3.5 MiB and three times what the distance takes, and 32 MiB for each second of a crowd's queue, up to 32 MiB, or twice the door's credit if that is less, and one append more | `Send` waits, and `TrySend` returns `ErrWindowFull` |
@@ -64,7 +65,8 @@ connections that are within the share B, so that one client's flood does not shu
 | Headers | 16 KiB, within 10 s | refused |
 | A request | 7 MiB, within 60 s | invalid, or `RESOURCE_EXHAUSTED` |
 | The bodies of all calls in progress | 256 MiB, beyond the first 2 KiB of each. A compressed body counts as what it could expand to | unavailable |
-| The memory of pages that callers have not read | 64 MiB; 256 MiB, beyond at most 128 KiB for each call | at the first limit, pages shrink to 32 KiB; at the second, larger events are unavailable |
+| The memory of replies of over 2 KiB, from when they reach the door until they are read | 128 MiB freely; then 16 MiB for each connection; 256 MiB in all, beyond 1 MiB of small pages for each connection | at the first limit, pages shrink to 32 KiB; past the others, a reply is unavailable, and a session's is shortened |
+| Scrapes of the metrics | 4 being gathered, and 256 MiB unread | at the first limit they wait, and keys get equal time; at the second, 503 |
 | Batches in one request | 16,384 | invalid |
 | What one `AppendStream` has unanswered | 256 requests, 8 MiB | the door reads no further |
 | An `AppendStream` that sends nothing | 60 s | it ends |
@@ -90,7 +92,7 @@ connections that are within the share B, so that one client's flood does not shu
 | Appends in the log that are not yet applied | what it commits in about 100 ms, from 128 KiB to 16 MiB | they wait at the leader |
 | Ticks in the log that are not yet applied | one, or an eighth of the shortest lease up to 2 s | service time falls behind |
 | Entries on their way to one follower | 4,096 messages, 16 MiB | the leader waits for it |
-| Reads, feeds and lists that are building a page | one for every two cores | the rest wait, and connections get equal time |
+| Reads, feeds, lists and fetches of over 32 changes that are building a page | one for every two cores | the rest wait, and connections get equal time |
 | Reads that wait for object storage | 64 | unavailable; other reads go on |
 | A server's reads in progress from a set on other nodes, or from its own while its copy is behind | 128 for each set, and 128 more that need several sets | the rest wait, and connections get equal time |
 | Shard names that a server caches for feeds | 65,536, and the ids under 4,096 prefixes | they are looked up again |
@@ -98,7 +100,7 @@ connections that are within the share B, so that one client's flood does not shu
 | Payloads that a node holds until a door claims them | 256 MiB, each for 3 s | they go through the server |
 | Claims under way | 128 at a door, and 8 in a client, each on a connection of its own | the door refuses, and the feed's payloads go through a server for 2 s; in the client they wait |
 | Pages that a client has asked for early | 4 for each feed or one for each 5 ms of a round trip, and 16 in all | a page is asked for when it is wanted |
-| Pushed pages that wait in a door for callers of `Follow` | 4 MiB and a page for each, and 32 MiB in all | the push ends, and the door asks for each page |
+| Pushed pages that wait in a door for callers of `Follow` | 4 MiB and a page for each, and 64 MiB in all | the push ends, and the door asks for each page |
 | Pages that a server pushes ahead of a reader | 256 KiB and what the reader has used in three round trips or 60 ms, up to 32 MiB, and one page more | the server waits 1 s for room, and then ends the push |
 | What one connection's followers get in a pass | 4 MiB | the rest take turns like other reads |
 | Early pages that a server remembers, to confirm them | 64 MiB, each for 3 s | the client asks for the page again |

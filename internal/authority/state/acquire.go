@@ -41,6 +41,9 @@ func (m *Machine) acquire(s *session, r *pb.AcquireRequest) error {
 		m.refuse(s, "", "", errTooManyShards(n))
 		return nil
 	}
+	if err := m.checkSurplus(s, len(r.GetShards())); err != nil {
+		return err
+	}
 	if m.awaitsRollCall(s, r) {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a shard's holder is being taken over: send this again")
 	}
@@ -177,6 +180,9 @@ func (m *Machine) release(s *session, r *pb.ReleaseRequest) error {
 		}
 		m.refuse(s, "", "", errTooManyShards(n))
 		return nil
+	}
+	if err := m.checkSurplus(s, min(len(r.GetWithdraw()), s.places)+min(len(r.GetLeases()), len(s.log.changes))); err != nil {
+		return err
 	}
 	for i, name := range r.GetWithdraw() {
 		// Places are counted from the back, since a grant may have taken the front ones while the request was on its way.

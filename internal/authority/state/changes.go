@@ -55,6 +55,7 @@ type changeLog struct {
 	forgotten uint64 // the version just before the first change
 	changes   []change
 	refused   int // the size of the refusals among them
+	dropped   int // how many forgotten changes still lie in the array before them
 }
 
 func (l *changeLog) version() uint64 { return l.forgotten + uint64(len(l.changes)) }
@@ -76,9 +77,10 @@ func (m *Machine) forget(s *session, have uint64) {
 		clear(l.changes[:len(l.changes)-len(rest)])
 	}
 	l.forgotten = l.version() - uint64(len(rest))
-	if l.changes = rest; len(rest) == 0 {
-		l.changes = nil
+	if l.dropped += len(l.changes) - len(rest); l.dropped > len(rest) {
+		rest, l.dropped = append([]change(nil), rest...), 0
 	}
+	l.changes = rest
 }
 
 // checkRoom comes before a request that may add changes. bringsRefusal says whether it would add a refusal. Only such
@@ -86,11 +88,15 @@ func (m *Machine) forget(s *session, have uint64) {
 func (m *Machine) checkRoom(s *session, bringsRefusal func() bool) error {
 	switch full := m.has(boundedRefusals) && (s.log.refused >= maxRefusedPerSession || m.refused[s.key] >= maxRefusedPerKey); {
 	case s.log.full(), full && s.log.refused > 0 && bringsRefusal():
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the session has %d changes that it has not applied: fetch them, renew with the new version, and send this again", len(s.log.changes))
+		return errUnapplied(s)
 	case full && bringsRefusal():
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "part of this request would be refused, and other sessions of its key have left %d MiB of refusals unapplied: check its names", maxRefusedPerKey>>20)
 	}
 	return nil
+}
+
+func errUnapplied(s *session) error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the session has %d changes that it has not applied: fetch them, renew with the new version, and send this again", len(s.log.changes))
 }
 
 func always() bool { return true }

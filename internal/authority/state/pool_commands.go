@@ -199,6 +199,9 @@ func (m *Machine) joinPool(s *session, r *pb.JoinPoolRequest) error {
 		m.refuse(s, "", r.GetPool(), err)
 		return nil
 	}
+	if err := m.checkSurplus(s, one(!r.GetLeave())*maxChanges); err != nil {
+		return err
+	}
 	h := s.holdingIn(p)
 	if h == nil {
 		h = &holding{session: s, pool: p}

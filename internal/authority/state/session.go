@@ -16,6 +16,7 @@ type sessionID uint32
 // sessionTable has the sessions, and the indexes over them.
 type sessionTable struct {
 	refused   map[uint64]int // by key, the sum of its sessions' changeLog.refused
+	surplus   map[uint64]int // and of their countedSurplus
 	sessions  []*session     // by id; nil for a free one, and for id 0
 	writers   []writer       // by id
 	bySecret  map[wire.Secret]*session
@@ -31,6 +32,7 @@ type sessionTable struct {
 
 func newSessionTable() sessionTable {
 	return sessionTable{
+		surplus:  map[uint64]int{},
 		sessions: []*session{nil},
 		writers:  []writer{{}},
 		bySecret: map[wire.Secret]*session{},
@@ -82,7 +84,8 @@ type session struct {
 	wake            time.Duration // the key in the schedule, or in the heap of ended sessions
 	scheduleAt      *int          // lies apart, close to the others, since each renewal moves a dozen
 	endedAt         int
-	places          int  // the tickets in waiting
+	places          int // the tickets in waiting
+	countedSurplus  int
 	odd             bool // counted in oddClocks
 	listed          bool // counted in byLease
 	edited, noticed bool
@@ -151,6 +154,7 @@ func (m *Machine) indexSession(s *session) {
 	s.odd = odd
 	m.byLease[bits.Len64(uint64(s.lease/wire.MinLease))] += one(!s.ended) - one(s.listed)
 	s.listed = !s.ended
+	m.countSurplus(s)
 
 	swept := m.sessions[s.id] != s
 	m.ended.file(s, s.ended && !swept)

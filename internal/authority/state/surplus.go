@@ -1,0 +1,49 @@
+package state
+
+import (
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
+)
+
+const boundedSurplus applyRule = version.V6
+
+// A session's surplus is how many more unapplied changes it has than shards. The limit on shards bounds the rest, so a fleet
+// may be granted any number at once. From version 6 on, the surplus of all the sessions of a key is bounded.
+const (
+	// From roomySurplus on, a session with any surplus must apply its changes before it asks for more.
+	// From maxSurplus on, the others may add only fewChanges at a time, which take less memory than a session does.
+	roomySurplus, maxSurplus = 1 << 19, 1 << 20
+	fewChanges               = 4
+)
+
+func (s *session) surplus() int {
+	n := len(s.log.changes)
+	for i := 0; n > 0 && i < len(s.holdings); i++ {
+		n -= len(s.holdings[i].shards)
+	}
+	return max(n, 0)
+}
+
+// countSurplus brings the sum of a session's key up to date.
+func (ss *sessionTable) countSurplus(s *session) {
+	if now := s.surplus(); now != s.countedSurplus {
+		if ss.surplus[s.key] += now - s.countedSurplus; ss.surplus[s.key] == 0 {
+			delete(ss.surplus, s.key)
+		}
+		s.countedSurplus = now
+	}
+}
+
+// checkSurplus comes before a request that may add so much to a session's surplus.
+func (m *Machine) checkSurplus(s *session, adds int) error {
+	if !m.has(boundedSurplus) || adds == 0 {
+		return nil
+	}
+	switch m.countSurplus(s); {
+	case m.surplus[s.key] >= roomySurplus && s.countedSurplus > 0:
+		return errUnapplied(s)
+	case m.surplus[s.key] >= maxSurplus && adds > fewChanges:
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "other sessions of this key have left %d changes unapplied: stop the client that opened them, or revoke the key", m.surplus[s.key])
+	}
+	return nil
+}
