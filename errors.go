@@ -104,7 +104,7 @@ func (e *TrimmedError) Error() string { return e.message }
 // LostEventsError means that a reader has had events which a recovery may have lost. It matches ErrWrongCluster,
 // which comes by itself if the cluster cannot tell which events those are.
 type LostEventsError struct {
-	// First is where to read again, with no mark, after discarding the events from there on.
+	// First is where to read again, with the mark "any", after discarding the events from there on.
 	First   Seq
 	message string
 }

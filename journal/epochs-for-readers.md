@@ -26,6 +26,8 @@ is not refused because of other streams' entries.
 The mark is text, so that it fits JSON, a flag and a column. It must be read back exactly, so one that was cut short is refused.
 Marks are given at version 4 too, with the epoch 0, since a vouch there also begins an epoch.
 
+A read that brings no mark is [taken to be of the earliest epoch](bugs/read-with-no-mark-skips-events-after-a-recovery.md).
+
 In Python, `Event` is a named tuple, and a sixth field would break code that unpacks it. So reads yield a subclass.
 
 **A wrong first guess** was that everything up to the fork is common to both histories. The vouched log may end with entries

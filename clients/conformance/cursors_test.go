@@ -132,3 +132,35 @@ func anInboxReaderNoticesAPartitionThatHasNoReader(w *world) {
 	w.must(w.client.Admin().PutInbox(w.ctx, driftproof.Inbox{Name: "arrivals", Partitions: 2}))
 	d.awaitStop(1, "they must be equal")
 }
+
+func aRecoveryMakesNoReaderSkipOrRepeat(w *world) {
+	cluster, _ := w.processes(0)
+	server := cluster.Servers[0]
+	var err error
+	w.client, err = driftproof.Dial(w.ctx, driftproof.Config{Addrs: []string{server.Door}})
+	w.must(err)
+	w.Cleanup(func() { _ = w.client.Close() })
+	d := w.driver(longLease, "DRIFTPROOF_ADDR="+server.Door)
+	w.inbox("arrivals", "kept")
+	server.Kill()
+	goBack := w.copyFolders(server, server.Dir)
+	w.must(server.Start(w.ctx))
+	w.publish("arrivals", "lost")
+	past := d.do(command{Op: "feed", Prefix: "arrivals"}).Position
+	goBack()
+	w.await("the vouch is taken", func() bool { return w.client.Admin().Vouch(w.ctx, server.ID) == nil })
+	refusal := d.start(command{Op: "feed", Prefix: "arrivals", Position: past}).fails("wrong_cluster").Message
+	w.equal("whether this advises a new group: "+refusal, strings.Contains(refusal, "new group"), true)
+	w.must(w.client.Admin().PutGroup(w.ctx, driftproof.Group{Name: "billing", Prefix: "arrivals", Shares: 1, FromNow: true}))
+	w.publish("arrivals", "second", "third")
+
+	w.equal("the first reused number", d.start(command{Op: "read", Shard: "arrivals/0", From: 3}).fails("wrong_cluster").Seq, 2)
+	w.equal("a read from there", d.do(command{Op: "read", Shard: "arrivals/0", From: 2}).Events, "[second third]")
+	w.equal("an unchecked read", d.do(command{Op: "read", Shard: "arrivals/0", From: 3, Mark: "any"}).Events, "[third]")
+	w.seek("2")
+	d.readInbox("arrivals")
+	w.awaitParcels("third")
+	d.start(command{Op: "consume", Pool: "billing", Own: true})
+	w.await("the new group has two events", func() bool { return len(d.consumed()) >= 2 })
+	w.equal("its events", d.consumed(), "[arrivals/0 2 second arrivals/0 3 third]")
+}

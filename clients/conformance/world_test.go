@@ -77,6 +77,7 @@ var rules = []struct {
 	{"TheCursorOfAnotherInboxIsRefused", single, theCursorOfAnotherInboxIsRefused},
 	{"ATrimmedInboxSaysHowToGoOn", single, aTrimmedInboxSaysHowToGoOn},
 	{"AnInboxReaderNoticesAPartitionThatHasNoReader", single, anInboxReaderNoticesAPartitionThatHasNoReader},
+	{"ARecoveryMakesNoReaderSkipOrRepeat", single, aRecoveryMakesNoReaderSkipOrRepeat},
 	{"APositionIsSavedOnlyAfterItsPage", single, aPositionIsSavedOnlyAfterItsPage},
 	{"AShareIsToldThatItHasCaughtUp", single, aShareIsToldThatItHasCaughtUp},
 	{"AnEmptyOwnPositionMeansTheBeginning", single, anEmptyOwnPositionMeansTheBeginning},

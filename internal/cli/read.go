@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/epoch"
 )
 
 type readCmd struct {
 	Shard   string  `arg:"" help:"The shard's name."`
 	From    *uint64 `xor:"start" placeholder:"N" help:"Start at this number, instead of at the first event that is kept."`
-	Mark    string  `help:"With --from: the mark that --json gave with the event before. The read then fails if a recovery has lost events that you have had."`
+	Mark    string  `help:"With --from: the mark that --json gave with the event before. The read then fails if a recovery has lost events that you have had. The mark 'any' leaves out that check."`
 	Last    *uint32 `xor:"start" placeholder:"N" help:"Start this many events before the end."`
 	Since   string  `xor:"start" placeholder:"TIME" help:"Start at this time label: RFC 3339, or a duration ago such as 15m."`
 	Subject subject `placeholder:"S" help:"Only the events with this subject. It does not go with --last."`
@@ -28,7 +29,7 @@ func (readCmd) Help() string {
 
 With --json each line has seq, token, time, data, mark and any subject. If the payload is not UTF-8, data_base64 has its exact bytes.
 
-If a recovery loses events that the command has printed, it fails, and says where to read again. To have the same check when you resume, give the last event's mark.
+If a recovery loses events that the command has printed, it fails, and says where to read again. To have the same check when you resume, give the last event's mark. Once the cluster has been recovered or restored, --from needs a mark if it lies past the point that the stream went back to.
 
 Examples:
 
@@ -58,7 +59,7 @@ func (c readCmd) Run(a *app) error {
 		if c.Last != nil && *c.Last == 0 { // the client's options have no way to say "from the end"
 			if err := a.within(func(ctx context.Context) error {
 				info, err := client.Describe(ctx, c.Shard)
-				options.From = info.Next
+				options.From, options.Mark = info.Next, epoch.FirstMark
 				return err
 			}); err != nil {
 				return err

@@ -47,7 +47,7 @@ func (c groupSeekCmd) Run(a *app) (err error) {
 			}
 		}
 		if err = client.Admin().Seek(ctx, name, to); err == nil {
-			a.out.printf("Moved %s. Its consumers go on from there.\n", name)
+			a.out.printf("Moved %s. Its consumers go on from there, unless they keep their own positions.\n", name)
 		}
 		return err
 	})

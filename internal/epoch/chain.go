@@ -65,6 +65,17 @@ func (c Chain) Keeps(id, index uint64) bool {
 	return known && index <= end
 }
 
+// UnmarkedEnd returns the last index that a read with no mark may resume after. It reports false if there is no such bound.
+func (c Chain) UnmarkedEnd() (index uint64, bounded bool) {
+	index = math.MaxUint64
+	for _, e := range c {
+		if e.GetNeedsMarks() {
+			index, bounded = min(index, e.GetFork()), true
+		}
+	}
+	return index, bounded
+}
+
 // RecoveredSince reports whether a recovery has come after an epoch. For one that the chain lacks, any recovery counts.
 func (c Chain) RecoveredSince(id uint64) bool {
 	later, known := c.Since(id)
@@ -85,6 +96,7 @@ func (c Chain) With(e *pb.Epoch) Chain {
 		third := proto.CloneOf(c[2])
 		third.Fork, third.Term = min(third.GetFork(), c[1].GetFork()), min(third.GetTerm(), c[1].GetTerm())
 		third.Committed = min(third.GetCommitted(), c[1].GetCommitted())
+		third.NeedsMarks = third.GetNeedsMarks() || c[1].GetNeedsMarks()
 		c = slices.Replace(c, 1, 3, third)
 	}
 	return c

@@ -3903,7 +3903,8 @@ type ReadRequest struct {
 	// Answer from what the server has, even with no quorum. Recent appends may be missing.
 	Stale bool `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
 	// With from: the mark of the page that had the event before it. If a recovery has lost any event below `from` since
-	// then, the read fails with CODE_WRONG_CLUSTER. Without a mark it would skip the events that have taken those numbers.
+	// then, the read fails with CODE_WRONG_CLUSTER. After a recovery or a restore, so does a read with no mark that
+	// starts past the fork. The mark "any" leaves out the check.
 	Mark string `protobuf:"bytes,8,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Return only the events with this subject. A page may then be empty before the end. It does not go with `last`.
 	Subject       string `protobuf:"bytes,9,opt,name=subject,proto3" json:"subject,omitempty"`

@@ -38,7 +38,9 @@ type Epoch struct {
 	// Only the state has this: every token that a recovery's epoch grants is above it.
 	TokenFloor uint64 `protobuf:"varint,6,opt,name=token_floor,json=tokenFloor,proto3" json:"token_floor,omitempty"`
 	// The last index that its first leader knew to be committed. The entries from there to the fork may differ from those that were.
-	Committed     uint64 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed uint64 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"`
+	// Only the state has this: the epoch follows a recovery or a restore, so a read that resumes past its fork must give a mark.
+	NeedsMarks    bool `protobuf:"varint,8,opt,name=needs_marks,json=needsMarks,proto3" json:"needs_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +122,13 @@ func (x *Epoch) GetCommitted() uint64 {
 		return x.Committed
 	}
 	return 0
+}
+
+func (x *Epoch) GetNeedsMarks() bool {
+	if x != nil {
+		return x.NeedsMarks
+	}
+	return false
 }
 
 // Recovery is what the operator's vouches ask of the epoch that they lead to.
@@ -491,7 +500,7 @@ var File_driftproof_internal_epoch_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_epoch_proto_rawDesc = "" +
 	"\n" +
-	"\x1fdriftproof/internal/epoch.proto\x12\x13driftproof.internal\"\xae\x01\n" +
+	"\x1fdriftproof/internal/epoch.proto\x12\x13driftproof.internal\"\xcf\x01\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12\x14\n" +
@@ -500,7 +509,9 @@ const file_driftproof_internal_epoch_proto_rawDesc = "" +
 	"\avouches\x18\x05 \x03(\x06R\avouches\x12\x1f\n" +
 	"\vtoken_floor\x18\x06 \x01(\x04R\n" +
 	"tokenFloor\x12\x1c\n" +
-	"\tcommitted\x18\a \x01(\x04R\tcommitted\"\xcc\x02\n" +
+	"\tcommitted\x18\a \x01(\x04R\tcommitted\x12\x1f\n" +
+	"\vneeds_marks\x18\b \x01(\bR\n" +
+	"needsMarks\"\xcc\x02\n" +
 	"\bRecovery\x12\x18\n" +
 	"\avouches\x18\x01 \x03(\x06R\avouches\x12\x1f\n" +
 	"\vtoken_floor\x18\x02 \x01(\x04R\n" +

@@ -74,7 +74,7 @@ export class LostEventsError extends DriftproofError {
 
   constructor(
     message: string,
-    /** Discard the events from this number on, and read again from it with no mark. */
+    /** Discard the events from this number on, and read again from it with the mark "any". */
     readonly first: number,
   ) {
     super("wrong_cluster", message);

@@ -55,7 +55,7 @@ func (a Call) pushStream(id uint64, req *pb.ReadRequest, s stream, next wire.Seq
 			return
 		}
 		var err error
-		if s, err = a.lookUp(req, nil); err != nil || !f.goesOnIn(s) {
+		if s, err = a.lookUp(req, anyMark); err != nil || !f.goesOnIn(s) {
 			return
 		}
 		if f.next < s.end {

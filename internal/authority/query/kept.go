@@ -12,10 +12,15 @@ import (
 
 // Whatever a reader keeps between two requests names the log that it came from. See journal/epochs-for-readers.md.
 
+// anyMark is that of the empty log, which every history keeps. A reader gives it to vouch for its number itself.
+var anyMark = &pb.LogMark{}
+
 // parseMark returns the mark of a read, or nil if it has none.
 func parseMark(req *pb.ReadRequest) (*pb.LogMark, error) {
 	if req.GetMark() == "" {
 		return nil, nil
+	} else if req.GetMark() == "any" {
+		return anyMark, nil
 	}
 	mark, ok := epoch.ParseMark(req.GetMark())
 	if !ok {
@@ -37,10 +42,16 @@ func (r *Readers) lacksEpoch(id uint64) (lacks bool) {
 
 // checkMark fails if a reader may have had events that the cluster has lost, since it would skip those that have taken their numbers.
 func (a Call) checkMark(req *pb.ReadRequest, mark *pb.LogMark, s stream) error {
-	if mark == nil || s.log.Keeps(mark) || req.GetStale() && s.log.Epochs.Has(mark.GetEpoch()) && s.log.Precedes(mark) {
+	if mark == nil {
+		return a.checkUnmarked(req, s)
+	} else if s.log.Keeps(mark) || req.GetStale() && s.log.Epochs.Has(mark.GetEpoch()) && s.log.Precedes(mark) {
 		return nil
 	}
-	lost, err := a.firstLost(s, mark)
+	var lost wire.Seq
+	var err error
+	if fork, known := s.log.Shares(mark); known {
+		lost, err = a.nextAt(s, fork)
+	}
 	switch {
 	case err != nil || req.GetFrom() <= uint64(lost): // only the rest of its last page was lost
 		return err
@@ -49,18 +60,30 @@ func (a Call) checkMark(req *pb.ReadRequest, mark *pb.LogMark, s stream) error {
 			"so numbers below %d may now belong to other events: discard what you have read, and read the stream again with no mark", req.GetShard(), req.GetFrom())
 	}
 	refusal := pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "a recovery has lost events of %q that the reader has had, and numbers from %d on may now belong to others: "+
-		"discard those, and read on from %d with no mark", req.GetShard(), lost, lost)
+		"discard those, and read on from %d with the mark \"any\"", req.GetShard(), lost, lost)
 	refusal.First = uint64(lost)
 	return refusal
 }
 
-// firstLost returns the stream's next number where a mark's log may have parted from this one, or 0 if nothing says what that was.
-func (a Call) firstLost(s stream, mark *pb.LogMark) (next wire.Seq, _ error) {
-	fork, known := s.log.Shares(mark)
-	switch {
-	case !known:
-		return 0, nil
-	case s.index <= fork:
+// checkUnmarked is checkMark for a reader that may be of any epoch.
+func (a Call) checkUnmarked(req *pb.ReadRequest, s stream) error {
+	fork, bounded := s.log.Epochs.UnmarkedEnd()
+	if !bounded || req.GetFrom() <= uint64(s.first) {
+		return nil
+	}
+	reused, err := a.nextAt(s, fork)
+	if err != nil || req.GetFrom() <= uint64(reused) {
+		return err
+	}
+	refusal := pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "a recovery or a restore may have given the numbers of %q from %d on to other events, so a read from %d could skip some: "+
+		"give the mark of the event before it, or the mark \"any\" if you got that number afterward", req.GetShard(), max(reused, s.first), req.GetFrom())
+	refusal.First = uint64(reused)
+	return refusal
+}
+
+// nextAt returns the stream's next number at a fork of the log, or 0 if nothing says what that was.
+func (a Call) nextAt(s stream, fork uint64) (next wire.Seq, _ error) {
+	if s.index <= fork {
 		return s.end, nil
 	}
 	a.nodes.AwaitOwn(a.ctx, s.eventSources[0])

@@ -156,7 +156,7 @@ func (p *position) encode() []byte {
 var errNoPosition = pb.Errorf(pb.Code_CODE_INVALID, "that is not a position that the feed gave out: pass one unchanged, or none")
 
 var errLostPosition = pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from a part of the log that the cluster has lost, "+
-	"as in a recovery, and would skip events: start the feed again, or move the group with `driftproof group seek`")
+	"as in a recovery, and would skip events: start the feed again. A consumer that keeps its own positions needs a new group, since no seek moves it")
 
 // parsePosition reads a request's position. It binds one of version 1 to the request's streams.
 func parsePosition(cluster string, req *pb.FeedRequest) (position, error) {

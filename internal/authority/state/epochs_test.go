@@ -165,3 +165,24 @@ func TestAnOperatorShortensTheWaitFromWhenItBegan(t *testing.T) {
 		t.Errorf("after the wait it gave %v", code)
 	}
 }
+
+func TestReadsNeedMarksAfterARecoveryOrARestore(t *testing.T) {
+	for _, v := range []uint8{version.V5, version.V6} {
+		for _, event := range []string{"founding", "recovery", "restore"} {
+			r := newRig(t)
+			r.m.BeginAt(v)
+			if event == "restore" {
+				if err := r.m.Restored(1000); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if r.must(&pb.History{Epochs: []*pb.Epoch{{Id: 1}}}); event == "recovery" {
+				r.recover(nil)
+			}
+			fork, bounded := r.m.Epochs().UnmarkedEnd()
+			if bounded != (v == version.V6 && event != "founding") || bounded && fork != r.m.Epochs().Last().GetFork() {
+				t.Errorf("after a %s at version %d, the bound is %d, %v", event, v, fork, bounded)
+			}
+		}
+	}
+}

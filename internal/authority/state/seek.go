@@ -67,11 +67,26 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 		sh.token = max(sh.token, 1) // a snapshot has no record of a shard with no token
 		m.cursors.set(sh, cursor)
 		m.noteCursor(m.blockAt(id))
+		m.retryNow(id)
 	}
 	if whole != nil {
 		whole.skipped = nil
 	}
 	return nil
+}
+
+// retryNow ends the delays of a shard whose handlers have been failing, since retention could overtake it again meanwhile.
+// A worker has a delay of its own, for the one grant that follows a failure. So that grant is made and recalled.
+func (m *Machine) retryNow(id wire.ShardID) {
+	p, index := m.poolOf(id)
+	if sh := m.shard(id); !m.has(promptRetries) || p == nil || !sh.phase.kept() || sh.byName() || sh.phase == held && !m.failed(id) {
+		return
+	}
+	if h := m.holdingOf(id); m.shard(id).phase == resting && h.member && m.fit(h.session) && p.active() {
+		m.grant(h, id)
+		p.grants++
+	}
+	m.recall(p, index/p.block)
 }
 
 // sought returns the shards that a seek names, and the group if it names a whole one.
@@ -195,10 +210,15 @@ func (m *Machine) skip(key uint64, r *pb.SkipRequest, apply bool) error {
 	default:
 		err = m.skipEvent(&g, r.GetEvent().GetShard(), wire.Seq(r.GetEvent().GetSeq()))
 	}
-	if err == nil && apply {
-		*p.group = g
+	if err != nil || !apply {
+		return err
 	}
-	return err
+	if *p.group = g; r.GetEvent() == nil {
+		for share := range p.size {
+			m.retryNow(p.id(share))
+		}
+	}
+	return nil
 }
 
 func (m *Machine) skipEvent(g *Group, stream string, seq wire.Seq) error {

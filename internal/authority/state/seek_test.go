@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 func TestSeeksSkipsAndCursorAgesSurviveASnapshot(t *testing.T) {
@@ -54,5 +55,26 @@ func TestALateCopyOfASeekMovesNothing(t *testing.T) {
 	r.do(first, second, first)
 	if block, _ := r.m.Lookup("scans/block/0"); string(r.m.Cursor(block)) != "second" {
 		t.Errorf("the cursor is %q", r.m.Cursor(block))
+	}
+}
+
+// A worker delays the grant that follows its failure, so the token must rise by two.
+func TestASeekOrASkipEndsTheDelayOfAFailingShare(t *testing.T) {
+	for v, grants := range map[uint8]wire.Token{version.V5: 0, version.V6: 2} {
+		for _, command := range []*pb.Request{
+			request(&pb.SeekRequest{Name: "p", To: &pb.SeekRequest_SinceUnixMs{SinceUnixMs: 1}}),
+			request(&pb.SkipRequest{Group: "p", What: &pb.SkipRequest_Trimmed_{Trimmed: pb.SkipRequest_TRIMMED_SO_FAR}}),
+		} {
+			c := newCrew(t, 1)
+			c.m.BeginAt(v)
+			c.must(&pb.PoolSpec{Name: "p", Shards: 1, Group: &pb.GroupSpec{Prefix: "scans/"}})
+			c.must(&pb.JoinPoolRequest{Session: c.ids[0], Counter: 1, Pool: "p", Consumer: true})
+			c.runReloading(35*time.Second, func(int, wire.ShardID) bool { return true })
+			before := c.m.Token(0)
+			c.do(command)
+			if c.runReloading(time.Second, nothingFails); c.m.Token(0) != before+grants {
+				t.Errorf("at version %d, %v took the token from %d to %d", v, command, before, c.m.Token(0))
+			}
+		}
 	}
 }

@@ -22,6 +22,7 @@ const (
 	movedFailures applyRule = version.V5 // a shard that keeps failing is tried at other members
 	spreadDeals   applyRule = version.V5 // a member is dealt blocks that lie apart
 	turnovers     applyRule = version.V5 // a block that has moved lately goes to a member that has joined lately
+	promptRetries applyRule = version.V6 // a seek, or a skip of trims, ends the delay of a shard that has been failing
 
 	// Of sessions and leases.
 	earlierTokenBits applyRule = 2          // a shard remembers which of its latest tokens stored events
@@ -29,6 +30,7 @@ const (
 	boundedRefusals  applyRule = version.V4 // the refusals that a session or a key has not applied are limited
 	extendedRecalls  applyRule = version.V4 // a holder that is still flushing gets longer to answer a recall
 	epochs           applyRule = version.V5 // a vouch begins an epoch, where the terms and tokens leapt and sessions went on
+	markedReads      applyRule = version.V6 // after a recovery or a restore, a read that resumes past the fork needs a mark
 
 	// Of keys, prefixes and administrative commands.
 	wholePrefixes  applyRule = 3          // the prefix "scans" no longer covers "scans-hr/1"

@@ -96,7 +96,7 @@ func (w *world) browse() {
 				}
 			})
 		default:
-			w.read(ctx, who, c, shard, pick(d, driftproof.ReadOptions{}, driftproof.ReadOptions{From: from}, driftproof.ReadOptions{Stale: true},
+			w.read(ctx, who, c, shard, pick(d, driftproof.ReadOptions{}, driftproof.ReadOptions{From: from, Mark: "any"}, driftproof.ReadOptions{Stale: true},
 				driftproof.ReadOptions{Last: 1 + d.IntN(5)}, driftproof.ReadOptions{Since: epoch.Add(d.upTo(w.now()))}), nil)
 		}
 		cancel()

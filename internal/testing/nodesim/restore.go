@@ -197,7 +197,7 @@ func (w *world) checkGoesOn(d dice) token {
 	w.sleep(3 * time.Second)
 	w.within("the cluster to be whole with its old history", func() {
 		w.checkFeedIsWhole(c)
-		for e, err := range c.Read(ctx, lease.Shard(), driftproof.ReadOptions{From: first}) {
+		for e, err := range c.Read(ctx, lease.Shard(), driftproof.ReadOptions{From: first, Mark: "any"}) {
 			if w.must(err, "reading after the old history"); !bytes.Equal(e.Data, data) {
 				w.failf("number %d of %s reads back as %.40q", e.Seq, e.Shard, e.Data)
 			}
@@ -249,7 +249,7 @@ func (w *world) checkRestored(from saved, old token) (highest token) {
 		highest = max(highest, lease.Token())
 		first, err := lease.Append([]byte("new"), []byte("new"))
 		w.must(err, "appending to a restored shard")
-		for e, err := range c.Read(ctx, shard, driftproof.ReadOptions{From: first}) {
+		for e, err := range c.Read(ctx, shard, driftproof.ReadOptions{From: first, Mark: "any"}) {
 			if w.must(err, "reading a new event"); string(e.Data) != "new" {
 				w.failf("a new event of the restored %s reads back as %.40q", shard, e.Data)
 			}

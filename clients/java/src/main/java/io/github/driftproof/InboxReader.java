@@ -23,6 +23,12 @@ final class InboxReader {
   private static final Pattern CURSOR = Pattern.compile("([0-9]{1,15})(|[+!]| [0-9a-f]+)");
   private static final String PAST_END = "has been past the end of its partition";
 
+  /**
+   * Every history keeps this mark. A cursor needs no other, since it goes back together with the
+   * inbox.
+   */
+  private static final String FIRST_MARK = "0000000000000000-0-00000000";
+
   private final Block block;
   private final Doors doors;
   private final String inbox;
@@ -43,7 +49,8 @@ final class InboxReader {
 
   void read(Function<Event, List<Item>> place) throws InterruptedException {
     checkPartitions();
-    var request = ReadOptions.from(resume() + 1).request.toBuilder().setShard(partition).build();
+    var request =
+        ReadOptions.after(resume(), FIRST_MARK).request.toBuilder().setShard(partition).build();
     try (var events = new Results<>(new StreamRead(doors, request, true))) {
       for (Event event = next(events); event != null && !block.isDraining(); ) {
         List<Item> items = place.apply(event);
