@@ -108,7 +108,7 @@ func work(client *driftproof.Client, b *driftproof.Block) error {
 		if s.To == "" {
 			return items, nil
 		}
-		notice, err := json.Marshal(scan{Parcel: s.Parcel, Depot: s.To, Note: "expected after: " + s.Note})
+		notice, err := json.Marshal(scan{Parcel: s.Parcel, Depot: s.To, Note: fmt.Sprintf("expected after: %.1000s", s.Note)})
 		return append(items, driftproof.Item{Shard: b.First(), Data: notice}), err
 	})
 	stop()
@@ -121,7 +121,12 @@ func handOver(ctx context.Context, client *driftproof.Client, notices string) er
 	if err != nil {
 		return err
 	}
-	for e, err := range client.Read(ctx, notices, driftproof.ReadOptions{From: driftproof.Seq(producer.Next()), Follow: true}) {
+	// A recovery takes the producer's number back together with the stream, so the number needs no mark of its own.
+	for e, err := range client.Read(ctx, notices, driftproof.ReadOptions{From: driftproof.Seq(producer.Next()), Mark: "any", Follow: true}) {
+		if gone, ok := errors.AsType[*driftproof.TrimmedError](err); ok { // a producer cannot leave out numbers
+			return fmt.Errorf("%w; to go on without those notices, run `yes '{}' | head -n %d | driftproof publish %s --producer %s --from %d`",
+				err, uint64(gone.First)-producer.Next(), inbox, notices, producer.Next())
+		}
 		var s scan
 		if err := errors.Join(err, json.Unmarshal(e.Data, &s)); err != nil {
 			return err

@@ -26,6 +26,8 @@ const childEnv = "TRACKING_CHILD"
 func TestMain(m *testing.M) {
 	if cli.RunIfChild(); os.Getenv(childEnv) == "" {
 		m.Run()
+	} else if os.Getenv(childEnv) == "cli" {
+		os.Exit(cli.Main(os.Args[1:]))
 	} else if err := run(driftproof.Config{Lease: time.Second}, os.Args[1:]); err != nil {
 		log.Fatal(err)
 	}
