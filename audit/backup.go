@@ -107,7 +107,7 @@ func (c *cluster) restore(file string) (err error) {
 	if err := n.plan(len(c.servers), 0); err != nil {
 		return err
 	}
-	args := []string{"restore", file, n.path("setup"), "--server", doors(n.servers), "--keep-keys", "2,3", "--retention", "keep"}
+	args := []string{"restore", file, n.path("setup"), "--server", doors(n.servers), "--keep-keys", "2,3", "--retention", "keep", "--longest-lease", "10s"}
 	intoSet := filepath.Base(file) == backupFolder
 	if intoSet {
 		if err := n.planStores(1); err != nil {

@@ -149,18 +149,21 @@ func (f *fitted) takeHole() bool {
 	if len(f.holes) == 0 {
 		return false
 	}
-	h, index := f.holes[0], f.run.Header().Through
+	h := f.holes[0]
+	index := max(min(f.run.Header().Through, f.backup.lastAppend(h.Shard)), f.run.Header().After+1)
 	if next := f.Cursor.Span(); !f.done {
 		if next.Shard < h.Shard || next.Shard == h.Shard && next.First < h.End {
 			return false
 		}
-		if next.Shard == h.Shard && !next.Trimmed {
+		if next.Shard == h.Shard && next.Gap {
+			index = next.LastIndex
+		} else if next.Shard == h.Shard && !next.Trimmed {
 			if events, err := f.Events(); err == nil { // or else the writer meets the failure next
 				index = events[0].Index
 			}
 		}
 	}
-	f.span, f.holes = run.Span{Shard: h.Shard, First: h.First, End: h.End, LastIndex: index, Trimmed: true}, f.holes[1:]
+	f.span, f.holes = run.Span{Shard: h.Shard, First: h.First, End: h.End, LastIndex: index, Trimmed: true, Gap: h.Gap}, f.holes[1:]
 	return true
 }
 

@@ -89,6 +89,8 @@ type Manifest struct {
 	RestoredErasure uint64 `json:"restored_erasure,omitempty"`
 	// FanIn is how many runs the cluster merges into one.
 	FanIn int `json:"fan_in,omitempty"`
+	// Servers has the servers' peer addresses, with spaces between, from version 6 of the cluster on.
+	Servers string `json:"servers,omitempty"`
 }
 
 // Writer writes a backup: first the state, through Write, then each run, and then Finish.

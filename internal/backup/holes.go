@@ -14,7 +14,9 @@ import (
 type Hole struct {
 	Shard      wire.ShardID
 	First, End wire.Seq
-	// run is the one in which the stream goes on, or the last of set 0 if it does not.
+	// Gap says that the stream keeps its earlier events. Otherwise it has none, or the run is of format version 1, which has no gaps.
+	Gap bool
+	// run is the one in which the stream goes on, or that of its last append if it does not.
 	run int
 }
 
@@ -30,7 +32,7 @@ func (b *Backup) Whole() error {
 		return nil
 	}
 	h := b.Holes[0]
-	return fmt.Errorf("the backup lacks events %d to %d of %q (streams that lack events: %d)", h.First, h.End-1, b.State.AppendName(nil, h.Shard), len(b.Holes))
+	return fmt.Errorf("the backup lacks events %d to %d of %q (stretches that it lacks: %d)", h.First, h.End-1, b.State.AppendName(nil, h.Shard), len(b.Holes))
 }
 
 // NoneLost fails if a new backup lacks events that the cluster has not trimmed. It calls firstsKept only if the runs are trimmed
@@ -53,10 +55,14 @@ func (b *Backup) NoneLost(firstsKept func() (map[string]wire.Seq, error)) error 
 	return nil
 }
 
-// AcceptLoss trims each stream through its last hole, since a stream has no gaps.
+// AcceptLoss leaves a gap for each hole, or else trims the stream through it.
 func (b *Backup) AcceptLoss() {
 	for _, h := range b.Holes {
-		b.State.RestoreTrim(h.Shard, h.End)
+		if h.Gap {
+			b.State.RestoreGap()
+		} else {
+			b.State.RestoreTrim(h.Shard, h.End)
+		}
 	}
 	b.accepted = true
 }
@@ -99,26 +105,36 @@ func (b *Backup) findHoles() error {
 		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(suspects)) {
-		hole, err := b.lastHole(id, suspects[id])
+		holes, err := b.holesOf(id, suspects[id])
 		if err != nil {
 			return err
 		}
-		b.Holes = append(b.Holes, hole)
+		b.Holes = append(b.Holes, holes...)
 	}
 	return nil
 }
 
-func (b *Backup) lastHole(id wire.ShardID, held []stretch) (last Hole, _ error) {
+func (b *Backup) holesOf(id wire.ShardID, held []stretch) (holes []Hole, _ error) {
 	slices.SortFunc(held, func(x, y stretch) int { return cmp.Compare(x.first, y.first) })
 	reach, next := b.bounds(id)
-	lastOfSet0 := slices.IndexFunc(b.runs, func(r storedRun) bool { return r.Through == b.Index })
-	for _, s := range append(held, stretch{next, next, lastOfSet0}) {
+	for i, s := range append(held, stretch{next, next, b.runOfLastAppend(id)}) {
 		if s.first < reach {
-			return last, damaged("it holds event %d of stream %d twice, or past the stream's end", reach-1, id)
+			return nil, damaged("it holds event %d of stream %d twice, or past the stream's end", reach-1, id)
 		} else if s.first > reach {
-			last = Hole{id, reach, s.first, s.run}
+			holes = append(holes, Hole{id, reach, s.first, i > 0 && s.run >= 0 && b.runs[s.run].Digest != 0, s.run})
 		}
 		reach = s.end
 	}
-	return last, nil
+	return holes, nil
+}
+
+// runOfLastAppend takes the last of the stream's set if that is not known. It returns -1 if that run has been left out.
+func (b *Backup) runOfLastAppend(id wire.ShardID) int {
+	index, set := min(b.lastAppend(id), b.Index), wire.SetID(0)
+	for _, stay := range b.State.Stays(id) {
+		if stay.After < index {
+			set = stay.Set
+		}
+	}
+	return slices.IndexFunc(b.runs, func(r storedRun) bool { return r.set == set && r.After < index && index <= r.Through })
 }

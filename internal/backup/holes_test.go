@@ -87,7 +87,7 @@ func withRuns(t *testing.T, v byte, runs []string, changes ...func(*Manifest)) *
 	return bytes.NewReader(append(data, sum[:]...))
 }
 
-// unpacked returns the runs that a restore writes, in the notation of withRuns.
+// unpacked returns the runs that a restore writes, in the notation of withRuns. Square brackets mark a gap.
 func unpacked(t *testing.T, b *Backup) (runs []string) {
 	folder := disk.NewMem(rand.New(rand.NewPCG(1, 1)))
 	must(t, b.Unpack(folder, 1))
@@ -100,7 +100,9 @@ func unpacked(t *testing.T, b *Backup) (runs []string) {
 		var words []string
 		for c := r.Seek(nil, 0, 0); c.Next(); {
 			word := fmt.Sprintf("%d-%d", c.Span().First, c.Span().End-1)
-			if c.Span().Trimmed {
+			if c.Span().Gap {
+				word = "[" + word + "]"
+			} else if c.Span().Trimmed {
 				word = "(" + word + ")"
 			}
 			words = append(words, word)
@@ -123,9 +125,9 @@ func TestARestoreFitsTheRunsToEachOtherAndToTheState(t *testing.T) {
 		"a trim of later events alone": {version, []string{"(1-4) 5-40", "(41-55)"}, []string{"(1-4) 5-40", ""}, 5, 0, false},
 		"overlapping runs":             {2, []string{"(1-20)", "(1-30) 31-40"}, []string{"", "(1-30) 31-40"}, 31, 0, false},
 		"a change of node":             {version, []string{"(1-35)", "(1-35)", "21-40"}, []string{"", "(1-20)", "(21-35) 36-40"}, 36, 0, false},
-		"a released backup's hole":     {2, []string{"(1-4) 5-20", ""}, []string{"(1-20)", "(21-40)"}, 41, 1, true},
-		"a hole at the end":            {version, []string{"(1-4) 5-20", ""}, []string{"(1-20)", "(21-40)"}, 41, 1, true},
-		"holes in the middle":          {version, []string{"(1-4) 7-20", "31-40", ""}, []string{"(1-4) (7-20)", "(21-30) 31-40", ""}, 31, 1, true},
+		"a released backup's hole":     {2, []string{"(1-4) 5-20", ""}, []string{"(1-4) 5-20", "[21-40]"}, 5, 1, true},
+		"a hole at the end":            {version, []string{"(1-4) 5-20", ""}, []string{"(1-4) 5-20", "[21-40]"}, 5, 1, true},
+		"holes in the middle":          {version, []string{"(1-4) 7-20", "31-40", ""}, []string{"(1-6) 7-20", "[21-30] 31-40", ""}, 7, 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b, err := Open(t.Context(), withRuns(t, c.version, c.runs))

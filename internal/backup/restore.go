@@ -25,7 +25,7 @@ type Backup struct {
 	Manifest
 	// State becomes a new cluster's through Renew.
 	State *state.Machine
-	// Holes has the last hole of each stream that lacks events which the state keeps, by stream.
+	// Holes are in the order of their streams and numbers.
 	Holes []Hole
 	// Freed has, by name, the streams whose runs are trimmed further than the stored state, and how far.
 	// Only the cluster can say whether it has trimmed them since, or has lost the events.
@@ -39,7 +39,7 @@ type Backup struct {
 	lastNamed []bool
 	// serversDrained says that set 0 took no appends, which Renew changes.
 	serversDrained bool
-	// accepted says that the streams have been trimmed through their holes.
+	// accepted says that the loss of the holes' events has been accepted.
 	accepted bool
 	// deferred, unless empty, is the ID by which each node is to fetch its own runs.
 	deferred string

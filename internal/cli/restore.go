@@ -40,13 +40,14 @@ type restoreCmd struct {
 	DeferEvents bool `help:"Leave the events out of the data folders, so that this machine need not hold or read them. Each node then fetches its own."`
 	FetchEvents bool `help:"On a node: put the events in its data folder, which --defer-events made. The other flags do not apply."`
 
-	AcceptLoss bool `help:"If the backup lacks events, trim each of their streams through the last of them."`
+	AcceptLoss bool `help:"If the backup lacks events, leave gaps for them."`
+	BesideOld  bool `help:"With --server or --member, go on though the old cluster still runs, as for a rehearsal."`
 	leaseFlag
 	issueFlags
 }
 
 func (restoreCmd) Help() string {
-	return `Makes a new cluster, with a new id, whose tokens are above any that the old one could have issued. Run it once, on one machine, and copy the folders to the servers. The backup is checked in full before anything is written. Stop the old cluster for good before the new one serves workers.
+	return `Makes a new cluster, with a new id, whose tokens are above any that the old one could have issued. Run it once, on one machine, and copy the folders to the servers. The backup is checked in full before anything is written. Stop the old cluster for good before the new one serves workers. With --server or --member, the restore is refused while an old server answers, and the default of --longest-lease is the limit of 1h.
 
 Examples:
 
@@ -141,11 +142,20 @@ func (c restoreCmd) restore(a *app, b *backup.Backup, beside backup.Notes) error
 	if err := c.decideRules(a, b); err != nil || c.Check {
 		return err
 	}
+	replaces := len(c.Server)+len(c.Member) > 0
+	if replaces && !c.BesideOld {
+		if err := a.checkOldStopped(b); err != nil {
+			return err
+		}
+	}
 	if err := c.renew(a, b, beside); err != nil {
 		return err
 	}
-	if b.State.AwaitLeases(0, c.LongestLease); b.State.OpensIn() > 0 {
-		a.out.printf("The new cluster opens no session in its first %v, until every lease of the old one has run out.\n", b.State.OpensIn().Round(time.Second))
+	if b.State.AwaitLeases(0, c.LongestLease); replaces && c.LongestLease == nil {
+		b.State.AwaitAnyLease()
+	}
+	if b.State.OpensIn() > 0 {
+		a.out.printf("The new cluster opens no session in its first %v, until every lease of the old one has run out. `driftproof reopen` shortens that.\n", b.State.OpensIn().Round(time.Second))
 	}
 	b.State.RevokeKeysExcept(kept)
 	switch {
@@ -173,17 +183,21 @@ func (c restoreCmd) judge(a *app, b *backup.Backup) error {
 		a.out.printf("The backup is sound: %s.\n", describeBackup(b.Manifest))
 		return nil
 	}
-	rows := [][]any{{"SHARD", "WHOLE_FROM"}}
+	rows := [][]any{{"SHARD", "MISSING", "DELETES"}}
 	for _, h := range b.Holes {
-		rows = append(rows, []any{string(b.State.AppendName(nil, h.Shard)), h.End})
+		deletes := fmt.Sprint("every event before ", h.End)
+		if h.Gap {
+			deletes = "nothing, and leaves a gap"
+		}
+		rows = append(rows, []any{string(b.State.AppendName(nil, h.Shard)), fmt.Sprintf("%d to %d", h.First, h.End-1), deletes})
 	}
 	if a.out.table(rows); c.AcceptLoss {
 		b.AcceptLoss()
 	}
 	if err := b.Whole(); err != nil {
-		return fmt.Errorf("%s: %w. Use another backup, or add --accept-loss to trim those streams through their last missing event", c.File, err)
+		return fmt.Errorf("%s: %w. Use another backup, or add --accept-loss to give those events up", c.File, err)
 	}
-	a.out.printf("The backup lacks events of the streams above, which a restore records as trimmed. All else is sound: %s.\n", describeBackup(b.Manifest))
+	a.out.printf("The backup lacks events of the streams above, which a restore gives up. All else is sound: %s.\n", describeBackup(b.Manifest))
 	return nil
 }
 

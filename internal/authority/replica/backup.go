@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // cutTimeout bounds the wait for a backup's cut to be committed, applied here and sealed.
@@ -215,6 +217,11 @@ func (r *Replica) reachCut(marks []uint64) {
 		Sets: r.machine.SetCount(), Erasure: r.machine.ErasureAsked(), RestoredErasure: r.machine.RestoredErasure(), FanIn: r.storage.FanIn()}
 	if t.at = r.machine.Log().MarkAt(r.index); t.at.GetEpoch() != 0 {
 		t.manifest.Mark = epoch.FormatMark(t.at)
+	}
+	for _, m := range r.raft.Load().Members {
+		if r.machine.Version() >= version.V6 {
+			t.manifest.Servers = strings.TrimSpace(t.manifest.Servers + " " + m.GetPeerAddr())
+		}
 	}
 	t.snapshot, t.trims = r.machine.BeginBackup(), r.machine.BeginBackup()
 	t.sources, t.dropTrimmed = query.AllSources(r.machine), r.controller.HoldTrimmed()

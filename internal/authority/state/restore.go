@@ -112,6 +112,12 @@ func (m *Machine) RestorePositions(move func(cursor []byte) []byte) {
 // RestoreTrim deletes a stream's events below a number.
 func (m *Machine) RestoreTrim(id wire.ShardID, before wire.Seq) { m.trim(id, before) }
 
+// RestoreGap records that some stream has got a gap.
+func (m *Machine) RestoreGap() { m.lastGap = m.index }
+
+// AwaitAnyLease makes the wait of AwaitLeases cover the leases that were opened after the backup, however long.
+func (m *Machine) AwaitAnyLease() { m.waitFor(wire.MaxLease) }
+
 // RestoreErasure records the log index of the latest erasure before the backup.
 func (ts *setTable) RestoreErasure(index uint64) { ts.restoredErasure = index }
 

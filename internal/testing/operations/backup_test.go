@@ -342,7 +342,13 @@ func TestBackupAndRestoreOfASecuredCluster(t *testing.T) {
 	for i := range 3 {
 		doors = append(doors, fmt.Sprintf("127.0.0.1:%d", port+i))
 	}
-	made := succeeds(t, command(nil, "restore", file, dir, "--server", strings.Join(doors, ","), "--data-dir", filepath.Join(dir, "data"), "--keep-keys", "2"))
+	args := []string{"restore", file, dir, "--server", strings.Join(doors, ","), "--data-dir", filepath.Join(dir, "data"), "--keep-keys", "2"}
+	fails(t, command(nil, args...), "still runs")
+	for _, n := range old.Servers[1:] {
+		n.Kill()
+	}
+	made := succeeds(t, command(nil, args...))
+	check(t, contains(made, "opens no session in its first 1h"))
 	for i := range doors {
 		config := filepath.Join(dir, fmt.Sprintf("server-%d", i+1), "driftproof.toml")
 		fails(t, command(nil, "found", "--config", config))
@@ -350,6 +356,7 @@ func TestBackupAndRestoreOfASecuredCluster(t *testing.T) {
 	}
 	ca := filepath.Join(dir, "ca.pem")
 	asAdmin := []string{"DRIFTPROOF_ADDR=" + doors[0], "DRIFTPROOF_CA=" + ca, "DRIFTPROOF_KEY_FILE=" + filepath.Join(dir, "admin.key")}
+	succeeds(t, command(asAdmin, "reopen", "--longest-lease", "0s", "--timeout", "1m"))
 	check(t, contains(succeeds(t, command(asAdmin, "status", "--wait", "--timeout", "1m")), "healthy"))
 	succeeds(t, command(asAdmin, "verify"))
 	fails(t, command([]string{asAdmin[0], asAdmin[1], "DRIFTPROOF_KEY=" + writer}, "read", "s"), "the one that its key was made for")
