@@ -87,6 +87,11 @@ for flaw in SAME_FOLDER NO_CLOSE CHECK_FIRST DELETE_UNREAD ERASE_MEANWHILE ERASE
   expect unsafe archive FLAW=$flaw PLACES=2
 done
 
+expect safe collect FLAW=NONE
+for flaw in NO_SYNC TRUST_LISTED; do
+  expect unsafe collect FLAW=$flaw
+done
+
 # Each rejected rule is checked within bounds at which the chosen one is safe.
 one_set=(APPENDS=2 CUTS=2 RESTARTS=2 CHANGES=0)
 expect safe storage FLAW=NONE "${one_set[@]}"
