@@ -1,6 +1,8 @@
 package state
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -74,6 +76,29 @@ func TestASeekOrASkipEndsTheDelayOfAFailingShare(t *testing.T) {
 			c.do(command)
 			if c.runReloading(time.Second, nothingFails); c.m.Token(0) != before+grants {
 				t.Errorf("at version %d, %v took the token from %d to %d", v, command, before, c.m.Token(0))
+			}
+		}
+	}
+}
+
+func TestSeeksOfFailingShardsKeepThePoolWhole(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, block := range []uint32{1, 4} {
+		c := newCrew(t, 3)
+		c.m.BeginAt(version.V6)
+		c.must(&pb.PoolSpec{Name: "p", Shards: 12, Block: block})
+		for i := range c.ids {
+			c.join(i)
+		}
+		for range 100 {
+			c.runReloading(time.Second, func(_ int, id wire.ShardID) bool { return id%3 == 0 && random.IntN(4) == 0 })
+			c.must(&pb.SeekRequest{Name: fmt.Sprint("p/", 3*random.IntN(4)), To: &pb.SeekRequest_Cursor{Cursor: []byte("7")}})
+			checkBlocks(t, c.m)
+		}
+		c.runReloading(time.Minute, nothingFails)
+		for id := range wire.ShardID(12) {
+			if phase := c.m.shard(id).phase; phase != held {
+				t.Errorf("in blocks of %d, shard %d ends in phase %d", block, id, phase)
 			}
 		}
 	}
