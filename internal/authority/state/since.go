@@ -28,6 +28,7 @@ const (
 	earlierTokenBits applyRule = 2          // a shard remembers which of its latest tokens stored events
 	severalPlaces    applyRule = version.V4 // a session may stand in one queue more than once
 	boundedRefusals  applyRule = version.V4 // the refusals that a session or a key has not applied are limited
+	boundedSurplus   applyRule = version.V6 // so are the other changes that the sessions of a key have not applied
 	extendedRecalls  applyRule = version.V4 // a holder that is still flushing gets longer to answer a recall
 	epochs           applyRule = version.V5 // a vouch begins an epoch, where the terms and tokens leapt and sessions went on
 	markedReads      applyRule = version.V6 // after a recovery or a restore, a read that resumes past the fork needs a mark

@@ -1,11 +1,6 @@
 package state
 
-import (
-	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/version"
-)
-
-const boundedSurplus applyRule = version.V6
+import "github.com/driftproof/driftproof/internal/pb"
 
 // A session's surplus is how many more unapplied changes it has than shards. The limit on shards bounds the rest, so a fleet
 // may be granted any number at once. From version 6 on, the surplus of all the sessions of a key is bounded.
