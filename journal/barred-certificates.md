@@ -46,3 +46,17 @@ At first a bar only made each server draw a new secret for passes. Doors kept th
 
 A server keeps a secret of a lower generation [for two minutes](bugs/bar-and-restart-end-a-lease-kept-by-datagrams.md), and tells none of a higher one, since it may still admit the barred node. A door goes by the leader's generation.
 It does not refuse old passes at once, which would let `member remove` cost the leases of workers that have no connection. They get the two minutes for which datagrams alone keep a session.
+Those passes [open no path for appends](bugs/barred-nodes-datagram-keys-still-append.md), though.
+
+## What a bar cannot do
+
+We looked again at the three gaps that are left, and built none of these remedies.
+
+| Gap | Remedy | Why not |
+| --- | --- | --- |
+| A client trusts a revoked certificate | A list beside `ca.pem` | A new client sends its key to the first door that it dials, so the list must reach it beforehand. That is the same work as a new CA, which needs no code in any client |
+| | Doors tell running clients the bars | It does nothing for a new client or for `curl`, and a thief who controls an address can keep a client from its doors |
+| | A client proves its key without sending it | The HTTP API's bearer key would have to go, and a stolen door could still give false answers |
+| A gateway that was retired stays trusted | Bar one that has been away for long | It cannot be told from one that is down or is kept as a spare, and the time would rest on a clock |
+| Nodes accept an expired certificate if none was renewed, or if a clock is behind | Refuse a holder's earlier certificate once a later one has been seen | A machine that comes back from an old image, or a renewal that is undone, would be shut out. It does nothing where none was renewed |
+| | Go by the log's time labels as well as the own clock | One leader whose clock is ahead would then split a cluster in the middle of a renewal |

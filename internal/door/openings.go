@@ -68,7 +68,7 @@ func (d *Door) openPaths(batch map[datagram.Ticket]opening, key *ecdh.PrivateKey
 	var made []*path
 	t.mu.Lock()
 	for _, o := range batch {
-		if d.refusesPath(o.Ticket.KeyID(), o.Permit) {
+		if !d.passes.TakesAppends(o.Ticket, false) || d.refusesPath(o.Ticket.KeyID(), o.Permit) {
 			continue
 		}
 		if old := t.byTicket[o.Ticket]; old != nil && o.Number <= old.number {

@@ -85,7 +85,7 @@ func (d *Door) expirePaths(now int64) {
 			continue
 		}
 		p.mu.Lock()
-		if now > p.usedAt+int64(datagram.PathLifetime/beat) || p.Spent() || !d.passes.Knows(p.ticket) || d.refusesPath(p.keyID, p.permit) {
+		if now > p.usedAt+int64(datagram.PathLifetime/beat) || p.Spent() || !d.passes.TakesAppends(p.ticket, true) || d.refusesPath(p.keyID, p.permit) {
 			expired = append(expired, p)
 		}
 		p.mu.Unlock()

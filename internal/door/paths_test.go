@@ -151,9 +151,10 @@ func TestAnUnusedPathIsForgotten(t *testing.T) {
 }
 
 func TestAPathFromBeforeABarIsClosed(t *testing.T) {
-	r, _ := newPathRig(t)
+	r, opening := newPathRig(t)
 	r.door.passes.Learn(datagram.NewSecretOf(1), true)
-	for range datagram.OutdatedFor/time.Second + 1 {
+	r.arrive(opening, 1)
+	for range datagram.OutdatedPathsFor/time.Second + 1 {
 		if r.door.paths.count() != 1 {
 			t.Fatal("it is closed too early")
 		}
@@ -161,6 +162,14 @@ func TestAPathFromBeforeABarIsClosed(t *testing.T) {
 	}
 	if r.door.paths.count() != 0 {
 		t.Fatal("it is still open")
+	}
+	r.arrive(opening, 1)
+	r.link.Renew(&pb.RenewRequest{Session: &pb.Session{Secret: 1}, Number: 1})
+	packet := make([]byte, datagram.MaxSize)
+	r.arrive(packet[:must(r.far.Read(packet))], 1)
+	<-r.servers[0].Bundles // the pass still keeps a lease
+	if r.door.Close(); len(r.sent) > 0 || r.door.paths.count() != 0 {
+		t.Error("the old pass has opened a path")
 	}
 }
 

@@ -13,8 +13,11 @@ import (
 // A node that has been barred knows the secrets of its time. So each bar begins a higher generation of them, and no pass of an
 // earlier one leads to a pass of that. See journal/barred-certificates.md.
 
-// OutdatedFor is how long a door still takes the passes of an earlier generation. Datagrams alone keep a session for as long.
+// OutdatedFor is how long a door still takes renewals with the passes of an earlier generation. Datagrams alone keep a session for as long.
 const OutdatedFor = 2 * time.Minute
+
+// OutdatedPathsFor is how long their paths stay open, so that most clients have a new pass by then. They open no new path.
+const OutdatedPathsFor = 5 * time.Second
 
 // NewSecretOf returns a secret of a generation, which stands before it in decimal. Those of NewSecret are of generation 0.
 func NewSecretOf(generation uint64) []byte { return fmt.Appendf(nil, "%d:%s", generation, NewSecret()) }
@@ -42,10 +45,12 @@ func (i *Issuer) hasRunOut(s secret) bool {
 	return s.generation < i.current.generation && i.age > OutdatedFor
 }
 
-// Knows reports whether the door has the secret of a pass.
-func (i *Issuer) Knows(t Ticket) bool {
-	_, known := i.find(t.Secret())
-	return known
+// TakesAppends reports whether a pass may open a path, or may keep one that is open.
+func (i *Issuer) TakesAppends(t Ticket, isOpen bool) bool {
+	s, known := i.find(t.Secret())
+	i.mu.RLock()
+	defer i.mu.RUnlock()
+	return known && (s.generation >= i.current.generation || isOpen && i.age <= OutdatedPathsFor)
 }
 
 // DropOutdated forgets the client's passes if one that has come over its connection is of another generation, and reports whether it was.

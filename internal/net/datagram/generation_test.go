@@ -15,7 +15,7 @@ func TestAPassFromBeforeABarGetsNoSuccessorAndRunsOut(t *testing.T) {
 	}
 	door.Age(time.Second)
 	door.Learn(before, false) // from a server that has been away
-	if _, err := door.Open(old.sealRequest(renewal)); err == nil || door.Knows(old.ticket) {
+	if _, err := door.Open(old.sealRequest(renewal)); err == nil || door.TakesAppends(old.ticket, true) {
 		t.Error("the door still takes the pass")
 	}
 	must(door.Open(issue(newDoor(after)).sealRequest(renewal)))
