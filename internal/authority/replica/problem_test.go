@@ -1,12 +1,17 @@
 package replica
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/wal"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/monitor"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 func TestAFullDiskIsTheServersOwnProblem(t *testing.T) {
@@ -25,4 +30,15 @@ func TestALogWriteThatNeverEndsIsAHungDisk(t *testing.T) {
 			t.Errorf("after %v the problem is %q", stuck, got)
 		}
 	}
+}
+
+func TestAFailedSnapshotIsAProblemUntilAnotherSucceeds(t *testing.T) {
+	r := startAlone(t)
+	folder := filepath.Join(string(r.cfg.FS.(lowDisk).FS.(disk.Dir)), wal.SnapshotDir)
+	problem := func() string { return r.ownProblem(r.node.Status(), r.stored()) }
+	must(0, os.Rename(folder, folder+".away"))
+	r.space.freeLog.Store(true)
+	r.until("the problem is named", func() bool { return strings.Contains(problem(), "cannot save a snapshot") })
+	must(0, os.Rename(folder+".away", folder))
+	r.until("it has ended by itself", func() bool { return problem() == "" })
 }

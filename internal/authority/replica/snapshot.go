@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"io"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +50,39 @@ type snapshots struct {
 
 	size    atomic.Int64
 	writing atomic.Bool
+	failed  atomic.Pointer[snapshotFailure] // nil unless the last one failed
+}
+
+// snapshotFailure is the server's problem until a snapshot succeeds, since its log grows and erasures wait meanwhile.
+type snapshotFailure struct {
+	err        error
+	retryAfter time.Duration
+}
+
+func (s *snapshots) problem() string {
+	if f := s.failed.Load(); f != nil {
+		return strings.ToValidUTF8(fmt.Sprint("cannot save a snapshot, so its log grows and erasures wait: ", f.err), "?")
+	}
+	return ""
+}
+
+// noteSnapshot has a snapshot that failed tried again, ever more slowly.
+func (r *Replica) noteSnapshot(err error) {
+	const firstRetry, lastRetry = time.Second, time.Minute
+	if err == nil {
+		r.snapshots.failed.Store(nil)
+		return
+	}
+	f := &snapshotFailure{err, firstRetry}
+	if earlier := r.snapshots.failed.Load(); earlier != nil {
+		f.retryAfter = min(2*earlier.retryAfter, lastRetry)
+	}
+	r.snapshots.failed.Store(f)
+	r.tasks.Go(func() {
+		if clock.Sleep(r.ctx, r.cfg.Clock, f.retryAfter) == nil && r.snapshots.failed.Load() == f {
+			r.space.freeLog.Store(true)
+		}
+	})
 }
 
 func (s *snapshots) due(now time.Duration, inTurn bool) bool {
@@ -94,7 +129,7 @@ func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration) {
 			}
 			return err
 		})
-		if err != nil && r.ctx.Err() == nil {
+		if r.noteSnapshot(err); err != nil && r.ctx.Err() == nil {
 			r.space.appended.Add(covered)
 			r.cfg.Logger.Warn("cannot save a snapshot; the log grows until the next one", "index", e.Index, "error", err)
 		}

@@ -86,7 +86,7 @@ func (r *Replica) ownProblem(node consensus.Status, stored monitor.Stored) strin
 	if node.Leader == 0 && node.Problem != "" && r.checkVersion() != nil {
 		return node.Problem + "; its data is of an earlier version, and it refuses any node that still runs at that version, as its log then says"
 	}
-	return cmp.Or(node.Problem, stored.Problem)
+	return cmp.Or(node.Problem, stored.Problem, r.snapshots.problem())
 }
 
 // stored sums up the sets on this server's own disk.
