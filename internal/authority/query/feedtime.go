@@ -49,6 +49,9 @@ type timeSearch struct {
 	middle uint64
 	at     place
 	hit    bool
+	// sparse says that the last probe came to its end, so that the next takes all that is left. In a merged run, a
+	// probe of few events reads as much as one of none, so halving such a stretch would gain nothing.
+	sparse bool
 }
 
 type pass int
@@ -164,19 +167,20 @@ func (s *timeSearch) floor() uint64 {
 func (s *timeSearch) probe(ctx context.Context, h storage.History, at storage.At) error {
 	if s.middle == 0 {
 		from := s.floor()
-		if s.pass != passScan {
+		if s.pass != passScan && !s.sparse {
 			from += (s.late - from) / 2
 		}
 		s.middle, s.at = from, place{After: from}
 	}
 	s.hit = false
-	next, err := h.Page(ctx, at, storage.PageQuery{From: s.at.message(), Goal: s.late}, s)
+	goal := s.late
+	next, err := h.Page(ctx, at, storage.PageQuery{From: s.at.message(), Goal: goal}, s)
 	switch {
+	case err == nil && s.pass != passScan && next.GetAfter() >= goal:
+		s.middle, s.late, s.sparse = 0, s.middle, true
 	case s.hit:
-		s.middle = 0
+		s.middle, s.sparse = 0, false
 	case err != nil:
-	case s.pass != passScan && next.GetAfter() >= s.late:
-		s.middle, s.late = 0, s.middle
 	default:
 		s.at = placeOf(next)
 	}
