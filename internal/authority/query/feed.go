@@ -39,6 +39,9 @@ func (a Call) sendFeedPage(id uint64, req *pb.FeedRequest) (*pb.FeedResponse, er
 	if err := checkFeedSubject(req); err != nil {
 		return nil, err
 	}
+	if n := len(req.GetPrefix()); n > wire.MaxNameBytes+1 { // the server remembers what it learns of each prefix
+		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a feed's prefix of %d bytes is longer than any shard's name", n)
+	}
 	// An early page gets its barrier when it is confirmed, and never counts as caught up. This server has seen the feed's last page.
 	stale := a.push.Began() || a.isEarly && a.continues && a.server.KeepingUp()
 	if err := a.freshen(stale); err != nil {

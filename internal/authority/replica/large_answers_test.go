@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -47,5 +48,13 @@ func TestLargeAnswersAreMadeOnlyWhileTheirDoorHasRoom(t *testing.T) {
 		}
 		asking.Wait()
 		door.Close()
+	}
+}
+
+func TestAFeedsPrefixIsNoLongerThanAName(t *testing.T) {
+	r := startAlone(t)
+	r.call(feed(&pb.FeedRequest{Prefix: strings.Repeat("x", wire.MaxNameBytes) + "*"}))
+	if _, err := r.try(r.root, feed(&pb.FeedRequest{Prefix: strings.Repeat("x", 100_000)})); pb.CodeOf(err) != pb.Code_CODE_INVALID {
+		t.Errorf("a prefix of 100 kB gave %v", err)
 	}
 }
