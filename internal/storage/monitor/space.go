@@ -23,7 +23,7 @@ const (
 )
 
 // LacksReserve is the problem of a node with less than Reserve free.
-var LacksReserve = fmt.Sprintf("has less than its reserve of %d MiB free on its disk", Reserve>>20)
+var LacksReserve = fmt.Sprintf("has less than its reserve of %d MiB free on its disk, or too few free inodes", Reserve>>20)
 
 // Unclaimed returns a node's free space, less what the events in its bundle log will take in runs.
 func Unclaimed(report *pb.NodeReport) uint64 {

@@ -103,7 +103,16 @@ func (d Dir) SyncDir(dir string) error {
 func (d Dir) Free() (uint64, error) {
 	var st unix.Statfs_t
 	err := unix.Statfs(string(d), &st)
-	return freeBytes(&st), err
+	return usableBytes(&st), err
+}
+
+// usableBytes counts each of a file system's last inodes as 1 MiB at most, so that a node's reserve of bytes keeps some of them too.
+func usableBytes(st *unix.Statfs_t) uint64 {
+	const fewInodes = 256
+	if st.Ffree < min(fewInodes, st.Files/2) {
+		return min(freeBytes(st), st.Ffree<<20)
+	}
+	return freeBytes(st)
 }
 
 type osFile struct{ *os.File }

@@ -78,3 +78,14 @@ func TestPunchingSparesAFileThatHasAnotherLink(t *testing.T) {
 		t.Errorf("with one name, the file has the wrong bytes: %v", err)
 	}
 }
+
+func TestAFileSystemWithNoInodesLeftIsFull(t *testing.T) {
+	for _, c := range []struct{ inodes, left, want uint64 }{
+		{20000, 0, 0}, {20000, 100, 100 << 20}, {20000, 5000, 1 << 40},
+		{0, 0, 1 << 40}, {100, 100, 1 << 40}, // these do not count theirs
+	} {
+		if free := usableBytes(&unix.Statfs_t{Bavail: 1 << 28, Frsize: 4096, Files: c.inodes, Ffree: c.left}); free != c.want {
+			t.Errorf("with %d of %d inodes left, %d MiB are free", c.left, c.inodes, free>>20)
+		}
+	}
+}
