@@ -12,7 +12,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/query"
-	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
@@ -53,20 +53,11 @@ func (r *Replica) beginVerification() {
 		old.cancel()
 	}
 	release, snapshot, sources := r.controller.HoldTrimmed(), r.machine.BeginSnapshot(), query.AllSources(r.machine)
-	type streamState struct {
-		token wire.Token
-		first wire.Seq
-	}
-	var streams []streamState
-	snapshot.OnShard = func(token wire.Token, first wire.Seq) { streams = append(streams, streamState{token, first}) }
+	streams := new(state.StreamTable)
+	snapshot.OnShard = streams.Add
 	checkpoints := make([]storage.Checkpoint, len(sources))
 	for i, src := range sources {
-		checkpoints[i] = storage.Checkpoint{Index: v.index, Archived: controller.ArchivedRuns(r.machine, src.Set), Stream: func(id wire.ShardID) (wire.Token, wire.Seq) {
-			if int(id) >= len(streams) {
-				return 0, 0
-			}
-			return streams[id].token, streams[id].first
-		}}
+		checkpoints[i] = storage.Checkpoint{Index: v.index, Archived: controller.ArchivedRuns(r.machine, src.Set), Stream: streams.Of}
 	}
 	r.tasks.Go(func() {
 		defer close(v.done)
@@ -77,11 +68,11 @@ func (r *Replica) beginVerification() {
 		if v.err = r.awaitQuestion(ctx, v); v.err != nil {
 			return
 		}
-		state := sha256.New()
-		if _, v.err = r.stream(snapshot, state); v.err != nil {
+		sum := sha256.New()
+		if _, v.err = r.stream(snapshot, sum); v.err != nil {
 			return
 		}
-		v.digest = &pb.Digest{Index: v.index, State: state.Sum(nil)}
+		v.digest = &pb.Digest{Index: v.index, State: sum.Sum(nil)}
 		v.err = r.digestCopies(ctx, v.digest, sources, checkpoints)
 	})
 }
