@@ -22,7 +22,7 @@ The other options were worked out on paper only.
 
 - **The index is part of the run, and the writer derives it from the events.** So merges, trims, erasures, backups, the archive and repairs cover it with no code of their own. Each check of a run also derives the keys again, and compares their sum with the index's.
 - **A key names a stretch of the file, not a block.** The top already finds a page by its offset, so nothing more is kept.
-- **A merge sorts its keys 2 million at a time, through a scratch file.** One of 256 windows would otherwise hold 2.4 GB. A rewrite in a backup, a prune or a restore still sorts them in memory, at 16 bytes an event.
+- **A merge sorts its keys 2 million at a time, through a scratch file.** One of 256 windows would otherwise hold 2.4 GB. So does [a rewrite in a backup, a prune or a restore](bugs/backup-holds-a-trimmed-runs-whole-index-in-the-nodes-memory.md).
 - **Trimmed and lost events are listed too,** under two fixed hashes. A follower must hear that it may have missed some, and would otherwise have to read every page of spans. A feed's first page skips the trims, since it cannot have missed any.
 - **A door adds 3 bytes of each subject's hash to its bundle.** Without them every node would unpack every bundle, for about 0.7 µs an event in all, or a lookup would unpack a whole window, for 250 ms.
 - **A rare subject's events come in the log's order.** A run is sorted by stream, which would shuffle a parcel that changes shards. With more than 128 blocks in one run, the run's order is used, so that a page stays bounded.

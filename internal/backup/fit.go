@@ -104,7 +104,7 @@ type fitted struct {
 }
 
 // write writes the run, and only copies it if it fits as it is.
-func (f *fitted) write(dst io.Writer, stored storedRun) (run.Info, error) {
+func (f *fitted) write(dst io.Writer, stored storedRun, scratch func() (Scratch, error)) (run.Info, error) {
 	if !f.holdsTrimmed && !f.outlasts && len(f.ends)+len(f.holes) == 0 {
 		_, err := io.CopyBuffer(dst, io.NewSectionReader(stored.file, 0, stored.Bytes), make([]byte, bufferSize))
 		return stored.Info, err
@@ -114,7 +114,7 @@ func (f *fitted) write(dst io.Writer, stored storedRun) (run.Info, error) {
 		spans.Cursor = f.run.Seek(stored.file, 0, 0)
 		defer spans.Close()
 		return run.Write(context.Background(), dst, run.Contents{Header: f.run.Header(), Spans: &spans, Ended: f.run.Ended(), Cuts: f.run.Cuts(), First: f.backup.firstKept,
-			Version3: f.run.Version3()})
+			Scratch: scratch, Version3: f.run.Version3()})
 	})
 }
 
@@ -168,7 +168,7 @@ func (f *fitted) takeHole() bool {
 }
 
 // mergeRuns writes so many consecutive runs of a set as one, without their trimmed events.
-func (b *Backup) mergeRuns(ctx context.Context, dst io.Writer, first, count int) (run.Info, error) {
+func (b *Backup) mergeRuns(ctx context.Context, dst io.Writer, first, count int, scratch func() (Scratch, error)) (run.Info, error) {
 	cursors, readers, starts := make([]run.Cursor, count), make([]*run.Reader, count), b.nexts()
 	for i := range slices.Backward(cursors) {
 		f, err := b.fit(first+i, starts)
@@ -179,6 +179,6 @@ func (b *Backup) mergeRuns(ctx context.Context, dst io.Writer, first, count int)
 		cursors[i], readers[i] = f, f.run
 	}
 	c := run.Merged(readers, cursors, b.runs[first].Level+1)
-	c.First = b.firstKept
+	c.First, c.Scratch = b.firstKept, scratch
 	return run.Write(ctx, dst, c)
 }

@@ -48,7 +48,7 @@ func TestARestoreNoticesARunThatComesOutOtherwiseASecondTime(t *testing.T) {
 		f, err := b.fit(0, b.nexts())
 		must(t, err)
 		f.ends[0] ^= fault
-		if _, err = f.write(onWrite(func() { f.ends[0] = 41 }), b.runs[0]); (err != nil) != (fault != 0) {
+		if _, err = f.write(onWrite(func() { f.ends[0] = 41 }), b.runs[0], nil); (err != nil) != (fault != 0) {
 			t.Errorf("with the fault %d it gave %v", fault, err)
 		}
 		f.Close()

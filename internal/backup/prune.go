@@ -286,7 +286,7 @@ func (p *pruning) shrink(ctx context.Context, objects []object) error {
 			if err != nil {
 				return run.Info{}, err
 			}
-			return r.WriteKept(ctx, d, p.oldest.runs[i].file, p.oldest.firstKept)
+			return r.WriteKept(ctx, d, p.oldest.runs[i].file, p.oldest.firstKept, p.Scratch)
 		})
 	}), unread)
 }
@@ -350,7 +350,7 @@ func (p *pruning) merge(ctx context.Context, objects []object) error {
 			parts := objects[first:][:len(group)]
 			sparse, err := p.isSparse(ctx, parts)
 			if err == nil && sparse {
-				err = p.replace(ctx, parts, func(d io.Writer) (run.Info, error) { return p.oldest.mergeRuns(ctx, d, first, len(parts)) })
+				err = p.replace(ctx, parts, func(d io.Writer) (run.Info, error) { return p.oldest.mergeRuns(ctx, d, first, len(parts), p.Scratch) })
 			}
 			if err != nil {
 				return err

@@ -196,6 +196,10 @@ func (b *Backup) Unpack(folder disk.FS, node uint64) error {
 
 func (b *Backup) unpack(folder disk.FS, sets []wire.SetID) error {
 	var starts []wire.Seq
+	drafts := map[wire.SetID]*disk.Drafts{}
+	for _, set := range sets {
+		drafts[set] = disk.NewDrafts(folder, storage.RunsDir(set))
+	}
 	copies, failed := errgroup.WithContext(context.Background())
 	copies.SetLimit(runsAtOnce)
 	for i, stored := range slices.Backward(b.runs) {
@@ -210,13 +214,13 @@ func (b *Backup) unpack(folder disk.FS, sets []wire.SetID) error {
 		}
 		copies.Go(func() error {
 			defer f.Close()
-			return install(folder, stored, f)
+			return install(folder, stored, f, drafts[stored.set])
 		})
 	}
 	return copies.Wait()
 }
 
-func install(folder disk.FS, stored storedRun, f *fitted) error {
+func install(folder disk.FS, stored storedRun, f *fitted, drafts *disk.Drafts) error {
 	dir := storage.RunsDir(stored.set)
 	if err := folder.MkdirAll(dir); err != nil {
 		return err
@@ -224,7 +228,7 @@ func install(folder disk.FS, stored storedRun, f *fitted) error {
 	draft := filepath.Join(dir, fmt.Sprint("unpacking-", stored.Through))
 	var info run.Info
 	err := disk.Replace(folder, draft, func(w io.Writer) (err error) {
-		info, err = f.write(w, stored)
+		info, err = f.write(w, stored, func() (Scratch, error) { return catalog.ScratchAmong(drafts) })
 		return err
 	})
 	if err != nil {

@@ -67,7 +67,9 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, t
 			if trimmed, err := h.HoldsTrimmed(first); err != nil {
 				return r.Info, err
 			} else if trimmed {
-				return run.WriteTwice(dst, func(dst io.Writer) (run.Info, error) { return h.WriteKept(ctx, dst, blocks, first) })
+				return run.WriteTwice(dst, func(dst io.Writer) (run.Info, error) {
+					return h.WriteKept(ctx, dst, blocks, first, s.scratchLeaving(logRoom))
+				})
 			}
 			return r.Info, copyWhole(ctx, &teeAt{src: blocks, dst: dst}, r, h)
 		})
@@ -81,7 +83,7 @@ func (s *set) exportRun(ctx context.Context, r catalog.Run, h *catalog.Handle, t
 		write := func(dst io.Writer) (run.Info, error) {
 			contents := h.Part(blocks, part, unknownNext)
 			defer contents.Spans.Close()
-			contents.First, contents.Scratch = first, s.catalog.Scratch
+			contents.First, contents.Scratch = first, s.scratchLeaving(logRoom)
 			return run.Write(ctx, dst, contents)
 		}
 		if err := add(func(dst io.Writer) (run.Info, error) { return run.WriteTwice(dst, write) }); err != nil {

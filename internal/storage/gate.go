@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // This file is the only one that removes, replaces or moves a set's events, which the linter enforces. Each function
@@ -166,7 +167,11 @@ func (s *set) trustParts(index *catalog.Draft) {
 		return // the next try may
 	}
 	defer h.Release()
-	for _, cut := range h.Cuts() {
+	s.trustCuts(h.Cuts())
+}
+
+func (s *set) trustCuts(cuts []run.Cut) {
+	for _, cut := range cuts {
 		if own, _ := s.catalog.Runs().Next(cut.Index - 1); own.Through == cut.Index && own.Digest == cut.Digest && cut.Digest != 0 {
 			s.learn(cut)
 		}

@@ -234,7 +234,7 @@ func (h local) Expire(ctx context.Context, at At, rules Retention) error {
 		if err := h.sharesHistory(at); err != nil {
 			return err
 		}
-		return s.expire(ctx, at.Index, rules)
+		return orElsewhere(ctx, s.expire(ctx, at.Index, rules))
 	})
 }
 

@@ -206,11 +206,11 @@ func (e *estimates) indexBytes(in catalog.Run) int64 {
 
 // shrink rewrites a claimed run without its trimmed events, if the disk has room for what it keeps.
 func (r round) shrink(c *claim, in catalog.Run, first firstKept) (run.Info, error) {
-	if in.Archived && !r.mayFetch(c, in.Bytes) || !r.hasRoomBeside(c, in.Bytes+shrinkMargin) {
+	if in.Archived && !r.mayFetch(c, c.bytes) || !r.hasRoomBeside(c, c.bytes+shrinkMargin) {
 		var kept, need int64
 		if err := r.withIndex(r.ctx, in, func(h *catalog.Handle) (err error) {
 			kept, err = h.KeptBytes(first)
-			need = kept + in.Bytes - h.IndexOffset()
+			need = kept + in.Bytes - h.IndexOffset() + int64(float64(c.scratch)*float64(kept)/float64(max(h.IndexOffset(), 1)))
 			return err
 		}); err != nil {
 			return run.Info{}, err

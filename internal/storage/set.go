@@ -206,7 +206,7 @@ func (s *set) report() *pb.SetReport {
 	}
 	for i, w := range l.windows {
 		if !l.inRuns(w) {
-			if r.UnsortedBytes += uint64(w.PackedBytes()); i < len(l.windows)-1 {
+			if r.UnsortedBytes += uint64(w.RunBytes()); i < len(l.windows)-1 {
 				r.UnsortedWindows++
 			}
 		}

@@ -39,8 +39,8 @@ type upkeep struct {
 // claim is a stretch of the log whose runs a job is replacing.
 type claim struct {
 	run.Extent
-	// bytes is the most that the job may write.
-	bytes int64
+	// bytes is the most that the job may write, and scratch the part of that which is in scratch files.
+	bytes, scratch int64
 	// ending is the set's erasure.ending when the job began.
 	ending uint64
 	// merging says that the node is making a merged run itself, so that its peers need not.
@@ -117,13 +117,13 @@ func (s *set) claimToErase(parts catalog.Runs) *claim {
 
 // widen makes a claim be for some runs, unless another job has any of them.
 func (s *set) widen(c *claim, parts catalog.Runs) bool {
-	extent := parts.Joined(0)
+	extent, scratch := parts.Joined(0), s.scratchBytes(parts)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if slices.ContainsFunc(s.claims, func(o *claim) bool { return o != c && o.After < extent.Through && extent.After < o.Through }) {
 		return false
 	}
-	if c.Extent, c.bytes = extent, parts.Bytes(); !slices.Contains(s.claims, c) {
+	if c.Extent, c.bytes, c.scratch = extent, parts.Bytes()+scratch, scratch; !slices.Contains(s.claims, c) {
 		c.ending, s.claims = s.erasure.ending.Load(), append(s.claims, c)
 	}
 	return true

@@ -156,7 +156,7 @@ func BenchmarkErase(b *testing.B) {
 	first := func(id wire.ShardID) wire.Seq { return 1 + wire.Seq(1-min(id, 1))<<40 }
 	began := cpuTime()
 	for b.Loop() {
-		kept, err := r.WriteKept(b.Context(), io.Discard, bytes.NewReader(file.Bytes()), first)
+		kept, err := r.WriteKept(b.Context(), io.Discard, bytes.NewReader(file.Bytes()), first, nil)
 		if must(b, err); kept.Events != streams*each-each {
 			b.Fatalf("it kept %d events", kept.Events)
 		}

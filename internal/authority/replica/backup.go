@@ -66,7 +66,7 @@ func (r *Replica) Backup(ctx context.Context, commit func(context.Context, *pb.R
 		if want.Checked {
 			_, err = io.CopyBuffer(w, from, make([]byte, 256<<10))
 		} else {
-			_, err = backup.Relay(w, from, r.scratch, func(b *backup.Backup) error { return r.checkNoneLost(ctx, b) })
+			_, err = backup.Relay(w, from, r.storage.Scratch, func(b *backup.Backup) error { return r.checkNoneLost(ctx, b) })
 		}
 		_ = from.CloseWithError(err)
 		return err
@@ -123,16 +123,14 @@ func (r *Replica) takeBackup(ctx context.Context, commit func(context.Context, *
 		return r.unavailable("is too far behind to take a backup")
 	}
 	// What was trimmed as of the cut stays out of the backup, though it may still be on a disk.
-	firsts := make([]wire.Seq, 0, t.manifest.Shards)
-	t.trims.OnShard = func(_ wire.Token, first wire.Seq) { firsts = append(firsts, first) }
+	streams := new(state.StreamTable)
+	t.trims.OnShard = streams.Add
 	if _, err := r.stream(t.trims, io.Discard); err != nil {
 		return err
 	}
 	first := func(id wire.ShardID) wire.Seq {
-		if int(id) >= len(firsts) {
-			return 1
-		}
-		return firsts[id]
+		_, first := streams.Of(id)
+		return max(first, 1)
 	}
 	exports := make([]*export, len(t.sources))
 	for set, src := range t.sources {

@@ -8,7 +8,7 @@ import (
 func TestATemporaryFileLeavesTheDiskItsReserve(t *testing.T) {
 	r := startAlone(t)
 	r.until("the node hosts its set", func() bool { return r.backUp(io.Discard) == nil })
-	f, got := must(r.scratch()), make([]byte, 5)
+	f, got := must(r.storage.Scratch()), make([]byte, 5)
 	defer f.Close()
 	must(f.WriteAt([]byte("bytes"), 0))
 	if must(f.ReadAt(got, 0)); string(got) != "bytes" {

@@ -197,3 +197,24 @@ func FromAny[T any](ctx context.Context, nodes []*pb.Member, get func(*pb.Member
 	}
 	return none, fmt.Errorf("no peer gave a copy (%s)", strings.Join(reasons, "; "))
 }
+
+// ReaderAt reads parts of another node's blob, each by a call of its own.
+func (e *Exchange) ReaderAt(ctx context.Context, from *pb.Member, name string) io.ReaderAt {
+	return rangeReader(func(offset uint64) fetched { return e.fetchRange(ctx, from, name, offset) })
+}
+
+type rangeReader func(offset uint64) fetched
+
+func (fetch rangeReader) ReadAt(p []byte, offset int64) (n int, err error) {
+	for n < len(p) && err == nil {
+		f := fetch(uint64(offset) + uint64(n))
+		if err = f.err; err != nil {
+			break
+		} else if len(f.data) == 0 {
+			err = io.EOF
+		}
+		n += copy(p[n:], f.data)
+		buffers.Put(f.buf)
+	}
+	return n, err
+}

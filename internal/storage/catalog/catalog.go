@@ -132,12 +132,15 @@ func (c *Catalog) Draft(write func(io.Writer) (Run, error)) (*Draft, error) {
 }
 
 // Scratch makes a file that is removed when it is closed, or else by the next Open.
-func (c *Catalog) Scratch() (run.Scratch, error) {
-	name, f, err := c.drafts.Create()
+func (c *Catalog) Scratch() (run.Scratch, error) { return ScratchAmong(c.drafts) }
+
+// ScratchAmong is Scratch for a folder of runs that is not open.
+func ScratchAmong(drafts *disk.Drafts) (run.Scratch, error) {
+	name, f, err := drafts.Create()
 	if err != nil {
 		return nil, err
 	}
-	return scratch{f, c.drafts, name}, nil
+	return scratch{f, drafts, name}, nil
 }
 
 type scratch struct {

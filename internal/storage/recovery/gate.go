@@ -26,7 +26,7 @@ func (e *entry) finishPunch(r catalog.Run) error {
 		return nil
 	}
 	return e.install(func(dst io.Writer) (catalog.Run, error) {
-		info, err := h.WriteKept(e.ctx, dst, h.File, func(wire.ShardID) wire.Seq { return math.MaxInt64 })
+		info, err := h.WriteKept(e.ctx, dst, h.File, func(wire.ShardID) wire.Seq { return math.MaxInt64 }, e.Catalog.Scratch)
 		return catalog.Run{Info: info}, err
 	})
 }

@@ -25,6 +25,11 @@ type keySorter struct {
 	spilled int64
 }
 
+// ScratchBytes returns the most that the keys and the index of the run take in scratch files while it is written anew.
+func (r *Reader) ScratchBytes() int64 {
+	return 8*int64(r.summary.Keys) + r.info.Bytes - r.IndexOffset()
+}
+
 func (w *writer) addKey(k subjectKey) {
 	s := &w.sorter
 	if s.count, s.keys = s.count+1, append(s.keys, k); len(s.keys) < keysAtOnce || w.makeScratch == nil || w.err != nil {

@@ -75,7 +75,7 @@ func TestARewriteCopiesTheBlocksThatLoseNothingAndASampleForeseesItsSize(t *test
 			return 1
 		}
 		var copied, recoded bytes.Buffer
-		info, err := r.WriteKept(t.Context(), &copied, bytes.NewReader(file), first)
+		info, err := r.WriteKept(t.Context(), &copied, bytes.NewReader(file), first, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -103,7 +103,7 @@ func TestARewriteCopiesTheBlocksThatLoseNothingAndASampleForeseesItsSize(t *test
 func TestARewriteCopiesNoDamagedBlock(t *testing.T) {
 	file, r, _ := openSample(t, 100)
 	file[10]++
-	if _, err := r.WriteKept(t.Context(), io.Discard, bytes.NewReader(file), func(wire.ShardID) wire.Seq { return 1 }); err == nil {
+	if _, err := r.WriteKept(t.Context(), io.Discard, bytes.NewReader(file), func(wire.ShardID) wire.Seq { return 1 }, nil); err == nil {
 		t.Error("it wrote a run")
 	}
 }

@@ -38,10 +38,10 @@ func (r *Reader) KeepsAny(first func(wire.ShardID) wire.Seq) (bool, error) {
 }
 
 // WriteKept writes a run of the same extent, without the events below each stream's first kept number.
-func (r *Reader) WriteKept(ctx context.Context, dst io.Writer, blocks io.ReaderAt, first func(wire.ShardID) wire.Seq) (Info, error) {
+func (r *Reader) WriteKept(ctx context.Context, dst io.Writer, blocks io.ReaderAt, first func(wire.ShardID) wire.Seq, scratch func() (Scratch, error)) (Info, error) {
 	c := r.Seek(blocks, 0, 0)
 	defer c.Close()
-	return Write(ctx, dst, Contents{Header: r.Header(), Spans: c, Ended: r.Ended(), Cuts: r.cuts, First: first, Version3: r.Version3()})
+	return Write(ctx, dst, Contents{Header: r.Header(), Spans: c, Ended: r.Ended(), Cuts: r.cuts, First: first, Scratch: scratch, Version3: r.Version3()})
 }
 
 // firsts asks for a stream's first kept number once, while its spans follow each other.

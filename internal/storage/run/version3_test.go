@@ -134,7 +134,7 @@ func TestTheSubjectIndexFollowsMergesTrimsAndParts(t *testing.T) {
 		return 1
 	}
 	var file bytes.Buffer
-	if _, err := merged.WriteKept(t.Context(), &file, merged.blocks(), first); err != nil {
+	if _, err := merged.WriteKept(t.Context(), &file, merged.blocks(), first, nil); err != nil {
 		t.Fatal(err)
 	}
 	kept, want := openFile(t, file.Bytes()), mergedFrom(merged)

@@ -84,6 +84,16 @@ func (w *Window) PackedBytes() int64 {
 	return w.packed
 }
 
+// RunBytes is about the most that the indexed bundles take in a run. A bundle compresses equal events of several streams to one, and a run does not.
+func (w *Window) RunBytes() int64 {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	if w.indexed == 0 {
+		return 0
+	}
+	return max(w.packed, int64(w.totals[w.indexed-1].eventBytes))
+}
+
 // Weight is about the memory that sorting the indexed bundles takes.
 func (w *Window) Weight() int {
 	const appendWeight = 32
