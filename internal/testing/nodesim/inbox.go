@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -18,6 +19,8 @@ var inboxShards = []string{"inbox/0", "inbox/1", "inbox/2"}
 
 // published is all that producers were told, and where readers have found their events.
 type published struct {
+	vouched atomic.Bool // so a recovery may have stopped the producers that have names
+
 	mu        sync.Mutex
 	confirmed map[string]uint64 // one past each producer's last
 	places    map[string]place  // by payload; the token stands for the partition
@@ -42,7 +45,12 @@ func (w *world) produce(name string) {
 	defer sending.Wait()
 	for p.rest(w.loaded, d.upTo(500*time.Millisecond)) {
 		id := pick(d, "", name, ids[max(len(ids)-1-d.IntN(4), 0)])
-		forgotten := func(err error) bool { return errors.Is(err, driftproof.ErrForgotten) && id != name }
+		mayStop := func(err error) bool {
+			if id != name {
+				return errors.Is(err, driftproof.ErrForgotten)
+			}
+			return errors.Is(err, driftproof.ErrConflict) && strings.Contains(err.Error(), "has been recovered") && w.inbox.vouched.Load()
+		}
 		w.inbox.mu.Lock()
 		first := max(w.inbox.confirmed[id], 1)
 		w.inbox.mu.Unlock()
@@ -51,7 +59,7 @@ func (w *world) produce(name string) {
 			err = producer.Send(ctx, publishedEvent(producer.ID(), producer.Next()))
 			p.rest(ctx, d.upTo(time.Microsecond, 20*time.Millisecond))
 		}
-		if !forgotten(err) {
+		if !mayStop(err) {
 			w.must(err, name+" publishing")
 		}
 		if producer == nil {
@@ -60,7 +68,7 @@ func (w *world) produce(name string) {
 		ids = append(ids, producer.ID())
 		sending.Go(func() {
 			next, err := producer.Flush(ctx)
-			if !forgotten(err) {
+			if !mayStop(err) {
 				w.must(err, name+" flushing")
 			}
 			w.inbox.mu.Lock()
