@@ -315,8 +315,8 @@ func (a Admin) FindLoss(ctx context.Context) (Loss, error) {
 
 // AcceptLoss gives up the events that are gone from every disk of their set, so that the set goes on. They leave a gap, at which
 // a read ends with a TrimmedError, unless their stream is in Loss.Trimmed. It fails with ErrRefused if it would have to delete
-// an event that can be read, as FindLoss then does, or give up more than this leader's last
-// FindLoss has listed. If it fails, call FindLoss and then AcceptLoss again.
+// an event that can be read, as FindLoss then does, or give up any event that this leader's last FindLoss has not listed.
+// So call FindLoss first, and both again after a failure.
 func (a Admin) AcceptLoss(ctx context.Context) (Loss, error) {
 	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS)
 }

@@ -110,6 +110,7 @@ The last column marks each entry whose design has been replaced since.
 | [archive-checks](archive-checks.md) | When to trust that the archive has a run | In part, by [archive-address](archive-address.md): how a set knows its archive |
 | [s3-library](s3-library.md) | Keeping one S3 library of two | |
 | [archive-address](archive-address.md) | Recording where the archive is, and moving it | |
+| [searching-before-a-loss](searching-before-a-loss.md) | The places that are searched before events count as lost, moved or erased | |
 | [erasure](erasure.md) | Removing trimmed events from every disk | |
 | [backup-and-restore](backup-and-restore.md) | Backups, and why a restore is a new cluster | In part, by the next three |
 | [what-a-restore-carries](what-a-restore-carries.md) | Keys, trimmed events and old folders in a restore | |

@@ -229,6 +229,7 @@ func aSaveWhoseRecordWasLostHasAnUnknownOutcome(w *world) {
 		w.must(n.Start(w.ctx))
 	}
 	w.await("the loss is accepted", func() bool {
+		_, _ = admin.FindLoss(w.ctx) // or else the next call is refused
 		_, err := admin.AcceptLoss(w.ctx)
 		status, failed := admin.Status(w.ctx)
 		return err == nil && failed == nil && len(status.Reasons) == 0

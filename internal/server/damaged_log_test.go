@@ -110,7 +110,7 @@ func TestAnUnsealedEventThatEveryLogHasLostCanBeGivenUp(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	c.damageUnsealed("rare", c.layout.Servers)
 	c.until("the loss is accepted", func() bool {
-		_, err := c.client.Admin().AcceptLoss(c.ctx)
+		_, err := c.acceptLoss()
 		return err == nil
 	})
 	if info, err := c.client.Describe(c.ctx, "rare"); err != nil || info.First != 2 {

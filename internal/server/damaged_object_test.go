@@ -84,7 +84,7 @@ func loseLastStream(t *testing.T, damage func(object []byte) []byte, read bool) 
 		if read {
 			c.meetDamage(1)
 		}
-		loss, err := c.client.Admin().AcceptLoss(c.ctx)
+		loss, err := c.acceptLoss()
 		if err == nil && loss.Streams != 1 {
 			t.Fatalf("the loss is %+v", loss)
 		}

@@ -46,7 +46,7 @@ func TestALostBundleCostsItsStreamsNoEarlierEvent(t *testing.T) {
 	var loss driftproof.Loss
 	c.until("the loss is accepted", func() bool {
 		var err error
-		loss, err = c.client.Admin().AcceptLoss(c.ctx)
+		loss, err = c.acceptLoss()
 		return err == nil
 	})
 	if loss.Streams != historyStreams || loss.Lost[0].Before != 121 {

@@ -11,7 +11,6 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/storage/archive"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func (c *historyCluster) findLoss() (loss driftproof.Loss) {
@@ -66,7 +65,7 @@ func TestNoMoreIsGivenUpThanWasListed(t *testing.T) {
 	}
 }
 
-func TestKnownBugANewLeaderGivesUpMoreThanWasListed(t *testing.T) {
+func TestANewLeaderGivesUpNothingThatItHasNotListed(t *testing.T) {
 	c := startRoomyCluster(t)
 	servers := c.holders
 	c.useStorageNodes()
@@ -74,19 +73,13 @@ func TestKnownBugANewLeaderGivesUpMoreThanWasListed(t *testing.T) {
 	c.check(c.client.Admin().Erase(c.ctx)) // which seals
 	c.check(c.write(20))
 	c.loseFolders("bundles")
-	listed := c.findLoss()
+	c.findLoss()
 	for _, n := range servers {
 		c.stop(n)
 		c.start(n)
 	}
 	c.loseFolders("runs")
-	var loss driftproof.Loss
-	c.until("the loss is accepted, or refused as unlisted", func() bool {
-		var err error
-		loss, err = c.client.Admin().AcceptLoss(c.ctx)
-		return err == nil || strings.Contains(err.Error(), "last listed")
-	})
-	knownbug.Expect(t, loss.TrimmedStreams > listed.TrimmedStreams, "a new leader trims streams that the dry run did not list")
+	c.wantLossRefused("last listed")
 }
 
 // replaceLastCopy has a stopped node replaced, which alone has the runs whose objects are lost.

@@ -46,7 +46,7 @@ func TestALostObjectIsReportedAndCanBeGivenUp(t *testing.T) {
 		return err == nil && status.Health == driftproof.Degraded && strings.Contains(fmt.Sprint(status.Reasons), slices.Min(names))
 	})
 
-	loss, err := c.client.Admin().AcceptLoss(c.ctx)
+	loss, err := c.acceptLoss()
 	if c.check(err); loss.Streams != historyStreams {
 		t.Fatalf("the loss is %+v", loss)
 	}

@@ -132,7 +132,7 @@ func (c *historyCluster) loseRuns(pattern string) {
 		}
 	})
 	c.until("the loss is accepted", func() bool {
-		loss, err := c.client.Admin().AcceptLoss(c.ctx)
+		loss, err := c.acceptLoss()
 		return err == nil && loss.Streams == 1
 	})
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
-// digestOf reads all the set's history on this node's disk.
+// digestOf reads all the set's history on this node's disk. It fails unless the object of each archived run is there too, since that is the only copy.
 func (s *set) digestOf(ctx context.Context, at Checkpoint) (Digest, error) {
 	archived := archiver.Counting(at.Archived)
 	d := digester{ctx: ctx, at: at, Digest: Digest{Archived: archived.Reach(catalog.Origin)}}
@@ -45,7 +45,14 @@ func (s *set) digestOf(ctx context.Context, at Checkpoint) (Digest, error) {
 			return Digest{}, err
 		}
 	}
-	return d.Digest, nil
+	return d.Digest, s.attempt(ctx, func(l *layout) (err error) {
+		for _, r := range archiver.Counting(l.state.GetArchived()) {
+			if r.Events > 0 && err == nil {
+				err = s.archiver.Reach(ctx, r)
+			}
+		}
+		return err
+	})
 }
 
 type digester struct {

@@ -110,6 +110,22 @@ func (s *set) saveBegan() error {
 	return err
 }
 
+// installUnerased takes runs from a place that the latest erasure may have missed. The disk first becomes like an old one,
+// on which that erasure is done again, and which shares no run until that is clean.
+func (s *set) installUnerased(drafts []*catalog.Draft) error {
+	s.jobs[JobErase].Lock()
+	defer s.jobs[JobErase].Unlock()
+	if e := &s.erasure; slices.ContainsFunc(drafts, func(d *catalog.Draft) bool { return !d.Archived && !e.isClean(e.asked.Load(), d.Info) }) {
+		e.ended.Store(0)
+		e.before.Store(0)
+		if err := cmp.Or(disk.WriteNumber(s.fs, beganFile, 0), disk.WriteNumber(s.fs, erasedFile, 0)); err != nil {
+			discard(drafts)
+			return err
+		}
+	}
+	return s.install(drafts...)
+}
+
 // demand returns the erasure for which a peer's run must be clean.
 func (s *set) demand() uint64 {
 	e := s.layout.Load().state.GetErasure()

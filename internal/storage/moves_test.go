@@ -48,17 +48,16 @@ func setAt(t *testing.T, h *history, r *record, open func(string, uint32) (archi
 
 func (n *node) moveTo(address string) {
 	n.t.Helper()
-	current := sets.CurrentPlace(n.places)
-	copies, err := n.node.archive.CopyAt(n.t.Context(), current, address)
+	folder, copies, err := n.node.archive.TakeOver(n.t.Context(), n.places, nil, address)
 	must(n.t, err)
-	must(n.t, n.tryClaim(archiver.Offer{Address: address, Folder: current.GetFolder() + 1, MayMakeFolder: true}))
+	must(n.t, n.tryClaim(archiver.Offer{Address: address, Folder: folder, MayMakeFolder: true}))
 	n.commit(copies...)
 }
 
 // tryEmpty empties the places that the archive has left, and calls step before each object.
 func (n *node) tryEmpty(step func()) (failure error) {
 	for _, p := range sets.LeftPlaces(n.places) {
-		err := n.node.archive.Empty(n.t.Context(), p, sets.CurrentPlace(n.places), func(int) { step() })
+		err := n.node.archive.Empty(n.t.Context(), p, sets.CurrentPlace(n.places), func() []string { return archiver.CommittedObjects(n.voter.id, n.archived) }, func(int) { step() })
 		if failure = errors.Join(failure, err); err == nil {
 			n.commit(&pb.ArchivePlace{Address: p.GetAddress(), Folder: p.GetFolder(), Claim: p.GetClaim(), Emptied: true})
 		}

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"io"
 	"math"
 	"slices"
 
@@ -51,14 +52,28 @@ func (n *Node) SurveyRuns(ctx context.Context, id wire.SetID, listed []run.Exten
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error { return s.salvager.SurveyRuns(ctx, listed, yield) })
 }
 
+// withFiles makes a call that needs no ledger, and so can go to a node that the set has dropped.
+func (n *Node) withFiles(id wire.SetID, call func(*set) error) error {
+	s, err := n.serving(id)
+	if err != nil {
+		return err
+	}
+	s.calls.RLock()
+	defer s.calls.RUnlock()
+	if s.ctx.Err() != nil {
+		return errClosed
+	}
+	return call(s)
+}
+
 // SurveyBundles implements Salvager.
 func (n *Node) SurveyBundles(ctx context.Context, id wire.SetID, verdicts []*pb.Verdict, yield func(salvage.Holding)) error {
-	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error { return s.salvager.SurveyBundles(ctx, verdicts, yield) })
+	return n.withFiles(id, func(s *set) error { return s.salvager.SurveyBundles(ctx, verdicts, yield) })
 }
 
 // SurveyVerdicts implements Salvager.
-func (n *Node) SurveyVerdicts(ctx context.Context, id wire.SetID, yield func(*pb.NotedWindow)) error {
-	return local{n, id}.long(ctx, At{}, func(_ context.Context, s *set) error {
+func (n *Node) SurveyVerdicts(_ context.Context, id wire.SetID, yield func(*pb.NotedWindow)) error {
+	return n.withFiles(id, func(s *set) error {
 		s.salvager.Noted(yield)
 		return nil
 	})
@@ -66,6 +81,9 @@ func (n *Node) SurveyVerdicts(ctx context.Context, id wire.SetID, yield func(*pb
 
 // StandIn implements Salvager.
 func (n *Node) StandIn(ctx context.Context, id wire.SetID, lost salvage.Holding) error {
+	if lost.Object == salvage.BundlesUnplaced {
+		return n.withFiles(id, func(s *set) error { return s.salvager.StandIn(ctx, lost) })
+	}
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error { return s.salvager.StandIn(ctx, lost) })
 }
 
@@ -148,7 +166,24 @@ func (v salvagedSet) CopyBundle(ctx context.Context, from *pb.Member, verdict *p
 	return <-stored
 }
 
+func (v salvagedSet) LoadFrom(ctx context.Context, from []*pb.Member, verdict *pb.Verdict) ([]byte, error) {
+	return v.s.fetchBundleFrom(ctx, from, verdict, func(error) {})
+}
+
+func (v salvagedSet) FetchAsItIs(ctx context.Context, from *pb.Member, r catalog.Run, dst io.Writer) error {
+	return v.s.node.blobs.Fetch(ctx, from, runBlob(v.s.id, 0, r), r.Bytes, dst)
+}
+
+func (v salvagedSet) InstallUnerased(drafts ...*catalog.Draft) error {
+	return v.s.installUnerased(drafts)
+}
+
+func (v salvagedSet) IsMember() bool { return v.s.layout.Load().state != nil && !v.s.unlisted.Load() }
+
 func (v salvagedSet) LastCopies() (names []wire.BundleName) {
+	if !v.IsMember() {
+		return v.s.log.Names(bundlelog.Windows{End: math.MaxUint64})
+	}
 	v.s.mu.Lock()
 	defer v.s.mu.Unlock()
 	for _, c := range v.s.lastCopies {

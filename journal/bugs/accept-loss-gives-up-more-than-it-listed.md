@@ -14,7 +14,7 @@ The answer had one number for each stream, and nothing tied the two runs togethe
 
 ## Fix
 
-The answer says before which number each stream is trimmed, and lists the trimmed streams first. The leader remembers its last dry run, and refuses to give up more for any stream. It remembers that in memory only: a real run with no dry run is documented, and must still work.
+The answer says before which number each stream is trimmed, and lists the trimmed streams first. The leader remembers its last dry run, and refuses to give up more for any stream. It remembers that in memory only, which led to [another bug](accept-loss-gives-up-a-stream-that-no-dry-run-listed.md).
 
 ## Cost
 

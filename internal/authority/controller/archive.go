@@ -14,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
@@ -198,7 +199,7 @@ func (c *Controller) emptyLeftPlaces(s *RaftView, v archiveView) (failure error)
 	}
 	for _, p := range left {
 		ctx, stop := c.whilePlacesStay(s, current, p)
-		err := places.Empty(ctx, p, current, func(objects int) { c.keeper.objectsLeft.Store(int64(objects)) })
+		err := places.Empty(ctx, p, current, c.committedObjects, func(objects int) { c.keeper.objectsLeft.Store(int64(objects)) })
 		if err == nil {
 			err = c.commitPlaces(ctx, s, emptied(p))
 		} else if ctx.Err() == nil {
@@ -213,6 +214,15 @@ func (c *Controller) emptyLeftPlaces(s *RaftView, v archiveView) (failure error)
 		places.Tidy(s.Ctx, left, current)
 	}
 	return failure
+}
+
+func (c *Controller) committedObjects() (names []string) {
+	m, _ := c.server.RLock()
+	defer c.server.RUnlock()
+	for set := range wire.SetID(m.SetCount()) {
+		names = append(names, archiver.CommittedObjects(set, ArchivedRuns(m, set))...)
+	}
+	return names
 }
 
 // whilePlacesStay returns a context that ends once an operator has moved the archive again, or has given a place up.
@@ -247,7 +257,8 @@ func (c *Controller) ArchiveStatus() (*pb.ArchiveStatus, error) {
 	return status, err
 }
 
-// ChangeArchive checks an operator's request about the archive, and commits it. Asking for what is so already changes nothing.
+// ChangeArchive checks an operator's request about the archive, and commits it. Asking for what is so already only takes over
+// the copies that have since come to the archive's address.
 func (c *Controller) ChangeArchive(ctx context.Context, req *pb.ArchiveRequest) error {
 	address := req.GetAddress()
 	if address == "" || len(address) > maxArchiveAddress || !utf8.ValidString(address) {
@@ -270,16 +281,15 @@ func (c *Controller) ChangeArchive(ctx context.Context, req *pb.ArchiveRequest) 
 	var places []*pb.ArchivePlace
 	switch {
 	case action == pb.ArchiveRequest_ACTION_FORGET:
-		places, err = placesToForget(v.places, address)
+		places, err = c.forgetPlaces(ctx, s, v, address)
 	case action != pb.ArchiveRequest_ACTION_ATTACH && action != pb.ArchiveRequest_ACTION_MOVE:
 		err = pb.Errorf(pb.Code_CODE_INVALID, "the request has no action")
-	case address == current.GetAddress():
-	case action == pb.ArchiveRequest_ACTION_ATTACH && current != nil:
+	case action == pb.ArchiveRequest_ACTION_ATTACH && current != nil && address != current.GetAddress():
 		err = refused("the cluster's archive is %q: to change that, run `driftproof archive move`", current.GetAddress())
 	case action == pb.ArchiveRequest_ACTION_MOVE && current == nil:
 		err = refused("the cluster has no archive: run `driftproof archive attach`")
 	default:
-		places, err = c.claimPlace(ctx, v, address)
+		places, err = c.claimAddress(ctx, s, v, address)
 	}
 	if err != nil || len(places) == 0 {
 		return err
@@ -292,40 +302,58 @@ func refused(format string, args ...any) error {
 	return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because "+format, args...)
 }
 
-func placesToForget(known *pb.ArchivePlaces, address string) (places []*pb.ArchivePlace, _ error) {
-	for _, p := range known.GetPlaces() {
-		if p != sets.CurrentPlace(known) && p.GetAddress() == address {
-			places = append(places, emptied(p))
+// forgetPlaces returns the places at an address as emptied, with any copies of them that lie at the archive's own.
+func (c *Controller) forgetPlaces(ctx context.Context, s *RaftView, v archiveView, address string) (places []*pb.ArchivePlace, _ error) {
+	current := sets.CurrentPlace(v.places)
+	for _, p := range v.places.GetPlaces() {
+		if p == current || p.GetAddress() != address {
+			continue
+		} else if places = append(places, emptied(p)); p.GetEmptied() {
+			continue
+		} else if err := c.cfg.Archive.CheckOutOfReach(ctx, p, current); err != nil {
+			return nil, refusedFor(err)
 		}
 	}
 	if len(places) == 0 {
 		return nil, refused("the archive has not been moved away from %q: see `driftproof archive status`", address)
 	}
-	return places, nil
+	copies, err := c.claimAddress(ctx, s, v, current.GetAddress())
+	return append(places, copies...), err
 }
+
+func refusedFor(cause error) error { return refused("%s", strings.ToValidUTF8(cause.Error(), "?")) }
 
 // maxPlaces bounds the state, and each node's report.
 const maxPlaces = 256
 
-// claimPlace returns the archive's next place, and any copy of the present one that lies at that address.
-func (c *Controller) claimPlace(ctx context.Context, v archiveView, address string) (places []*pb.ArchivePlace, _ error) {
-	if len(v.places.GetPlaces()) >= maxPlaces {
-		return nil, refused("the archive has had the limit of %d places", maxPlaces)
+// claimAddress returns the cluster's folders at an address that the log lacks. The last is the archive's next place, unless it is there already.
+func (c *Controller) claimAddress(ctx context.Context, s *RaftView, v archiveView, address string) ([]*pb.ArchivePlace, error) {
+	var committed []*pb.ArchivedRun
+	if _, err := c.server.ViewAs(s, func(m *state.Machine) error {
+		committed = m.Archived()
+		return nil
+	}); err != nil {
+		return nil, err
 	}
-	offer := archiver.Offer{Address: address, MayMakeFolder: v.mayMakeFolder(v.sets), Nodes: c.findersOf(v), Enough: func(found []uint64) bool { return v.enough(found, true) }}
+	folder, places, err := c.cfg.Archive.TakeOver(ctx, v.places, committed, address)
+	current := sets.CurrentPlace(v.places)
+	isThere := address == current.GetAddress() && folder == current.GetFolder()
+	switch {
+	case err != nil:
+		return nil, refusedFor(err)
+	case len(v.places.GetPlaces())+len(places) >= maxPlaces && (!isThere || len(places) > 0):
+		return nil, refused("the archive has had the limit of %d places", maxPlaces)
+	case isThere:
+		return places, nil
+	}
+	offer := archiver.Offer{Address: address, Folder: folder, MayMakeFolder: v.mayMakeFolder(v.sets), Nodes: c.findersOf(v),
+		Enough: func(found []uint64) bool { return v.enough(found, true) }}
 	if !offer.Enough(slices.Collect(maps.Keys(offer.Nodes))) {
 		return nil, c.unavailable("needs a majority of every set to try the archive: see `driftproof status`")
 	}
-	current := sets.CurrentPlace(v.places)
-	if current != nil {
-		offer.Folder = current.GetFolder() + 1
-	}
 	place, err := c.keeper.claimer.Claim(ctx, offer)
-	if err == nil && current != nil {
-		places, err = c.cfg.Archive.CopyAt(ctx, current, address)
-	}
 	if err != nil {
-		return nil, refused("%s", strings.ToValidUTF8(err.Error(), "?"))
+		return nil, refusedFor(err)
 	}
 	return append(places, place), nil
 }

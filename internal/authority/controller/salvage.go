@@ -55,7 +55,8 @@ type heldStretch struct {
 // survey is what all nodes hold, as against one state.
 type survey struct {
 	sources []query.Source
-	absent  []uint64   // the nodes that are left out of sources
+	absent  []uint64 // the nodes that are left out of sources
+	strays  strays
 	ends    []wire.Seq // by stream
 	held    [][]heldStretch
 	lost    []lostPiece
@@ -83,6 +84,7 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	}
 	unheld := found.unheld() // before the plan fills that with gaps
 	plan := c.planLoss(ctx, found)
+	plan.term, plan.events = s.Ctx, found.lostEvents(unheld)
 	answer, trims := plan.describe(c.nameOf), new(pb.TrimMany)
 	answer.Missing = found.missing()
 	if err := c.checkRewrites(found, plan); err != nil {
@@ -90,6 +92,8 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	} else if err := plan.checkSpares(c.nameOf); err != nil {
 		return nil, err
 	} else if err := found.checkNoneUnusable(); err != nil {
+		return nil, err
+	} else if err := c.checkStraysUnplaced(ctx, found, unheld); err != nil {
 		return nil, err
 	} else if dryRun {
 		c.listedLoss.Store(plan)
@@ -239,6 +243,9 @@ func (c *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, err
 		return nil, err
 	}
 	v := &survey{absent: absent}
+	if v.strays, err = c.findStrays(ctx, s); err != nil {
+		return nil, err
+	}
 	if err := c.survey(ctx, s, v); err != nil || len(v.lost)+len(v.holes) == 0 {
 		v.ends = nil // no stream needs a look
 		return v, err
@@ -247,7 +254,9 @@ func (c *Controller) surveyTwice(ctx context.Context, s *RaftView) (*survey, err
 		return nil, c.unavailable("is no longer the leader")
 	}
 	lost, holes := v.lost, v.holes
-	if err := c.survey(ctx, s, v); err != nil {
+	if v.strays, err = c.findStrays(ctx, s); err != nil { // one may just have started
+		return nil, err
+	} else if err := c.survey(ctx, s, v); err != nil {
 		return nil, err
 	}
 	if absent, err = c.absentNodes(ctx); err != nil {
@@ -320,7 +329,7 @@ func (c *Controller) survey(ctx context.Context, s *RaftView, v *survey) error {
 	}
 	for _, src := range v.sources {
 		if slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.set == src.Set && !p.Bundle }) {
-			if err := c.addNoted(ctx, src, &kept[src.Set]); err != nil {
+			if err := c.addNoted(ctx, v, src.Set, &kept[src.Set]); err != nil {
 				return err
 			}
 		}

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -11,8 +12,10 @@ import (
 
 	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/salvage"
 	"github.com/driftproof/driftproof/internal/version"
@@ -24,14 +27,20 @@ import (
 // maxFullness bounds the windows from which one stand-in is made, since a node sorts them in memory.
 const maxFullness = 4
 
-// addNoted adds the windows whose verdicts a set's nodes have kept themselves.
-func (c *Controller) addNoted(ctx context.Context, src query.Source, kept *[]state.KeptWindow) error {
+// onEveryHolder has a set's nodes and its strays do something.
+func (c *Controller) onEveryHolder(ctx context.Context, v *survey, set wire.SetID, do func(context.Context, storage.Salvager) error) error {
+	return cmp.Or(onEachNode(ctx, v.sources[set], func(ctx context.Context, m *pb.SetMember) error { return do(ctx, c.salvager(m)) }),
+		c.onEachStray(v, set, func(_ *pb.SetMember, node storage.Salvager) error { return do(ctx, node) }))
+}
+
+// addNoted adds the windows whose verdicts those nodes have kept themselves.
+func (c *Controller) addNoted(ctx context.Context, v *survey, set wire.SetID, kept *[]state.KeptWindow) error {
 	if c.server.Version() < version.V5 {
 		return nil
 	}
 	var adding sync.Mutex
-	err := onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
-		return c.salvager(m).SurveyVerdicts(ctx, src.Set, func(w *pb.NotedWindow) {
+	err := c.onEveryHolder(ctx, v, set, func(ctx context.Context, node storage.Salvager) error {
+		return node.SurveyVerdicts(ctx, set, func(w *pb.NotedWindow) {
 			adding.Lock()
 			defer adding.Unlock()
 			m, _ := c.server.RLock()
@@ -79,8 +88,8 @@ func (c *Controller) findBundles(ctx context.Context, v *survey, p *lostPiece, k
 	}
 	var adding sync.Mutex
 	held := map[uint64]bool{}
-	err := onEachNode(ctx, v.sources[p.set], func(ctx context.Context, m *pb.SetMember) error {
-		return c.salvager(m).SurveyBundles(ctx, p.set, verdicts, func(h salvage.Holding) {
+	err := c.onEveryHolder(ctx, v, p.set, func(ctx context.Context, node storage.Salvager) error {
+		return node.SurveyBundles(ctx, p.set, verdicts, func(h salvage.Holding) {
 			adding.Lock()
 			defer adding.Unlock()
 			held[h.Through] = true
@@ -101,21 +110,39 @@ func (v *survey) unheld() (spans []run.Span) {
 	return spans
 }
 
-// setAsideUnplaced has the nodes keep the bundles that may hold lost events, and whose verdicts are gone.
-func (c *Controller) setAsideUnplaced(ctx context.Context, v *survey, unheld []run.Span) error {
-	for _, src := range v.sources {
-		request, needed := salvage.Holding{Object: salvage.BundlesUnplaced, Spans: unheld}, false
-		for _, p := range v.lost {
-			if p.set == src.Set && !p.Bundle {
-				request.Verdicts, needed = append(request.Verdicts, p.Verdicts...), needed || !p.allSaved()
+// unplacedRequests yields the sets that may have bundles of lost events whose verdicts are gone, and what their nodes are asked.
+func (v *survey) unplacedRequests(unheld []run.Span) iter.Seq2[query.Source, salvage.Holding] {
+	return func(yield func(query.Source, salvage.Holding) bool) {
+		for _, src := range v.sources {
+			request, needed := salvage.Holding{Object: salvage.BundlesUnplaced, Spans: unheld}, false
+			for _, p := range v.lost {
+				if p.set == src.Set && !p.Bundle {
+					request.Verdicts, needed = append(request.Verdicts, p.Verdicts...), needed || !p.allSaved()
+				}
+			}
+			if needed && len(unheld) > 0 && !yield(src, request) {
+				return
 			}
 		}
-		if !needed || len(unheld) == 0 {
-			continue
-		}
+	}
+}
+
+// setAsideUnplaced has the members keep those bundles.
+func (c *Controller) setAsideUnplaced(ctx context.Context, v *survey, unheld []run.Span) error {
+	for src, request := range v.unplacedRequests(unheld) {
 		if err := onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
 			return c.salvager(m).StandIn(ctx, src.Set, request)
 		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkStraysUnplaced fails if a stray has any.
+func (c *Controller) checkStraysUnplaced(ctx context.Context, v *survey, unheld []run.Span) error {
+	for src, request := range v.unplacedRequests(unheld) {
+		if err := c.onEachStray(v, src.Set, func(_ *pb.SetMember, node storage.Salvager) error { return node.StandIn(ctx, src.Set, request) }); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // An operator accepts the loss that a dry run has listed. So the leader remembers that, and refuses to give up more.
@@ -23,6 +24,10 @@ const maxLostNamed, maxUnsparedNamed = 1000, 100
 // lossPlan is what accepting a loss gives up.
 type lossPlan struct {
 	streams map[wire.ShardID]streamLoss
+	// events are the lost ones, in order.
+	events []run.Span
+	// term ends with the leadership under which the plan was made. Another leader may have listed less since.
+	term context.Context
 	// absent are the nodes that have not been asked.
 	absent []uint64
 	// unspared are the streams whose trims would delete events that can be read.
@@ -68,22 +73,39 @@ func (p *lossPlan) checkSpares(name func(wire.ShardID) string) error {
 		"Or else save those events, and delete them with `driftproof trim`: %s", len(p.unspared), why, strings.Join(trims, ", "))
 }
 
-// checkListed fails if the plan goes beyond that of the latest dry run. With no dry run, every node must have been asked.
+// lostEvents adds those of the damaged runs and lost objects to the events that no node can place.
+func (v *survey) lostEvents(unheld []run.Span) []run.Span {
+	all := slices.Clone(unheld)
+	for _, rw := range v.rewrites {
+		all = append(all, rw.lost...)
+	}
+	return run.Join(all)
+}
+
+// checkListed fails if the plan goes beyond that of this leader's latest dry run. With no dry run, nothing has been listed.
 func (p *lossPlan) checkListed(listed *lossPlan, name func(wire.ShardID) string) error {
 	refuse := func(format string, args ...any) error {
 		return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because %s: run `driftproof set accept-loss` without --accept-risk, and read what it lists", fmt.Sprintf(format, args...))
 	}
+	if len(p.streams) == 0 {
+		return nil
+	} else if listed == nil || listed.term.Err() != nil {
+		listed = new(lossPlan)
+	}
 	for _, node := range p.absent {
-		if len(p.streams) > 0 && (listed == nil || !slices.Contains(listed.absent, node)) {
+		if !slices.Contains(listed.absent, node) {
 			return refuse("node %d does not answer, and may have the last copy of some events", node)
 		}
 	}
-	if listed == nil {
-		return nil
+	unlisted := map[wire.ShardID]bool{}
+	for _, span := range p.events {
+		if _, more := span.Split(listed.events); len(more) > 0 {
+			unlisted[span.Shard] = true
+		}
 	}
 	for _, id := range p.ids() {
-		if now, then := p.streams[id], listed.streams[id]; now.whole > then.whole || now.trim > then.trim {
-			return refuse("%q would lose more than was last listed", name(id))
+		if now, then := p.streams[id], listed.streams[id]; now.whole > then.whole || now.trim > then.trim || unlisted[id] {
+			return refuse("%q would lose more than was last listed by the present leader", name(id))
 		}
 	}
 	return nil

@@ -1,18 +1,29 @@
 package controller
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"errors"
+	"slices"
 	"sync/atomic"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/remote"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
-// A removal that was cancelled, or a change of members that the log has lost, leaves a set's files on nodes that it does not list.
-// Before anything is given up, its members take from those whatever they lack.
+// A set's events may also lie on nodes that it does not list, and in objects that its ledger does not name.
+// Before anything is given up, its members take from those whatever they lack. See journal/searching-before-a-loss.md.
+
+// strays has, by set, the nodes that answer, have files of it, and are not listed in it.
+type strays struct {
+	of      [sets.Max][]*pb.SetMember
+	reports map[uint64]sets.Report
+}
 
 // surveyWithStrays surveys again for as long as that brings anything.
 func (c *Controller) surveyWithStrays(ctx context.Context, s *RaftView) (*survey, error) {
@@ -20,46 +31,79 @@ func (c *Controller) surveyWithStrays(ctx context.Context, s *RaftView) (*survey
 		found, err := c.surveyTwice(ctx, s)
 		if err != nil || len(found.lost)+len(found.holes)+len(found.rewrites) == 0 {
 			return found, err
-		} else if took, err := c.takeStrayCopies(ctx, s, found); !took || err != nil {
+		} else if err := c.cfg.Archive.CheckNoOtherFolder(ctx); err != nil {
+			return nil, refusedFor(err)
+		} else if took, err := c.takeStrayCopies(ctx, found); !took { // one place may have a sound copy of what another has refused
 			return found, err
 		}
 	}
 }
 
-func (c *Controller) takeStrayCopies(ctx context.Context, s *RaftView, surveyed *survey) (bool, error) {
+func (c *Controller) findStrays(ctx context.Context, s *RaftView) (found strays, _ error) {
 	polled, err := c.pollAfresh(ctx)
 	if err != nil {
-		return false, err
+		return found, err
 	}
-	nodes, reports := c.unlistedCallers(polled.views), map[uint64]sets.Report{}
+	nodes := c.unlistedCallers(polled.views)
+	found.reports = map[uint64]sets.Report{}
 	for _, m := range nodes {
-		reports[m.GetId()] = sets.Report{NodeReport: c.visit(ctx, s, m)}
+		found.reports[m.GetId()] = sets.Report{NodeReport: c.visit(ctx, s, m)}
 	}
 	for _, v := range polled.views {
 		for _, m := range sets.Nodes(v) {
 			if sets.Find(nodes, m.GetId()) == nil {
-				nodes, reports[m.GetId()] = append(nodes, m), polled.reports[m.GetId()]
+				nodes, found.reports[m.GetId()] = append(nodes, m), polled.reports[m.GetId()]
 			}
 		}
 	}
+	for _, v := range polled.views {
+		found.of[v.ID] = slices.DeleteFunc(slices.Clone(nodes), func(m *pb.SetMember) bool {
+			return found.reports[m.GetId()].Of(v.ID) == nil || sets.Lists(v, m.GetId())
+		})
+	}
+	return found, nil
+}
+
+// onEachStray has a set's strays do something in turn. It goes on after a failure, and returns the first.
+func (c *Controller) onEachStray(v *survey, set wire.SetID, do func(*pb.SetMember, storage.Salvager) error) (failure error) {
+	for _, m := range v.strays.of[set] {
+		err := errors.New("it must be upgraded first")
+		if v.strays.reports[m.GetId()].GetNewestVersion() >= version.V6 {
+			node := storage.Dial(c.cfg.Net, c.cfg.Clock, m)
+			err = do(m, node)
+			node.Close()
+		}
+		if err != nil && failure == nil {
+			failure = refused("node %d has files of set %d, which may hold lost events: %v", m.GetId(), set, err)
+		}
+	}
+	return failure
+}
+
+func (c *Controller) takeStrayCopies(ctx context.Context, v *survey) (_ bool, failure error) {
 	var took atomic.Bool
-	for _, src := range surveyed.sources {
-		for _, stray := range nodes {
-			if reports[stray.GetId()].Of(src.Set) == nil || sets.Lists(polled.views[src.Set], stray.GetId()) {
-				continue
-			} else if reports[stray.GetId()].GetNewestVersion() < version.V5 {
-				return false, pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because node %d has files of set %d, which may hold the lost events: upgrade it first", stray.GetId(), src.Set)
+	take := func(src query.Source, from *pb.Member) error {
+		var refusal atomic.Pointer[error] // which must not interrupt the other members
+		err := onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
+			if from.GetId() == 0 && v.strays.reports[m.GetId()].GetNewestVersion() < version.V6 {
+				return errors.New("its release cannot search the archive, so upgrade it")
 			}
-			if err := onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
-				some, err := c.salvager(m).TakeCopies(ctx, src.Set, remote.Peer(stray))
-				if took.CompareAndSwap(false, some); err != nil {
-					return fmt.Errorf("it cannot copy the files that node %d has of that set, which may hold the lost events: %w", stray.GetId(), err)
-				}
-				return nil
-			}); err != nil {
-				return false, err
+			some, err := c.salvager(m).TakeCopies(ctx, src.Set, from)
+			if took.CompareAndSwap(false, some); pb.CodeOf(err) != pb.Code_CODE_REFUSED {
+				return err
 			}
+			refusal.Store(&err)
+			return nil
+		})
+		return cmp.Or(err, *cmp.Or(refusal.Load(), new(error)))
+	}
+	for _, src := range v.sources {
+		failure = cmp.Or(failure, c.onEachStray(v, src.Set, func(m *pb.SetMember, _ storage.Salvager) error { return take(src, remote.Peer(m)) }))
+		if !c.cfg.Archive.Any() {
+			continue
+		} else if err := take(src, new(pb.Member)); err != nil {
+			failure = cmp.Or(failure, refused("the archive may hold events that set %d lacks: %v", src.Set, err))
 		}
 	}
-	return took.Load(), nil
+	return took.Load(), failure
 }

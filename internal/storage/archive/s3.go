@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -27,6 +28,8 @@ type s3 struct {
 	versioned atomic.Bool
 	// hidesVersions says that it has listed its objects, and has refused to list their versions.
 	hidesVersions atomic.Bool
+	// covered has, as keys, the names that a deletion has covered with a marker, until a listing lacks them.
+	covered sync.Map
 }
 
 func openS3(address s3Address, cluster string) *s3 {
@@ -177,7 +180,7 @@ func (s *s3) List(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.completed(ctx, names)
+	return s.corrected(ctx, names)
 }
 
 // list returns the objects under a prefix, without the prefix, and the whole paths of the folders there.
@@ -202,7 +205,10 @@ func (s *s3) list(ctx context.Context, prefix string) (names, folders []string, 
 }
 
 func (s *s3) Delete(ctx context.Context, name string) error {
-	_, err := request(ctx, s.s3Client, s.DeleteObject, &sdk.DeleteObjectInput{Bucket: &s.bucket, Key: s.key(name)})
+	deleted, err := request(ctx, s.s3Client, s.DeleteObject, &sdk.DeleteObjectInput{Bucket: &s.bucket, Key: s.key(name)})
+	if aws.ToBool(deleted.DeleteMarker) {
+		s.covered.Store(name, nil)
+	}
 	if refusalIn(err).noObject() { // Amazon's store reports success instead
 		return nil
 	}

@@ -26,3 +26,21 @@ func TestAListingThatDeleteMarkersHaveCutShortIsCompleted(t *testing.T) {
 		t.Errorf("the listing gave %v, %v", names, err)
 	}
 }
+
+// SeaweedFS goes on listing a deleted object that is from before versioning was turned on.
+func TestAnObjectThatADeleteMarkerCoversIsNotListed(t *testing.T) {
+	a := archiveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodDelete:
+			w.Header().Set("X-Amz-Delete-Marker", "true")
+		case r.URL.Query().Has("versions"):
+			fmt.Fprint(w, "<ListVersionsResult><Version><Key>old</Key><VersionId>null</VersionId></Version></ListVersionsResult>")
+		default:
+			fmt.Fprint(w, "<ListBucketResult><Contents><Key>old</Key></Contents></ListBucketResult>")
+		}
+	})
+	failed := a.Delete(t.Context(), "old")
+	if names, err := a.List(t.Context()); failed != nil || err != nil || len(names) > 0 {
+		t.Errorf("after a deletion that gave %v, the listing gave %v, %v", failed, names, err)
+	}
+}

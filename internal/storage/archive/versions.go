@@ -43,9 +43,47 @@ func (s *s3) eachVersion(ctx context.Context, after string, visit func(name stri
 	return nil
 }
 
-// completed returns a listing, or a whole one in its place. SeaweedFS counts delete markers toward a page's size, and then calls the short page
-// the last. The listing of versions shows whether any object follows. The two are not joined, since they may have reached two buckets.
-func (s *s3) completed(ctx context.Context, names []string) ([]string, error) {
+// listsNoVersions tells a store that cannot or will not do that from one that is failing.
+func listsNoVersions(err error) bool {
+	return errors.Is(err, errWrongReply) || refusalIn(err).status != 0 && !refusalIn(err).passes()
+}
+
+// OldVersions returns the names of the objects of which a bucket keeps any, if it lists them.
+func (a *Archive) OldVersions(ctx context.Context) (names []string, _ error) {
+	b, ok := a.bucket.(*s3)
+	if !ok {
+		return nil, nil
+	}
+	err := a.call(ctx, "listing old versions", quickTries, 10*callTimeout, func(ctx context.Context) error {
+		if err := b.eachVersion(ctx, "", func(name string, v types.ObjectVersion) {
+			if !aws.ToBool(v.IsLatest) {
+				names = append(names, name)
+			}
+		}); !listsNoVersions(err) {
+			return err
+		}
+		return nil
+	})
+	return names, err
+}
+
+// listsCovered reports whether a listing still has an object that was deleted here.
+func (s *s3) listsCovered(names []string) (found bool) {
+	for name := range s.covered.Range {
+		if slices.Contains(names, name.(string)) {
+			found = true
+		} else {
+			s.covered.Delete(name)
+		}
+	}
+	return found
+}
+
+// corrected returns a listing, or that of the versions in its place if it is in doubt. The two are never joined, since they may have reached
+// two buckets. SeaweedFS counts delete markers toward a page's size, and then calls the short page the last. It also goes on listing
+// a deleted object that is from before versioning was turned on.
+func (s *s3) corrected(ctx context.Context, names []string) ([]string, error) {
+	stale := s.listsCovered(names)
 	if s.hidesVersions.Load() {
 		return names, nil
 	}
@@ -58,10 +96,10 @@ func (s *s3) completed(ctx context.Context, names []string) ([]string, error) {
 		return found, err
 	}
 	switch later, err := objectsAfter(slices.Max(append(slices.Clip(names), ""))); {
-	case errors.Is(err, errWrongReply) || refusalIn(err).status != 0 && !refusalIn(err).passes():
+	case listsNoVersions(err):
 		s.hidesVersions.Store(refusalIn(err).code == "AccessDenied" || refusalIn(err).unsupported())
 		return names, nil
-	case err != nil || len(later) == 0:
+	case err != nil || len(later) == 0 && !stale:
 		return names, err
 	}
 	return objectsAfter("")

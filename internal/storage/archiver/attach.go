@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -138,7 +137,7 @@ func (c *Claimer) write(ctx context.Context, o Offer) (err error) {
 		return nil
 	}
 	c.Withdraw(ctx)
-	there, err := c.Places.open(&pb.ArchivePlace{Address: o.Address, Folder: o.Folder, Claim: rand.Uint64()}) //nolint:gosec // it need only be new
+	there, err := c.Places.open(&pb.ArchivePlace{Address: o.Address, Folder: o.Folder, Claim: newClaim()})
 	if err != nil {
 		return err
 	}
@@ -191,18 +190,4 @@ func (c *Claimer) Aliases(ctx context.Context, current *pb.ArchivePlace, nodes m
 	}
 	place{proof, there.Archive}.deleteClaim(ctx)
 	return &pb.ArchivePlace{Address: current.GetAddress(), Folder: current.GetFolder(), Claim: current.GetClaim(), Aliases: proof.GetAliases()}
-}
-
-// CopyAt returns the archive's place at another address, if its claim is there too: someone has copied the archive, or renamed it.
-func (p *Places) CopyAt(ctx context.Context, current *pb.ArchivePlace, address string) ([]*pb.ArchivePlace, error) {
-	copied := &pb.ArchivePlace{Address: address, Folder: current.GetFolder(), Claim: current.GetClaim()}
-	there, err := p.open(copied)
-	if err != nil {
-		return nil, err
-	}
-	names, err := there.List(ctx)
-	if err != nil || there.checkClaimed(names) != nil {
-		return nil, err
-	}
-	return []*pb.ArchivePlace{copied}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 
 func claimName(at *pb.ArchivePlace) string { return fmt.Sprintf("claim.%016x", at.GetClaim()) }
 func openName(at *pb.ArchivePlace) string  { return claimName(at) + ".open" }
+
+func newClaim() uint64 { return rand.Uint64() } //nolint:gosec // it need only be new
 
 // lacks says why nothing is done at a place.
 func (p place) lacks(name string) error {

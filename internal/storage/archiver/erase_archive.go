@@ -50,8 +50,10 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64) error {
 	if err != nil || ar.cfg.Places.moving() {
 		return err
 	}
-	archived := Counting(ar.state().GetArchived())
-	clean := !slices.ContainsFunc(archived, func(a catalog.Run) bool { return !ar.set.IsClean(index, a.Info) })
+	// Of a run with no kept event it is enough that the object is gone, since the archive may take no upload in its place.
+	committed := ar.state().GetArchived()
+	archived, needed := Counting(committed), ar.neededObjects(committed)
+	clean := !slices.ContainsFunc(needed, func(name string) bool { info, _ := ar.ParseObject(name); return !ar.set.IsClean(index, info) })
 	dirty := func(name string) bool {
 		info, ours := ar.ParseObject(name)
 		return ours && (!ar.set.IsClean(index, info) || ar.isOfLostHistory(info, index, archived))
@@ -78,6 +80,8 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64) error {
 			clean = false
 		case (!covered || !a.Supersedes(info)) && ar.IsOfThisHistory(info):
 			clean, ar.strays = false, append(ar.strays, info)
+		case covered && !slices.Contains(names, ar.ObjectName(a.Info)):
+			err = fmt.Errorf("the archive lacks %s, whose events may be in %s: run `driftproof set accept-loss`, which saves those", ar.ObjectName(a.Info), name)
 		default:
 			err = fmt.Errorf("the archive holds %s, which is of a history that was given up: delete it", name)
 		}
@@ -87,7 +91,10 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64) error {
 	}
 	// An object that the listing lacks can still come back, if whoever deleted it failed or died before syncing the folder.
 	if err = at.Sync(); err == nil {
-		err = ar.deleteOldVersions(ctx, at, index, dirty)
+		err = sparingMissing(lacking(needed, names), dirty, func(match func(string) bool) error { return ar.deleteOldVersions(ctx, at, index, match) })
+	}
+	if err == nil {
+		err = ar.cfg.Places.CheckNoOtherFolder(ctx)
 	}
 	if err == nil { // a move that this node has yet to hear of may have taken an object away during the listing
 		err = ar.checkUploadsGo(ctx, at)

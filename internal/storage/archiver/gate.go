@@ -49,10 +49,12 @@ func (ar *Archiver) checkSuccessor(ctx context.Context, name string, checked suc
 // deleteTrimmed deletes the object of a committed run, if this node has a sealed run with no events in its place. It wrote that
 // one for committed trims, and any other node can do so from its index alone.
 func (ar *Archiver) deleteTrimmed(ctx context.Context, info run.Info) error {
-	return ar.deleteIf(ctx, ar.ObjectName(info), func(*pb.SetState) bool {
-		r, ok := ar.set.Settled().Next(info.After)
-		return ok && r.Events == 0 && ar.replaces(r.Info, info)
-	})
+	return ar.deleteIf(ctx, ar.ObjectName(info), func(*pb.SetState) bool { return ar.isAllTrimmed(info) })
+}
+
+func (ar *Archiver) isAllTrimmed(info run.Info) bool {
+	r, ok := ar.set.Settled().Next(info.After)
+	return ok && r.Events == 0 && ar.replaces(r.Info, info)
 }
 
 func (ar *Archiver) deleteIf(ctx context.Context, name string, fact func(*pb.SetState) bool) error {
@@ -84,8 +86,10 @@ func (p place) close(ctx context.Context) error { return p.Delete(ctx, openName(
 // deleteMoved deletes an unfinished upload, or an object of which the caller has just read a sound copy in another folder.
 func (p place) deleteMoved(ctx context.Context, name string) error { return p.Delete(ctx, name) }
 
-// deleteLeftVersions deletes what a versioned bucket keeps of those.
-func (p place) deleteLeftVersions(ctx context.Context) error { return p.DeleteVersions(ctx, isOfARun) }
+// deleteLeftVersions deletes what a versioned bucket keeps of those, unless a missing object's events may be in it.
+func (p place) deleteLeftVersions(ctx context.Context, missing []string) error {
+	return sparingMissing(missing, isOfARun, func(match func(string) bool) error { return p.DeleteVersions(ctx, match) })
+}
 
 // deleteMarkers deletes the markers of earlier releases. They hold nothing, so a failure does not matter.
 func (p place) deleteMarkers(ctx context.Context) {

@@ -38,7 +38,8 @@ func isOfARun(name string) bool {
 
 // Empty moves all objects from a place that the log says the archive has left to the one that it says is current. It tells
 // how many are left as it goes. After a failure, the next call goes on where this one stopped. Calls may overlap.
-func (p *Places) Empty(ctx context.Context, left, current *pb.ArchivePlace, remain func(objects int)) error {
+// committed gives the CommittedObjects of all sets.
+func (p *Places) Empty(ctx context.Context, left, current *pb.ArchivePlace, committed func() []string, remain func(objects int)) error {
 	if left.GetFolder() == current.GetFolder() { // a history that was given up has chosen one of them
 		if sets.LeadsTo(left.GetAddress(), current) {
 			return nil
@@ -64,12 +65,30 @@ func (p *Places) Empty(ctx context.Context, left, current *pb.ArchivePlace, rema
 			empty = 0
 		}
 	}
-	if err := from.Sync(); err != nil {
+	missing, err := p.moveUnlisted(ctx, from, to, committed())
+	if err != nil {
 		return err
-	} else if err := from.deleteLeftVersions(ctx); err != nil {
+	} else if err := from.Sync(); err != nil {
+		return err
+	} else if err := from.deleteLeftVersions(ctx, missing); err != nil {
 		return err
 	}
 	return from.Find(ctx, claimName(left)) // those requests, too, must have reached this place
+}
+
+// moveUnlisted asks by name for the committed objects that have not arrived, since a listing may leave some out. It returns those that the old place lacks too.
+func (p *Places) moveUnlisted(ctx context.Context, from, to place, committed []string) (missing []string, _ error) {
+	arrived, err := to.List(ctx)
+	for _, name := range lacking(committed, arrived) {
+		if err != nil {
+			break
+		} else if err = from.Find(ctx, name); errors.Is(err, fs.ErrNotExist) {
+			missing, err = append(missing, name), nil
+		} else if err == nil {
+			err = p.moveObject(ctx, from, to, name)
+		}
+	}
+	return missing, err
 }
 
 // emptyOnce deals with what one listing shows. An upload shows in a place before it looks whether that is open. So either it is
@@ -83,7 +102,7 @@ func (p *Places) emptyOnce(ctx context.Context, from, to place, remain func(int)
 		return 0, false, err
 	} else if from.checkOpen(names) == nil {
 		if err := from.close(ctx); err != nil {
-			return 0, false, err
+			return 0, false, p.copyAll(ctx, from, to, names, err)
 		}
 		return 0, false, clock.Sleep(ctx, p.cfg.Clock, firstRelistPause) // a store may go on listing it
 	} else if err := from.AbortUploads(ctx, isOfARun); err != nil {
@@ -94,8 +113,7 @@ func (p *Places) emptyOnce(ctx context.Context, from, to place, remain func(int)
 	for i, name := range names {
 		remain(len(names) - i)
 		if err := p.moveObject(ctx, from, to, name); err != nil {
-			// One object holds up no other, as long as both places still answer.
-			if failure = cmp.Or(failure, err); !errors.Is(err, errUnmovable) || from.Find(ctx, claimName(from.ArchivePlace)) != nil {
+			if failure = cmp.Or(failure, err); !from.mayGoOn(ctx, err) {
 				return 0, false, err
 			}
 		}
@@ -104,6 +122,27 @@ func (p *Places) emptyOnce(ctx context.Context, from, to place, remain func(int)
 		failure = clock.Sleep(ctx, p.cfg.Clock, firstRelistPause)
 	}
 	return len(names), true, failure
+}
+
+// copyAll saves the objects of a place that cannot be closed, as on a failing disk that has turned read-only. It always fails.
+func (p *Places) copyAll(ctx context.Context, from, to place, names []string, unclosed error) (failure error) {
+	for _, name := range names {
+		key := fmt.Sprint(to.GetClaim(), name)
+		info, whole, _ := parseAnyObject(name)
+		if _, done := p.copied.Load(key); done || !whole || !isOfARun(name) || isProbe(info) {
+			continue
+		} else if err := p.copyObject(ctx, from, to, name, info); err == nil {
+			p.copied.Store(key, nil)
+		} else if failure = cmp.Or(failure, err); !from.mayGoOn(ctx, err) {
+			break
+		}
+	}
+	return cmp.Or(failure, fmt.Errorf("its objects have been copied, but cannot be deleted there (%w). If that lasts, run `driftproof archive forget`", unclosed))
+}
+
+// mayGoOn reports whether a failure may be that of one object, which must hold up no other.
+func (p place) mayGoOn(ctx context.Context, failure error) bool {
+	return errors.Is(failure, errUnmovable) && p.Find(ctx, claimName(p.ArchivePlace)) == nil
 }
 
 // errUnmovable marks a failure of the old place that may be that of one object alone.
@@ -165,7 +204,11 @@ func (p *Places) Tidy(ctx context.Context, emptied []*pb.ArchivePlace, current *
 	for _, at := range emptied {
 		if there, err := p.open(at); err == nil && at.GetFolder() != current.GetFolder() {
 			there.deleteMarkers(ctx)
-			there.deleteClaim(ctx)
+			for _, copied := range slices.Concat(p.Known().GetPlaces(), emptied) { // a copy has its original's claim too
+				if copied == at || copied.GetFolder() == at.GetFolder() && copied.GetEmptied() {
+					place{copied, there.Archive}.deleteClaim(ctx)
+				}
+			}
 			there.RemoveFolder()
 		}
 	}

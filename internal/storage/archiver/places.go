@@ -49,6 +49,8 @@ type Places struct {
 	known atomic.Pointer[pb.ArchivePlaces]
 
 	noted atomic.Pointer[note]
+	// copied has a key for each object that copyAll has seen to, so that its next try does not read them all again.
+	copied sync.Map
 
 	mu     sync.Mutex
 	stores map[storeKey]*archive.Archive

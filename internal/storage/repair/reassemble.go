@@ -95,6 +95,9 @@ var errNowhere = errors.New("no node has a sound copy")
 
 // PeerEvents reads a run's events from the set's other nodes.
 type PeerEvents struct {
+	// Spares, if the caller sets them, are asked first.
+	Spares Spares
+
 	set     Set
 	ctx     context.Context
 	in      catalog.Run
@@ -103,11 +106,12 @@ type PeerEvents struct {
 
 // PeerEvents returns the reader for a run. The caller closes it.
 func (rp *Repairer) PeerEvents(ctx context.Context, r catalog.Run) *PeerEvents {
-	return &PeerEvents{rp.Set, ctx, r, map[uint64]Peer{}}
+	return &PeerEvents{set: rp.Set, ctx: ctx, in: r, dialled: map[uint64]Peer{}}
 }
 
-// Close ends the connections.
+// Close ends the connections, and closes the Spares.
 func (p *PeerEvents) Close() {
+	p.Spares.Close()
 	for _, r := range p.dialled {
 		r.Close()
 	}
@@ -125,7 +129,18 @@ func (p *PeerEvents) Read(span run.Span) ([]run.Event, error) {
 // ReadAny returns the events with a span's numbers. They may come from several nodes, whose blocks need not end where this node's do.
 func (p *PeerEvents) ReadAny(span run.Span) ([]run.Event, error) {
 	var events []run.Event
+	spare, err := p.Spares.Read(span)
+	if err != nil {
+		return nil, err
+	}
 	for left := span; left.First < left.End; {
+		if len(spare) > 0 && spare[0].Seq <= left.First {
+			if spare[0].Seq == left.First {
+				events, left.First = append(events, spare[0]), left.First+1
+			}
+			spare = spare[1:]
+			continue
+		}
 		before := left.First
 		peers, _ := p.set.Peers()
 		if _, err := blob.FromAny(p.ctx, peers, func(peer *pb.Member) (struct{}, error) {

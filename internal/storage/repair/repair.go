@@ -202,7 +202,7 @@ func (rp *Repairer) replace(ctx context.Context, r catalog.Run) error {
 		if err != nil {
 			return nil, err
 		}
-		return rp.CopyStretch(ctx, peer, r, rp.Set.Judge(theirs))
+		return rp.copyStretch(ctx, peer, r, rp.Set.Judge(theirs))
 	})
 	if err == nil {
 		return rp.Set.Install(drafts...)
@@ -222,8 +222,8 @@ func (rp *Repairer) replace(ctx context.Context, r catalog.Run) error {
 	return nil
 }
 
-// CopyStretch copies what another node has in place of a run: a wider one if it has merged more, or several if less.
-func (rp *Repairer) CopyStretch(ctx context.Context, peer *pb.Member, r catalog.Run, theirs catalog.Runs) (drafts []*catalog.Draft, _ error) {
+// copyStretch copies what another node has in place of a run: a wider one if it has merged more, or several if less.
+func (rp *Repairer) copyStretch(ctx context.Context, peer *pb.Member, r catalog.Run, theirs catalog.Runs) (drafts []*catalog.Draft, _ error) {
 	if theirs.Reach(r.After) < r.Through {
 		return nil, fmt.Errorf("node %d lacks it too", peer.GetId())
 	}

@@ -43,7 +43,7 @@ func (s *Node) giveUp(ctx context.Context, lost Holding) error {
 	}
 }
 
-func (s *Node) rewriteWithGaps(ctx context.Context, r catalog.Run, lost Holding) error {
+func (s *Node) rewriteWithGaps(ctx context.Context, r catalog.Run, lost Holding) (err error) {
 	if lost.Object == ObjectMissing {
 		if state, err := s.objectState(ctx, s.Archiver.Find(ctx, r.Info)); err != nil || state != ObjectMissing {
 			return err
@@ -51,7 +51,12 @@ func (s *Node) rewriteWithGaps(ctx context.Context, r catalog.Run, lost Holding)
 	}
 	peers := s.Repairer.PeerEvents(ctx, r)
 	defer peers.Close()
-	err := s.Set.Rewrite(ctx, r, nil, func(own run.Cursor) run.Cursor { return &givingUp{Cursor: own, peers: peers, lost: lost} })
+	if r.Archived {
+		if peers.Spares, err = s.Repairer.Spares(ctx, r); err != nil {
+			return err
+		}
+	}
+	err = s.Set.Rewrite(ctx, r, nil, func(own run.Cursor) run.Cursor { return &givingUp{Cursor: own, peers: peers, lost: lost} })
 	if err == nil {
 		s.Repairer.Wake()
 	}

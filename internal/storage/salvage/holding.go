@@ -49,6 +49,7 @@ const (
 )
 
 // BundlesUnplaced asks a node to set aside the bundles that may hold some of the Spans, apart from those of the Verdicts.
+// A node that the set does not list changes nothing, and refuses if it has any.
 const BundlesUnplaced ObjectState = 19
 
 func bit(set bool) uint64 {

@@ -5,7 +5,9 @@ package salvage
 
 import (
 	"context"
+	"io"
 	"log/slog"
+	"sync"
 
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -40,6 +42,12 @@ type Set interface {
 	AwaitRuns(context.Context, run.Extent) error
 	// ListAll asks a node that may have no ledger for all its runs.
 	ListAll(context.Context, *pb.Member) (catalog.Runs, error)
+	// FetchAsItIs copies such a node's run, though it may be damaged or hold erased events.
+	FetchAsItIs(context.Context, *pb.Member, catalog.Run, io.Writer) error
+	// InstallUnerased is Install for runs that may hold erased events. The node then does the latest erasure again.
+	InstallUnerased(...*catalog.Draft) error
+	// IsMember reports whether the set is known to list the node.
+	IsMember() bool
 
 	// Holds reports whether the node has a verdict's bundle, and LoadLocal reads it. A Loader turns to the peers too.
 	Holds(*pb.Verdict) bool
@@ -47,7 +55,9 @@ type Set interface {
 	Loader(context.Context) window.Loader
 	// CopyBundle returns once a verdict's bundle has come from another node, and is synced.
 	CopyBundle(context.Context, *pb.Member, *pb.Verdict) error
-	// LastCopies names the bundles that the node keeps because it lacks their runs.
+	// LoadFrom reads it at any of some other nodes.
+	LoadFrom(context.Context, []*pb.Member, *pb.Verdict) ([]byte, error)
+	// LastCopies names the bundles that the node keeps because it lacks their runs. A node that is no member cannot tell, and names all.
 	LastCopies() []wire.BundleName
 	// Sorted says that the memory for sorting has just been used.
 	Sorted()
@@ -78,4 +88,7 @@ type Node struct {
 	Epochs epoch.Chain
 	Clock  clock.Clock
 	Logger *slog.Logger
+
+	// former has, by id, the *pb.Member of each node that TakeCopies has been given.
+	former sync.Map
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -55,7 +56,8 @@ func (s *Node) standInForRun(ctx context.Context, lost Holding) error {
 			header.EndMilli = lost.Verdicts[n-1].GetServiceMs()
 		}
 	}
-	sorted, err := s.sortVerdicts(ctx, lost)
+	var fromOutside atomic.Bool
+	sorted, err := sortVerdicts(ctx, lost, s.loaderWithFormer(ctx, &fromOutside))
 	if err != nil {
 		// A peer drops its bundles once it has its own stand-in, and this node then copies that.
 		if s.Set.AwaitRuns(ctx, lost.Extent) == nil {
@@ -77,11 +79,14 @@ func (s *Node) standInForRun(ctx context.Context, lost Holding) error {
 	if err != nil {
 		return err
 	}
+	if fromOutside.Load() {
+		return s.Set.InstallUnerased(draft)
+	}
 	return s.Set.Install(draft)
 }
 
-func (s *Node) sortVerdicts(ctx context.Context, lost Holding) (*window.Sorted, error) {
-	w, load := &window.Window{After: lost.After}, s.Set.Loader(ctx)
+func sortVerdicts(ctx context.Context, lost Holding, load window.Loader) (*window.Sorted, error) {
+	w := &window.Window{After: lost.After}
 	var bundle wire.Bundle
 	var buf []byte
 	for _, v := range lost.Verdicts {

@@ -1,22 +1,43 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
+	"io/fs"
 	"math"
 	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/window"
 )
 
-// A removal that was cancelled, or a change of members that the log has lost, leaves files on nodes that the set does not list.
-// They may be the last copy. See journal/bugs/accept-loss-ignores-copies-on-nodes-of-another-set.md.
+// A replacement, a removal that was cancelled, or a change of members that the log has lost, leaves files on nodes that the set does not list.
+// They may be the last copy, and so may an object that the ledger does not name. Each such copy is used, or else the loss is refused.
+// See journal/searching-before-a-loss.md.
 
-// TakeCopies copies from such a node whatever this one lacks or cannot read, and reports whether there was any. It passes over
-// a copy that is damaged, and fails if it cannot tell. The other node has entered this epoch, so its runs are of this history.
+// outsider is a place outside the set that has runs of its history.
+type outsider struct {
+	runs  catalog.Runs
+	fetch func(catalog.Run, io.Writer) error
+	// refusal names a run that cannot be used, and says how to give it up.
+	refusal func(r catalog.Run, why string) error
+}
+
+// TakeCopies copies from such a node whatever this one lacks or cannot read, and reports whether there was any. A member with
+// the id 0 stands for the archive. The other node has entered this epoch, so its runs are of this history.
 func (s *Node) TakeCopies(ctx context.Context, from *pb.Member) (took bool, _ error) {
+	defer s.Repairer.Wake()
+	if from.GetId() == 0 {
+		return s.takeObjects(ctx)
+	}
 	theirs, err := s.Set.ListAll(ctx, from)
 	if err == nil {
 		theirs, err = s.Set.Unrefuted(theirs, 0)
@@ -24,21 +45,12 @@ func (s *Node) TakeCopies(ctx context.Context, from *pb.Member) (took bool, _ er
 	if err != nil {
 		return false, err
 	}
-	for _, wanted := range s.wanted(theirs) {
-		drafts, err := s.Repairer.CopyStretch(ctx, from, wanted, theirs.Overlap(wanted.After, wanted.Through))
-		if errors.Is(err, run.ErrDamaged) {
-			continue
-		} else if err != nil {
-			return took, err
-		}
-		last := drafts[len(drafts)-1]
-		s.Set.Learn(run.Cut{Index: last.Through, Digest: last.Digest})
-		if err := s.Set.Install(drafts...); err != nil {
-			return took, err
-		}
-		took = true
-	}
-	s.Repairer.Wake()
+	s.former.Store(from.GetId(), from)
+	took, err = s.takeRuns(ctx, outsider{theirs,
+		func(r catalog.Run, dst io.Writer) error { return s.Set.FetchAsItIs(ctx, from, r, dst) },
+		func(r catalog.Run, why string) error {
+			return pb.Errorf(pb.Code_CODE_REFUSED, "its run %s %s. To give that up, stop the node and move the file out of its folder", r.File(), why)
+		}})
 	l := s.Set.Layout()
 	for _, v := range l.verdicts(l.State.GetSealed(), math.MaxUint64) {
 		// The node has just answered, so a failure says that it lacks the bundle too. The next survey asks again.
@@ -46,10 +58,96 @@ func (s *Node) TakeCopies(ctx context.Context, from *pb.Member) (took bool, _ er
 			took = true
 		}
 	}
-	return took, ctx.Err()
+	return took, cmp.Or(err, ctx.Err())
 }
 
-// wanted returns the stretches to copy: the other node's runs that fill a hole, and own unreadable ones that it has whole.
+// loaderWithFormer turns to those nodes for a sealed window's bundle that no member has, and then says so in used.
+func (s *Node) loaderWithFormer(ctx context.Context, used *atomic.Bool) window.Loader {
+	var former []*pb.Member
+	for _, node := range s.former.Range {
+		former = append(former, node.(*pb.Member))
+	}
+	inSet := s.Set.Loader(ctx)
+	return func(v *pb.Verdict, buf *[]byte) ([]byte, error) {
+		if body, err := inSet(v, buf); err == nil || len(former) == 0 {
+			return body, err
+		}
+		used.Store(true)
+		return s.Set.LoadFrom(ctx, former, v)
+	}
+}
+
+// takeRuns goes on after a failure, since the next stretch may be sound.
+func (s *Node) takeRuns(ctx context.Context, from outsider) (took bool, failure error) {
+	for _, wanted := range s.wanted(from.runs) {
+		some, err := s.takeStretch(ctx, from, from.runs.Overlap(wanted.After, wanted.Through))
+		took, failure = took || some, cmp.Or(failure, err)
+	}
+	return took, failure
+}
+
+// takeStretch installs some consecutive runs together.
+func (s *Node) takeStretch(ctx context.Context, from outsider, parts catalog.Runs) (took bool, _ error) {
+	var drafts []*catalog.Draft
+	var damaged catalog.Runs
+	for _, r := range parts {
+		draft, err := s.Catalog.Draft(func(dst io.Writer) (catalog.Run, error) { return r, from.fetch(r, dst) })
+		if err == nil {
+			defer draft.Discard()
+			drafts, err = append(drafts, draft), draft.Verify(ctx)
+		}
+		switch {
+		case err == nil:
+		case !archiver.IsDamage(err):
+			return false, err
+		case r.Archived || r.Events == 0 || draft != nil && s.hasSameBytes(draft):
+			return false, nil
+		case draft == nil || !s.mayTakeDamaged(ctx, draft):
+			return false, from.refusal(r, "is damaged in a way that keeps it from being used")
+		default:
+			damaged = append(damaged, r)
+		}
+	}
+	last := parts[len(parts)-1]
+	s.Set.Learn(run.Cut{Index: last.Through, Digest: last.Digest})
+	if err := s.Set.InstallUnerased(drafts...); err != nil {
+		return false, err
+	}
+	for _, r := range damaged { // it is now salvaged like any member's
+		s.Repairer.Suspect(&run.Error{Run: r.Info})
+	}
+	return s.Catalog.Has(last), nil
+}
+
+// hasSameBytes reports whether the node's own file of a run is just like a draft.
+func (s *Node) hasSameBytes(d *catalog.Draft) bool {
+	sum := func(h *catalog.Handle, err error) (uint64, error) {
+		if err != nil {
+			return 0, err
+		}
+		defer h.Release()
+		digest := xxhash.New()
+		_, err = io.Copy(digest, io.NewSectionReader(h.File, 0, h.File.Size()))
+		return digest.Sum64(), err
+	}
+	own, err := sum(s.Catalog.Hold(d.Run))
+	theirs, failed := sum(d.Hold())
+	return err == nil && failed == nil && own == theirs
+}
+
+// mayTakeDamaged reports whether a damaged run has a sound index, and would replace no event that can be read.
+func (s *Node) mayTakeDamaged(ctx context.Context, d *catalog.Draft) bool {
+	h, err := d.Hold()
+	if err != nil {
+		return false
+	}
+	defer h.Release()
+	return h.Verify(ctx, nil) == nil && !slices.ContainsFunc(s.Catalog.Runs().Overlap(d.After, d.Through), func(own catalog.Run) bool {
+		return own.Events > 0 && (!own.Archived || !errors.Is(s.Archiver.Find(ctx, own.Info), fs.ErrNotExist))
+	})
+}
+
+// wanted returns the stretches to copy: the other's runs that fill a hole, and own unreadable ones that it has whole.
 func (s *Node) wanted(theirs catalog.Runs) (wanted catalog.Runs) {
 	own := s.Catalog.Runs()
 	for _, r := range theirs {

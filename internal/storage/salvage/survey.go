@@ -149,6 +149,11 @@ func (s *Node) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, arch
 	} else if stale, err := s.isStale(ctx, r, h.Object, archived); stale || err != nil {
 		return err
 	}
+	if r.Archived && h.Object != ObjectFound {
+		if err := s.surveySpares(ctx, r, yield); err != nil {
+			return err
+		}
+	}
 	// A whole copy that cannot take a lost object's place is as good as a damaged one: its events can be saved from it.
 	damaged := !r.Archived && (s.Repairer.Suspects(r) || h.Object == ObjectMissing || h.Object == ObjectDamaged)
 	if damaged {

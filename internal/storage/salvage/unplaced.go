@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -13,6 +14,9 @@ import (
 
 // A bundle whose verdict is gone cannot be served, since nothing tells its events from appends that were refused. It may still
 // be their last copy, and a stand-in would let the node drop it. See journal/bugs/accept-loss-deletes-bundles-that-have-no-verdict.md.
+
+var errFormerHasBundles = pb.Errorf(pb.Code_CODE_REFUSED, "it has bundles that may hold lost events, and nothing shows any more which of their appends were confirmed. "+
+	"To give those up, stop it and move that set's folder to a safe place")
 
 func (s *Node) setAsideUnplaced(ctx context.Context, lost Holding) error {
 	names := s.Set.LastCopies()
@@ -37,6 +41,8 @@ func (s *Node) setAsideUnplaced(ctx context.Context, lost Holding) error {
 	}
 	if len(unplaced) == 0 {
 		return nil
+	} else if !s.Set.IsMember() { // the operator may not know that its folder still matters
+		return errFormerHasBundles
 	}
 	file, err := s.Log.Export(catalog.AbandonedDir, unplaced)
 	if err == nil {

@@ -2,6 +2,7 @@ package nodesim
 
 import (
 	"context"
+	"errors"
 	"path"
 	"slices"
 	"time"
@@ -53,6 +54,9 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 		}
 		o.insist("accept the loss", func(ctx context.Context) error {
 			_, err := c.Admin().AcceptLoss(ctx)
+			if errors.Is(err, driftproof.ErrRefused) { // a new leader has listed nothing. It must still give up no more than the first has
+				_, _ = c.Admin().FindLoss(ctx)
+			}
 			return err
 		}, driftproof.ErrRefused)
 	})

@@ -114,6 +114,10 @@ func (w *world) play() {
 	if s.Restarts {
 		w.restartAll(d)
 	}
+	if s.Archive {
+		w.within("the archive to be put back from a copy", func() { w.putArchiveBack(newDice(w.seed, "archive's copy"), c) })
+		w.within("the cluster to be healthy with that copy", w.awaitHealth)
+	}
 	var erased map[string]bounds
 	if s.Deletes {
 		w.within("an erasure", func() { erased = w.eraseAndSearch(d, c) })

@@ -1,0 +1,107 @@
+package salvage
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
+	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
+)
+
+// The archive is searched by extent, and not by name. A node that has a lost object's index looks for each of its events in the
+// other objects. One that has none copies those whole.
+
+// surveySpares yields those events of a lost or damaged object that the archive has under another name. They count like a damaged copy's.
+func (s *Node) surveySpares(ctx context.Context, r catalog.Run, yield func(Holding)) error {
+	spares, err := s.Repairer.Spares(ctx, r)
+	if err != nil || len(spares) == 0 {
+		return err
+	}
+	defer spares.Close()
+	spans, err := s.Set.Seek(ctx, r)
+	if err != nil {
+		return err
+	}
+	defer spans.Close()
+	h := Holding{Extent: r.Extent, Sum: ^r.Sum, Object: CopyDamaged}
+	for spans.Next() && ctx.Err() == nil {
+		span := spans.Span()
+		if span.Trimmed {
+			continue
+		}
+		events, err := spares.Read(span)
+		if err != nil {
+			return err
+		}
+		var found []run.Span
+		for _, e := range events {
+			found = append(found, run.Span{Shard: span.Shard, First: e.Seq, End: e.Seq + 1})
+		}
+		if h.Spans = append(h.Spans, run.Join(found)...); len(h.Spans) >= spansAtOnce {
+			yield(h)
+			h.Spans = nil
+		}
+	}
+	yield(h)
+	yield(Holding{Extent: r.Extent, Sum: h.Sum, Object: CopyUnread})
+	return cmp.Or(spans.Err(), ctx.Err())
+}
+
+// takeObjects is TakeCopies for the archive.
+func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
+	objects, err := s.Archiver.Objects(ctx)
+	if err == nil {
+		err = s.Archiver.CheckNoOldVersion(ctx, objects)
+	}
+	if err != nil {
+		return false, err
+	}
+	l := s.Set.Layout()
+	committed := archiver.Counting(l.State.GetArchived())
+	objects = slices.DeleteFunc(objects, func(o archiver.Listed) bool { return !s.needs(ctx, o.Run, l, committed) })
+	slices.SortStableFunc(objects, func(a, b archiver.Listed) int { // the latest first, and of those the widest
+		return cmp.Or(cmp.Compare(b.Run.Through, a.Run.Through), cmp.Compare(a.Run.After, b.Run.After), cmp.Compare(b.Run.Events, a.Run.Events))
+	})
+
+	// An object may be of a history that was given up. It is of this one if it ends at a known cut, and its start is then known too.
+	digests := map[uint64]uint64{l.State.GetSealed(): l.State.GetSealedDigest()}
+	for _, r := range slices.Concat(committed, l.Runs) {
+		digests[r.After], digests[r.Through] = r.AfterDigest, r.Digest
+	}
+	chosen := map[run.Info]archiver.Listed{}
+	from := outsider{fetch: func(r catalog.Run, dst io.Writer) error {
+		_, err := io.Copy(dst, io.NewSectionReader(chosen[r.Info].Bytes, 0, r.Bytes))
+		return err
+	}, refusal: func(r catalog.Run, why string) error {
+		return pb.Errorf(pb.Code_CODE_REFUSED, "the object %s %s. To give that up, move it out of the archive", chosen[r.Info].Name, why)
+	}}
+	var unproven error
+	for _, o := range objects {
+		r := catalog.Run{Info: o.Run}
+		if start, known := digests[r.After]; known && start != r.AfterDigest || from.runs.Reach(r.After) >= r.Through {
+			continue
+		}
+		chosen[r.Info] = o
+		if end, known := digests[r.Through]; known && end == r.Digest && len(from.runs.Overlap(r.After, r.Through)) == 0 {
+			from.runs, digests[r.After] = slices.Insert(from.runs, 0, r), r.AfterDigest
+		} else {
+			unproven = from.refusal(r, "cannot be shown to be of this history")
+		}
+	}
+	took, err = s.takeRuns(ctx, from)
+	return took, cmp.Or(err, unproven)
+}
+
+// needs reports whether an object reaches into a sealed stretch that the node lacks or has a damaged file of, and that no committed object gives.
+func (s *Node) needs(ctx context.Context, o run.Info, l Layout, committed catalog.Runs) bool {
+	own, through := s.Catalog.Runs(), min(o.Through, l.State.GetSealed())
+	if o.After >= through || own.Reach(o.After) >= through && !s.Repairer.Suspects(own.Overlap(o.After, through)...) {
+		return false
+	}
+	return committed.Reach(o.After) < through ||
+		slices.ContainsFunc(committed.Overlap(o.After, through), func(a catalog.Run) bool { return s.Archiver.Find(ctx, a.Info) != nil })
+}

@@ -1,0 +1,161 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
+)
+
+// oldVersion is a bucket that keeps an old version of the set's first object, once that is deleted.
+type oldVersion struct {
+	*fakeS3
+	name string
+	kept atomic.Bool
+}
+
+func leaveBucket(t *testing.T) (*node, *oldVersion) {
+	store := &oldVersion{fakeS3: newFakeS3()}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch body, _ := io.ReadAll(r.Body); {
+		case r.URL.Query().Has("versions") && store.kept.Load():
+			fmt.Fprintf(w, "<ListVersionsResult><Version><Key>c/%s</Key><VersionId>1</VersionId></Version></ListVersionsResult>", store.name)
+		case r.URL.Query().Has("versionId"):
+			store.kept.Store(false)
+		default:
+			store.serve(w, r, body)
+		}
+	}))
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	r, at := new(record), shares{"b": newMem(9)}
+	n := setAt(t, newHistory(1, 40), r, func(address string, folder uint32) (archive.Bucket, error) {
+		if address == "a" {
+			return archive.OpenBucket("s3://bucket?region=test&endpoint="+server.URL, "c")
+		}
+		return at.open(address, folder)
+	}, "a")[0]
+	store.name = r.runs[0] + ".run"
+	n.moveTo("b")
+	return n, store
+}
+
+func TestAMoveKeepsTheOldVersionOfAMissingObject(t *testing.T) {
+	n, store := leaveBucket(t)
+	store.mu.Lock()
+	object := store.objects[store.name]
+	delete(store.objects, store.name)
+	store.mu.Unlock()
+	store.kept.Store(true)
+	if err := n.tryEmpty(func() {}); err == nil || !store.kept.Load() {
+		t.Fatalf("the move gave %v, and the version is kept: %v", err, store.kept.Load())
+	}
+	store.mu.Lock()
+	store.objects[store.name] = object
+	store.mu.Unlock()
+	if must(t, n.tryEmpty(func() {})); store.kept.Load() {
+		t.Error("the version has outlasted the move")
+	}
+	n.check()
+}
+
+func TestAMoveTakesACommittedObjectThatNoListingShows(t *testing.T) {
+	n, store := leaveBucket(t)
+	store.mu.Lock()
+	store.missed[store.name] = -1000
+	store.mu.Unlock()
+	must(t, n.tryEmpty(func() {}))
+	n.node.archive.Forget()
+	n.check()
+}
+
+func TestAPlaceThatStillGivesAnUnmovedObjectIsNotOutOfReach(t *testing.T) {
+	n, _ := leaveBucket(t)
+	left, current := sets.LeftPlaces(n.places)[0], sets.CurrentPlace(n.places)
+	if n.node.archive.CheckOutOfReach(t.Context(), left, current) == nil {
+		t.Error("it could be forgotten with its objects")
+	}
+	must(t, n.tryEmpty(func() {}))
+	must(t, n.node.archive.CheckOutOfReach(t.Context(), left, current))
+}
+
+func TestAFolderOfAnotherFoundingIsNotTakenOver(t *testing.T) {
+	t.Parallel()
+	r, at := new(record), shares{"a": newMem(8), "b": newMem(9)}
+	setAt(t, newHistory(2, 40), new(record), at.open, "b")
+	n := setAt(t, newHistory(1, 40), r, at.open, "a")[0]
+	if _, _, err := n.node.archive.TakeOver(t.Context(), n.places, []*pb.ArchivedRun{{Name: r.runs[0]}}, "b"); err == nil || !strings.Contains(err.Error(), "another cluster") {
+		t.Errorf("the move gave %v", err)
+	}
+}
+
+func TestAnErasureOfAllArchivedEventsNeedsNoUpload(t *testing.T) {
+	t.Parallel()
+	objects, r := newMem(9), new(record)
+	bucket := &hooked{Bucket: archive.Folder{FS: objects}}
+	n := setWith(t, newHistory(1, 40), bucket)[0]
+	must(t, n.tryArchive(r, true))
+	bucket.before = func(string) error { return fs.ErrPermission }
+	n.history.trimAll()
+	n.eraseDiskFirst()
+	for range 4 {
+		n.eraseOnce(true)
+		_ = n.tryArchive(r, true) // which fails for the upload
+	}
+	if n.report().GetArchiveErased() == 0 || slices.ContainsFunc(objects.Files(), objectHasEvents) {
+		t.Errorf("the erasure has not ended, or has left some of %v", objects.Files())
+	}
+}
+
+func TestALossIsRefusedWhileTheBucketKeepsAnOldVersion(t *testing.T) {
+	n, store := leaveBucket(t)
+	store.mu.Lock()
+	delete(store.objects, store.name)
+	store.mu.Unlock()
+	for _, kept := range []bool{true, false} {
+		store.kept.Store(kept)
+		if _, err := n.remote.TakeCopies(t.Context(), 0, new(pb.Member)); (pb.CodeOf(err) == pb.Code_CODE_REFUSED) != kept {
+			t.Errorf("with an old version: %v, the search gave %v", kept, err)
+		}
+	}
+}
+
+func TestAMoveCopiesEveryObjectOffAStoreThatIsReadOnly(t *testing.T) {
+	t.Parallel()
+	r := new(record)
+	n, at := leaveTroubled(t, r, func(_ context.Context, request, _ string) error {
+		if request == "delete" {
+			return fs.ErrPermission
+		}
+		return nil
+	})
+	if err := n.tryEmpty(func() {}); err == nil || len(objectsIn(at["b"])) != len(r.runs) {
+		t.Errorf("the new place has %v (%v)", objectsIn(at["b"]), err)
+	}
+}
+
+func TestKnownBugARecoveryWaitsForTheArchive(t *testing.T) {
+	t.Parallel()
+	lost, kept := forked(400)
+	bucket, r := &troubled{Bucket: archive.Folder{FS: newMem(9)}}, new(record)
+	n := newNode(t, lost, newMem(1), withBucket(bucket))
+	n.settle()
+	must(t, n.tryArchive(r, true))
+	n.shut()
+	n.goBack(kept, n.sealed)
+	bucket.before.Store(new(func(context.Context, string, string) error { return fs.ErrPermission }))
+	n.open()
+	knownbug.Expect(t, n.recover() != nil, "a node takes no appends after a recovery until it has listed the archive")
+}

@@ -1,0 +1,44 @@
+# Searching before a loss
+
+## The rule
+
+Nothing counts as lost, moved or erased until every place has been searched, by extent and not by name. A copy that is found is used. If it cannot be
+used, the command is refused and names it, so that only the operator can give it up.
+
+Eleven bugs came from the lack of that rule. In most, the runbook's own steps deleted the last sound copy.
+
+## The places
+
+| Place | How it is found | What is done with it |
+| --- | --- | --- |
+| Another object in the archive, if the node has the lost one's index | It overlaps, and both have one digest at some cut | Its events up to that cut are read like a peer's, and the run is written again |
+| The same, if no node has the index | It ends at a known cut | It is copied whole. One that ends elsewhere is refused |
+| An old version in a bucket | It overlaps a committed object that is missing | Refused, since the keys may not be able to read it. No move or erasure deletes it |
+| Another folder of the cluster at the archive's address | The address is listed | Every attach, move and forget takes it over. A loss or an erasure waits for that |
+| A former node's sound run | The node calls in | It is copied, whatever erasures it has missed |
+| A former node's damaged run | The same | It is copied with its damage if that replaces nothing readable, and is otherwise refused |
+| A former node's bundles | The same | They make the run again if their verdicts are kept, and are otherwise refused |
+
+## Decisions
+
+**A folder is the cluster's own if it has a known claim, or a run that meets a committed one at a cut.** A claim alone is not enough: S3 tools do not
+copy empty folders, and a move that the log has lost leaves a claim that nobody knows. Taking over any folder with the cluster's id was rejected, since
+a move empties it, and it may be another founding's. A digest covers the bundles' names and sums, so two foundings do not share one.
+
+**A folder that is taken over gets a new claim.** What is known of places only grows, so a place that has been emptied cannot come back under its old
+claim. With a new one, a copy that was still running is simply taken over again.
+
+**A member that takes an outside copy does the latest erasure again.** It lowers its own record of that erasure before it installs the copy, and is then like a node with an old
+disk. Giving the former node the erasure would need a ledger for it. Beginning a new erasure afterward would leave the bytes if the leader
+died in between.
+
+**A recovery still lists the archive once, and does not wait for the claim.** Waiting would deadlock a repeated move, whose first run has deleted
+that claim. What that listing misses is now found by `set accept-loss`, which gives up only the events that the lost trim had freed.
+
+## What is left
+
+- A former node that is down is not asked. The cluster keeps no list of them.
+- Reads wait until the operator runs `set accept-loss`, even if nothing is lost. The search reads whole objects, so it does not start by itself.
+- A run that is written again gets its old name only if its bytes come out the same. If they do not, its events can be read, but the status stays degraded until a trim has it rewritten.
+
+The simulation puts the archive back from a copy in every run that has one. No event may be given up, and the last erasure must leave no byte in the copy.
