@@ -23,7 +23,7 @@ named here are in [bugs](bugs).
 
 ## Caveats that are known issues
 
-[The list of known issues](../docs/known-issues.md) says what is left of W1, W2, W4, W7, W11, W16, W27, W34, W42, W46, W47, W48
+[The list of known issues](../README.md#known-issues) says what is left of W1, W2, W4, W7, W11, W16, W27, W34, W42, W46, W47, W48
 and W51, and marks those for which a bug's file shows that no fix is possible.
 
 ## Limits that cannot be avoided

@@ -48,7 +48,9 @@ func trials(t *testing.T) (names []string) {
 
 func TestKnownIssuesAndTrialsAreInStep(t *testing.T) {
 	named := found(t, "../docs/guarantees.md", `knownbugs/testdata/\w+/([\w-]+)`)
-	for _, row := range found(t, "../docs/known-issues.md", `(?m)^\|(.*)\|$`) {
+	issues := found(t, "../README.md", `(?s)\n## Known issues\n(.*)`)[0]
+	for _, match := range regexp.MustCompile(`(?m)^\|(.*)\|$`).FindAllStringSubmatch(issues, -1) {
+		row := match[1]
 		cell := strings.TrimSpace(row[strings.LastIndex(row, "|")+1:])
 		if cell == "" {
 			t.Errorf("this known issue names no trial:%s", row)

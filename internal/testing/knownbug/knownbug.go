@@ -1,4 +1,4 @@
-// Package knownbug marks the tests that are expected to fail, because they show a fault that docs/known-issues.md lists.
+// Package knownbug marks the tests that are expected to fail, because they show a fault that README.md lists.
 package knownbug
 
 import "testing"
