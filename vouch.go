@@ -8,8 +8,8 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// VouchOptions say what a recovery may take over from a log that has perhaps lost its end. Give them with every
-// vouch. The recovery begins as soon as enough servers can elect a leader, and one that comes later is refused.
+// VouchOptions say what a recovery may take over from a log that has perhaps lost its end. Every vouch must have
+// the same. Until enough servers can elect a leader, a second vouch for a server replaces the options of its first.
 type VouchOptions struct {
 	// KeepKeys are the ids of the API keys that stay valid, besides the caller's. Without KeepAllKeys, all others are
 	// revoked, as they may have been in the lost part.
@@ -24,9 +24,9 @@ type VouchOptions struct {
 	Above Token
 }
 
-// Vouch is VouchWith with no options.
+// Vouch is VouchWith with the zero options, which keep no other key and no retention rule.
 func (a Admin) Vouch(ctx context.Context, id uint64) error {
-	return a.member(ctx, pb.MemberRequest_ACTION_VOUCH, &pb.Member{Id: id})
+	return a.VouchWith(ctx, id, VouchOptions{})
 }
 
 // VouchWith lets the cluster do without whatever an unsure server's disk has lost, which may be confirmed appends.

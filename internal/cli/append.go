@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,11 +10,13 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"sort"
 	"strconv"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
@@ -48,7 +51,7 @@ func (c appendCmd) Run(a *app) error {
 		},
 		Suspended: func() { go notef("the cluster has not renewed the lease in time; waiting for it") },
 	}
-	return c.hold(a, hooks, func(_ *driftproof.Client, lease *driftproof.Lease) error {
+	return c.hold(a, hooks, func(client *driftproof.Client, lease *driftproof.Lease) error {
 		ctx, stop := context.WithCancelCause(a.ctx)
 		defer stop(nil)
 		first := lease.Next()
@@ -71,6 +74,9 @@ func (c appendCmd) Run(a *app) error {
 			case o := <-done:
 				end := max(o.end, first, driftproof.Seq(confirmed.Load()))
 				_ = numbers.printUpTo(end) // the last flush reports a failure
+				if o.err != nil && lease.Err() != nil {
+					end, o.err = recount(a, client, lease, first, end, o.err)
+				}
 				return summarize(o.err, uint64(end-first))
 			}
 		}
@@ -131,6 +137,30 @@ func sendLines(ctx context.Context, input io.Reader, stop <-chan struct{}, send 
 
 // linesInBatch lines of one read fit in a batch, even with the longest subject on each.
 const linesInBatch = (driftproof.MaxAppendBytes - driftproof.MaxEventBytes) / driftproof.MaxSubjectBytes
+
+// recount returns where the lines of a lost lease end now, and adds to its failure. A recovery may have lost some that were confirmed.
+func recount(a *app, client *driftproof.Client, lease *driftproof.Lease, first, confirmed driftproof.Seq, failure error) (driftproof.Seq, error) {
+	end := confirmed
+	err := a.within(func(ctx context.Context) (err error) {
+		end = first + driftproof.Seq(sort.Search(int(confirmed-first), func(i int) bool {
+			for e, failed := range client.Read(ctx, lease.Shard(), driftproof.ReadOptions{From: first + driftproof.Seq(i), Mark: epoch.FirstMark}) {
+				if _, trimmed := errors.AsType[*driftproof.TrimmedError](failed); !trimmed {
+					err = cmp.Or(err, failed)
+				}
+				return failed == nil && e.Token != lease.Token()
+			}
+			return true
+		}))
+		return err
+	})
+	switch {
+	case err != nil:
+		return confirmed, fmt.Errorf("%w\nThe stream cannot be read (%v), so the count below holds only if no recovery has lost lines", failure, err) //nolint:errorlint // the exit code is the failure's
+	case end < confirmed:
+		return end, fmt.Errorf("%w\nA recovery has lost the last %d lines that were confirmed, so ignore the numbers from %d on", failure, confirmed-end, end)
+	}
+	return end, failure
+}
 
 func summarize(err error, stored uint64) error {
 	switch {

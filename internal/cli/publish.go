@@ -52,7 +52,7 @@ func (c publishCmd) Run(a *app) error {
 		case err == nil:
 			return c.report(a, client, producer, first)
 		case errors.Is(err, driftproof.ErrConflict):
-			return err
+			return fmt.Errorf("%w\nIf a recovery has lost lines, give the same input again with --producer %q --from %d", err, producer.ID(), first)
 		case errors.Is(err, driftproof.ErrForgotten):
 			return fmt.Errorf("%w\nLines published: the first %d, and maybe some more", err, end-first)
 		}

@@ -68,9 +68,6 @@ func (c memberVouchCmd) Run(a *app) error {
 		return fmt.Errorf("nothing was done.\n\n%s\n\nTo vouch for server %d, add --accept-risk", vouchRisk, c.ID)
 	}
 	vouch := func(admin driftproof.Admin, ctx context.Context, id uint64) error {
-		if len(c.KeepKeys) == 0 && c.Retention != keepRules && c.Above == 0 && c.LongestLease == nil {
-			return admin.Vouch(ctx, id) // which a door of version 4 passes on too
-		}
 		return admin.VouchWith(ctx, id, options)
 	}
 	if err := c.act(a, (*driftproof.Client).Admin, vouch, "now trusts its disk"); err != nil {

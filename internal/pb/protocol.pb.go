@@ -2646,6 +2646,10 @@ type KeyVerdict struct {
 	ValidKeys []uint64 `protobuf:"varint,241,rep,packed,name=valid_keys,json=validKeys,proto3" json:"valid_keys,omitempty"`
 	// The highest version that the server's program supports, from 5 on.
 	NewestVersion uint32 `protobuf:"varint,242,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	// The vouch that the server holds for the next recovery, if any.
+	Vouched *Recovery `protobuf:"bytes,243,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// The leader that it follows, or 0.
+	Leader        uint64 `protobuf:"varint,244,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2711,6 +2715,20 @@ func (x *KeyVerdict) GetValidKeys() []uint64 {
 func (x *KeyVerdict) GetNewestVersion() uint32 {
 	if x != nil {
 		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *KeyVerdict) GetVouched() *Recovery {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
+}
+
+func (x *KeyVerdict) GetLeader() uint64 {
+	if x != nil {
+		return x.Leader
 	}
 	return 0
 }
@@ -4392,7 +4410,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"%\n" +
 	"\n" +
 	"AdminCheck\x12\x17\n" +
-	"\ato_read\x18\x01 \x01(\bR\x06toRead\"\xda\x01\n" +
+	"\ato_read\x18\x01 \x01(\bR\x06toRead\"\xad\x02\n" +
 	"\n" +
 	"KeyVerdict\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
@@ -4402,7 +4420,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"remembered\x12\x1e\n" +
 	"\n" +
 	"valid_keys\x18\xf1\x01 \x03(\x04R\tvalidKeys\x12&\n" +
-	"\x0enewest_version\x18\xf2\x01 \x01(\rR\rnewestVersion\"\x9c\x01\n" +
+	"\x0enewest_version\x18\xf2\x01 \x01(\rR\rnewestVersion\x128\n" +
+	"\avouched\x18\xf3\x01 \x01(\v2\x1d.driftproof.internal.RecoveryR\avouched\x12\x17\n" +
+	"\x06leader\x18\xf4\x01 \x01(\x04R\x06leader\"\x9c\x01\n" +
 	"\bTrimMany\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x16\n" +
 	"\x06before\x18\x02 \x03(\x04R\x06before\x12(\n" +
@@ -4733,27 +4753,28 @@ var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	4,   // 90: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
 	88,  // 91: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
 	104, // 92: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	36,  // 93: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	37,  // 94: driftproof.internal.Placement.nodes:type_name -> driftproof.internal.Placement.Node
-	22,  // 95: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	28,  // 96: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	27,  // 97: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	54,  // 98: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	105, // 99: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	106, // 100: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	86,  // 101: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	107, // 102: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	19,  // 103: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	32,  // 104: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
-	108, // 105: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	38,  // 106: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
-	86,  // 107: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	33,  // 108: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	104, // 93: driftproof.internal.KeyVerdict.vouched:type_name -> driftproof.internal.Recovery
+	36,  // 94: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	37,  // 95: driftproof.internal.Placement.nodes:type_name -> driftproof.internal.Placement.Node
+	22,  // 96: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	28,  // 97: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	27,  // 98: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	54,  // 99: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	105, // 100: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	106, // 101: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	86,  // 102: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	107, // 103: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	19,  // 104: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	32,  // 105: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
+	108, // 106: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	38,  // 107: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
+	86,  // 108: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	33,  // 109: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }

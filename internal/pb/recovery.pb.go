@@ -36,7 +36,9 @@ type RecoverCall struct {
 	Dated  bool   `protobuf:"varint,5,opt,name=dated,proto3" json:"dated,omitempty"`
 	Window uint64 `protobuf:"varint,6,opt,name=window,proto3" json:"window,omitempty"`
 	// The latest sums of the log's lineage.
-	Earlier       []*EarlierLineage `protobuf:"bytes,7,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*EarlierLineage `protobuf:"bytes,7,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// From version 6: the log index of a vouch that began no epoch. The node then cuts nothing, and only has its lost trims committed.
+	OldVouch      uint64 `protobuf:"varint,8,opt,name=old_vouch,json=oldVouch,proto3" json:"old_vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *RecoverCall) GetEarlier() []*EarlierLineage {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *RecoverCall) GetOldVouch() uint64 {
+	if x != nil {
+		return x.OldVouch
+	}
+	return 0
 }
 
 // RolledForward is what lost entries did to a set, and cannot be undone.
@@ -338,7 +347,7 @@ var File_driftproof_internal_recovery_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\"driftproof/internal/recovery.proto\x12\x13driftproof.internal\x1a\x1fdriftproof/internal/epoch.proto\x1a!driftproof/internal/storage.proto\"\x8b\x02\n" +
+	"\"driftproof/internal/recovery.proto\x12\x13driftproof.internal\x1a\x1fdriftproof/internal/epoch.proto\x1a!driftproof/internal/storage.proto\"\xa8\x02\n" +
 	"\vRecoverCall\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12.\n" +
 	"\x04from\x18\x02 \x03(\v2\x1a.driftproof.internal.EpochR\x04from\x123\n" +
@@ -346,7 +355,8 @@ const file_driftproof_internal_recovery_proto_rawDesc = "" +
 	"\astreams\x18\x04 \x01(\rR\astreams\x12\x14\n" +
 	"\x05dated\x18\x05 \x01(\bR\x05dated\x12\x16\n" +
 	"\x06window\x18\x06 \x01(\x04R\x06window\x12=\n" +
-	"\aearlier\x18\a \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\"`\n" +
+	"\aearlier\x18\a \x03(\v2#.driftproof.internal.EarlierLineageR\aearlier\x12\x1b\n" +
+	"\told_vouch\x18\b \x01(\x04R\boldVouch\"`\n" +
 	"\rRolledForward\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x16\n" +
 	"\x06before\x18\x02 \x03(\x04R\x06before\x12\x1a\n" +

@@ -288,9 +288,13 @@ type SetRecord struct {
 	// The members follow the voters.
 	OnServers bool `protobuf:"varint,8,opt,name=on_servers,json=onServers,proto3" json:"on_servers,omitempty"`
 	// Unless it is 0, the members follow those of this set.
-	Host     uint32 `protobuf:"varint,30,opt,name=host,proto3" json:"host,omitempty"`
-	Drained  bool   `protobuf:"varint,9,opt,name=drained,proto3" json:"drained,omitempty"`
-	Verdicts uint64 `protobuf:"varint,10,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Host    uint32 `protobuf:"varint,30,opt,name=host,proto3" json:"host,omitempty"`
+	Drained bool   `protobuf:"varint,9,opt,name=drained,proto3" json:"drained,omitempty"`
+	// From version 6, by stream: the next number, and the log index of the last append, when the set was drained.
+	// They go when it next stores an event.
+	DrainedEnds        []uint64 `protobuf:"varint,60,rep,packed,name=drained_ends,json=drainedEnds,proto3" json:"drained_ends,omitempty"`
+	DrainedLastAppends []uint64 `protobuf:"varint,61,rep,packed,name=drained_last_appends,json=drainedLastAppends,proto3" json:"drained_last_appends,omitempty"`
+	Verdicts           uint64   `protobuf:"varint,10,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The set's latest verdict when one of its nodes last restarted, perhaps without a bundle that it had given a receipt for.
 	Restarted uint64 `protobuf:"varint,11,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// Sealed windows whose runs some node may lack. So many of the verdicts that follow are theirs, and come first.
@@ -412,6 +416,20 @@ func (x *SetRecord) GetDrained() bool {
 		return x.Drained
 	}
 	return false
+}
+
+func (x *SetRecord) GetDrainedEnds() []uint64 {
+	if x != nil {
+		return x.DrainedEnds
+	}
+	return nil
+}
+
+func (x *SetRecord) GetDrainedLastAppends() []uint64 {
+	if x != nil {
+		return x.DrainedLastAppends
+	}
+	return nil
 }
 
 func (x *SetRecord) GetVerdicts() uint64 {
@@ -1394,7 +1412,7 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodesJ\x04\b\x04\x10\x05\x1a0\n" +
 	"\bReleased\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x12\n" +
-	"\x04cuts\x18\x02 \x03(\x04R\x04cuts\"\xb1\x06\n" +
+	"\x04cuts\x18\x02 \x03(\x04R\x04cuts\"\x86\a\n" +
 	"\tSetRecord\x123\n" +
 	"\x05state\x18\x01 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x12?\n" +
 	"\awindows\x18\x02 \x03(\v2%.driftproof.internal.SetRecord.WindowR\awindows\x12#\n" +
@@ -1408,7 +1426,9 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\n" +
 	"on_servers\x18\b \x01(\bR\tonServers\x12\x12\n" +
 	"\x04host\x18\x1e \x01(\rR\x04host\x12\x18\n" +
-	"\adrained\x18\t \x01(\bR\adrained\x12\x1a\n" +
+	"\adrained\x18\t \x01(\bR\adrained\x12!\n" +
+	"\fdrained_ends\x18< \x03(\x04R\vdrainedEnds\x120\n" +
+	"\x14drained_last_appends\x18= \x03(\x04R\x12drainedLastAppends\x12\x1a\n" +
 	"\bverdicts\x18\n" +
 	" \x01(\x04R\bverdicts\x12\x1c\n" +
 	"\trestarted\x18\v \x01(\x04R\trestarted\x12H\n" +

@@ -89,6 +89,8 @@ type lostTrims struct {
 	leaveDown bool
 	// onServers says that set 0 has earlier events, which it does not free. noNodes says that there is no other set.
 	onServers, noNodes bool
+	// unnoticed runs on the old logs, before any node has noticed. The servers' other files then go back too.
+	unnoticed func(ends map[string]driftproof.Seq)
 }
 
 // loseTrimsOf takes every log back to before two streams were written to again, trimmed, and had their space freed.
@@ -159,7 +161,13 @@ func (c *historyCluster) loseTrimsOf(o lostTrims) (position []byte, ends map[str
 			c.check(os.RemoveAll(dir))
 		}
 		c.check(os.CopyFS(filepath.Join(n.Dir, "log"), os.DirFS(filepath.Join(saved, n.Name))))
+		if o.unnoticed != nil {
+			c.check(os.Remove(filepath.Join(n.Dir, "followed")))
+		}
 		c.start(n)
+	}
+	if o.unnoticed != nil {
+		o.unnoticed(ends)
 	}
 	c.vouchOnceHalted()
 	return position, ends
@@ -232,6 +240,24 @@ func TestASetThatWasAwayTrimsOnlyUpToTheFork(t *testing.T) {
 		status, err := c.client.Admin().Status(c.ctx)
 		return err == nil && strings.Contains(strings.Join(status.Reasons, "\n"), "of set 1 have cut their files")
 	})
+	c.goOnWithoutTheSet(ends)
+	c.awaitHealth()
+	c.wantTrimmed(position, ends)
+}
+
+// The streams go on before the recovery too, so their ends at the recovery are not those at the fork.
+func TestASetThatWasAwayBeforeALateHaltKeepsItsRuns(t *testing.T) {
+	c := startHistoryCluster(t, nil)
+	c.useStorageNodes()
+	c.limits.Inquiry = time.Second
+	c.wantTrimmed(c.loseTrimsOf(lostTrims{events: 100, sealed: true, leaveDown: true, unnoticed: func(ends map[string]driftproof.Seq) {
+		c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
+		c.goOnWithoutTheSet(ends)
+	}}))
+}
+
+// goOnWithoutTheSet appends to some streams in set 0, and then starts the storage nodes.
+func (c *historyCluster) goOnWithoutTheSet(ends map[string]driftproof.Seq) {
 	c.check(c.client.Admin().ResumeSet(c.ctx, 0))
 	c.check(c.client.Admin().DrainSet(c.ctx, 1))
 	for shard, end := range ends {
@@ -243,14 +269,13 @@ func TestASetThatWasAwayTrimsOnlyUpToTheFork(t *testing.T) {
 	for _, n := range c.layout.Storage {
 		c.start(n)
 	}
-	c.awaitHealth()
-	c.wantTrimmed(position, ends)
 }
 
 // Nothing on the servers shows that they have gone back, and their log has passed the lost commit before a node that knows better starts.
 func TestANodeThatHasSeenALostCommitHaltsTheCluster(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	c.useStorageNodes()
+	c.limits.Inquiry = time.Second
 	c.check(errors.Join(c.write(10), c.client.Close()))
 	saved := t.TempDir()
 	for _, n := range c.layout.Servers {

@@ -393,3 +393,21 @@ func TestAForkThatIsGuessedTooEarlyCostsNoRun(t *testing.T) {
 	n.seal()
 	n.check()
 }
+
+func TestTrimsThatAVouchOfVersion4LostAreRolledForward(t *testing.T) {
+	t.Parallel()
+	h, _ := forked(100)
+	n := newNode(t, h, newMem(1), small)
+	n.settle()
+	for _, r := range n.runs() { // for a trim that the log no longer has
+		_, err := n.rewrite(t.Context(), n.runs().Overlap(r.After, r.Through), r.Level, func(id wire.ShardID) wire.Seq { return 3 - min(2*wire.Seq(id), 2) })
+		must(t, err)
+	}
+	order := n.order()
+	order.OldVouch = h.last() + 1
+	must(t, n.remote.Recover(t.Context(), order))
+	if h.first(0) != 3 || h.first(1) != 1 {
+		t.Errorf("the streams start at %d and %d", h.first(0), h.first(1))
+	}
+	must(t, n.readAll())
+}

@@ -28,6 +28,8 @@ func (n *Node) Recover(ctx context.Context, order recovery.Order) error {
 	s, err := n.set(wire.SetID(order.GetSet()))
 	if err != nil {
 		return err
+	} else if order.GetOldVouch() != 0 {
+		return s.findOldTrims(ctx, order)
 	} else if own := s.follower.epochs; own.ID() != epoch.Chain(order.GetFrom()).ID() || !recovery.Due(own, order.GetState().GetEpochs()) {
 		return unavailable(errors.New("its folder has entered another epoch meanwhile"))
 	}
@@ -44,6 +46,21 @@ func (n *Node) Recover(ctx context.Context, order recovery.Order) error {
 	s.close()
 	n.reopen(s.id, err)
 	return err
+}
+
+// oldTrimsFile has the index of the vouch of version 4 whose lost trims the node has searched for.
+const oldTrimsFile = "old-trims"
+
+// findOldTrims needs n.recovering, which keeps the set open.
+func (s *set) findOldTrims(ctx context.Context, order recovery.Order) error {
+	if disk.ReadNumber(s.fs, oldTrimsFile) == order.GetOldVouch() {
+		return nil
+	} else if !s.layout.Load().chain.Current {
+		return unavailable(errors.New("it cannot tell yet which runs are of this history"))
+	} else if err := recovery.RollForward(ctx, recovery.Folder{Catalog: s.catalog, Logger: s.problems.logger}, order, s.runs()); err != nil {
+		return err
+	}
+	return disk.WriteNumber(s.fs, oldTrimsFile, order.GetOldVouch())
 }
 
 // enter records the new epoch last, so that a crash at any step has the next leader begin again.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/varint"
 )
@@ -76,6 +77,7 @@ type founders struct {
 
 type founder struct {
 	foundingInfo
+	epochs  epoch.Chain
 	heardAt time.Duration
 	// differs says how, and is empty unless the server is ignored.
 	differs string
@@ -104,7 +106,7 @@ func (f *founders) ignores(c *Core, m *Message) bool {
 			}
 			f.others[m.From] = other
 		}
-		other.foundingInfo, other.heardAt = foundingInfoOf(m), c.time.age
+		other.foundingInfo, other.epochs, other.heardAt = foundingInfoOf(m), chainOf(m.History), c.time.age
 		c.noteAddresses(m.Members) // so that it can be told too
 		f.judge(c, m.From)
 	}
@@ -122,7 +124,9 @@ func (f *founders) judgeAll(c *Core) {
 func (f *founders) judge(c *Core, id uint64) {
 	other := f.others[id]
 	before := other.differs
-	if differs, known := f.compare(c, other.foundingInfo); known {
+	if own, theirs := c.history.chain(), other.epochs; own.RecoveredSince(theirs.ID()) || theirs.RecoveredSince(own.ID()) {
+		other.differs = "" // one index and term may then stand for two entries, and the epochs keep the servers apart
+	} else if differs, known := f.compare(c, other.foundingInfo); known {
 		other.differs = differs
 	}
 	if other.differs != before && other.differs != "" {

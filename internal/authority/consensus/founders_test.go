@@ -39,3 +39,19 @@ func TestLoneFounderStopsLeadingOnceItMeetsAnother(t *testing.T) {
 	greet()
 	w.until("it leads again", func() bool { return w.leader() == alone })
 }
+
+func TestAKeyThatARecoveryLostIsNoOtherFounding(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	w.settings = Settings{DriftPPM: 1, Keys: 1}
+	w.blackout()
+	each(w.all()[:2], (*server).start, (*server).vouch)
+	w.settle()
+	s := w.servers[1]
+	lost := s.core.foundingInfo() // the other history has used this index and term too
+	lost.Keys++
+	hello := lost.hello(s.id)
+	hello.From = 3
+	if s.core.Step(hello, s.now()); s.core.problem() != "" {
+		t.Error(s.core.problem())
+	}
+}

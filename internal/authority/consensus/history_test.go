@@ -62,9 +62,9 @@ func TestServerThatWasAwayEntersAnEpochThatLostNothingOfItsOwn(t *testing.T) {
 	w := newWorld(t, 3, 21)
 	w.blackout()
 	each(w.all()[:2], (*server).start)
-	w.must(w.servers[1].core.Vouch(&pb.Recovery{KeepKeys: []uint64{2}}))
+	w.must(w.servers[1].core.Vouch(&pb.Recovery{KeepKeys: []uint64{3}, TokenFloor: 9}))
 	w.until("the first vouch takes effect", w.servers[1].core.sure)
-	w.must(w.servers[1].core.Vouch(&pb.Recovery{TokenFloor: 9}))
+	w.must(w.servers[1].core.Vouch(&pb.Recovery{KeepKeys: []uint64{2}}))
 	w.must(w.servers[2].core.Vouch(&pb.Recovery{KeepKeys: []uint64{1}, KeepRetention: true}))
 	w.until("an epoch begins", func() bool { return w.leader() != nil })
 	if asked := w.leader().core.history.GetBegunWith(); len(asked.KeepKeys) != 2 || !asked.KeepRetention || asked.TokenFloor != 9 || len(asked.Vouches) != 2 {

@@ -376,14 +376,22 @@ func (n *Node) Transfer(ctx context.Context, id uint64) error {
 func (n *Node) Vouch(asked *pb.Recovery) error {
 	return n.awaitRetrying(n.ctx, func() (bool, error) {
 		switch c := n.core; {
-		case c.sure() || !c.writer.stuck(c) && !c.recovery.vouch.isLate(c):
-			return c.sure(), c.Vouch(asked)
-		case c.trust.pending || c.recovery.vouch.given:
-			return false, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the vouch takes effect later: %s", c.problem())
+		case c.sure() && c.Vouched() == nil || !c.writer.stuck(c) && !c.recovery.vouch.isLate(c):
+			err := c.Vouch(asked)
+			return c.sure() && (c.Vouched() == nil || c.history.History == c.writer.savedHistory), err
+		case c.trust.pending || c.Vouched() != nil:
+			return false, cmp.Or(c.Vouch(asked), error(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the vouch takes effect later: %s", c.problem())))
 		default:
 			return false, pb.Errorf(pb.Code_CODE_REFUSED, "server %d cannot record a vouch: %s", c.id, c.problem())
 		}
 	})
+}
+
+// Vouched returns what a vouch that has yet to lead to an epoch asks of it, or nil.
+func (n *Node) Vouched() *pb.Recovery {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.core.Vouched()
 }
 
 // Stop hands leadership over, ends the node's goroutines and closes its files. It waits for calls

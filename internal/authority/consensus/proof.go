@@ -33,7 +33,7 @@ func (s *recovery) missing(c *Core, voters []*pb.Member) string {
 			floor = position{r.Commit, r.Beat}
 		}
 		if !c.log.includes(floor) {
-			return fmt.Sprintf("server %d knows that entry %d was committed, and the freshest log, which ends at %d, lacks it", m.Id, floor.index, c.log.last().index)
+			return fmt.Sprintf("writes were lost: server %d knows that entry %d was committed, and the freshest log, which ends at %d, lacks it", m.Id, floor.index, c.log.last().index)
 		}
 	}
 	lost := func(id uint64) bool { return id == c.id && c.state.Lost || s.reports[id].Lost }

@@ -12,8 +12,12 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// vouchWait is how long the other servers have to report after a vouch.
-const vouchWait = 500 * time.Millisecond
+const (
+	// vouchWait is how long the other servers have to report after a vouch.
+	vouchWait = 500 * time.Millisecond
+	// A vouch lapses once its server has had a leader for this long. One with no majority would have stepped down.
+	vouchLapses = 5 * time.Second
+)
 
 // vouch lets a recovery end without the servers that do not answer, and in spite of lost writes. It gives up
 // nothing that another disk still has: the server first copies the freshest log that it has heard of.
@@ -21,6 +25,7 @@ const vouchWait = 500 * time.Millisecond
 type vouch struct {
 	given            bool
 	givenAt, retryAt time.Duration
+	leaderlessAt     time.Duration
 	// asked is what the operator wants of the epoch that follows.
 	asked *pb.Recovery
 	// ends has where each server's log ended in its latest report, of whatever round.
@@ -58,23 +63,35 @@ func (c *Core) Vouch(asked *pb.Recovery) error {
 			"or empty this one's folder, or restore a backup", c.id, c.problem())
 	}
 	if v := &c.recovery.vouch; c.trust.doubting() && !v.given {
-		v.given, v.givenAt, v.retryAt = true, c.time.age, c.time.age+vouchWait
+		v.given, v.givenAt, v.leaderlessAt, v.retryAt = true, c.time.age, c.time.age, c.time.age+vouchWait
 		v.asked = &pb.Recovery{Vouches: []uint64{c.rand.Uint64()}}
 		clear(v.damaged) // it may have been repaired
 	}
 	if v := &c.recovery.vouch; c.trust.doubting() {
-		v.asked = epoch.Merge(v.asked, asked)
-	} else if c.history.GetVouched() != nil && !proto.Equal(c.history.GetVouched(), epoch.Merge(c.history.GetVouched(), asked)) {
-		c.history.mark(asked) // the operator has more to say before the epoch begins
+		v.asked = epoch.Restate(v.asked, asked)
+	}
+	if h := &c.history; h.GetVouched() != nil && !proto.Equal(h.GetVouched(), epoch.Restate(h.GetVouched(), asked)) {
+		h.set(h.chain(), h.GetBegunWith(), epoch.Restate(h.GetVouched(), asked))
 	}
 	return nil
 }
 
+// Vouched returns what a vouch that has yet to lead to an epoch asks of it, or nil.
+func (c *Core) Vouched() *pb.Recovery {
+	if v := &c.recovery.vouch; v.given && c.trust.doubting() {
+		return v.asked
+	}
+	return c.history.GetVouched()
+}
+
 func (v *vouch) tick(c *Core) {
 	s := &c.recovery
+	if c.leader == 0 {
+		v.leaderlessAt = c.time.age
+	}
 	switch {
 	case !v.given:
-	case !c.trust.doubting():
+	case !c.trust.doubting(), c.time.since(v.leaderlessAt) >= vouchLapses:
 		v.given = false
 	case c.leader != 0: // which either admits this server, or steps down
 		v.retryAt = c.time.age + vouchWait

@@ -155,3 +155,22 @@ func TestVouchDoesNotDropCommitsBehindADamagedEntry(t *testing.T) {
 	each(stale, (*server).kill, (*server).start, (*server).vouch)
 	w.settle()
 }
+
+func TestVouchLapsesWhileItsServerHasALeader(t *testing.T) {
+	w := newWorld(t, 3, 31)
+	s := w.followers()[0]
+	w.route = func(_ *server, m *Message) *server { // it never catches up
+		if m.To == s.id && m.Kind == KindAppend {
+			return nil
+		}
+		return w.servers[m.To]
+	}
+	each([]*server{s}, (*server).losePower, (*server).start)
+	w.until("it hears the leader", func() bool { return s.core.leader != 0 })
+	s.vouch()
+	w.run(6 * time.Second)
+	s.cut = true
+	if w.run(3 * time.Second); s.core.sure() || s.core.history.GetVouched() != nil {
+		t.Error("the vouch took effect long after it was given")
+	}
+}

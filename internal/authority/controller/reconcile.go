@@ -96,6 +96,7 @@ func (c *Controller) watchNode(s *RaftView, n *Node, m *pb.SetMember, isServer b
 		n.ledgers.reset(s.Term)
 		c.startUpkeep(ctx, n)
 	}
+	c.tasks.Go(func() { c.findOldTrims(ctx, s, n) })
 	c.tasks.Go(func() {
 		defer cancel()
 		defer stop()

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -30,10 +31,13 @@ func (c *Controller) askReport(ctx context.Context, n *Node) (_ *pb.NodeReport, 
 	}
 	var foreign []int
 	var lacked *pb.LogMark
+	var problem string
 	m, _ := c.server.RLock()
 	for i, r := range report.GetSets() {
 		switch {
 		case m == nil:
+		case m.Lacks(r.GetSeen()) && missedOldVouch(m, r):
+			problem, foreign = "it was away during a vouch under an earlier release: move its data folder aside, and start it on an empty one", append(foreign, i)
 		case m.Lacks(r.GetSeen()):
 			lacked, foreign = r.GetSeen(), append(foreign, i)
 		case int(r.GetSet()) < m.SetCount() && recovery.Due(r.GetEpochs(), m.Epochs()):
@@ -45,14 +49,11 @@ func (c *Controller) askReport(ctx context.Context, n *Node) (_ *pb.NodeReport, 
 		return report, nil, nil
 	}
 	report = proto.CloneOf(report)
-	problem := "its files have yet to be cut at the fork of the cluster's recovery"
 	if lacked != nil {
 		c.server.NoteSeen(fmt.Sprint("storage node ", n.id), lacked)
 		problem, due = "it has seen a commit that the servers' log lacks, so their disks have gone back", nil
 	}
-	if report.Incarnation = 0; report.Problem == "" {
-		report.Problem = problem
-	}
+	report.Incarnation, report.Problem = 0, cmp.Or(problem, report.GetProblem(), "its files have yet to be cut at the fork of the cluster's recovery")
 	for _, i := range foreign {
 		report.Sets[i] = &pb.SetReport{Set: report.Sets[i].GetSet(), RunBytes: report.Sets[i].GetRunBytes(), Problem: report.GetProblem()}
 	}
@@ -115,8 +116,12 @@ func (c *Controller) visit(ctx context.Context, s *RaftView, m *pb.SetMember) *p
 func (c *Controller) orderFor(ctx context.Context, s *RaftView, r *pb.SetReport) (order recovery.Order, err error) {
 	set := wire.SetID(r.GetSet())
 	var fork *pb.SetsRecovery_Fork
+	var ends, lastAppends []uint64
 	_, err = c.server.ViewAs(s, func(m *state.Machine) error {
 		fork, order.Verdicts = m.ForkAfter(r.GetEpochs()), m.Verdicts(set, 0)
+		if ends, lastAppends = m.DrainedEnds(set); ends == nil {
+			ends, lastAppends = fork.GetEnds(), fork.GetLastAppends()
+		}
 		order.RecoverCall = &pb.RecoverCall{Set: r.GetSet(), From: r.GetEpochs(), State: stateToTell(m, m.Mark().GetIndex(), set, true), Streams: uint32(m.Shards()), Dated: fork != nil,
 			Earlier: m.Lineage().AllEarlier()}
 		return nil
@@ -131,8 +136,8 @@ func (c *Controller) orderFor(ctx context.Context, s *RaftView, r *pb.SetReport)
 			stream.First, _ = m.Bounds(id)
 			stream.Token = m.Token(id)
 		}
-		if int(id) < len(fork.GetEnds()) {
-			stream.End, stream.LastAppend = wire.Seq(fork.GetEnds()[id]), fork.GetLastAppends()[id]
+		if int(id) < min(len(ends), len(lastAppends), len(fork.GetEnds())) { // the earlier of the drain and the recovery counts
+			stream.End, stream.LastAppend = wire.Seq(min(ends[id], fork.GetEnds()[id])), min(lastAppends[id], fork.GetLastAppends()[id])
 			stream.Elsewhere = !slices.ContainsFunc(m.Stays(id), func(stay state.Stay) bool {
 				return stay.Set == set && stay.After < stream.LastAppend && stream.LastAppend <= stay.Through
 			})

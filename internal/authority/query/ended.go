@@ -57,7 +57,7 @@ func (a Call) endWithNoRange(ctx context.Context, s stream, token wire.Token, be
 	return stored, err
 }
 
-var errEndUnknown = pb.Errorf(pb.Code_CODE_TRIMMED, "nothing says any longer what a token stored, since its record has gone with a loss that was accepted")
+var errEndUnknown = pb.Errorf(pb.Code_CODE_TRIMMED, "nothing says any longer what a token stored, since its record has gone with a loss that was accepted, or the servers' disks went back and it may have been granted twice")
 
 // lastEnded returns the range with the highest token up to a given one, or the zero Range.
 func (a Call) lastEnded(ctx context.Context, s stream, token wire.Token) (last storage.Ended, failure error) {

@@ -23,6 +23,7 @@ type olderToken struct {
 	savedAt    wire.Seq // the stream's next number at its last save
 	otherSets  []Source // those besides the stream's own that may have the record of a token with only saves
 	denied     error    // why the key may not learn what the shard that now has the id has stored
+	twice      bool     // another session may have had the token too
 	settlement *pb.Settlement
 }
 
@@ -57,9 +58,10 @@ func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 			if denied != nil && (pb.CodeOf(denied) != pb.Code_CODE_DENIED || !m.MayBeOfEarlierShard(token)) {
 				return denied
 			}
+			twice := m.MayBeGrantedTwice(token)
 			switch ended, end, older := m.Settle(id, token); {
 			case older:
-				o := olderToken{stream: streamOf(m, id), token: token, savedAt: m.LastSavedAt(id), denied: denied, settlement: settlements[i]}
+				o := olderToken{stream: streamOf(m, id), token: token, savedAt: m.LastSavedAt(id), denied: denied, twice: twice, settlement: settlements[i]}
 				if o.savedAt != 0 && m.MayHaveLeftAPool(id) {
 					own := m.Holders(id)
 					o.otherSets = slices.DeleteFunc(AllSources(m), func(s Source) bool { return slices.Contains(own, s.Set) })
@@ -67,6 +69,8 @@ func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 				bySets[o.stream.sets()] = append(bySets[o.stream.sets()], o)
 			case denied != nil && (!ended || end != 0):
 				hidden = denied
+			case twice && end != 0:
+				hidden = errEndUnknown
 			default:
 				settlements[i], anyEnded = &pb.Settlement{Ended: ended, End: uint64(end), Saves: m.Saves(id, token)}, anyEnded || ended
 				anyKnown = true
@@ -157,6 +161,8 @@ func (a Call) settleOne(o olderToken) error {
 		stored, err := a.endOf(ctx, o)
 		if o.denied != nil && (stored.End != 0 || errors.Is(err, errEndUnknown)) {
 			return o.denied
+		} else if o.twice && stored.End != 0 {
+			return errEndUnknown
 		} else if err == nil {
 			o.settlement.Ended, o.settlement.End, o.settlement.Saves = true, uint64(stored.End), stored.Saves
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -66,9 +68,13 @@ func TestACommandWhoseCallWasCancelledBeforeItsStampIsDropped(t *testing.T) {
 	}
 }
 
-func TestAVouchForAnEarlierProcessIsRefused(t *testing.T) {
+func TestAVouchWithNoOptionsOrForAnEarlierProcessIsRefused(t *testing.T) {
 	r := startAlone(t)
 	vouch := memberRequest(pb.MemberRequest_ACTION_VOUCH, &pb.Member{Id: 1})
+	if _, err := r.try(r.root, proto.CloneOf(vouch)); pb.CodeOf(err) != pb.Code_CODE_INVALID {
+		t.Errorf("a vouch with no options, as release 0.4.0 sends it, gave %v", err)
+	}
+	vouch.GetMember().Vouch = new(pb.VouchOptions)
 	r.call(vouch)
 	vouch.Stamp += 2
 	if _, err := r.try(r.root, vouch); pb.CodeOf(err) != pb.Code_CODE_REFUSED {

@@ -135,7 +135,7 @@ func (a asked) respond(call query.Call, id uint64, req *pb.Request) (*pb.Respons
 	case *pb.Request_StatusOf:
 		return a.statusOf(body.StatusOf.GetId()), a.barred()
 	case *pb.Request_Incarnation:
-		return &pb.Response{Body: &pb.Response_Stamp{Stamp: &pb.StampResponse{Stamp: a.incarnation}}}, nil
+		return &pb.Response{Body: &pb.Response_Stamp{Stamp: &pb.StampResponse{Stamp: a.vouches.stamp()}}}, nil
 	case *pb.Request_Activity:
 		return nil, call.SendLarge(id, a.activity)
 	case *pb.Request_CheckAdmin:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -17,6 +18,7 @@ import (
 
 // A recovery must outdo the tokens and outwait the leases of a history that it may not have. So a server keeps the latest
 // token floor and the longest lease beside its record of the members, where they outlast an old or empty data folder.
+// A copy beside the witness outlasts an old record.
 //
 //	version u8, CRC-32 of the rest u32, a pb.Recovery
 const (
@@ -55,6 +57,8 @@ func writeRemembered(folder disk.FS, r *pb.Recovery) error {
 
 // loadRemembered must come before the first entry is applied.
 func (r *Replica) loadRemembered() {
+	r.epochs.witnessed, _ = readRemembered(r.cfg.Witness) // or else it is as after a reboot
+	defer r.epochs.unsaved.Ring()
 	if r.cfg.Record == nil {
 		return
 	}
@@ -76,9 +80,27 @@ func (r *Replica) remember(m *state.Machine) {
 	}
 }
 
+// recalled returns all that this server knows of tokens and leases, or nil. The copy beside the witness may be of an earlier cluster
+// with the same id, so it can only make a recovery more careful, and never halts the cluster.
+func (r *Replica) recalled() *pb.Recovery {
+	remembered := r.epochs.remembered.Load()
+	if remembered.GetTokenFloor() > r.epochs.witnessed.GetTokenFloor() {
+		return remembered
+	}
+	return epoch.Merge(remembered, r.epochs.witnessed)
+}
+
 func (r *Replica) keepRemembered() {
-	for r.cfg.Record != nil && r.epochs.unsaved.Wait(r.ctx) {
-		if err := writeRemembered(r.cfg.Record, r.epochs.remembered.Load()); err != nil {
+	for r.epochs.unsaved.Wait(r.ctx) {
+		remembered := r.epochs.remembered.Load()
+		if remembered == nil {
+			continue
+		}
+		err := writeRemembered(r.cfg.Witness, r.recalled())
+		if r.cfg.Record != nil {
+			err = errors.Join(err, writeRemembered(r.cfg.Record, remembered))
+		}
+		if err != nil {
 			r.cfg.Logger.Error("cannot write the record of tokens and leases", "err", err)
 			_ = clock.Sleep(r.ctx, r.cfg.Clock, rememberRetry)
 			r.epochs.unsaved.Ring()

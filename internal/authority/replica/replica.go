@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/balance"
 	"github.com/driftproof/driftproof/internal/authority/consensus"
@@ -55,6 +56,8 @@ type Limits struct {
 	SnapshotBytes int64
 	// WindowBytes is the weight at which a set's window is cut.
 	WindowBytes int
+	// Inquiry is the longest that a leader with no witness waits for the storage nodes.
+	Inquiry time.Duration
 	// Cores is how many cores the replica sizes its background work for.
 	Cores int
 	Log   consensus.Limits
@@ -62,16 +65,15 @@ type Limits struct {
 
 // Replica is a running copy of the service.
 type Replica struct {
-	cfg     Config
-	ctx     context.Context
-	fail    context.CancelCauseFunc
-	tasks   sync.WaitGroup
-	started chan struct{} // closed once node is set
-	node    *consensus.Node
-	storage *storage.Node
-	blobs   *blob.Exchange
-	// incarnation is random, and so tells this process from every other that has had the server's id.
-	incarnation     uint64
+	cfg             Config
+	ctx             context.Context
+	fail            context.CancelCauseFunc
+	tasks           sync.WaitGroup
+	started         chan struct{} // closed once node is set
+	node            *consensus.Node
+	storage         *storage.Node
+	blobs           *blob.Exchange
+	vouches         vouches
 	changingMembers chan struct{} // a lock, so that member requests are acted on in the order of their turns
 
 	applyLoad applyLoad
@@ -120,8 +122,9 @@ type Replica struct {
 // Start opens the replica's files and joins the cluster. It registers its services on cfg.Net.
 func Start(cfg Config) (*Replica, error) {
 	cfg.Limits.Cores = cmp.Or(cfg.Limits.Cores, runtime.GOMAXPROCS(0))
+	cfg.Limits.Inquiry = cmp.Or(cfg.Limits.Inquiry, longestInquiry)
 	r := &Replica{cfg: cfg, started: make(chan struct{})}
-	r.incarnation, r.changingMembers = rand.Uint64()|1, make(chan struct{}, 1)
+	r.vouches.first, r.vouches.turn, r.changingMembers = rand.Uint64()>>1|1, make(chan struct{}, 1), make(chan struct{}, 1)
 	r.ctx, r.fail = context.WithCancelCause(context.Background())
 	r.raft.Store(r.newRaftView(consensus.View{Members: cfg.Seeds}))
 	r.snapshots.every = cfg.Limits.SnapshotBytes

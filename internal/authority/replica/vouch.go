@@ -2,9 +2,10 @@ package replica
 
 import (
 	"cmp"
-	"context"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
@@ -13,113 +14,197 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // keyCheckTimeout is how long a vouch waits for another server to judge its key.
 const keyCheckTimeout = time.Second
 
-// vouch has the server trust its disk. That disk may be empty or old, and there is seldom a leader
-// then, so the key is judged by whichever member that answers has applied the most. The operator's word
+// vouches puts a server's vouches in order.
+type vouches struct {
+	turn chan struct{} // a lock
+	// first is random, and so tells this process from every other that has had the server's id.
+	first uint64
+	// changes counts the vouches that brought other options than the server had.
+	changes atomic.Uint64
+}
+
+// stamp is what a new vouch must carry.
+func (v *vouches) stamp() uint64 { return v.first + v.changes.Load() }
+
+// vouch has the server trust its disk. It consents to one recovery, now, with its own options. The operator's word
 // is about the disk that this process started on, so a vouch that was meant for an earlier one is refused.
-func (a asked) vouch(incarnation uint64, options *pb.VouchOptions) error {
-	if incarnation != a.incarnation {
+func (a asked) vouch(stamp uint64, options *pb.VouchOptions) error {
+	if stamp-a.vouches.first > a.vouches.changes.Load() {
 		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d has restarted since the vouch was given: check its disk, and vouch again", a.cfg.ID)
 	}
-	if options.GetAbove() > uint64(state.HighestFloor) {
-		return pb.Errorf(pb.Code_CODE_INVALID, "a token floor of %d leaves no room for tokens below 2^53", options.GetAbove())
-	} else if err := wire.CheckLongestLease(time.Duration(options.GetLongestLeaseMs()) * time.Millisecond); err != nil {
-		return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
+	others := a.askKeyChecks()
+	if err := a.checkVouch(options, others); err != nil {
+		return err
 	}
-	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, keyCheckTimeout)
-	defer cancel()
-	members := a.raft.Load().Members
-	checks := make([]*pb.KeyVerdict, len(members))
-	var asking sync.WaitGroup
-	for i, m := range members {
-		if m.GetId() != a.cfg.ID {
-			asking.Go(func() { checks[i] = a.askKeyCheck(ctx, m) })
-		}
+	wanted := a.recoveryFor(options, others)
+	if err := a.checkNeeded(others); err != nil {
+		return err
+	} else if err := a.giveVouch(stamp, wanted, others); err != nil {
+		return err
 	}
-	asking.Wait()
-	own, _ := a.checkKey(false)
-	best := own.GetVerdict()
-	for i, v := range checks {
-		if v != nil && v.GetNewestVersion() < version.V5 {
-			return pb.Errorf(pb.Code_CODE_REFUSED, "a recovery raises the cluster to version %d, which server %d does not support: upgrade that server first", version.V5, members[i].GetId())
-		}
+	return a.checkInTime(wanted)
+}
+
+// checkVouch judges the key and the options. The disk may be empty or old, and there is seldom a leader
+// then, so it goes by whichever member that answers has applied the most.
+func (a asked) checkVouch(options *pb.VouchOptions, others []keyCheck) error {
+	best := a.keyVerdict(false)
+	for _, v := range others {
 		if v.GetIndex() > best.GetIndex() {
-			best = v
+			best = v.KeyVerdict
 		}
 	}
 	switch {
-	case best == nil:
+	case best.GetIndex() == 0:
 		return a.unavailable("cannot check the key, since neither it nor a server that answers has loaded any data")
 	case best.GetRefusal() != nil:
 		return best.GetRefusal()
+	case options == nil:
+		return pb.Errorf(pb.Code_CODE_INVALID, "the vouch does not say which keys and retention rules to keep, so it may come from a command that knows of no such choice: "+
+			"use `driftproof member vouch` of release %s, or send its options even if they are empty", a.versions().Program.Release)
+	case options.GetAbove() > uint64(state.HighestFloor):
+		return pb.Errorf(pb.Code_CODE_INVALID, "a token floor of %d leaves no room for tokens below 2^53", options.GetAbove())
+	}
+	if err := wire.CheckLongestLease(time.Duration(options.GetLongestLeaseMs()) * time.Millisecond); err != nil {
+		return pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
 	}
 	for _, id := range options.GetKeepKeys() {
 		if !slices.Contains(best.GetValidKeys(), id) {
 			return pb.Errorf(pb.Code_CODE_INVALID, "key %d cannot be kept, since the log has no such key, or has revoked it. The valid keys are %v", id, best.GetValidKeys())
 		}
 	}
-	if err := a.node.Vouch(a.recoveryFor(options, checks)); err != nil {
-		return err
-	}
-	return a.checkInTime(options)
+	return nil
 }
 
-// checkInTime fails if the cluster has a leader, whose recovery began without some of the options.
-func (a asked) checkInTime(options *pb.VouchOptions) error {
+// checkNeeded fails if the others may be going on without this server. Its vouch would then wait for some later election.
+func (a asked) checkNeeded(others []keyCheck) error {
 	s := a.raft.Load()
-	if s.Leader == 0 || options == nil {
+	if s.Leader != 0 || s.Left || s.Sure {
+		return nil
+	}
+	voters, answers := 1, 1
+	for _, v := range others {
+		if v.GetLeader() != 0 {
+			return a.unavailable(fmt.Sprintf("needs no vouch, since server %d leads the others: check the network between the two", v.GetLeader()))
+		} else if v.member.GetLearner() {
+			continue
+		} else if voters++; v.answered {
+			answers++
+		}
+	}
+	if 2*answers <= voters {
+		return a.unavailable(fmt.Sprintf("reaches only %d of the %d voters that it knows, itself included, so the others may have a leader: "+
+			"start a majority, on empty folders if their disks are gone, and vouch again", answers, voters))
+	}
+	return nil
+}
+
+// giveVouch refuses options that differ from those of another server's vouch. But it lets a server's own be replaced, so that a mistake can be corrected.
+func (a asked) giveVouch(stamp uint64, wanted *pb.Recovery, others []keyCheck) error {
+	select {
+	case a.vouches.turn <- struct{}{}:
+		defer func() { <-a.vouches.turn }()
+	case <-a.ctx.Done():
+		return a.ctx.Err()
+	}
+	own := a.node.Vouched()
+	differs := func(r *pb.Recovery) bool { return r != nil && epoch.Options(r) != epoch.Options(wanted) }
+	var conflict error
+	if i := slices.IndexFunc(others, func(v keyCheck) bool { return differs(v.GetVouched()) }); i >= 0 {
+		conflict = pb.Errorf(pb.Code_CODE_REFUSED, "server %d was vouched for with other options, namely `%s`: give the same, or vouch for server %[1]d again with the new ones",
+			others[i].member.GetId(), epoch.Options(others[i].GetVouched()))
+	}
+	switch {
+	case own == nil && conflict != nil:
+		return conflict
+	case differs(own) && stamp != a.vouches.stamp():
+		return pb.Errorf(pb.Code_CODE_REFUSED, "a later vouch for server %d has taken the place of this one", a.cfg.ID)
+	case differs(own):
+		a.vouches.changes.Add(1)
+	}
+	return cmp.Or(a.node.Vouch(wanted), conflict)
+}
+
+// checkInTime fails if the cluster has a leader, whose recovery began with other options, or who may yet halt.
+func (a asked) checkInTime(wanted *pb.Recovery) error {
+	s := a.raft.Load()
+	if s.Leader == 0 {
 		return nil
 	} else if err := a.waitApplied(a.ctx, s.ServesFrom); err != nil {
 		return err
+	} else if err := a.waitProven(a.ctx); err != nil {
+		return err
 	}
-	had := a.epochs.recovered.Load()
-	if had == nil || options.GetAbove() <= had.GetAbove() && (!options.GetKeepAllKeys() || had.GetKeepAllKeys()) && (!options.GetKeepRetention() || had.GetKeepRetention()) &&
-		(options.LongestLeaseMs == nil || had.LongestLeaseMs != nil && options.GetLongestLeaseMs() <= had.GetLongestLeaseMs()) {
-		return nil
+	if had := a.epochs.recovered.Load(); had != nil && epoch.Options(had) != epoch.Options(wanted) {
+		return pb.Errorf(pb.Code_CODE_REFUSED, "the cluster has already recovered with `%s`, and other options come too late to count: "+
+			"check `driftproof key list`, `driftproof retention list` and your workers' tokens. `driftproof reopen` changes the wait for leases", epoch.Options(had))
 	}
-	return pb.Errorf(pb.Code_CODE_REFUSED, "the cluster has already recovered, and some of these options came too late to count: "+
-		"check `driftproof key list`, `driftproof retention list` and your workers' tokens. `driftproof reopen` changes the wait for leases")
+	return nil
 }
 
 // recoveryFor returns what a vouch asks of the next epoch, given what the other servers remember.
-func (a asked) recoveryFor(options *pb.VouchOptions, verdicts []*pb.KeyVerdict) *pb.Recovery {
-	r := &pb.Recovery{KeepKeys: append(options.GetKeepKeys(), a.key), KeepAllKeys: options.GetKeepAllKeys(), KeepRetention: options.GetKeepRetention(),
-		Above: options.GetAbove(), UnixMicro: uint64(backup.ClockToken(a.cfg.Clock.Wall()))}
-	if options != nil {
-		r.LongestLeaseMs = options.LongestLeaseMs
-	}
-	r = epoch.Merge(r, a.epochs.remembered.Load()) // it may have no state to give a verdict from
-	for _, v := range verdicts {
+func (a asked) recoveryFor(options *pb.VouchOptions, others []keyCheck) *pb.Recovery {
+	r := epoch.Merge(a.recalled(), &pb.Recovery{KeepKeys: append(options.GetKeepKeys(), a.key), KeepAllKeys: options.GetKeepAllKeys(),
+		KeepRetention: options.GetKeepRetention(), LongestLeaseMs: options.LongestLeaseMs, Above: options.GetAbove(), UnixMicro: uint64(backup.ClockToken(a.cfg.Clock.Wall()))})
+	for _, v := range others {
 		r = epoch.Merge(r, v.GetRemembered())
 	}
 	return r
 }
 
-// checkKey says whether the key is an admin's by this server's state, which for an outage key needs no leader.
 func (a asked) checkKey(forProfile bool) (*pb.Response, error) {
-	v, unconfirmed := new(pb.KeyVerdict), a.confirmKey(pb.Code_CODE_REFUSED, forProfile)
-	index, err := a.viewReplayed(func(m *state.Machine) error {
-		if err := cmp.Or(m.Authorize(a.key, pb.Role_ROLE_ADMIN, ""), unconfirmed); err != nil {
-			v.Refusal = pb.Failure(err).GetError()
-		}
-		for _, k := range m.ValidKeys() {
-			v.ValidKeys = append(v.ValidKeys, k.GetId())
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
+	v := a.keyVerdict(forProfile)
+	if forProfile && v.GetIndex() == 0 { // the door then asks another server
+		return nil, a.unavailable("has no data to check the key with")
 	}
-	v.Index, v.Remembered, v.NewestVersion = index, a.epochs.remembered.Load(), uint32(a.versions().Program.Newest)
 	return &pb.Response{Body: &pb.Response_Verdict{Verdict: v}}, nil
 }
 
-// askKeyCheck returns another server's answer, or nil if it gives none.
-func (a asked) askKeyCheck(ctx context.Context, m *pb.Member) *pb.KeyVerdict {
-	return a.askServer(ctx, m, &pb.Request{Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.AdminCheck{}}}).GetVerdict()
+// keyVerdict says whether the key is an admin's by this server's state, which for an outage key needs no leader.
+// A server with no state refuses the key as of index 0, and still tells the rest.
+func (a asked) keyVerdict(forProfile bool) *pb.KeyVerdict {
+	v, unconfirmed := new(pb.KeyVerdict), a.confirmKey(pb.Code_CODE_REFUSED, forProfile)
+	index, err := a.viewReplayed(func(m *state.Machine) error {
+		for _, k := range m.ValidKeys() {
+			v.ValidKeys = append(v.ValidKeys, k.GetId())
+		}
+		return cmp.Or(m.Authorize(a.key, pb.Role_ROLE_ADMIN, ""), unconfirmed)
+	})
+	if err != nil {
+		v.Refusal = pb.Failure(err).GetError()
+	}
+	v.Index, v.Remembered, v.NewestVersion = index, a.recalled(), uint32(a.versions().Program.Newest)
+	v.Vouched, v.Leader = a.node.Vouched(), a.raft.Load().Leader
+	return v
+}
+
+// keyCheck is another member's answer about a vouch. Its verdict is nil if it gave none.
+type keyCheck struct {
+	*pb.KeyVerdict
+	member   *pb.Member
+	answered bool
+}
+
+func (a asked) askKeyChecks() (checks []keyCheck) {
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, keyCheckTimeout)
+	defer cancel()
+	for _, m := range a.raft.Load().Members {
+		if m.GetId() != a.cfg.ID {
+			checks = append(checks, keyCheck{member: m})
+		}
+	}
+	var asking sync.WaitGroup
+	for i := range checks {
+		asking.Go(func() {
+			resp := a.askServer(ctx, checks[i].member, &pb.Request{Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.AdminCheck{}}})
+			checks[i].KeyVerdict, checks[i].answered = resp.GetVerdict(), resp != nil
+		})
+	}
+	asking.Wait()
+	return checks
 }

@@ -17,6 +17,14 @@ func (m *Machine) noteLeap(index, term uint64) {
 	}
 }
 
+// OldVouch returns the index at which the log went on after its latest vouch of version 4. It is 0 if there was none, or a recovery since.
+func (m *Machine) OldVouch() uint64 {
+	if m.epochs.RecoveredSince(0) {
+		return 0
+	}
+	return m.lastVouch
+}
+
 // barIfAhead bars a session whose worker has had an answer from a part of the log that a vouch has lost. Such a worker
 // may hold leases that were never granted here, and its appends and requests would be out of order for ever.
 // The renewals of a worker that could not hear are answered and not counted, so they prove nothing. A counter does, since a

@@ -164,6 +164,7 @@ func (ap *appender) recordAppends(l *ledger, size int) *pb.Verdict {
 		return nil
 	}
 	v := ap.verdict(l)
+	l.forgetDrained()
 	if len(ap.numbered) > 0 {
 		v.Parts = slices.Clone(ap.numbered)
 	}

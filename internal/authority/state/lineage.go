@@ -36,6 +36,29 @@ func (l Lineage) Sum(index uint64) uint32 {
 	return 0
 }
 
+func nextSum(previous uint32, index uint64, label int64) uint32 {
+	return max(crc32.Checksum(varint.Append(nil, uint64(previous), index, uint64(label)), castagnoli), 1)
+}
+
+// FirstLabelled returns the first mark from an index on that has a time label, or 0. Two logs that part at that index may have the same sums until then.
+func (l Lineage) FirstLabelled(from uint64) uint64 {
+	for _, mark := range l.marks {
+		if mark.index >= from && mark.sum != nextSum(l.Sum(mark.index-1), mark.index, 0) {
+			return mark.index
+		}
+	}
+	return 0
+}
+
+// lastWith returns the last index that has a sum, if a later one has replaced that.
+func (l Lineage) lastWith(sum uint32) (index uint64, found bool) {
+	i := slices.IndexFunc(l.marks, func(mark logMark) bool { return mark.sum == sum })
+	if i < 0 || i+1 == len(l.marks) {
+		return 0, false
+	}
+	return l.marks[i+1].index - 1, true
+}
+
 // Earlier returns the latest few sums that the present one has replaced.
 func (l Lineage) Earlier() []*pb.EarlierLineage { return l.latest(256) }
 
@@ -113,8 +136,8 @@ func (m *Machine) noteEntry(index uint64, e wire.Entry, out *Outcome) {
 	}
 	if first || e.Kind == 0 || m.labelDue && e.UnixMilli != 0 {
 		marks := m.lineage.marks
-		sum := crc32.Checksum(varint.Append(nil, uint64(m.lineage.Sum(index)), index, uint64(e.UnixMilli)), castagnoli)
-		m.lineage.marks, m.labelDue = append(slices.Clip(marks[one(len(marks) == maxMarks):]), logMark{index, max(sum, 1)}), e.UnixMilli == 0
+		sum := nextSum(m.lineage.Sum(index), index, e.UnixMilli)
+		m.lineage.marks, m.labelDue = append(slices.Clip(marks[one(len(marks) == maxMarks):]), logMark{index, sum}), e.UnixMilli == 0
 	}
 }
 

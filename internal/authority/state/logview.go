@@ -47,6 +47,12 @@ func (l LogView) Shares(mark *pb.LogMark) (index uint64, known bool) {
 	}
 	index, _ = l.Epochs.End(mark.GetEpoch())
 	if l.lineage.Sum(index) != mark.GetLineage() { // a later leader of that log may have replaced what was not yet committed
+		last, found := l.lineage.lastWith(mark.GetLineage())
+		if found {
+			index = min(index, last)
+		} else if slices.ContainsFunc(later, followsHalt) {
+			return 0, false
+		}
 		for _, e := range later {
 			if epoch.IsRecovery(e) {
 				index = min(index, e.GetCommitted())
@@ -54,6 +60,21 @@ func (l LogView) Shares(mark *pb.LogMark) (index uint64, known bool) {
 		}
 	}
 	return index, index < mark.GetIndex()
+}
+
+// entriesToBegin is how many a leader logs to begin an epoch: Raft's own, the version, and the epoch itself.
+const entriesToBegin = 3
+
+// followsHalt reports whether an epoch's fork is the guess that a halt made, and not the end of its first leader's log.
+// The epoch before it may then have given out a number or a token twice.
+func followsHalt(e *pb.Epoch) bool {
+	return epoch.IsRecovery(e) && e.GetIndex() > e.GetFork()+entriesToBegin
+}
+
+// MayBeGrantedTwice reports whether a token is of an epoch that ended in a halt. What it has stored may then be another session's.
+func (m *Machine) MayBeGrantedTwice(token wire.Token) bool {
+	i := slices.IndexFunc(m.epochs, func(e *pb.Epoch) bool { return uint64(token) <= e.GetTokenFloor() })
+	return i >= 0 && followsHalt(m.epochs[i])
 }
 
 // LostGrant reports whether a recovery has lost a grant of some epoch, although its shard's id or its token may have been used again.

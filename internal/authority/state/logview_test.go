@@ -50,3 +50,15 @@ func TestAnotherLeadersLogIsSharedOnlyAsFarAsItWasCommitted(t *testing.T) {
 		}
 	}
 }
+
+// The logs parted after entry 20. The servers went on under two leaders, and the halt took the second for the fork.
+func TestAForkThatAHaltGuessedProvesNothing(t *testing.T) {
+	log := LogView{Index: 60, Epochs: epoch.Chain{{Id: 1, Fork: 1}, {Id: 2, Fork: 30, Committed: 30, Index: 50, Vouches: []uint64{9}}},
+		lineage: Lineage{[]logMark{{1, 7}, {21, 8}, {31, 9}, {48, 10}}}}
+	if shares, known := log.Shares(&pb.LogMark{Epoch: 1, Index: 40, Lineage: 7}); !known || shares != 20 {
+		t.Errorf("the last leader that both had shares %d: %v", shares, known)
+	}
+	if shares, known := log.Shares(&pb.LogMark{Epoch: 1, Index: 40, Lineage: 5}); known {
+		t.Errorf("a leader that this log never had shares %d", shares)
+	}
+}

@@ -67,7 +67,9 @@ func (m *Machine) reopen(key uint64, r *pb.Reopen) error {
 	} else if m.OpensIn() == 0 {
 		return pb.Errorf(pb.Code_CODE_REFUSED, "the cluster is not waiting for leases to run out")
 	}
-	m.waitFor(lease)
+	if m.waitFor(lease); m.has(reopenedLeases) {
+		m.longestLease = max(m.longestLease, lease)
+	}
 	return nil
 }
 

@@ -44,6 +44,9 @@ func (m *Machine) followHosts() {
 		if l.Host != 0 {
 			m.beginChange(l, sets.Target(m.holder(l).State))
 		}
+		if l.removed() && !m.removing(l) {
+			l.forgetDrained()
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/epoch"
-	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 )
@@ -26,10 +25,7 @@ const (
 // recoverSets begins what a recovery asks of the storage sets. Every set has been cut at this entry.
 func (m *Machine) recoverSets() {
 	fork := &pb.SetsRecovery_Fork{After: m.recovery.GetEpoch(), Epoch: m.epochs.ID()}
-	for id := range wire.ShardID(m.shardCount) {
-		_, next := m.Bounds(id)
-		fork.Ends, fork.LastAppends = append(fork.Ends, uint64(next)), append(fork.LastAppends, m.LastAppend(id))
-	}
+	fork.Ends, fork.LastAppends = m.streamEnds()
 	for _, l := range m.ledgers {
 		fork.Windows = append(fork.Windows, l.window().Number)
 		for _, node := range sets.Nodes(l.State) {

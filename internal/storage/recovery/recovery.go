@@ -124,10 +124,7 @@ type entry struct {
 // Enter has what the folder cannot undo committed, and then cuts it. The caller records the folder's new epoch afterward.
 func Enter(ctx context.Context, folder Folder, order Order) error {
 	e := &entry{Folder: folder, Order: order, ctx: ctx, chain: chainOf(order)}
-	for id := range wire.ShardID(order.GetStreams()) {
-		e.streams = append(e.streams, order.Stream(id))
-	}
-	if err := ctx.Err(); err != nil { // a caller that has gone gives zeros
+	if err := e.loadStreams(); err != nil {
 		return err
 	}
 	for _, r := range e.Catalog.Runs() {
@@ -142,10 +139,17 @@ func Enter(ctx context.Context, folder Folder, order Order) error {
 	if err != nil {
 		return err
 	}
-	if err := e.rollForward(objects); err != nil {
+	if err := e.rollForward(e.Catalog.Runs(), objects); err != nil {
 		return err
 	}
 	return e.cut(objects)
+}
+
+func (e *entry) loadStreams() error {
+	for id := range wire.ShardID(e.GetStreams()) {
+		e.streams = append(e.streams, e.Stream(id))
+	}
+	return e.ctx.Err() // a caller that has gone gives zeros
 }
 
 // provenFork goes by the digests in place of a guess. A fork that is too early only sets files aside, but one that is too late

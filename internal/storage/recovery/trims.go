@@ -2,8 +2,10 @@ package recovery
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -24,13 +26,22 @@ type freed struct {
 	ends map[wire.ShardID]wire.Seq
 }
 
-// rollForward reads the index of every run, and commits the trims that they show. The objects come last, since other nodes
+// RollForward commits the trims that some runs of this history show, and that a vouch of version 4 has lost. The folder may be in use.
+func RollForward(ctx context.Context, folder Folder, order Order, runs catalog.Runs) error {
+	e := &entry{Folder: folder, Order: order, ctx: ctx, fork: math.MaxUint64}
+	if err := e.loadStreams(); err != nil {
+		return err
+	}
+	return e.rollForward(runs, nil)
+}
+
+// rollForward reads the index of each run, and commits the trims that they show. The objects come last, since other nodes
 // take a committed one in the place of their own copies.
-func (e *entry) rollForward(objects []object) error {
+func (e *entry) rollForward(runs catalog.Runs, objects []object) error {
 	found := freed{ends: map[wire.ShardID]wire.Seq{}}
 	var tasks errgroup.Group
 	tasks.SetLimit(max(e.Cores, 1))
-	for _, r := range e.Catalog.Runs() {
+	for _, r := range runs {
 		tasks.Go(func() error {
 			h, err := e.Catalog.Hold(r)
 			if err == nil {
@@ -76,7 +87,7 @@ func (e *entry) findFreed(r *run.Reader, lost bool, found *freed) error {
 	defer spans.Close()
 	for spans.Next() && e.ctx.Err() == nil {
 		span := spans.Span()
-		if !span.Trimmed || span.Gap {
+		if !span.Trimmed || span.Gap || e.GetOldVouch() != 0 && span.LastIndex >= e.GetOldVouch() {
 			continue
 		} else if lost {
 			span = e.fit(span)

@@ -2,6 +2,7 @@ package nodesim
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -135,5 +136,38 @@ func TestServersGoOnAfterARebootWithoutASetThatIsGone(t *testing.T) {
 		w.locked(func() { w.powerOff(append(nodes, w.gateway())...); reboot() })
 		w.sleep(time.Minute)
 		w.within("a command", func() { w.must(w.putPool("new"), "making a pool") })
+	})
+}
+
+// The first holder's append never arrives. A second holder gets the same token from the old disks, and stores the same number.
+func TestATokenThatWasGrantedTwiceSettlesNoAppendAsStored(t *testing.T) {
+	tellWith(t, func(s *setup) { s.Gateways = 0 }, func(w *world, d dice) {
+		ctx, nodes := context.Background(), w.withAnIdleSet(d)
+		w.must(w.cluster.connectTo(w.leader()).Admin().DrainSet(ctx, 1), "draining")
+		putBack := w.imageServers(true)
+		p, c := w.newClient("first")
+		first, err := c.Acquire(ctx, "twice")
+		w.must(err, "the first grant")
+		w.sleep(2 * time.Second)
+		heal := w.mute(p.host)
+		w.must(first.Send(ctx, nil, []byte("mine")), "sending")
+		var start func()
+		w.sleep(100 * time.Millisecond)
+		w.locked(func() { start = w.powerOff(nodes...); putBack() })
+
+		w.sleep(time.Minute)
+		second, err := w.cluster.connectTo(w.cluster.serversNow()[0]).Acquire(ctx, "twice")
+		w.must(err, "the second grant")
+		_, err = second.Append(nil, []byte("other"))
+		w.assert(err == nil && second.Token() == first.Token(), "the second holder has token %d: %v", second.Token(), err)
+		start()
+		w.awaitStatus("vouch for a majority")
+		w.sleep(time.Second)
+		for _, n := range w.cluster.serversNow() {
+			w.must(w.vouch(n, keepAll), "a vouch")
+		}
+		heal()
+		_, err = first.Flush(ctx)
+		w.assert(errors.Is(err, driftproof.ErrOutcomeUnknown), "the first holder's append gave %v", err)
 	})
 }

@@ -3,8 +3,11 @@ package operations
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,6 +61,7 @@ func TestARecoveryRevivesNoKeyAndNoRule(t *testing.T) {
 		out, _ := c.command("member", "vouch", "1", "--accept-risk", "--keep-keys", "9").CombinedOutput()
 		return contains(string(out), "key 9 cannot be kept")
 	})
+	succeeds(t, c.command("member", "vouch", "1", "--accept-risk", "--keep-keys", "all", "--retention", "keep")) // a mistake, which is corrected in time
 	c.vouch("--keep-keys", fmt.Sprint(kept), "--longest-lease", "1h")
 	eventually(t, func() error {
 		out, _ := c.command("status").CombinedOutput()
@@ -66,7 +70,7 @@ func TestARecoveryRevivesNoKeyAndNoRule(t *testing.T) {
 	succeeds(t, c.command("reopen", "--longest-lease", "0s"))
 	c.healthy()
 	fails(t, c.command("member", "vouch", "3", "--accept-risk", "--retention", "keep"), "too late")
-	succeeds(t, c.command("member", "vouch", "3", "--accept-risk", "--keep-keys", fmt.Sprint(kept), "--longest-lease", "0s"))
+	succeeds(t, c.command("member", "vouch", "3", "--accept-risk", "--keep-keys", fmt.Sprint(kept), "--longest-lease", "1h"))
 
 	config := c.config()
 	config.Key = secret
@@ -201,4 +205,41 @@ func TestServersThatGoBackPastARecoveryHaltBeforeTheyGrant(t *testing.T) {
 		t.Errorf("token %d came after token %d", token, highest)
 	}
 	c.healthy()
+}
+
+func TestAppendAndPublishSayHowToGoOnAfterARecoveryHasLostTheirLines(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{})
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	commands := []*exec.Cmd{c.command("append", "s", "--lease", "1m"), c.command("publish", "in")}
+	var inputs []io.Writer
+	for _, cmd := range commands {
+		input, err := cmd.StdinPipe()
+		cmd.Stderr, inputs = new(strings.Builder), append(inputs, input)
+		check(t, errors.Join(err, cmd.Start()))
+		t.Cleanup(func() { _ = cmd.Process.Kill() })
+	}
+	client := c.client()
+	send := func(next driftproof.Seq) {
+		_, _ = io.WriteString(io.MultiWriter(inputs...), "x\ny\n")
+		for _, shard := range []string{"s", "in/0"} {
+			eventually(t, func() error {
+				if info, err := client.Describe(deadline(t), shard); info.Next < next {
+					return fmt.Errorf("%s ends at %d: %w", shard, info.Next, err)
+				}
+				return nil
+			})
+		}
+	}
+	send(3)
+	goBack := c.image()
+	send(5)
+	send(7) // by now the commands have heard of the lines before
+	goBack(c.Servers...)
+	_, _ = io.WriteString(io.MultiWriter(inputs...), "z\n")
+	c.vouch("--longest-lease", "0s")
+	for i, want := range []string{"Lines stored: the first 2, and no others", "give the same input again with --producer"} {
+		_ = errors.Join(inputs[i].(io.Closer).Close(), commands[i].Wait())
+		check(t, contains(fmt.Sprint(commands[i].Stderr), want))
+	}
 }

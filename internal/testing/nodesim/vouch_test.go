@@ -1,0 +1,112 @@
+package nodesim
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+func (w *world) vouch(n *node, o driftproof.VouchOptions) error {
+	ctx, cancel := clock.WithTimeout(context.Background(), w.observer, 10*time.Second)
+	defer cancel()
+	return w.cluster.connectTo(n).Admin().VouchWith(ctx, n.id, o)
+}
+
+func TestTheLatestOptionsOfEachVouchAreThoseOfTheRecovery(t *testing.T) {
+	tell(t, func(w *world, d dice) {
+		putBack, servers := w.imageServers(false), w.cluster.serversNow()
+		w.sleep(time.Second)
+		w.locked(putBack)
+		w.sleep(time.Second)
+		d.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+		early, last := servers[:len(servers)/2], servers[len(servers)/2]
+		wrong, right := driftproof.VouchOptions{Above: 1 << 52, KeepRetention: true}, driftproof.VouchOptions{LongestLease: new(time.Duration)}
+		for _, n := range early {
+			w.must(w.vouch(n, wrong), "the first vouch")
+		}
+		for i, n := range early {
+			w.assert(errors.Is(w.vouch(last, right), driftproof.ErrRefused), "a vouch with other options than %v has was taken", n)
+			err := w.vouch(n, right)
+			w.assert((err == nil) == (i == len(early)-1), "correcting the vouch for %v gave %v", n, err)
+			w.locked(func() { n.kill(false) })
+			w.sleep(time.Second)
+		}
+		w.must(w.vouch(last, right), "the last vouch")
+		token := w.nextHolder(time.Minute, 1).Token()
+		w.assert(token < wrong.Above, "the token %d shows that a corrected option counted", token)
+		w.assert(errors.Is(w.vouch(last, driftproof.VouchOptions{}), driftproof.ErrRefused), "other options were taken after the recovery")
+	})
+}
+
+func TestAServerThatIsCutOffTakesNoVouch(t *testing.T) {
+	tell(t, func(w *world, _ dice) {
+		servers := w.cluster.serversNow()
+		for _, other := range servers[1:] {
+			w.cutBothWays(servers[0].host, []*host{other.host})
+		}
+		w.locked(func() { servers[0].kill(true) })
+		w.sleep(time.Second)
+		err := w.vouch(servers[0], keepAll)
+		w.assert(err != nil && strings.Contains(err.Error(), "the others may have a leader"), "the vouch gave %v", err)
+	})
+}
+
+func TestARecoveryHeedsTheRecordOfAServerWithNoData(t *testing.T) {
+	tellWith(t, func(s *setup) { s.Servers, s.Gateways = 5, 0 }, func(w *world, _ dice) {
+		s := w.cluster.serversNow()
+		var start func()
+		w.locked(func() { start = w.powerOff(s[0], s[1]) })
+		w.nextHolder(2*time.Minute, 1)
+		w.sleep(time.Second)
+		w.locked(func() {
+			start = all(start, w.powerOff(s[2], s[3]))
+			w.powerOff(s[4])
+			s[2].data, s[2].record, s[3].data = newDrive(s[2].dice), newDrive(s[2].dice), newDrive(s[3].dice)
+		})
+		start()
+		w.sleep(time.Second)
+		for _, n := range s[:3] {
+			w.must(w.vouch(n, keepAll), "a vouch")
+		}
+		w.awaitStatus("opens no session for another 2m")
+	})
+}
+
+func TestTheWitnessesKeepTokensRisingIfTheRecordsAndTheClocksGoBack(t *testing.T) {
+	tellWith(t, func(s *setup) { s.Gateways = 0 }, func(w *world, _ dice) {
+		servers := w.cluster.serversNow()
+		var highest driftproof.Token
+		for i, putBack := range []func(){w.imageServers(true), w.imageServers(true)} {
+			w.sleep(time.Second)
+			w.locked(func() {
+				witnesses := map[*node]*drive{}
+				for _, n := range servers {
+					n.kill(false)
+					witnesses[n] = n.witness
+				}
+				putBack()
+				for _, n := range servers {
+					n.witness = witnesses[n]
+				}
+			})
+			w.sleep(time.Second)
+			for _, n := range servers {
+				w.locked(func() { n.wallError = -time.Duration(i) * time.Hour })
+			}
+			for _, n := range servers {
+				w.must(w.vouch(n, driftproof.VouchOptions{LongestLease: new(time.Duration)}), "a vouch")
+			}
+			c := w.cluster.connectTo(w.leader())
+			l, err := c.Acquire(context.Background(), "fenced")
+			w.must(err, "acquiring")
+			w.assert(l.Token() > highest, "token %d came after token %d", l.Token(), highest)
+			highest = l.Token()
+			w.must(c.Close(), "closing")
+		}
+	})
+}
