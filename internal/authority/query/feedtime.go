@@ -49,10 +49,14 @@ type timeSearch struct {
 	middle uint64
 	at     place
 	hit    bool
-	// sparse says that the last probe came to its end, so that the next takes all that is left. In a merged run, a
-	// probe of few events reads as much as one of none, so halving such a stretch would gain nothing.
+	pages  int
+	// In a run, a probe that finds few events may read all of it, so halving what is left would gain nothing. After such a probe, sparse is set.
+	// The next then takes all that is left, and if that lies in one run, goes on to its end.
 	sparse bool
 }
+
+// A probe that reads so many pages before it finds an event has found few.
+const sparsePages = 8
 
 type pass int
 
@@ -170,16 +174,16 @@ func (s *timeSearch) probe(ctx context.Context, h storage.History, at storage.At
 		if s.pass != passScan && !s.sparse {
 			from += (s.late - from) / 2
 		}
-		s.middle, s.at = from, place{After: from}
+		s.middle, s.at, s.pages = from, place{After: from}, 0
 	}
-	s.hit = false
+	s.hit, s.pages = false, s.pages+1
 	goal := s.late
 	next, err := h.Page(ctx, at, storage.PageQuery{From: s.at.message(), Goal: goal}, s)
 	switch {
 	case err == nil && s.pass != passScan && next.GetAfter() >= goal:
 		s.middle, s.late, s.sparse = 0, s.middle, true
-	case s.hit:
-		s.middle, s.sparse = 0, false
+	case s.hit && (!s.sparse || next.GetThrough() < goal):
+		s.middle, s.sparse = 0, !s.sparse && s.pages >= sparsePages
 	case err != nil:
 	default:
 		s.at = placeOf(next)

@@ -18,16 +18,14 @@ type mergedRun struct {
 }
 
 func (r *mergedRun) Page(_ context.Context, _ storage.At, q storage.PageQuery, to storage.PageSink) (*pb.FeedPlace, error) {
-	const pageEvents = 1000
-	given := 0
+	const pageWork = 200 // events looked at
 	for at := q.From.GetSeq(); at < r.streams*r.each; at++ {
-		if given == pageEvents {
+		if at == q.From.GetSeq()+pageWork {
 			return &pb.FeedPlace{After: q.From.GetAfter(), Through: q.Goal, Seq: at}, nil
 		}
 		r.read++
 		if index := 10 * (1 + at%r.each*r.streams + at/r.each); q.From.GetAfter() < index && index <= q.Goal {
 			to.Event(wire.ShardID(at/r.each), storage.Event{Index: index, UnixMilli: int64(index)})
-			given++
 		}
 	}
 	return &pb.FeedPlace{After: q.Goal}, nil
@@ -41,7 +39,7 @@ func TestASearchForATimeReadsAMergedRunOnlyAFewTimes(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if passes := run.read / (run.streams * run.each); s.early.Index != (since-1)/10*10 || passes > 5 {
+		if passes := run.read / (run.streams * run.each); s.early.Index != (since-1)/10*10 || passes > 2 {
 			t.Errorf("the search for %d ended at entry %d, after %d passes through the run", since, s.early.Index, passes)
 		}
 	}
