@@ -189,7 +189,7 @@ func (n *node) start(p *process, data, witness mount) (stop func() error, failed
 	if n.isStorage() {
 		return supervise(server.StartStorage(server.StorageConfig{Node: common, ID: n.id, PeerAddr: n.addr(peerPort), Dir: n.name, FS: data, Storage: store}))
 	}
-	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness, Storage: store,
+	config := server.Config{Node: common, ID: n.id, Dir: n.name, FS: data, Witness: witness, Storage: store, OutageKeys: replica.OutageKeys{IDs: []uint64{1}},
 		Limits: replica.Limits{WindowBytes: s.WindowBytes, SnapshotBytes: s.SnapshotBytes, Cores: s.Cores,
 			Log: consensus.Limits{TailBytes: 8 << 10, ApplyBytes: s.ApplyBytes, KeepBytes: uint64(s.SnapshotBytes), SegmentBytes: 64 << 10}}}
 	if !s.Unrecorded {
