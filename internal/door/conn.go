@@ -62,6 +62,7 @@ type conn struct {
 	writes      uint64                   // the outbox's count; guarded by Door.mu
 	wroteAt     int64                    // the last beat in which it had risen or nothing was to write; likewise
 	secrets     map[wire.Secret]struct{} // guarded by sessions.mu
+	arriving    map[wire.Secret]struct{} // guarded by sessions.mu
 	gone        bool                     // guarded by sessions.mu
 
 	// These are the reader's.

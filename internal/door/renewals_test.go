@@ -78,3 +78,12 @@ func TestARenewalsKeyIsKnownWhileNoQueryIsAnswered(t *testing.T) {
 		t.Error("another call got by on the old answer")
 	}
 }
+
+func TestANoticeMayOvertakeASessionsFirstRenewal(t *testing.T) {
+	r := newRig(t)
+	leader, c := r.servers[0], r.greet()
+	c.ask(doortest.Renewal(5, 1))
+	leader.NextRenewals()
+	leader.Out.Send(wire.TypeNotices, wire.Notice{Secret: 5, Version: 1}.AppendTo)
+	c.expect(wire.TypeNotices)
+}

@@ -14,6 +14,8 @@ import (
 type sessions struct {
 	mu    sync.Mutex
 	conns map[wire.Secret]*conn
+	// arriving has the sessions whose first renewal on a connection is unanswered. Notices come on another link, and may overtake the reply.
+	arriving map[wire.Secret]*conn
 	// passes has the id of the secret behind each connection's latest pass.
 	passes map[*conn]uint64
 }
@@ -25,11 +27,40 @@ func (s *sessions) watch(c *conn, req *pb.Request, reply upstream.Reply) upstrea
 	if secret == 0 {
 		return reply
 	}
+	expected := s.expect(secret, c)
 	return func(response []byte) {
 		if wire.CodeOf(response) == pb.Code_CODE_UNSPECIFIED {
 			response = s.bind(secret, c, response)
 		}
+		if expected {
+			s.mu.Lock()
+			s.arrived(secret, c)
+			s.mu.Unlock()
+		}
 		reply(response)
+	}
+}
+
+// expect reports whether the session is new to the connection.
+func (s *sessions) expect(secret wire.Secret, c *conn) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.gone || s.conns[secret] == c {
+		return false
+	}
+	if s.arriving == nil {
+		s.arriving = map[wire.Secret]*conn{}
+	}
+	if c.arriving == nil {
+		c.arriving = map[wire.Secret]struct{}{}
+	}
+	s.arriving[secret], c.arriving[secret] = c, struct{}{}
+	return true
+}
+
+func (s *sessions) arrived(secret wire.Secret, c *conn) {
+	if delete(c.arriving, secret); s.arriving[secret] == c {
+		delete(s.arriving, secret)
 	}
 }
 
@@ -69,6 +100,9 @@ func (s *sessions) drop(c *conn) {
 	defer s.mu.Unlock()
 	c.gone = true
 	delete(s.passes, c)
+	for secret := range c.arriving {
+		s.arrived(secret, c)
+	}
 	for secret := range c.secrets {
 		s.unbind(secret)
 	}
@@ -83,8 +117,12 @@ func (s *sessions) notify(body []byte) error {
 		if err != nil {
 			return err
 		}
-		if c := s.conns[n.Secret]; c != nil {
-			c.out.Extend(wire.TypeNotices, n.AppendTo)
+		bound, arriving := s.conns[n.Secret], s.arriving[n.Secret]
+		if bound != nil {
+			bound.out.Extend(wire.TypeNotices, n.AppendTo)
+		}
+		if arriving != nil && arriving != bound {
+			arriving.out.Extend(wire.TypeNotices, n.AppendTo)
 		}
 		if n.Version == wire.SessionEnded {
 			s.unbind(n.Secret)
