@@ -79,6 +79,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Logger = queued(config.Logger, clk)
 	access, err := config.access()
 	if err != nil {
 		return nil, err

@@ -71,6 +71,7 @@ connections that are within the share B, so that one client's flood does not shu
 | What one `AppendStream` has unanswered | 256 requests, 8 MiB | the door reads no further |
 | An `AppendStream` that sends nothing | 60 s | it ends |
 | A Python session's unanswered appends | 4 MiB, and one append more | `send` waits |
+| A Go client's unwritten log lines, or those of all Java clients in a JVM | 1,024 | later ones are dropped |
 | Failures that a client keeps for its close | one for each producer or named lease that failed, and that the program has not called since | none is dropped |
 | A Java session's unanswered appends to one set, or a producer's events | 4 MiB, and one call more for each thread | `send` waits |
 | A Java client's outcomes that wait for the program's callbacks | 262,144 | `appendAsync` and `publishAsync` wait |

@@ -299,7 +299,7 @@ func (p *planner) connected(step Step, trip time.Duration, now clock.Instant) bo
 		return false
 	}
 	if p.greeting[step.Dial]++; step.Urgent {
-		p.shookAt, p.backoff = now, min(max(3*p.backoff, firstGap), longestBackoff)
+		p.shookAt, p.backoff = now, min(max(3*p.backoff, firstGap), p.pace) // or else the dials that a lease has hurried would leave the longest
 	}
 	return true
 }
@@ -346,6 +346,7 @@ func (p *planner) moved(to *Conn, now clock.Instant) {
 	if to.Handshake < firstGap {
 		p.backoff, p.nextDial = 0, now.Add(leastGap)
 	}
+	p.backoff = min(p.backoff, max(p.spread, promptBackoff)) // with no crowd, it was an outage that made the handshakes slow
 }
 
 func countDown(counts map[string]int, addr string) {

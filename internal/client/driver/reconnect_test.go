@@ -185,3 +185,17 @@ func TestOnlyAStrangerThatStaysEndsTheClient(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutageLeavesNoBackoffForTheNextFailure(t *testing.T) {
+	repeat(t, 20, 2, 1, func(c *cluster) {
+		c.acquire()
+		c.set(paused, c.all()...)
+		time.Sleep(2 * lease)
+		c.set(well, c.all()...)
+		c.until(c.held.Held)
+		c.set(killed, c.all()...)
+		c.set(well, c.all()...)
+		took := c.append()
+		c.want(took <= 2100*time.Millisecond, "reconnecting took %v", took)
+	})
+}

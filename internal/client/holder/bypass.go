@@ -156,10 +156,10 @@ func (s *Session) noteAnswerTo(sentAt clock.Instant) {
 	}
 }
 
-// isBehindOwnTraffic reports whether answers may be slow only for the client's own large flight of appends, or its pages. Datagrams
+// isBehindOwnTraffic reports whether answers may be slow only for the client's own large flight of events, or its pages. Datagrams
 // pass those and cost next to nothing beside them, so slow answers are then no reason to renew less often.
 func (s *Session) isBehindOwnTraffic() bool {
-	return (s.core.InFlight() >= largeFlight || s.core.Receiving()) && s.mayBypass()
+	return (s.core.outgoing() >= largeFlight || s.core.Receiving()) && s.mayBypass()
 }
 
 func (s *Session) beforeCopy(pause time.Duration) time.Duration {

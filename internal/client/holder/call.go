@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 const (
@@ -44,7 +45,8 @@ type Call struct {
 	resendAfter time.Duration
 
 	timer       timer
-	resendUp    bool // the timer is set for the next copy, not for becoming overdue
+	sentAt      clock.Instant // of the latest copy
+	resendUp    bool          // the timer is set for the next copy, not for becoming overdue
 	overdue     bool
 	atDoor      bool   // its latest copy is unanswered
 	pushed      uint64 // the pages of a push so far; after the first, the request is out of date
@@ -59,9 +61,22 @@ type callTable struct {
 	byID       map[uint64]*Call
 	lastID     uint64
 	overdue    int // calls
+	publishing int // the bytes of those that are publishes
 	unanswered int // copies, on this connection
 	// sendDatagram is nil until the host gives one.
 	sendDatagram func(r *pb.RenewRequest, try int)
+}
+
+func (t *callTable) add(call *Call) {
+	t.byID[call.id] = call
+	t.publishing += len(call.request.GetPublish())
+}
+
+func (t *callTable) remove(call *Call) {
+	if t.byID[call.id] == call {
+		delete(t.byID, call.id)
+		t.publishing -= len(call.request.GetPublish())
+	}
 }
 
 func (t *callTable) inOrder() []*Call {
@@ -107,7 +122,7 @@ func (c *Core) Cancel(call *Call) {
 	if call == nil {
 		return
 	}
-	delete(c.calls.byID, call.id)
+	c.calls.remove(call)
 	c.stop(&call.timer)
 	c.markOverdue(call, false)
 }
@@ -155,7 +170,7 @@ func (c *Core) Reply(id uint64, r *pb.Response) {
 	c.watch.progressAt = c.now
 	c.Cancel(call)
 	if call.reply(r, err) {
-		c.calls.byID[id] = call
+		c.calls.add(call)
 		c.retry(call)
 	}
 }
@@ -190,7 +205,7 @@ func (c *Core) start(call *Call) *Call {
 	c.calls.lastID++
 	call.id |= c.calls.lastID
 	call.timer.fire = func() { c.callDue(call) }
-	c.calls.byID[call.id] = call
+	c.calls.add(call)
 	c.sendCall(call)
 	return call
 }
@@ -207,12 +222,13 @@ func (c *Core) sendCall(call *Call) {
 		c.calls.unanswered++
 	}
 	c.host.SendRequest(call.id, call.request)
-	call.resendUp = false
+	call.resendUp, call.sentAt = false, c.now
 	c.set(&call.timer, c.now.Add(c.callOverdueAfter(call)))
 }
 
 func (c *Core) callDue(call *Call) {
-	if call.resendUp && (!call.atDoor || !c.isCrowded() && !c.watch.behindFrame) {
+	crossing := call.request.GetPublish() != nil && c.watch.arrivedUpTo < call.sentAt // its copies would fill a slow link
+	if call.resendUp && (!call.atDoor || !c.isCrowded() && !c.watch.behindFrame && !crossing) {
 		if call.atDoor { // it may only be slow, and copies would make it slower
 			call.resendAfter = min(2*call.resendAfter, resendQueryAfter)
 		}

@@ -48,7 +48,8 @@ type flow struct {
 	retry      timer
 	pause      time.Duration
 	refusedAt  clock.Instant
-	turnedBack bool // by the door, until retry fires
+	storedAt   clock.Instant // of the latest append, whichever way it went
+	turnedBack bool          // by the door, until retry fires
 }
 
 // flowTo returns a set's flow.

@@ -201,3 +201,13 @@ func (c *Core) sendAgain(slots wire.WindowSlots) {
 func (c *Core) batchIn(slots wire.WindowSlots) *batch {
 	return &c.window.batches[c.path.slots[bits.TrailingZeros32(uint32(slots))].batch]
 }
+
+// awaitsConnection reports whether anything is waiting that no datagram can carry.
+func (c *Core) awaitsConnection() bool {
+	for id := range c.calls.byID {
+		if id&plainCall != 0 {
+			return true
+		}
+	}
+	return c.path.stranded || c.window.inFlight > c.path.bytes
+}

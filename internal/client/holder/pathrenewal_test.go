@@ -59,3 +59,30 @@ func TestAClientWithNoConnectionRenewsOnItsPath(t *testing.T) {
 	ways := h.appendFor(l, testLease, true)
 	h.want("only the path", ways == "ppp" || ways == "pppp", ways)
 }
+
+func TestSmallAppendsKeepASessionOnlyWhileNothingNeedsTheConnection(t *testing.T) {
+	for _, waiting := range []string{"nothing", "a read", "a large append"} {
+		h, l := withPath(t)
+		h.core.UseDatagrams(func(r *pb.RenewRequest, _ int) { h.RenewOnPath(r) })
+		switch waiting {
+		case "a read":
+			h.core.Call(&pb.Request{}, 0, func(*pb.Response, error) {})
+		case "a large append":
+			h.want(waiting, h.acquire("b").Append(0, nil, [][]byte{make([]byte, 4000)}) == nil)
+		}
+		for end := h.boot.Add(longestBypass + 2*testLease); h.boot < end && l.Held(); h.pass(50 * time.Millisecond) {
+			if len(h.asked) > 0 {
+				h.asked = nil
+				h.core.PathOpened(false)
+			}
+			h.send(l, 1)
+			h.tell(nil, h.datagrams()...)
+			for _, r := range h.renewals {
+				update := &pb.SessionUpdate{Version: h.version, HoldMs: uint32(testHold.Milliseconds())}
+				h.core.Datagram(7, r.Number, &pb.Response{Body: &pb.Response_Update{Update: update}})
+			}
+			h.renewals = nil
+		}
+		h.want("held, while the silent connection has "+waiting, l.Held() == (waiting == "nothing"))
+	}
+}

@@ -23,7 +23,8 @@ type recall struct {
 }
 
 // isFlushing reports whether a recalled lease is waiting for the service. The extension is for all of the session's recalls,
-// so none is asked for while one of them has gone unheeded for a lease time. Nor is one for a set that refuses appends.
+// so none is asked for while one of them has gone unheeded for a lease time. Nor is one for a set that refuses all appends.
+// A key's limit refuses most.
 func (s *Session) isFlushing() (flushing bool) {
 	c := s.core
 	s.recalls = slices.DeleteFunc(s.recalls, func(r recall) bool { return r.lease.phase >= PhaseReleased })
@@ -34,7 +35,8 @@ func (s *Session) isFlushing() (flushing bool) {
 		if l.phase == PhaseReleasing || waiter != nil && waiter == r.waiter {
 			r.free = c.now
 			releaseIsDue := l.phase == PhaseReleasing && !l.Pending()
-			flushing = flushing || releaseIsDue || !c.flowTo(c.setOf(l)).turnedBack
+			f := c.flowTo(c.setOf(l))
+			flushing = flushing || releaseIsDue || !f.turnedBack || c.now.Sub(f.storedAt) < s.duration
 		}
 		r.waiter = waiter
 		unheeded = unheeded || c.now.Sub(r.free) >= s.duration || waited >= longestFlush*s.duration

@@ -85,3 +85,20 @@ func TestTheFirstRenewalExtendsARecallThatWasHeardLate(t *testing.T) {
 	l.Release()
 	h.want("at once", h.nextRenewal().GetRenew().GetFlushing())
 }
+
+func TestARecallIsExtendedAtAKeysLimitButNotWhileAllIsRefused(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	h.recall("a", true)
+	copies := h.send(l, 2)
+	l.Release()
+	h.ack(wire.Stored, copies[0])
+	h.ack(wire.Busy, copies[1])
+	for began := h.boot; h.boot.Sub(began) < 2*testLease; h.ack(wire.Busy, h.copies()...) {
+		h.pass(time.Millisecond)
+		for _, r := range takeAll(h, (*pb.Request).GetRenew) {
+			h.want("an extension for a lease time after the last progress", r.GetRenew().GetFlushing() == (h.boot.Sub(began) < testLease), h.boot.Sub(began))
+			h.reply(r, testHold)
+		}
+	}
+}

@@ -93,7 +93,7 @@ func (c *Core) Ack(ack wire.Ack) {
 	}
 	switch ack.Status {
 	case wire.Stored:
-		if f.pause = min(f.pause, firstPause); slot == 0 || !c.path.stranded {
+		if f.pause, f.storedAt = min(f.pause, firstPause), c.now; slot == 0 || !c.awaitsConnection() {
 			w.storingAt = c.now
 		}
 		for b.lease != nil && !w.batches[l.head].rejected {

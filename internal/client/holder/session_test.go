@@ -167,3 +167,12 @@ func TestAGrantArrivesThoughTheLeaderChangesBeforeTheFetch(t *testing.T) {
 		h.want("granted with no time passing", h.count(Granted) == 1, overtakes)
 	}
 }
+
+func TestAnIdleSessionWithALongLeaseSoonNoticesASilentDoor(t *testing.T) {
+	h := newHarness(t)
+	h.session.Abort(ErrClosed)
+	h.core.Open(7, time.Hour, "waiter", nil)
+	h.reply(take(h, (*pb.Request).GetOpenSession), 54*time.Minute)
+	h.pass(15 * time.Second)
+	h.want("a silent door", h.core.Door() == DoorSilent)
+}

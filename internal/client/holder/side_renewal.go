@@ -42,7 +42,7 @@ func (s *Session) renewOnSideIfStuck(request *pb.RenewRequest) {
 	}
 }
 
-func (c *Core) mayHoldUpRenewals() bool { return c.InFlight() >= leastFlight || c.Receiving() }
+func (c *Core) mayHoldUpRenewals() bool { return c.outgoing() >= leastFlight || c.Receiving() }
 
 // sendSideRenewal costs a handshake, so it leaves a renewal alone that is known to have reached the door, and whose way back is clear.
 func (s *Session) sendSideRenewal() {

@@ -19,6 +19,8 @@ import (
 
 const (
 	longestRenewalRetry = time.Second
+	// A door that has failed passes on no notice of a grant or a recall, and only a renewal shows that to an idle client.
+	longestRenewalGap = 10 * time.Second
 	// Renewals that await a reply, and confirmations that await changes, are each kept up to this many.
 	keptRenewals = 8
 )
@@ -155,7 +157,7 @@ func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
 		}
 		v.hold = hold
 		v.waiting = append(v.waiting, confirmation{version: u.GetVersion(), until: r.sentAt.Add(hold)})
-		next = c.onGrid(r.sentAt.Add(c.jitter(min(s.duration/3, hold/2))), s.duration/renewalSlots)
+		next = c.onGrid(r.sentAt.Add(c.jitter(min(s.duration/3, hold/2, longestRenewalGap))), min(s.duration, 3*longestRenewalGap)/renewalSlots)
 	}
 	// A later try may still be on its way, and then its timer stands. But after an outage that try
 	// is old too, so its reply brings the next one at once.

@@ -74,7 +74,16 @@ type window struct {
 func (c *Core) InFlight() int { return c.window.inFlight }
 
 // StoringAt returns when the client's events last made progress.
-func (c *Core) StoringAt() clock.Instant { return c.window.storingAt }
+func (c *Core) StoringAt() clock.Instant {
+	at := c.window.storingAt
+	for _, f := range c.window.flows {
+		at = max(at, f.storedAt)
+	}
+	return at
+}
+
+// outgoing is InFlight with the publishes too.
+func (c *Core) outgoing() int { return c.window.inFlight + c.calls.publishing }
 
 // Published notes that the connection has confirmed events of a producer.
 func (c *Core) Published() { c.window.storingAt = c.now }
