@@ -235,3 +235,14 @@ func keysAreSentOverTLS(w *world) {
 	w.driver(longLease, keyless...).start(command{Op: "acquire", Shard: "dock"}).fails("wrong_cluster")
 	w.driver(longLease, append(keyless, "DRIFTPROOF_KEY=dp_old")...).start(command{Op: "acquire", Shard: "dock"}).fails("unauthenticated")
 }
+
+// A client gives up a session after 5 s in which its appends fail, and 10 s more. An idle stream that breaks is no such failure.
+func aQuietHolderOutlastsABrokenConnection(w *world) {
+	d := w.driver(shortLease)
+	d.acquire("dock")
+	d.append("dock", "", "a").succeeds()
+	time.Sleep(5200 * time.Millisecond)
+	d.reset()
+	time.Sleep(11500 * time.Millisecond)
+	d.append("dock", "", "b").succeeds()
+}

@@ -38,13 +38,13 @@ export class Connection {
   readonly #links = new Set<Link>();
   #current: Link | undefined;
 
-  constructor(addr: string, settings: Settings) {
+  constructor(addr: string, settings: Settings, lookup = names.lookup) {
     this.authority = new URL(`${settings.tls ? "https" : "http"}://${addr}`).origin;
     this.#options = {
       get secureContext() {
         return settings.tls ? contextTrusting(settings.ca()) : undefined;
       },
-      lookup: names.lookup,
+      lookup,
       maxSessionMemory: 256,
       settings: { initialWindowSize: RECEIVE_WINDOW },
     };

@@ -4,6 +4,8 @@ import type { Settings } from "./settings.js";
 
 export const CLUSTER_HEADER = "driftproof-cluster";
 export const FOUNDING_HEADER = "driftproof-founding";
+// A load balancer may lead to a stranger now and then.
+const REPLACED_AFTER_MS = 5000;
 
 /** What a client knows of its cluster: the id, the doors' addresses, and how to be let in. */
 export class Directory {
@@ -18,6 +20,8 @@ export class Directory {
   readonly strangers = new Set<string>();
   servers: string[] = [];
   zones: Record<string, string> = {};
+  /** Since when only strangers have answered. */
+  #estrangedAt: number | undefined;
 
   constructor(settings: Settings) {
     this.settings = settings;
@@ -42,10 +46,27 @@ export class Directory {
     };
   }
 
-  /** Notes that another cluster has answered at the address, and says whether that is so of every address. */
+  /** Any other address may lead to another door each time. */
+  namesANode(addr: string): boolean {
+    return this.gateways.includes(addr) || this.servers.includes(addr);
+  }
+
+  noteOwn(addr: string): void {
+    this.strangers.delete(addr);
+    this.#estrangedAt = undefined;
+  }
+
+  /** Notes that another cluster has answered at the address, and says whether to give up on the client's own. */
   addStranger(addr: string): boolean {
     this.strangers.add(addr);
-    return this.addrs.every((each) => this.strangers.has(each));
+    const isStranger = (each: string) => this.strangers.has(each);
+    if (this.version === 0) return this.addrs.every(isStranger); // it has never reached its own
+    this.#estrangedAt ??= performance.now();
+    const servers = this.settings.discover && this.servers.length > 0 ? this.servers : this.settings.addrs;
+    return (
+      2 * servers.filter(isStranger).length > servers.length &&
+      performance.now() - this.#estrangedAt >= REPLACED_AFTER_MS
+    );
   }
 
   learn(status: ClusterStatus): void {

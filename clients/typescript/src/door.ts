@@ -1,3 +1,4 @@
+import type { LookupFunction } from "node:net";
 import { type CallOptions, Code, ConnectError } from "@connectrpc/connect";
 import { Connection, type Service } from "./connection.js";
 import { CLUSTER_HEADER, type Directory, FOUNDING_HEADER } from "./directory.js";
@@ -11,6 +12,7 @@ import {
   PostponedError,
 } from "./errors.js";
 import { ErrorSchema, type ReadRequest, type ReadResponse } from "./gen/driftproof/v1/driftproof_pb.js";
+import { names } from "./names.js";
 import { onAbort, sharedController, unlessAborted } from "./waiting.js";
 
 const LEAVE_HEADER = "driftproof-leave-ms";
@@ -40,6 +42,7 @@ export class Door {
   /** Is not 0 if its latest answer asked its clients to go elsewhere. */
   leaveWithinMs = 0;
   readonly #directory: Directory;
+  readonly #lookup: LookupFunction;
   readonly #connections = new Map<Traffic, Connection>();
   readonly #left = sharedController();
   #outlasting = 0;
@@ -48,6 +51,7 @@ export class Door {
   constructor(addr: string, directory: Directory, standby = false) {
     this.addr = addr;
     this.#directory = directory;
+    this.#lookup = names.nextLookup(addr);
     this.#sharedUntil = standby ? Infinity : 0;
   }
 
@@ -64,7 +68,8 @@ export class Door {
   #connection(traffic: Traffic): Connection {
     this.left.throwIfAborted();
     if (traffic === "sessions" && performance.now() < this.#sharedUntil) return this.#connection("appends");
-    const connection = this.#connections.get(traffic) ?? new Connection(this.addr, this.#directory.settings);
+    const connection =
+      this.#connections.get(traffic) ?? new Connection(this.addr, this.#directory.settings, this.#lookup);
     this.#connections.set(traffic, connection);
     return connection;
   }
@@ -109,7 +114,7 @@ export class Door {
   #heard(leaveWithinMs: unknown): void {
     this.answers++;
     this.leaveWithinMs = Number(leaveWithinMs) || 0;
-    this.#directory.strangers.delete(this.addr);
+    this.#directory.noteOwn(this.addr);
   }
 
   /** The door answers this by itself, so it tells a door that has failed from a service that is slow. */

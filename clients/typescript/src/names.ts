@@ -16,6 +16,7 @@ export class Names {
   readonly #resolve: Resolve;
   readonly #known = new Map<string, LookupAddress[]>();
   readonly #lookups = new Map<string, Promise<unknown>>();
+  readonly #visits = new Map<string, number>();
 
   constructor(resolve: Resolve = (host) => lookup(host, { all: true, hints: ADDRCONFIG })) {
     this.#resolve = resolve;
@@ -36,12 +37,31 @@ export class Names {
   }
 
   /** For the options of a socket. */
-  readonly lookup: LookupFunction = (host, { all }, done) => {
-    this.addresses(host).then(
-      (found) => (all || !found[0] ? done(null, found) : done(null, found[0].address, found[0].family)),
-      (error) => done(error, []),
-    );
-  };
+  readonly lookup = this.#lookupFrom(0);
+
+  /**
+   * Is the same for all the sockets of one visit to a door. Each visit begins at the name's next address of the preferred
+   * family. The kernel of a hung process still takes connections, so the first address would win every time.
+   */
+  nextLookup(addr: string): LookupFunction {
+    const visits = this.#visits.get(addr) ?? 0;
+    this.#visits.set(addr, visits + 1);
+    return this.#lookupFrom(visits);
+  }
+
+  #lookupFrom(turn: number): LookupFunction {
+    return (host, { all }, done) => {
+      this.addresses(host).then(
+        (known) => {
+          const preferred = known.filter(({ family }) => family === known[0]?.family);
+          const first = preferred[turn % preferred.length];
+          if (first && !all) done(null, first.address, first.family);
+          else done(null, first ? [...new Set([first, ...known])] : []);
+        },
+        (error) => done(error, []),
+      );
+    };
+  }
 
   /** Resolves to the error, if there is one. */
   #lookUp(host: string): Promise<unknown> {

@@ -127,7 +127,9 @@ export class Pipeline {
       } catch (error) {
         if (!(error instanceof NoAnswerError)) throw error;
         this.#watch.failed(door, `appends to set ${this.#set}`, this.#waitingSince);
-        if (!this.#stalled) this.path.failed(this.#waitingSince);
+        if (this.#active.size === 0)
+          this.path.worked(); // nothing waits for it
+        else if (!this.#stalled) this.path.failed(this.#waitingSince);
       }
       this.#stalled = false;
       for (const outbox of this.#active) {
@@ -195,6 +197,7 @@ export class Pipeline {
       }
       throw new NoAnswerError("it ended the stream");
     } catch (failure) {
+      if (flights.length === 0 && !this.#stalled) this.#waitingSince = performance.now(); // it was only idle
       if (!signal.aborted || flights.length > 0) throw failure;
     } finally {
       clearTimeout(idle);

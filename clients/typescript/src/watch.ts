@@ -320,7 +320,10 @@ export class Watch {
       const attempt = latest.get(addr);
       if (!attempt || attempt.door.left.aborted) return false;
       const ageMs = performance.now() - attempt.dialledAt;
-      return attempt.door.answers > 0 || leaseMs / 2 >= Math.min(LONGEST_SYN_GAP_MS, ageMs);
+      return (
+        attempt.door.answers > 0 ||
+        (leaseMs / 2 >= Math.min(LONGEST_SYN_GAP_MS, ageMs) && this.#directory.namesANode(addr))
+      );
     };
     const warning = setTimeout(() => {
       const details = { why: this.obstacle };

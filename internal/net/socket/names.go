@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +43,7 @@ type names struct {
 type name struct {
 	addrs  []net.IPAddr
 	lookup *lookup // under way, or nil
+	dials  int
 }
 
 type lookup struct {
@@ -137,6 +139,23 @@ func (ns *names) addresses(ctx context.Context, host string, logger *slog.Logger
 	return nil, &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}
 }
 
+// inTurn has each dial of a name begin at its next address of the preferred family. The kernel of a hung process still
+// takes connections, so the first address would win every time.
+func (ns *names) inTurn(host string, addrs []net.IPAddr) []net.IPAddr {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	n, preferred := ns.byHost[host], 1
+	if n == nil {
+		return addrs
+	}
+	for preferred < len(addrs) && (addrs[preferred].IP.To4() == nil) == (addrs[0].IP.To4() == nil) {
+		preferred++
+	}
+	first := n.dials % preferred
+	n.dials++
+	return slices.Concat(addrs[first:], addrs[:first])
+}
+
 // dial returns the first connection to any of a name's addresses, or else the first failure.
 func (ns *names) dial(ctx context.Context, network, addr string, logger *slog.Logger) (net.Conn, error) {
 	host, port, ok := hostName(addr)
@@ -146,6 +165,9 @@ func (ns *names) dial(ctx context.Context, network, addr string, logger *slog.Lo
 	addrs, err := ns.addresses(ctx, host, logger)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+	}
+	if network == "tcp" {
+		addrs = ns.inTurn(host, addrs)
 	}
 	type result struct {
 		conn net.Conn

@@ -128,3 +128,29 @@ func TestAPreparedNameIsDialledAtEachOfItsAddresses(t *testing.T) {
 		t.Errorf("it reached %s", got)
 	}
 }
+
+func TestDialsOfANameBeginAtEachOfItsAddresses(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	_, port, _ := net.SplitHostPort(l.Addr().String())
+	other, err := net.Listen("tcp", "127.0.0.2:"+port)
+	if err != nil {
+		t.Skip("there is no second loopback address:", err)
+	}
+	defer other.Close()
+	ns := &names{clock: new(clock.Manual), resolve: func(context.Context, string) ([]net.IPAddr, error) {
+		return []net.IPAddr{{IP: net.IPv4(127, 0, 0, 1)}, {IP: net.IPv4(127, 0, 0, 2)}, {IP: net.IPv6loopback}}, nil
+	}}
+	for _, want := range []net.Listener{l, other, l, other} { // neither accepts, as if its process hung
+		conn, err := ns.dial(t.Context(), "tcp", "db:"+port, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _ = conn.Close(); conn.RemoteAddr().String() != want.Addr().String() {
+			t.Fatalf("a dial reached %v, and not %v", conn.RemoteAddr(), want.Addr())
+		}
+	}
+}

@@ -6,7 +6,10 @@ from collections.abc import Iterable
 from ._errors import InvalidError
 from ._names import Names
 from ._settings import Access
+from ._tasks import now
 from .v1 import driftproof_pb2 as pb
+
+_REPLACED_AFTER = 5.0  # a load balancer may lead to a stranger now and then
 
 
 class Directory:
@@ -17,6 +20,7 @@ class Directory:
         self.founding = ""  # tells the cluster from one that is founded again under its id
         self.gateways: set[str] = set()
         self.strangers: set[str] = set()  # the addresses at which another cluster last answered
+        self._estranged_at: float | None = None  # since when only strangers have answered
         self.names = Names()
         self.servers: set[str] = set()
         self.zones: dict[str, str] = {}
@@ -36,6 +40,23 @@ class Directory:
     def listed(self) -> set[str]:
         """The doors that clients should spread over."""
         return self.gateways or (self.discover and self.servers) or set(self.access.addrs)
+
+    def names_a_node(self, addr: str) -> bool:
+        """Any other address may lead to another door each time."""
+        return addr in self.gateways or addr in self.servers
+
+    def note_own(self, addr: str) -> None:
+        self.strangers.discard(addr)
+        self._estranged_at = None
+
+    def note_stranger(self, addr: str) -> bool:
+        """Note that another cluster has answered at an address, and say whether to give up on the client's own."""
+        self.strangers.add(addr)
+        if not self.version:  # it has never reached its own
+            return self.addrs <= self.strangers
+        self._estranged_at = self._estranged_at or now()
+        servers = (self.discover and self.servers) or set(self.access.addrs)
+        return 2 * len(servers & self.strangers) > len(servers) and now() - self._estranged_at >= _REPLACED_AFTER
 
     def read_ca(self) -> bytes | None:
         with contextlib.suppress(InvalidError):  # the file may be half written

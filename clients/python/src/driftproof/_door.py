@@ -29,6 +29,7 @@ _OPTIONS = [
     # Calls have no timeout, so these end a connection that carries no byte for 10 s. A slow one is kept.
     ("grpc.keepalive_time_ms", 5000),
     ("grpc.keepalive_timeout_ms", 5000),
+    ("grpc.http2.ping_timeout_ms", 5000),
     ("grpc.http2.max_pings_without_data", 0),
     ("grpc.max_receive_message_length", 64 << 20),
 ]
@@ -118,7 +119,7 @@ class Door:
         self.answers += 1
         self.leave_within = int(headers.get("driftproof-leave-ms", 0)) / 1000
         self._leader_is_late = "driftproof-leader-late" in headers
-        self._directory.strangers.discard(self.addr)
+        self._directory.note_own(self.addr)
         if headers.get("driftproof-cluster") == self._directory.cluster:
             self._directory.founding = headers.get("driftproof-founding", self._directory.founding)
         return reply
@@ -183,8 +184,7 @@ class Door:
         refusal, directory = _refusal(error), self._directory
         headers = dict((*(error.initial_metadata() or ()), *(error.trailing_metadata() or ())))
         if isinstance(refusal, WrongClusterError) and headers.get("driftproof-cluster") != directory.cluster:
-            directory.strangers.add(self.addr)
-            if not directory.addrs <= directory.strangers:
+            if not directory.note_stranger(self.addr):
                 return NoAnswerError(str(refusal))
         elif refusal is None:
             directory.strangers.discard(self.addr)

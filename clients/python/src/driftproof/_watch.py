@@ -255,8 +255,9 @@ class Watch:
             return max(self._lease / 2 / len(addrs), FIRST_BACKOFF) if hurried() else LONGEST_BACKOFF
 
         def under_way(door: Door, since: float) -> bool:
-            keeps_pace = door.answers or self._lease / 2 >= min(_LONGEST_SYN_GAP, now() - since)
-            return bool(keeps_pace) and not door.left.is_set()
+            keeps_pace = self._lease / 2 >= min(_LONGEST_SYN_GAP, now() - since)
+            suffices = door.answers > 0 or (keeps_pace and self._directory.names_a_node(door.addr))
+            return suffices and not door.left.is_set()
 
         warning = asyncio.get_running_loop().call_later(_WARN_AFTER, self._warn)
         try:

@@ -11,11 +11,17 @@ import java.util.stream.Collectors;
 
 /** What a client knows of its cluster: the id, the version and the doors. */
 public final class Directory {
+  /** A load balancer may lead to a stranger now and then. */
+  private static final double REPLACED_AFTER = 5;
+
   private final List<String> seeds;
   private final Predicate<String> discoverable;
 
   /** The addresses at which another cluster last answered. */
   private final Set<String> strangers = new HashSet<>();
+
+  /** Since when only strangers have answered. */
+  private double estrangedAt = Double.POSITIVE_INFINITY;
 
   private Set<String> gateways = Set.of();
   private Set<String> servers = Set.of();
@@ -110,10 +116,30 @@ public final class Directory {
     return discovers && !servers.isEmpty() ? servers : seeds;
   }
 
-  /** Notes that another cluster has answered at an address, and says whether that is so of all. */
-  public boolean noteStranger(String addr) {
+  /** Any other address may lead to another door each time. */
+  public boolean namesANode(String addr) {
+    return gateways.contains(addr) || servers.contains(addr);
+  }
+
+  public void noteOwn(String addr) {
+    forgetStranger(addr);
+    estrangedAt = Double.POSITIVE_INFINITY;
+  }
+
+  /**
+   * Notes that another cluster has answered at an address, and says whether to give up on the
+   * client's own.
+   */
+  public boolean noteStranger(String addr, double now) {
     strangers.add(addr);
-    return strangers.containsAll(all());
+    if (version == 0) {
+      // It has never reached its own.
+      return strangers.containsAll(all());
+    }
+    estrangedAt = Math.min(estrangedAt, now);
+    Collection<String> asked = discovers && !servers.isEmpty() ? servers : seeds;
+    return 2 * asked.stream().filter(strangers::contains).count() > asked.size()
+        && now - estrangedAt >= REPLACED_AFTER;
   }
 
   public void forgetStranger(String addr) {

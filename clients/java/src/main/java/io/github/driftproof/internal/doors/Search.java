@@ -84,7 +84,8 @@ final class Search {
     return attempt != null
         && !attempt.door.isLeft()
         && (attempt.door.answers() > 0
-            || watch.lease / 2 >= Math.min(LONGEST_SYN_GAP, Loop.now() - attempt.began));
+            || (watch.lease / 2 >= Math.min(LONGEST_SYN_GAP, Loop.now() - attempt.began)
+                && watch.network.directory().namesANode(attempt.door.addr())));
   }
 
   private void dialInTurn(String addr, double share) {

@@ -1,12 +1,12 @@
 package io.github.driftproof.internal.loop;
 
+import io.github.driftproof.internal.loop.ClientLock.Wakeup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.Condition;
 import java.util.function.Function;
 
 /**
@@ -19,7 +19,7 @@ public final class Line {
 
   /** That of a thread that waits for room. It must be closed. */
   public final class Place implements AutoCloseable {
-    private final Condition turn = loop.lock().newCondition();
+    private final Wakeup turn = loop.lock().newWakeup();
     private final List<Runnable> behind = new ArrayList<>(0);
     private boolean left;
 
@@ -40,7 +40,7 @@ public final class Line {
         places.remove().behind.forEach(Runnable::run);
       }
       if (!places.isEmpty()) {
-        places.element().turn.signal();
+        places.element().turn.signalAll();
       }
     }
   }

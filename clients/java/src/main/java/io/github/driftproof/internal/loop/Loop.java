@@ -15,7 +15,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,19 +27,21 @@ import java.util.function.Supplier;
  * program's own code never runs on the loop, so it cannot hold up a renewal.
  */
 public final class Loop {
-  public static final System.Logger LOG = System.getLogger("io.github.driftproof");
+  public static final System.Logger LOG =
+      new QueuedLogger(System.getLogger("io.github.driftproof"));
 
   /** Completes a future at once. It is only for those that the program cannot attach code to. */
   public static final Executor DIRECT = Runnable::run;
 
   private static final long ORIGIN = System.nanoTime();
 
-  private final ReentrantLock lock = new ReentrantLock();
+  private final ClientLock lock = new ClientLock();
   private final EventLoopGroup group = new NioEventLoopGroup(1, daemons("driftproof-loop"));
   private final EventLoop thread = group.next();
   private final ExecutorService helpers =
       Executors.newCachedThreadPool(daemons("driftproof-helper"));
-  private final ExecutorService waker = oneAtATime("driftproof-waker");
+  private final ExecutorService waker = oneAtATime(daemons("driftproof-waker"));
+  private final ExecutorService starter = oneAtATime(daemons("driftproof-starter"));
   private final Callbacks callbacks = new Callbacks();
   private final Scope root =
       new Scope(this, failure -> LOG.log(Level.ERROR, "a part of the client failed", failure));
@@ -54,17 +55,29 @@ public final class Loop {
     return new DefaultThreadFactory(name, true);
   }
 
-  /** Returns an executor that has a thread only while it has work. */
-  public static ExecutorService oneAtATime(String name) {
-    return new ThreadPoolExecutor(
-        0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), daemons(name));
+  /**
+   * Returns an executor that starts its thread now and keeps it, since the JVM may later be unable
+   * to start one. Once it is shut down, its callers do the work.
+   */
+  static ExecutorService oneAtATime(ThreadFactory threads) {
+    var executor =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            threads,
+            (action, closed) -> action.run());
+    executor.prestartCoreThread();
+    return executor;
   }
 
   public Scope root() {
     return root;
   }
 
-  public ReentrantLock lock() {
+  public ClientLock lock() {
     return lock;
   }
 
@@ -112,6 +125,8 @@ public final class Loop {
       helpers.execute(action);
     } catch (RejectedExecutionException closed) {
       action.run();
+    } catch (OutOfMemoryError noThread) {
+      starter.execute(action);
     }
   }
 
@@ -121,6 +136,11 @@ public final class Loop {
    */
   public void wake(Runnable action) {
     waker.execute(action);
+  }
+
+  /** Starts a handler. To start thousands of threads takes long too. */
+  public void start(Runnable action) {
+    starter.execute(action);
   }
 
   public Callbacks callbacks() {
@@ -178,5 +198,7 @@ public final class Loop {
     locked(root::cancel);
     io(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS));
     helpers.shutdown();
+    waker.shutdown();
+    starter.shutdown();
   }
 }

@@ -25,6 +25,7 @@ import java.security.cert.CertPathBuilderException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
@@ -62,7 +63,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.addr = addr;
   }
 
-  static Connection dial(Network network, String addr) {
+  static Connection dial(Network network, String addr, CompletableFuture<List<InetAddress>> found) {
     Loop loop = network.loop();
     var connection = new Connection(loop, addr);
     connection.handshakeLimit =
@@ -71,9 +72,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 () -> connection.close("the handshake timed out"),
                 HANDSHAKE_SECONDS,
                 TimeUnit.SECONDS);
-    network
-        .names()
-        .find(addr)
+    found
         .thenAcceptAsync(
             ips -> {
               SSLEngine engine = network.trust().engineFor(addr);

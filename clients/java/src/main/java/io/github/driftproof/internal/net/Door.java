@@ -12,9 +12,12 @@ import io.github.driftproof.internal.loop.Signal;
 import io.github.driftproof.v1.Done;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
+import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -42,6 +45,7 @@ public final class Door {
           .build();
 
   private final Network network;
+  private final Supplier<CompletableFuture<List<InetAddress>>> finder;
   private final Loop loop;
   private final Directory directory;
   private final String addr;
@@ -63,6 +67,7 @@ public final class Door {
   public Door(Network network, String addr, boolean standby) {
     this.network = network;
     this.addr = addr;
+    finder = network.names().nextFinder(addr);
     loop = network.loop();
     directory = network.directory();
     sharedUntil = standby ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
@@ -180,7 +185,8 @@ public final class Door {
   private Connection connection(boolean bulk) {
     return connections.compute(
         bulk,
-        (unused, last) -> last == null || last.isSpent() ? Connection.dial(network, addr) : last);
+        (unused, last) ->
+            last == null || last.isSpent() ? Connection.dial(network, addr, finder.get()) : last);
   }
 
   private Http2Headers headersFor(String path) {
@@ -209,7 +215,7 @@ public final class Door {
     leaveWithin =
         leaveMs != null && leaveMs.matches("\\d{1,10}") ? Long.parseLong(leaveMs) / 1e3 : 0;
     leaderIsLate = headers.containsKey("driftproof-leader-late");
-    directory.forgetStranger(addr);
+    directory.noteOwn(addr);
     if (isOurs(headers)) {
       directory.noteFounding(headers.getOrDefault("driftproof-founding", directory.founding()));
     }
@@ -228,7 +234,7 @@ public final class Door {
       directory.forgetStranger(addr);
     } else if (Errors.is(failure, ErrorCode.WRONG_CLUSTER)
         && !isOurs(headers)
-        && !directory.noteStranger(addr)) {
+        && !directory.noteStranger(addr, Loop.now())) {
       return new NoAnswer(failure.getMessage());
     }
     return failure;

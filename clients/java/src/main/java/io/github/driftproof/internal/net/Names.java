@@ -3,12 +3,15 @@ package io.github.driftproof.internal.net;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Keeps a slow name server from holding up a change of door. A lookup runs to its end whoever
@@ -27,6 +30,8 @@ public final class Names {
   private final Map<String, List<InetAddress>> known = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<List<InetAddress>>> lookups =
       new ConcurrentHashMap<>();
+
+  private final Map<String, Integer> visits = new ConcurrentHashMap<>();
 
   Names(Executor helpers, Resolver resolver) {
     this.helpers = helpers;
@@ -49,6 +54,23 @@ public final class Names {
         : lookup
             .exceptionally(failure -> last)
             .completeOnTimeout(last, FRESH_WAIT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Returns {@link #find} for all the connections of one visit to a door. Each visit begins at the
+   * name's next address of the preferred family. The kernel of a hung process still takes
+   * connections, so the first address would win every time.
+   */
+  Supplier<CompletableFuture<List<InetAddress>>> nextFinder(String addr) {
+    int turn = visits.merge(addr, 1, Integer::sum) - 1;
+    return () -> find(addr).thenApply(ips -> rotated(ips, turn));
+  }
+
+  private static List<InetAddress> rotated(List<InetAddress> ips, int turn) {
+    long preferred = ips.stream().takeWhile(ips.get(0).getClass()::isInstance).count();
+    List<InetAddress> inTurn = new ArrayList<>(ips);
+    Collections.rotate(inTurn, -Math.floorMod(turn, (int) preferred));
+    return inTurn;
   }
 
   private List<InetAddress> resolve(String host) {

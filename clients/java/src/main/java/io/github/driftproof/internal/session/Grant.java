@@ -10,6 +10,7 @@ import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.core.Outbox;
 import io.github.driftproof.internal.core.Recalls;
 import io.github.driftproof.internal.doors.Doors;
+import io.github.driftproof.internal.loop.ClientLock.Wakeup;
 import io.github.driftproof.internal.loop.Line;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Waits;
@@ -18,7 +19,6 @@ import io.github.driftproof.v1.LeaseRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.Condition;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -29,7 +29,7 @@ public final class Grant implements Recalls.Recalled {
   private final Outbox outbox;
   private final Outcomes outcomes;
   private final Draining draining;
-  private final Condition room;
+  private final Wakeup room;
   private final Line line;
   private final Unreported.Report report;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -55,7 +55,7 @@ public final class Grant implements Recalls.Recalled {
     report = session.setup.unreported().newReport();
     outcomes = new Outcomes(outbox, report, outcome -> failure(outbox.stored(), outcome, loss));
     draining = new Draining(loop());
-    room = loop().lock().newCondition();
+    room = loop().lock().newWakeup();
     line = new Line(loop());
     pipeline = session.pipelineFor(change.getSet());
     hasCursor = !change.getCursor().isEmpty();

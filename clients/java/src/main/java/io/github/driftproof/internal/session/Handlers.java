@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -29,9 +28,6 @@ public final class Handlers {
   private final ThreadFactory threads;
   private final Handler<Grant> handler;
   private final Restarts restarts = new Restarts();
-
-  /** It takes long to start thousands of threads, so the loop leaves that to this. */
-  private final Executor starter = Loop.oneAtATime("driftproof-starter");
 
   /** The thread of a handler is null until it has started. */
   private final Map<Grant, Thread> running = new HashMap<>();
@@ -52,7 +48,7 @@ public final class Handlers {
         now
             + restarts.remaining(
                 grant.shard(), grant.change().getToken(), Pauses.between(0.75, 1), now);
-    starter.execute(
+    loop.start(
         () -> {
           try {
             Thread thread = threads.newThread(() -> run(grant, begin));

@@ -7,6 +7,7 @@ import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.core.Joined;
 import io.github.driftproof.internal.core.Outbox;
 import io.github.driftproof.internal.core.Window;
+import io.github.driftproof.internal.loop.ClientLock.Wakeup;
 import io.github.driftproof.v1.AppendManyResponse;
 import io.github.driftproof.v1.BatchFailure;
 import io.github.driftproof.v1.Code;
@@ -18,7 +19,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.locks.Condition;
 
 /**
  * A session's appends to one storage set: which to send next, what each answer means, and who may
@@ -56,7 +56,7 @@ final class Pipeline {
   /** Those that a stopped set has refused, until their pause ends. */
   private final Set<Outbox> resting = new HashSet<>();
 
-  private final Set<Condition> waitingForRoom = new LinkedHashSet<>();
+  private final Set<Wakeup> waitingForRoom = new LinkedHashSet<>();
 
   Pipeline(Session session, int set) {
     this.session = session;
@@ -71,7 +71,7 @@ final class Pipeline {
   /**
    * Signals the condition once there is room, unless the lease must wait for an answer of its own.
    */
-  void signalWhenRoom(Outbox outbox, Condition room) {
+  void signalWhenRoom(Outbox outbox, Wakeup room) {
     if (!window.holdsBack(outbox)) {
       waitingForRoom.add(room);
     }
@@ -82,12 +82,12 @@ final class Pipeline {
     if (waitingForRoom.isEmpty() || window.isFull() || !session.term.isHeld()) {
       return;
     }
-    Iterator<Condition> line = waitingForRoom.iterator();
+    Iterator<Wakeup> line = waitingForRoom.iterator();
     int woken = 0;
     while (woken < leases && line.hasNext()) {
-      Condition room = line.next();
+      Wakeup room = line.next();
       line.remove();
-      woken += session.setup.loop().lock().hasWaiters(room) ? 1 : 0;
+      woken += room.hasWaiters() ? 1 : 0;
       room.signalAll();
     }
   }

@@ -7,6 +7,7 @@ import io.github.driftproof.internal.core.Entry;
 import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.doors.Doors;
 import io.github.driftproof.internal.loop.Callbacks;
+import io.github.driftproof.internal.loop.ClientLock.Wakeup;
 import io.github.driftproof.internal.loop.Line;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.net.Rpc;
@@ -18,7 +19,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.locks.Condition;
 import java.util.function.LongFunction;
 
 /**
@@ -57,7 +57,7 @@ public final class Publisher {
   private final Loop loop;
   private final double lease;
   private final PublishRequest from;
-  private final Condition room;
+  private final Wakeup room;
   private final Line line;
   private final Unreported.Report report;
   private final Deque<Batch> unsent = new ArrayDeque<>();
@@ -76,7 +76,7 @@ public final class Publisher {
     doors = setup.doors();
     loop = setup.loop();
     lease = setup.lease();
-    room = loop.lock().newCondition();
+    room = loop.lock().newWakeup();
     line = new Line(loop);
     report = setup.unreported().newReport();
     next = from.getNumber();

@@ -5,6 +5,7 @@ import io.github.driftproof.ErrorCode;
 import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.core.Term;
 import io.github.driftproof.internal.doors.Doors;
+import io.github.driftproof.internal.loop.ClientLock.Wakeup;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.loop.Signal;
@@ -18,7 +19,6 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Condition;
 import java.util.function.Consumer;
 
 /** A session, which leases hang on. If any part of it fails, it ends. */
@@ -34,7 +34,7 @@ public final class Session {
   final Settling settling;
 
   /** This is signalled at each renewal, and when a lease that waits for it begins to drain. */
-  final Condition renewed;
+  final Wakeup renewed;
 
   final Signal ended = new Signal();
   io.github.driftproof.v1.Session id = io.github.driftproof.v1.Session.getDefaultInstance();
@@ -54,7 +54,7 @@ public final class Session {
     term = new Term(setup.clock(), renewals::renewSoon);
     holdings = new Holdings(this, dealt);
     settling = new Settling(doors);
-    renewed = setup.loop().lock().newCondition();
+    renewed = setup.loop().lock().newWakeup();
     scope.soon(() -> doors.awaitWidePath(scope, this::open));
   }
 
