@@ -74,6 +74,7 @@ The last column marks each entry whose design has been replaced since.
 | [unsure-servers](unsure-servers.md) | Keeping a server with an old disk from voting | What follows a vouch, by [epochs](epochs.md) |
 | [epochs](epochs.md) | Naming each history, so that a recovery is a restore in place | |
 | [epochs-in-storage](epochs-in-storage.md) | Cutting the storage nodes' folders at the fork, and rolling trims forward | |
+| [witness-in-the-record](witness-in-the-record.md) | Noticing that all disks went back in a reboot | |
 | [epochs-for-readers](epochs-for-readers.md) | Marks, positions, settling and backups after a recovery | |
 | [epochs-for-doors](epochs-for-doors.md) | Which leader a door follows, and a gateway as a witness | |
 | [node-identity](node-identity.md) | Checking which server answered, and what a clone can do | |

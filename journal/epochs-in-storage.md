@@ -92,11 +92,10 @@ receipts before entering. It does not have windows or sibling epochs.
   latest trim that a node has carried out could spare most recoveries the search.
 - A set with an archive cannot enter while the archive is down. The status says so.
 - An operator who goes back in order to undo a trim keeps nothing of a stream below the highest event that any node has freed. Only a backup has those.
-- If the log has gone on with a stream since the fork and every node has freed it across the fork, the run's earlier events are only in `abandoned`. The status
-  names the missing run. That takes logs that went back with no vouch, and an append before the halt.
+- If the log has gone on with a stream since the fork, the cut goes by [where the stream ended when it left the set](bugs/late-halt-leaves-earlier-events-only-in-abandoned.md).
 - A node is told every sum of the lineage that the state remembers, which covers about 4,000 leaders, and itself keeps those of 128. If the two have none in
   common, [it goes by its runs' digests](bugs/guessed-fork-deletes-confirmed-events.md), and may set more aside than it had to.
 - `followed` is written once a second, and on a server only at a cut. If every node loses power and the disks then go back by less than that, only
   [the servers' records](witness-in-the-record.md) notice.
-- After a vouch under an earlier release the digests still set a lost run aside, and the marks that it wrote are still read. Nothing rolls its trims forward
-  until the next recovery.
+- After a vouch under an earlier release the digests still set a lost run aside, and the marks that it wrote are still read. Its trims
+  [roll forward at version 6](bugs/trim-lost-by-an-old-vouch-is-not-rolled-forward.md).

@@ -102,7 +102,7 @@ operator takes minutes to decide on, and would need the servers to agree on how 
 
 A restore refuses until it is told what to do with retention rules. A vouch could not, without breaking each script that has
 the command. Dropping the rules deletes nothing, so that is the default. The caller's key is kept, since the operator would
-otherwise be locked out of a running cluster. Options of several vouches are joined, so that a flag which is forgotten on the second
+otherwise be locked out of a running cluster. Options of several vouches [must agree](bugs/corrected-vouch-still-revives-keys-and-rules.md), so that a flag which is forgotten on the second
 does not revoke the fleet's keys.
 
 ## Tokens

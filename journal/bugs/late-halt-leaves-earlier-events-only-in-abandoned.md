@@ -16,12 +16,12 @@ whole run aside.
 
 ## Fix
 
-From cluster version 6, a drain records where every stream ends, and the cut goes by the earlier of the two records. That costs 16 bytes a
-stream on each server, until the set stores an event again or is removed. We first meant to take the ends from the set's verdicts, but those
-have no numbers.
+From cluster version 6, a set that loses slots records where every stream ends, and the cut goes by the earlier of the two records. That costs
+16 bytes a stream on each server, until the set stores an event again or is removed. The entry that moves the slots also visits every stream once. We
+first meant to take the ends from the set's verdicts, but those have no numbers.
 
-A stream that leaves an absent set through `set add`, with no drain before, has no such record. Its run is then still set aside whole, and
-the status names it.
+A drain always makes the record. `set add` leaves it out if the streams times the sets exceed 8 million, to keep the snapshots bounded. The run is then
+still set aside whole, and the status names it.
 
 ## Test
 

@@ -158,7 +158,6 @@ func (m *Machine) changeSet(key uint64, r *pb.SetRequest) error {
 			return invalid("set %d is the only one that takes appends: add another first", r.GetSet())
 		}
 		l.Drained = true
-		m.noteDrained(l)
 		m.balanceSlots()
 	case pb.SetRequest_ACTION_RESUME:
 		if l.removed() && r.GetSet() != 0 {

@@ -5,12 +5,23 @@ import (
 )
 
 // To cut its files at a fork, a node must know where each stream's events in its set end. A recovery records where the streams
-// end, which is too late if the servers went back unnoticed, and went on in other sets while this one was away. That takes a drain,
-// so a drain records the ends too. They hold until the set next stores an event.
+// end, which is too late if the servers went back unnoticed, and went on in other sets while this one was away. That takes a move
+// of slots, so a set that loses some records the ends too. They hold until it next stores an event.
 
-func (m *Machine) noteDrained(l *ledger) {
-	if m.has(drainedEnds) && !l.OnServers && !l.removed() && l.DrainedEnds == nil {
-		l.DrainedEnds, l.DrainedLastAppends = m.streamEnds()
+// mostSharedEnds bounds what `set add` records for all sets together. It is part of the log's format.
+const mostSharedEnds = 1 << 23
+
+// noteDrained takes the slots' next owners.
+func (m *Machine) noteDrained(next []byte) {
+	var ends, lastAppends []uint64
+	for slot, set := range m.slotOwners() {
+		l := m.ledgers[set]
+		if !m.has(drainedEnds) || next[slot] == set || l.removed() || l.DrainedEnds != nil || !l.Drained && m.livingSets()*m.shardCount > mostSharedEnds {
+			continue
+		} else if ends == nil {
+			ends, lastAppends = m.streamEnds()
+		}
+		l.DrainedEnds, l.DrainedLastAppends = ends, lastAppends
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	promptRetries applyRule = version.V6 // a seek, or a skip of trims, ends the delay of a shard that has been failing
 
 	// Of sessions and leases.
+	reopenedLeases   applyRule = version.V6 // a lease that is given to `reopen` counts toward the longest
 	earlierTokenBits applyRule = 2          // a shard remembers which of its latest tokens stored events
 	severalPlaces    applyRule = version.V4 // a session may stand in one queue more than once
 	boundedRefusals  applyRule = version.V4 // the refusals that a session or a key has not applied are limited
@@ -47,6 +48,7 @@ const (
 	runningSums applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent
 
 	// Of storage.
+	drainedEnds    applyRule = version.V6 // a set that loses slots records where the streams end
 	eventsInLog    applyRule = 3          // set 0's events stay in the log, where a verdict held them
 	drainedCuts    applyRule = 3          // a drained set 0 is cut when it is idle, so that it does not hold the log
 	windowSlack    applyRule = 3          // a set whose bundles arrive late gets more unsealed windows

@@ -23,6 +23,7 @@ func (m *Machine) balanceSlots() {
 		next.Sets = append(next.Sets, byte(set))
 	}
 	if !slices.Equal(next.Sets, m.slotOwners()) {
+		m.noteDrained(next.Sets)
 		m.owners, m.out.Sets = append(m.owners, next), true
 	}
 }
