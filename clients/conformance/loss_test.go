@@ -5,11 +5,11 @@ import (
 	"strings"
 )
 
-// The lone server goes back with its witness. That loses what a vouch for an old disk would, and the service sees no sign of it.
+// The lone server goes back with its witness and its record. That loses what a vouch for an old disk would, and the service sees no sign of it.
 func aLeaseEndsIfItsConfirmedAppendsAreGone(w *world) {
 	cluster := w.oneSet()
 	server := cluster.Servers[0]
-	folders := map[string]string{server.Dir: w.TempDir(), server.WitnessDir: w.TempDir()}
+	folders := map[string]string{server.Dir: w.TempDir(), server.WitnessDir: w.TempDir(), cluster.RecordDir(): w.TempDir()}
 	d := w.driver(longLease, "DRIFTPROOF_ADDR="+strings.Join(cluster.Addrs(), ","))
 	for _, shard := range []string{"dock", "saves", "whole"} {
 		d.acquire(shard)
