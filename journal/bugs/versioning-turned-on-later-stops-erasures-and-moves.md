@@ -16,6 +16,8 @@ The store goes on listing such an object after a delete marker has covered it. B
 
 A node remembers the names that it has covered with a marker. If a listing still has one, it uses the listing of versions instead.
 
+That passed against a mock, and failed on the real store, which there calls both the marker and the object the latest. A request for the object now decides between them.
+
 ## Cost
 
 A longer listing for as long as that lasts.

@@ -34,7 +34,10 @@ func TestAnObjectThatADeleteMarkerCoversIsNotListed(t *testing.T) {
 		case r.Method == http.MethodDelete:
 			w.Header().Set("X-Amz-Delete-Marker", "true")
 		case r.URL.Query().Has("versions"):
-			fmt.Fprint(w, "<ListVersionsResult><Version><Key>old</Key><VersionId>null</VersionId></Version></ListVersionsResult>")
+			fmt.Fprint(w, "<ListVersionsResult><DeleteMarker><Key>old</Key><IsLatest>true</IsLatest></DeleteMarker>",
+				"<Version><Key>old</Key><VersionId>null</VersionId><IsLatest>true</IsLatest></Version></ListVersionsResult>")
+		case r.Method == http.MethodHead:
+			w.WriteHeader(http.StatusNotFound)
 		default:
 			fmt.Fprint(w, "<ListBucketResult><Contents><Key>old</Key></Contents></ListBucketResult>")
 		}

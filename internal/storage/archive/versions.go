@@ -30,12 +30,24 @@ func (s *s3) eachVersion(ctx context.Context, after string, visit func(name stri
 	if after != "" {
 		query.KeyMarker = s.key(after)
 	}
+	marked := map[string]bool{}
 	for more := true; more; {
 		page, err := request(ctx, s.s3Client, s.ListObjectVersions, query)
 		if more, err = hasNextPage(page.IsTruncated, page.NextKeyMarker, err); err != nil {
 			return err
 		}
+		for _, marker := range page.DeleteMarkers {
+			if aws.ToBool(marker.IsLatest) {
+				marked[aws.ToString(marker.Key)] = true
+			}
+		}
 		for _, v := range page.Versions {
+			if aws.ToBool(v.IsLatest) && marked[aws.ToString(v.Key)] { // SeaweedFS may call both the latest
+				_, err := request(ctx, s.s3Client, s.HeadObject, &sdk.HeadObjectInput{Bucket: &s.bucket, Key: v.Key})
+				if v.IsLatest = new(err == nil); err != nil && !refusalIn(err).noObject() {
+					return err
+				}
+			}
 			visit(strings.TrimPrefix(aws.ToString(v.Key), s.prefix), v)
 		}
 		query.KeyMarker, query.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
