@@ -85,7 +85,7 @@ type conn struct {
 }
 
 func newConn(d *Door, raw net.Conn) *conn {
-	c := &conn{door: d, raw: raw, stream: raw}
+	c := &conn{door: d, raw: raw, stream: raw, wroteAt: d.beats.Load()}
 	if d.cfg.TLS != nil {
 		c.paced = &pacedConn{Conn: raw, handshakes: d.handshakes}
 		c.stream = socket.Secure(c.paced, tls.Server, d.cfg.TLS)
