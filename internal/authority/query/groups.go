@@ -1,11 +1,15 @@
 package query
 
 import (
+	"bytes"
+	"context"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/prefix"
+	"github.com/driftproof/driftproof/internal/sys/turns"
 )
 
 // joinGroup fills in a request for a share of a consumer group. It returns the check of the caller's key, which must
@@ -37,45 +41,86 @@ func (a Call) joinGroup(req *pb.FeedRequest) (group *state.Group, authorize func
 // leastLag is the lag below which a share counts as caught up, since an idle consumer saves that often.
 const leastLag = 3 * time.Second
 
-// LagOf returns the age of a share's saved position, in milliseconds. A share that has yet to read its first page is as far
+// lagBasis is what the lags of a group's shares depend on, besides their positions.
+type lagBasis struct {
+	now, label int64
+	noted      bool
+	start      state.Start
+}
+
+func lagBasisOf(m *state.Machine, group *state.Group) lagBasis {
+	label, noted := m.HighestLabel()
+	return lagBasis{m.ServiceTime().Milliseconds(), label, noted, group.Start()}
+}
+
+// lagOf returns the age of a share's saved position, in milliseconds. A share that has yet to read its first page is as far
 // behind as the time that it starts from, or as the cluster is old, and never counts as caught up.
-func LagOf(m *state.Machine, group *state.Group, cursor []byte) uint64 {
-	now := m.ServiceTime().Milliseconds()
+func (b lagBasis) lagOf(cursor []byte) uint64 {
+	now := b.now
 	if p := new(position); p.read(cursor) == nil {
 		return uint64(max(now-p.oldestMilli(), 0))
 	}
 	start, sought := state.ParseStart(cursor)
 	if !sought {
-		start = group.Start()
+		start = b.start
 	}
 	lag := max(now-start.Time.Milliseconds(), 0)
-	switch label, noted := m.HighestLabel(); {
+	switch {
 	case start.FromNow:
 		return uint64(lag)
-	case start.SinceUnixMilli != 0 && noted:
-		lag = min(max(lag, label-start.SinceUnixMilli), now)
+	case start.SinceUnixMilli != 0 && b.noted:
+		lag = min(max(lag, b.label-start.SinceUnixMilli), now)
 	default:
 		lag = now
 	}
 	return uint64(max(lag, leastLag.Milliseconds()))
 }
 
-// AddLag fills in the lag of the consumer groups among some pools.
-func AddLag(m *state.Machine, pools []*pb.PoolInfo) {
-	for _, info := range pools {
-		if group := m.GroupNamed(info.GetSpec().GetName()); group != nil {
-			for cursor := range m.Positions(info.GetSpec().GetName()) {
-				info.LagMs = max(info.LagMs, LagOf(m, group, cursor))
+// A Viewer is like Server.View.
+type Viewer func(func(*state.Machine) error) (uint64, error)
+
+// ShareLags returns the lag of each share of a consumer group, or nil if there is no such group. It holds the
+// state only to copy their positions, since every append waits meanwhile.
+func ShareLags(view Viewer, name string) (lags []uint64, err error) {
+	var basis lagBasis
+	var cursors [][]byte
+	_, err = view(func(m *state.Machine) error {
+		if group := m.GroupNamed(name); group != nil {
+			basis = lagBasisOf(m, group)
+			for cursor := range m.Positions(name) {
+				cursors = append(cursors, bytes.Clone(cursor))
 			}
 		}
+		return nil
+	})
+	for _, cursor := range cursors {
+		lags = append(lags, basis.lagOf(cursor))
 	}
+	return lags, err
+}
+
+// AddLag fills in the lag of the consumer groups among some pools. If ctx has a turn, other readers may go between them.
+func AddLag(ctx context.Context, view Viewer, pools []*pb.PoolInfo) error {
+	for _, info := range pools {
+		if info.GetSpec().GetGroup() == nil {
+			continue
+		} else if err := turns.Yield(ctx); err != nil {
+			return err
+		}
+		lags, err := ShareLags(view, info.GetSpec().GetName())
+		if err != nil {
+			return err
+		}
+		info.LagMs = slices.Max(append(lags, 0))
+	}
+	return nil
 }
 
 // addShareLag fills in the lag of the shares among some shards.
 func addShareLag(m *state.Machine, shards ...*pb.ShardInfo) {
 	for _, info := range shards {
 		if group := m.GroupNamed(info.GetPool()); group != nil {
-			info.LagMs = new(LagOf(m, group, info.GetCursor()))
+			info.LagMs = new(lagBasisOf(m, group).lagOf(info.GetCursor()))
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (a Call) Changes(id uint64, req *pb.Request) (*pb.Response, error) {
 	if err != nil || len(resp.GetUpdate().GetChanges()) <= fewChanges {
 		return resp, err
 	}
-	return nil, a.SendLarge(id, func() (*pb.Response, error) { return a.LookUp(req) })
+	return nil, a.SendLarge(id, func(context.Context) (*pb.Response, error) { return a.LookUp(req) })
 }
 
 // Describe tells of a shard, once it differs from what the caller knows or the wait is over.
@@ -51,9 +51,9 @@ func (a Call) Describe(req *pb.Request) (*pb.Response, error) {
 }
 
 // SendLarge makes and sends an answer that may be large, under the same bounds as a page.
-func (a Call) SendLarge(id uint64, answer func() (*pb.Response, error)) error {
-	return a.withRoom(0, func(context.Context) error {
-		resp, err := answer()
+func (a Call) SendLarge(id uint64, answer func(context.Context) (*pb.Response, error)) error {
+	return a.withRoom(0, func(ctx context.Context) error {
+		resp, err := answer(ctx)
 		if err == nil {
 			a.door.SendCall(wire.TypeReply, id, resp)
 		}
@@ -61,11 +61,19 @@ func (a Call) SendLarge(id uint64, answer func() (*pb.Response, error)) error {
 	})
 }
 
+// List is LookUp for an answer that may name many pools.
+func (r *Readers) List(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	resp, err := r.LookUp(req)
+	if err != nil {
+		return nil, err
+	}
+	return resp, AddLag(ctx, r.server.View, resp.GetPools().GetPools())
+}
+
 // LookUp answers from the state machine alone.
 func (r *Readers) LookUp(req *pb.Request) (resp *pb.Response, err error) {
 	_, err = r.server.View(func(m *state.Machine) error {
 		resp = m.Query(req)
-		AddLag(m, resp.GetPools().GetPools())
 		addShareLag(m, append(resp.GetShards().GetShards(), resp.GetShard())...)
 		return nil
 	})

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -11,11 +12,11 @@ import (
 
 const shownClocks = 100
 
-func (a asked) activity() (*pb.Response, error) {
+func (a asked) activity(ctx context.Context) (*pb.Response, error) {
 	if err := a.authorize(pb.Role_ROLE_UNSPECIFIED, ""); err != nil {
 		return nil, err
 	}
-	resp := &pb.ActivityResponse{Pools: a.poolsInUse(func(m *state.Machine, name string) bool {
+	resp := &pb.ActivityResponse{Pools: a.poolsInUse(ctx, func(m *state.Machine, name string) bool {
 		return m.Authorize(a.key, pb.Role_ROLE_MONITOR, name+"/") == nil
 	})}
 	a.addHotShards(resp)

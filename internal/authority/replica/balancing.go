@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/authority/balance"
@@ -52,9 +53,9 @@ func (r *Replica) endSpan() {
 }
 
 // describePool answers a request for one pool with its workers.
-func (a asked) describePool(req *pb.Request) (*pb.Response, error) {
+func (a asked) describePool(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	const shownFailing, shardsAtOnce = 100, 2048
-	resp, err := a.readers.LookUp(req)
+	resp, err := a.readers.List(ctx, req)
 	name := req.GetListPools().GetName()
 	if err != nil || name == "" || resp.GetError() != nil {
 		return resp, err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"strconv"
 	"time"
@@ -12,18 +13,20 @@ import (
 )
 
 // poolsInUse describes the pools that are not retired, and whose names are wanted.
-func (r *Replica) poolsInUse(wanted func(m *state.Machine, name string) bool) (pools []*pb.PoolInfo) {
+func (r *Replica) poolsInUse(ctx context.Context, wanted func(m *state.Machine, name string) bool) (pools []*pb.PoolInfo) {
 	_, _ = r.viewReplayed(func(m *state.Machine) error {
 		pools = slices.DeleteFunc(m.Pools(func(name string) bool { return wanted(m, name) }),
 			func(p *pb.PoolInfo) bool { return p.GetState() == pb.PoolState_POOL_STATE_RETIRED })
-		query.AddLag(m, pools)
 		return nil
 	})
+	if query.AddLag(ctx, r.viewReplayed, pools) != nil {
+		return nil
+	}
 	return pools
 }
 
 func (r *Replica) reportPools(m metrics.Sink) {
-	for _, p := range r.poolsInUse(func(*state.Machine, string) bool { return true }) {
+	for _, p := range r.poolsInUse(r.ctx, func(*state.Machine, string) bool { return true }) {
 		spec := p.GetSpec()
 		if in := spec.GetInbox(); in != nil {
 			m.Gauge("inbox_producers", "The producers that an inbox remembers.", float64(p.GetProducers()), "inbox", spec.GetName())
@@ -48,18 +51,14 @@ func (r *Replica) reportPools(m metrics.Sink) {
 
 // reportProgress reports on each of a pool's shares or blocks, if it has any.
 func (r *Replica) reportProgress(sink metrics.Sink, pool string) {
-	var lags, ages []time.Duration
+	var ages []time.Duration
+	lags, _ := query.ShareLags(r.viewReplayed, pool) // without a state there are none
 	_, _ = r.viewReplayed(func(m *state.Machine) error {
-		if group := m.GroupNamed(pool); group != nil {
-			for cursor := range m.Positions(pool) {
-				lags = append(lags, time.Duration(query.LagOf(m, group, cursor))*time.Millisecond)
-			}
-		}
 		ages = m.CursorAges(pool)
 		return nil
 	})
 	for share, lag := range lags {
-		sink.Gauge("share_lag_seconds", "The age of a share's saved position.", lag.Seconds(), "pool", pool, "share", strconv.Itoa(share))
+		sink.Gauge("share_lag_seconds", "The age of a share's saved position.", float64(lag)/1000, "pool", pool, "share", strconv.Itoa(share))
 	}
 	for block, age := range ages {
 		sink.Gauge("block_cursor_age_seconds", "The time since a block's cursor was last stored.", age.Seconds(), "pool", pool, "block", strconv.Itoa(block))

@@ -172,10 +172,10 @@ func (a asked) respond(call query.Call, id uint64, req *pb.Request) (*pb.Respons
 		return &pb.Response{}, a.resizeGroup(req)
 	case *pb.Request_ListPools:
 		if body.ListPools.GetWorkers() {
-			return nil, call.SendLarge(id, func() (*pb.Response, error) { return a.describePool(req) })
+			return nil, call.SendLarge(id, func(ctx context.Context) (*pb.Response, error) { return a.describePool(ctx, req) })
 		}
 	}
-	return nil, call.SendLarge(id, func() (*pb.Response, error) { return call.LookUp(req) })
+	return nil, call.SendLarge(id, func(ctx context.Context) (*pb.Response, error) { return call.List(ctx, req) })
 }
 
 func (a asked) authorize(role pb.Role, name string) error {
