@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"slices"
 	"sort"
 	"strconv"
 	"sync/atomic"
@@ -24,12 +22,13 @@ import (
 type appendCmd struct {
 	leaseFlags
 	Subject subject `placeholder:"S" help:"What the events are about, such as a parcel."`
+	inputFlags
 }
 
 func (appendCmd) Help() string {
 	return `Takes the lease at once, prints each event's number as it is confirmed, and releases the lease at the end of the input. It waits out failovers and outages. If the lease is lost, it says which lines were stored and exits with code 76.
 
-A line feed ends an event, and every other byte is kept, a carriage return too. A blank line is an empty event. A last line needs no line feed. A line over 1 MiB is an error, and nothing after it is appended.
+A line feed ends an event, and every other byte is kept, a carriage return too. A blank line is an empty event. A last line needs no line feed, unless it ends a pipe that has brought 4 KiB or more: its writer may have been stopped halfway, so that takes --complete. A line over 1 MiB is an error, and nothing after it is appended.
 
 Examples:
 
@@ -62,7 +61,7 @@ func (c appendCmd) Run(a *app) error {
 		}
 		done := make(chan outcome)
 		go func() {
-			end, err := appendLines(ctx, a, lease, c.Subject, os.Stdin)
+			end, err := appendLines(ctx, a, lease, c.Subject, c.input(false))
 			done <- outcome{end, err}
 		}()
 		for {
@@ -84,7 +83,7 @@ func (c appendCmd) Run(a *app) error {
 }
 
 // appendLines appends until the input or the lease ends, and waits for the outcome of all that it sent.
-func appendLines(ctx context.Context, a *app, lease *driftproof.Lease, about subject, input io.Reader) (end driftproof.Seq, err error) {
+func appendLines(ctx context.Context, a *app, lease *driftproof.Lease, about subject, input lineInput) (end driftproof.Seq, err error) {
 	err = sendLines(ctx, input, lease.Done(), func(lines [][]byte) error { return lease.SendMessages(ctx, nil, about.messages(lines)...) })
 	if errors.Is(err, errStopped) {
 		err = lease.Err()
@@ -103,40 +102,6 @@ func appendLines(ctx context.Context, a *app, lease *driftproof.Lease, about sub
 	}
 	return end, err
 }
-
-var errStopped = errors.New("stopped")
-
-// sendLines gives send the lines of the input, a batch at a time, until that fails or stop is closed.
-func sendLines(ctx context.Context, input io.Reader, stop <-chan struct{}, send func(lines [][]byte) error) error {
-	// Nothing can interrupt a read of standard input, so it has a goroutine that may be left behind.
-	batches, sent := make(chan [][]byte), make(chan struct{})
-	var readErr error
-	go func() {
-		defer close(batches)
-		readErr = splitLines(input, func(lines [][]byte) { batches <- lines; <-sent })
-	}()
-	for {
-		select {
-		case lines, more := <-batches:
-			if !more {
-				return readErr
-			}
-			for some := range slices.Chunk(lines, linesInBatch) {
-				if err := send(some); err != nil {
-					return err
-				}
-			}
-			sent <- struct{}{}
-		case <-stop:
-			return errStopped
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// linesInBatch lines of one read fit in a batch, even with the longest subject on each.
-const linesInBatch = (driftproof.MaxAppendBytes - driftproof.MaxEventBytes) / driftproof.MaxSubjectBytes
 
 // recount returns where the lines of a lost lease end now, and adds to its failure. A recovery may have lost some that were confirmed.
 func recount(a *app, client *driftproof.Client, lease *driftproof.Lease, first, confirmed driftproof.Seq, failure error) (driftproof.Seq, error) {
@@ -170,49 +135,6 @@ func summarize(err error, stored uint64) error {
 		return fmt.Errorf("%w\nLines stored: the first %d, and maybe some more. Check with `driftproof read --last` before you send the rest again", err, stored)
 	}
 	return fmt.Errorf("%w\nLines stored: the first %d, and no others", err, stored)
-}
-
-// splitLines calls yield with the whole lines that each read brings, so batches grow with the
-// load and a lone line never waits. The lines are valid only during the call.
-func splitLines(r io.Reader, yield func(lines [][]byte)) error {
-	buf := make([]byte, driftproof.MaxEventBytes+1)
-	var lines [][]byte
-	held, count := 0, 0 // buf[:held] is the start of a line; count is the lines before it
-	flush := func() {
-		if len(lines) > 0 {
-			yield(lines)
-			count, lines = count+len(lines), lines[:0]
-		}
-	}
-	for {
-		n, err := r.Read(buf[held:])
-		start, end := 0, held+n
-		for searched := held; ; searched = start {
-			i := bytes.IndexByte(buf[searched:end], '\n')
-			if i < 0 {
-				break
-			}
-			lines, start = append(lines, buf[start:searched+i]), searched+i+1
-			if len(lines) == driftproof.MaxAppendEvents {
-				flush()
-			}
-		}
-		flush()
-		if held = end; start > 0 {
-			held = copy(buf, buf[start:end])
-		}
-		switch {
-		case held == len(buf):
-			return fmt.Errorf("line %d is too long: an event is at most %d bytes (1 MiB)", count+1, driftproof.MaxEventBytes)
-		case errors.Is(err, io.EOF):
-			if held > 0 {
-				yield([][]byte{buf[:held]})
-			}
-			return nil
-		case err != nil:
-			return fmt.Errorf("reading line %d: %w", count+1, err)
-		}
-	}
 }
 
 type numberPrinter struct {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -16,12 +15,13 @@ type publishCmd struct {
 	Subject  subject `placeholder:"S" help:"What the events are about, such as a parcel. It chooses their partition."`
 	Producer *string `placeholder:"ID" help:"Publish under this id, and leave out the lines that an earlier run with it has stored."`
 	From     uint64  `placeholder:"N" help:"With --producer: the input starts at the producer's line N, and not at its first."`
+	inputFlags
 }
 
 func (publishCmd) Help() string {
 	return `Splits its input as "append" does, and exits once every line is durable. It waits out failovers and outages, and stores each line once.
 
-If it stops early, it says how to run it again so that no line is stored twice. To be safe from a kill too, choose the id yourself. An id stands for one input: its line 5 must always be the same, and an input that differs or is shorter is refused. An inbox never forgets an id that you chose, and so takes a limited number of them.
+If it stops early, it says how to run it again so that no line is stored twice. To be safe from a kill too, choose the id yourself. An id stands for one input: its line 5 must always be the same, and an input that differs or is shorter is refused. The input may grow, so a last line without a line feed then takes --complete. An inbox never forgets an id that you chose, and so takes a limited number of them.
 
 Examples:
 
@@ -82,7 +82,7 @@ func (c publishCmd) report(a *app, client *driftproof.Client, producer *driftpro
 
 // publishLines waits for the outcome of all that it sent, and returns one past the last number that is stored.
 func (c publishCmd) publishLines(a *app, producer *driftproof.Producer) (uint64, error) {
-	err := sendLines(a.ctx, os.Stdin, nil, func(lines [][]byte) error { return producer.Send(a.ctx, c.Subject.messages(lines)...) })
+	err := sendLines(a.ctx, c.input(c.Producer != nil), nil, func(lines [][]byte) error { return producer.Send(a.ctx, c.Subject.messages(lines)...) })
 	end, flushErr := producer.Flush(a.ctx)
 	if a.ctx.Err() != nil {
 		waiting, cancel := clock.WithTimeout(context.Background(), a.clock, a.connection.Timeout)

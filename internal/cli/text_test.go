@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -30,7 +31,7 @@ func TestSplitLines(t *testing.T) {
 	} {
 		for _, wrap := range []func(io.Reader) io.Reader{iotest.HalfReader, iotest.OneByteReader, iotest.DataErrReader, func(r io.Reader) io.Reader { return r }} {
 			var got []string
-			err := splitLines(wrap(strings.NewReader(c.input)), func(lines [][]byte) {
+			err := splitLines(lineInput{wrap(strings.NewReader(c.input)), math.MaxInt}, func(lines [][]byte) {
 				if err := wire.CheckAppend(nil, lines); err != nil {
 					t.Error(err)
 				}
