@@ -42,6 +42,8 @@ type FeedOptions struct {
 	// in FeedPage.Missed. Without it, the feed then ends with a *TrimmedError. Events that were
 	// gone before the feed began do not count, but one that starts at the oldest while retention is deleting needs it.
 	SkipTrimmed bool
+	// MaxEvents, unless it is 0, bounds the events of a page, and so what a consumer repeats after a crash. Small pages take more round trips.
+	MaxEvents int
 }
 
 // Missed says that a feed passed over deleted or skipped events of a stream, all with numbers below Before.
@@ -66,7 +68,7 @@ type FeedPage struct {
 
 // Feed yields the events of many streams, page by page. An error is the last thing yielded.
 func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, error] {
-	err := cmp.Or(checkPrefix(o.Prefix), CheckSubject(o.Subject))
+	err := cmp.Or(checkPrefix(o.Prefix), CheckSubject(o.Subject), checkPageBound(o.MaxEvents))
 	if err == nil && (!fitsUint32(o.Share, o.Shares) || o.Share >= max(o.Shares, 1)) {
 		err = invalid(fmt.Errorf("there is no share %d of %d: shares count from 0", o.Share, o.Shares))
 	}
@@ -74,7 +76,14 @@ func (c *Client) Feed(ctx context.Context, o FeedOptions) iter.Seq2[FeedPage, er
 		return iterate(func(func(FeedPage) bool) error { return err })
 	}
 	return c.feed(ctx, &pb.FeedRequest{Prefix: o.Prefix, Subject: o.Subject, Position: o.Position, FromNow: o.FromNow && len(o.Position) == 0,
-		Part: uint32(o.Share), Parts: uint32(max(o.Shares, 1)), BlockSplit: o.BlockSplit}, o.Follow, o.SkipTrimmed, quickPage, nil)
+		Part: uint32(o.Share), Parts: uint32(max(o.Shares, 1)), BlockSplit: o.BlockSplit, Limit: uint32(o.MaxEvents)}, o.Follow, o.SkipTrimmed, quickPage, nil)
+}
+
+func checkPageBound(events int) error {
+	if !fitsUint32(events) {
+		return invalid(fmt.Errorf("a page cannot be bounded to %d events", events))
+	}
+	return nil
 }
 
 const (

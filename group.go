@@ -126,8 +126,8 @@ func (s *Share) PagesFrom(position []byte, o PageOptions) iter.Seq2[FeedPage, er
 }
 
 func (s *Share) pages(from []byte, o PageOptions, yield func(FeedPage) bool) error {
-	if !fitsUint32(o.MaxEvents) {
-		return invalid(fmt.Errorf("a page cannot be bounded to %d events", o.MaxEvents))
+	if err := checkPageBound(o.MaxEvents); err != nil {
+		return err
 	}
 	draining := s.Draining()
 	r := &pb.FeedRequest{Group: s.group, Part: uint32(s.Index()), Position: from, Limit: uint32(o.MaxEvents)}

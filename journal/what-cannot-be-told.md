@@ -5,7 +5,7 @@ check can treat them differently, and the only choice is to allow both or refuse
 section says what refusing would cost. Where refusing was cheap, we [did](bugs/history-that-version-3-gave-up-returns.md) [refuse](bugs/new-share-beside-first-release-positions-leaves-gaps.md).
 
 A second reader agreed that the bundles and the source are unavoidable. A third tried the rest again. The lone founder is now refused except on loopback, and the argument about
-a server of version 3 [was wrong](bugs/history-of-version-3-passes-uncompared.md). The pipe could be refused too, at the price of breaking what the released manual allows, so it stays among the known issues.
+a server of version 3 [was wrong](bugs/history-of-version-3-passes-uncompared.md). The pipe is [now refused too](bugs/pipe-reader-that-dies-loses-what-it-had-taken.md), at the price of breaking what the manual of 0.5.0 allowed.
 
 ## A founder that is given only itself
 
@@ -28,7 +28,7 @@ So this case is refused already: the events are listed as lost before the operat
 `feed` saves its position only once the pipe is empty, and it sends the last event by itself. In one run the reader then waits for the end of its input, and handles
 the events, as `sort` and `$(...)` do. In the other it waits in the same way, and dies. The feed sees the same until it exits, and a reader may wait for that exit. If it saves in the first run, it does in the second.
 
-Refusing both breaks every script that captures a short feed, which is the commonest use. A reader that needs more can save the position itself, with `--print-positions`.
+Refusing both breaks every script that captures a short feed, which is the commonest use. We refuse both all the same, since the other choice loses events in silence. The reader saves the position itself, with `--print-positions`.
 
 | Another way | Why not |
 | --- | --- |

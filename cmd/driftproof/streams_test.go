@@ -20,7 +20,7 @@ func TestPayloadsComeBackUnchanged(t *testing.T) {
 	s, _ := newCluster(t, 1)
 	lines := []string{"\uFEFFfirst\r", "", "\x1b[2J<&>", "\xff\x00\xfe", strings.Repeat("é", 1<<19), "unterminated"}
 	input := strings.Join(lines, "\n")
-	s.equal(s.pipe(input, "append", "dock 4/é").exits(0), numbers(1, 6))
+	s.equal(s.pipe(input, "append", "dock 4/é", "--complete").exits(0), numbers(1, 6))
 	s.equal(s.ok("read", "dock 4/é"), input+"\n")
 	events := decode[event](s.ok("read", "dock 4/é", "--json"))
 	s.equal(len(events), len(lines))
@@ -73,6 +73,7 @@ func TestReads(t *testing.T) {
 	eventually(t, "status to fail", func() bool { return !s.succeeds("status") })
 	s.pipe("", "status", "--json").exits(1, `"health":"down"`)
 	s.equal(s.ok("read", "s", "--stale"), want)
+	s.equal(s.ok("read", "s", "--stale", "--last", "0"), "")
 	s.pipe("", "read", "s", "--timeout", "500ms").exits(1, "did not answer", "driftproof status")
 }
 
@@ -81,15 +82,15 @@ func TestFeedResumes(t *testing.T) {
 	s.pipe("a\nb\n", "append", "scans/x").exits(0)
 	s.pipe("no\n", "append", "other").exits(0)
 	feed := []string{"feed", "scans/", "--position-file", "position"}
-	s.equal(s.ok(feed...), "scans/x\t1\ta\nscans/x\t2\tb\n")
-	s.equal(s.ok(feed...), "")
+	s.equal(s.toFile(feed...).exits(0), "scans/x\t1\ta\nscans/x\t2\tb\n")
+	s.equal(s.toFile(feed...).exits(0), "")
 	follow := s.script(`exec "$0" feed scans/ --position-file position --follow --json >out`)
 	s.pipe("c\n", "append", "scans/y").exits(0)
 	s.script(`until grep -qs '"shard":"scans/y"' out; do sleep 0.05; done`).exits(0)
 	_ = follow.Signal(syscall.SIGTERM)
 	follow.exits(0)
 	s.equal(len(decode[event](s.script("cat out").exits(0))), 1)
-	s.equal(s.ok(feed...), "")
+	s.equal(s.toFile(feed...).exits(0), "")
 	s.equal(strings.Count(s.ok("feed", "--share=0", "--shares=2")+s.ok("feed", "--share=1", "--shares=2"), "\n"), 4)
 	s.equal(len(decode[shardInfo](s.ok("shards", "scans/", "--json"))), 2)
 }
@@ -130,4 +131,14 @@ func TestAppendReleasesWhenCutShort(t *testing.T) {
 
 	s.startProgram("sh", "-c", `yes | "$0" append s --lease 1h | head -1`, must(os.Executable())).exits(0, "2\n", "broken pipe")
 	s.equal(s.describe("s").Held, false)
+}
+
+func TestNumbersWithLeadingZerosAreDecimal(t *testing.T) {
+	s, _ := newCluster(t, 1)
+	s.script(`seq 11 | "$0" append s`).exits(0)
+	s.equal(s.ok("read", "s", "--from", "010"), "10\n11\n")
+	s.ok("trim", "s", "--before", "09")
+	s.equal(s.describe("s").First, uint64(9))
+	s.ok("feed", "--share", "9", "--shares", "010")
+	s.pipe("", "read", "s", "--from", "0x10").exits(2, "decimal")
 }

@@ -11,6 +11,8 @@ import (
 	"os/signal"
 	"reflect"
 	"runtime"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -172,9 +174,35 @@ func MainWithRuns(args []string, shape RunShape) int {
 }
 
 func newParser(c *commands) *kong.Kong {
-	return kong.Must(c, kong.Name("driftproof"), kong.Description(description), kong.ExplicitGroups(groups),
+	options := []kong.Option{kong.Name("driftproof"), kong.Description(description), kong.ExplicitGroups(groups),
 		kong.Vars{"version": fmt.Sprintf("driftproof %s %s %s/%s", version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH)}, kong.Help(printHelp), kong.KindMapper(reflect.String, kong.MapperFunc(exactString)),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110}))
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110})}
+	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
+		options = append(options, kong.KindMapper(kind, kong.MapperFunc(decimal)))
+	}
+	return kong.Must(c, options...)
+}
+
+// decimal reads an integer in base ten. Kong's own way takes a leading zero to mean octal.
+func decimal(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("number")
+	if err != nil {
+		return err
+	}
+	text, bits := fmt.Sprint(token.Value), target.Type().Bits()
+	if digits := strings.ReplaceAll(text, "_", ""); target.CanInt() {
+		var n int64
+		n, err = strconv.ParseInt(digits, 10, bits)
+		target.SetInt(n)
+	} else {
+		var n uint64
+		n, err = strconv.ParseUint(digits, 10, bits)
+		target.SetUint(n)
+	}
+	if err != nil {
+		return fmt.Errorf("expected a whole decimal number, but got %q: %w", text, errors.Unwrap(err))
+	}
+	return nil
 }
 
 // exactString keeps an argument's bytes. Kong's own way replaces those that are not UTF-8, which

@@ -2,47 +2,52 @@ package cli
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/driftproof/driftproof/internal/net/security"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
-// A wait for the reader looks again after pauses that double between these.
-const firstReaderPause, lastReaderPause = 50 * time.Microsecond, 20 * time.Millisecond
-
-var errReaderGone = errors.New("the program that reads the output ended before it had read everything")
-
-// delivery tells when output is safe, for a command that records how far it has got: once a file
-// has synced it, or the reader of a pipe or socket has taken it. Without a file it only flushes.
+// delivery tells when output is safe, for a command that records how far it has got: once a file has synced it.
+// Without a file it only flushes.
 type delivery struct {
 	out     *output
 	file    *os.File // the one that out writes to
+	reading *os.File // the same file, which stays open since closing it would release the lock
 	mode    fs.FileMode
 	syncErr error
 	// If the file may not be read, the file endNote says where it last ended with a whole line. end is that text as of the last page.
 	endNote, end string
 }
 
+// watch refuses an output of which it cannot tell what is safe: one that another program reads, or that another feed writes.
 func (d *delivery) watch(f *os.File) error {
 	info, err := f.Stat()
-	if err == nil {
-		d.file, d.mode = f, info.Mode()
+	if err != nil {
+		return err
 	}
-	return err
+	switch d.file, d.mode = f, info.Mode(); {
+	case isPipe(d.mode):
+		return misuse(errors.New("the output is a pipe or a socket, whose reader would lose the events that it had taken if it failed: " +
+			"write to a file, or add --print-positions and have the reader save them"))
+	case d.mode.IsRegular():
+		// Unlike flock, this lock also excludes a process that has inherited the same descriptor. Some file systems have no locks.
+		if err := unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {
+			return errors.New("another feed is writing to the output file, and each could cut the other's lines: give each feed a file of its own")
+		}
+	}
+	return nil
 }
 
-func (d *delivery) hasReader() bool { return d.mode&(fs.ModeNamedPipe|fs.ModeSocket) != 0 }
+// isPipe reports whether another program is at the other end of a file.
+func isPipe(mode fs.FileMode) bool { return mode&(fs.ModeNamedPipe|fs.ModeSocket) != 0 }
 
 // maxLine is more than the longest line that one event makes.
 const maxLine = 16 << 20
@@ -54,14 +59,13 @@ func (d *delivery) endAtLine(resuming bool, endNote string) error {
 	if err != nil || !d.mode.IsRegular() {
 		return err
 	}
-	file, err := os.Open(fmt.Sprint("/dev/fd/", d.file.Fd())) // the output itself is open only for writing
-	if err != nil {                                           // as when another user has opened it for this process
+	d.reading, err = os.Open(fmt.Sprint("/dev/fd/", d.file.Fd())) // the output itself is open only for writing
+	if err != nil {                                               // as when another user has opened it for this process
 		d.endNote = endNote
 		return d.checkNotedEnd(info, err)
 	}
-	defer file.Close()
 	tail := make([]byte, min(info.Size(), maxLine))
-	if _, err := file.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
+	if _, err := d.reading.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
 		return fmt.Errorf("looking at the end of the output file: %w", err)
 	}
 	torn := int64(len(tail) - 1 - bytes.LastIndexByte(tail, '\n'))
@@ -99,10 +103,10 @@ func (d *delivery) checkNotedEnd(info fs.FileInfo, unreadable error) error {
 		"to check that (%w): let this user read it, or write to an empty file", size, unreadable)
 }
 
-// endPage is called when all that was printed has been handed over, so that the output ends with a whole line.
+// endPage writes out all that was printed, so that the output ends with a whole line.
 func (d *delivery) endPage() error {
-	if d.endNote == "" {
-		return nil
+	if err := d.out.Flush(); err != nil || d.endNote == "" {
+		return err
 	}
 	info, err := d.file.Stat()
 	if err == nil {
@@ -111,37 +115,7 @@ func (d *delivery) endPage() error {
 	return err
 }
 
-// handOver returns once the reader, if there is one, has taken all that was written.
-func (d *delivery) handOver(ctx context.Context, c clock.Clock) error {
-	if err := d.out.Flush(); err != nil || !d.hasReader() {
-		return err
-	}
-	socket := d.mode&fs.ModeSocket != 0
-	for pause := firstReaderPause; ; pause = min(2*pause, lastReaderPause) {
-		// Whether the reader has gone is asked on both sides of the count. A pipe keeps its unread
-		// bytes when the reader goes. A socket drops them, and has an error instead.
-		gone := d.polls(unix.POLLERR | unix.POLLHUP)
-		n, err := unread(int(d.file.Fd()), socket)
-		switch {
-		case err != nil:
-			return fmt.Errorf("asking how much of the output is unread: %w", err)
-		case n > 0 && gone, socket && d.polls(unix.POLLERR):
-			return errReaderGone
-		case n == 0:
-			return nil
-		case clock.Sleep(ctx, c, pause) != nil:
-			return errInterrupted
-		}
-	}
-}
-
-func (d *delivery) polls(events int16) bool {
-	fds := []unix.PollFd{{Fd: int32(d.file.Fd()), Events: unix.POLLOUT}}
-	_, err := unix.Poll(fds, 0)
-	return err == nil && fds[0].Revents&events != 0
-}
-
-// sync makes what was handed over to a file durable. A failure is final, since a second
+// sync makes what was written to a file durable. A failure is final, since a second
 // try can succeed although the bytes were dropped.
 func (d *delivery) sync() error {
 	if d.mode.IsRegular() && d.syncErr == nil {

@@ -1,15 +1,11 @@
 package cli
 
 import (
-	"context"
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
-
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 func deliveryTo(t *testing.T, f *os.File) *delivery {
@@ -22,7 +18,7 @@ func deliveryTo(t *testing.T, f *os.File) *delivery {
 	return d
 }
 
-func TestOutputIsHandedOverOnlyOnceItIsRead(t *testing.T) {
+func TestNoPositionIsKeptForAPipeOrASocket(t *testing.T) {
 	socketPair := func() (r, w *os.File, _ error) {
 		fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
 		return os.NewFile(uintptr(fds[0]), "r"), os.NewFile(uintptr(fds[1]), "w"), err
@@ -32,25 +28,10 @@ func TestOutputIsHandedOverOnlyOnceItIsRead(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		d := deliveryTo(t, w)
-		ended, cancel := context.WithCancel(t.Context())
-		cancel()
-		want := func(ctx context.Context, want error) {
-			t.Helper()
-			if err := d.handOver(ctx, clock.System{}); !errors.Is(err, want) {
-				t.Errorf("%s: got %v, want %v", name, err, want)
-			}
+		if err := new(delivery).watch(w); err == nil {
+			t.Errorf("a %s was accepted", name)
 		}
-		d.out.printf("one\n")
-		want(ended, errInterrupted)
-		if _, err := io.ReadFull(r, make([]byte, 4)); err != nil {
-			t.Fatal(err)
-		}
-		want(t.Context(), nil)
-		d.out.printf("two\n")
-		want(ended, errInterrupted)
-		_ = r.Close()
-		want(t.Context(), errReaderGone)
+		_, _ = r.Close(), w.Close()
 	}
 }
 

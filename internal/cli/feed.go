@@ -23,7 +23,7 @@ type feedCmd struct {
 	Follow         bool    `short:"f" help:"Wait for new events, instead of stopping once caught up."`
 	FromNow        bool    `help:"Without a saved position, start at the newest event instead of the oldest."`
 	PositionFile   string  `placeholder:"FILE" help:"Resume from the position in this file, and keep it up to date."`
-	PrintPositions bool    `help:"Print the position after the events, each second, and leave it to the reader to write it to the position file."`
+	PrintPositions bool    `help:"Print the position after the events, each second and at least every 500 events, and leave it to the reader to write it to the position file."`
 	Share          int     `placeholder:"K" help:"Take only this share of the streams, counting from 0."`
 	Shares         int     `placeholder:"N" help:"How many shares there are."`
 	BlockSplit     bool    `help:"Resume, as the whole feed, the position of a share that splits the streams as the first release did. It does not go with --shares."`
@@ -35,7 +35,7 @@ type feedCmd struct {
 func (feedCmd) Help() string {
 	return `Prints shard, number and payload with tabs between them. Each stream comes in order, with no gap or repeat. If events were deleted before the feed reached them, it fails, unless --skip-trimmed is given.
 
-The position is saved each second and at the end, and only after the events before it were synced to the output file. After a crash up to a second's events come again, which their numbers show. A pipe does not tell what its reader has handled, so there it is saved only at a successful end, and --follow needs --print-positions. A position is good only with the prefix, subject and share that it was saved with.
+The position is saved each second and at the end, and only after the events before it were synced to the output file. After a crash up to a second's events come again, which their numbers show. A pipe does not tell what its reader has handled, so there --position-file needs --print-positions. Without --json, that fails at a payload with a line feed, whose lines could pass for positions. A position is good only with the prefix, subject and share that it was saved with.
 
 Examples:
 
@@ -44,7 +44,12 @@ Examples:
     driftproof feed scans/ --subject parcel-17`
 }
 
-const checkpointEvery = time.Second
+const (
+	checkpointEvery = time.Second
+	// A pipe holds thousands of events, so time alone does not bound what a slow reader must repeat. With --print-positions,
+	// a page has at most this many events, and a position follows as soon as this many have been printed.
+	eventsPerPosition = 250
+)
 
 func (c feedCmd) Run(a *app) error {
 	position, err := c.loadPosition()
@@ -54,25 +59,19 @@ func (c feedCmd) Run(a *app) error {
 	options := driftproof.FeedOptions{Prefix: c.Prefix, Subject: string(c.Subject), Position: position, FromNow: c.FromNow, Share: c.Share, Shares: c.Shares, Follow: c.Follow,
 		BlockSplit: c.BlockSplit, SkipTrimmed: c.SkipTrimmed}
 	out := &delivery{out: a.out}
-	if c.PositionFile != "" && !c.PrintPositions {
+	if c.PrintPositions {
+		options.MaxEvents = eventsPerPosition
+	} else if c.PositionFile != "" {
 		if err := out.watch(os.Stdout); err != nil {
 			return err
-		} else if out.hasReader() && c.Follow {
-			return misuse(errors.New("the output is a pipe or a socket, whose reader would lose the events that it had taken if it failed: " +
-				"write to a file, or add --print-positions and have the reader save them"))
 		}
 		if err := out.endAtLine(position != nil, c.PositionFile+".end"); err != nil {
 			return err
 		}
 	}
-	// After an interrupt, the reader has one more timeout in which to take the page that it was given.
-	waiting, giveUp := context.WithCancel(context.WithoutCancel(a.ctx))
-	defer giveUp()
-	defer context.AfterFunc(a.ctx, func() { a.clock.AfterFunc(a.connection.Timeout, giveUp) })()
-
 	printer := eventPrinter{out: a.out, format: c.format, labelled: true}
-	checkpoint := a.clock.Now().Add(-checkpointEvery)
-	var delivered []byte // the position after the last page that was handed over
+	checkpoint, sinceCheckpoint := a.clock.Now().Add(-checkpointEvery), 0
+	var delivered []byte // the position after the last page that was written out
 	err = a.withClient(func(client *driftproof.Client) error {
 		return each(a, c.Follow, func(ctx context.Context) iter.Seq2[driftproof.FeedPage, error] {
 			return client.Feed(ctx, options)
@@ -80,38 +79,29 @@ func (c feedCmd) Run(a *app) error {
 			for _, m := range page.Missed {
 				notef("skipped trimmed events of %s below %d", m.Shard, m.Before)
 			}
-			for i, e := range page.Events {
+			for _, e := range page.Events {
+				if c.PrintPositions && !c.JSON && bytes.ContainsRune(e.Data, '\n') {
+					return fmt.Errorf("event %d of %s has a line feed, so the reader could take a part of it for a position: add --json", e.Seq, e.Shard)
+				}
 				if err := printer.print(e); err != nil {
 					return err
-				}
-				// A reader takes far more at once than it has handled, so an empty pipe alone proves little.
-				// The last event goes by itself: a reader that comes back for it is done with the others.
-				if i >= len(page.Events)-2 {
-					if err := out.handOver(waiting, a.clock); err != nil {
-						return err
-					}
 				}
 			}
 			if err := out.endPage(); err != nil {
 				return err
 			}
-			delivered = page.Position
-			if a.clock.Now().Sub(checkpoint) < checkpointEvery {
+			delivered, sinceCheckpoint = page.Position, sinceCheckpoint+len(page.Events)
+			if a.clock.Now().Sub(checkpoint) >= checkpointEvery {
+				if checkpoint = a.clock.Now(); c.Progress {
+					notef("the feed is %v behind", page.Lag)
+				}
+			} else if !c.PrintPositions || sinceCheckpoint < eventsPerPosition {
 				return nil
 			}
-			checkpoint = a.clock.Now()
-			if c.Progress {
-				notef("the feed is %v behind", page.Lag)
-			}
-			if out.hasReader() { // it may still have all these events in a queue
-				return nil
-			}
+			sinceCheckpoint = 0
 			return c.savePosition(out, delivered)
 		})
 	})
-	if out.hasReader() && (err != nil || a.ctx.Err() != nil) {
-		return err
-	}
 	return cmp.Or(err, c.savePosition(out, delivered))
 }
 

@@ -47,6 +47,9 @@ func (o *output) Write(p []byte) (int, error) {
 		o.flushing = true
 		clock.System{}.AfterFunc(flushAfter, func() { _ = o.Flush() })
 	}
+	if len(p) > o.buf.Available() { // or another writer of the same file could come between two parts of a line
+		_ = o.buf.Flush() // the write reports a failure
+	}
 	if _, err := o.buf.Write(p); err != nil {
 		return 0, err
 	}

@@ -57,10 +57,11 @@ func (c readCmd) Run(a *app) error {
 	}
 	err := a.withClient(func(client *driftproof.Client) error {
 		if c.Last != nil && *c.Last == 0 { // the client's options have no way to say "from the end"
-			if err := a.within(func(ctx context.Context) error {
-				info, err := client.Describe(ctx, c.Shard)
-				options.From, options.Mark = info.Next, epoch.FirstMark
-				return err
+			if err := each(a, false, func(ctx context.Context) iter.Seq2[driftproof.Event, error] {
+				return client.Read(ctx, c.Shard, driftproof.ReadOptions{Last: 1, Stale: c.Stale})
+			}, func(last driftproof.Event) error {
+				options.From, options.Mark = last.Seq+1, epoch.FirstMark
+				return nil
 			}); err != nil {
 				return err
 			}

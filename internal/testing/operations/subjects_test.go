@@ -2,6 +2,7 @@ package operations
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -90,8 +91,10 @@ func TestSubjectsOverHTTPAndOnTheCommandLine(t *testing.T) {
 	c.post("Read", `{"shard": "dock", "subject": "p1"}`, `"subject":"p1"`, `"data":"aW4="`)
 
 	position := t.TempDir() + "/position"
-	check(t, contains(succeeds(t, c.command("feed", "--subject", "p1", "--json", "--position-file", position)), `"subject":"p1","data":"in"`))
-	fails(t, c.command("feed", "--position-file", position), "another subject")
+	check(t, contains(succeeds(t, c.command("feed", "--subject", "p1", "--json")), `"subject":"p1","data":"in"`))
+	printed := strings.Fields(succeeds(t, c.command("feed", "--subject", "p1", "--print-positions")))
+	check(t, os.WriteFile(position, []byte(printed[len(printed)-1]), 0o600))
+	fails(t, c.command("feed", "--print-positions", "--position-file", position), "another subject")
 	fails(t, c.command("read", "dock", "--subject", ""), "cannot be empty")
 	fails(t, c.command("read", "dock", "--subject", "p1", "--last", "1"), "cannot start at the last N")
 	fails(t, c.command("append", "bay", "--subject", strings.Repeat("s", 256)), "at most 255 bytes")
