@@ -3,6 +3,8 @@ package datagram
 import (
 	"testing"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func TestAPassFromBeforeABarGetsNoSuccessorAndRunsOut(t *testing.T) {
@@ -27,4 +29,12 @@ func TestADoorThatRestartsAfterABarTakesAnOldSecretFromAnyServer(t *testing.T) {
 	if _, err := door.Open(issue(newDoor(before)).sealRequest(renewal)); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestKnownBugARestartProlongsThePassesOfABarredNode(t *testing.T) {
+	before, restarted := NewSecret(), newDoor(NewSecretOf(1)) // a minute after the bar, so the servers still tell the old secret
+	restarted.Learn(before, false)
+	restarted.Age(OutdatedFor)
+	_, err := restarted.Open(issue(newDoor(before)).sealRequest(renewal))
+	knownbug.Expect(t, err == nil, "a door takes a renewal with a barred node's secret three minutes after the bar")
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 const year = 365 * 24 * time.Hour
@@ -165,4 +166,10 @@ func TestFilesMayComeFromAWindowsEditor(t *testing.T) {
 	check(t, err)
 	_, err = n.Reload()
 	check(t, err, accepts(n, start(t, ca, two, 0, 0)))
+}
+
+// The peer's certificate ended in month 12. It is month 18, and the server has booted with its clock a year behind.
+func TestKnownBugAClockThatIsBehindAcceptsAnExpiredCertificate(t *testing.T) {
+	ca := must(NewAuthority(t.TempDir(), "c", epoch))
+	knownbug.Expect(t, accepts(start(t, ca, one, year*3/4, year/2), start(t, ca, two, 0, 0)) == nil, "a node whose clock is behind accepts an expired certificate")
 }
