@@ -6,30 +6,29 @@ import (
 	"github.com/driftproof/driftproof/driftprooftest"
 )
 
-// reconnectPast has a holder lose its connections, and meet these addresses before its door. It returns how long its next append took.
-func (w *world) reconnectPast(detours ...string) time.Duration {
+// reconnectPast has a holder lose its connections, and its address lead elsewhere for a while, as a load balancer's may.
+// It returns how long the next append took.
+func (w *world) reconnectPast(elsewhere string) time.Duration {
 	d := w.driver(longLease)
 	d.acquire("dock")
 	d.append("dock", "", "a").succeeds()
-	for _, addr := range detours {
-		d.detours <- addr
-	}
 	began := time.Now()
+	d.moved.Store(&[]string{elsewhere})
 	d.reset()
-	w.await("the client has dialled", func() bool { return len(d.detours) < len(detours) })
-	d.append("dock", "", "b").succeeds()
+	appending := d.append("dock", "", "b")
+	time.Sleep(1200 * time.Millisecond)
+	d.moved.Store(nil)
+	appending.succeeds()
 	return time.Since(began)
 }
 
 func aStrangerBehindABalancerEndsNoLease(w *world) {
-	stranger := driftprooftest.New(w.T, single).Leader()
-	w.reconnectPast(stranger, stranger)
+	w.reconnectPast(driftprooftest.New(w.T, single).Leader())
 }
 
 func aHungDoorBehindABalancerIsPassedOver(w *world) {
 	hung, _ := listenToBoth(w.T)
-	took := w.reconnectPast(hung.Addr().String(), hung.Addr().String())
-	w.equal("it was quicker than the limit on a handshake", took < 9*time.Second, true)
+	w.equal("it was quicker than the limit on a handshake", w.reconnectPast(hung.Addr().String()) < 10*time.Second, true)
 }
 
 func aReplacedClusterIsNoticedWithOneAddressGone(w *world) {

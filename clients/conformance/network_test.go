@@ -32,8 +32,6 @@ type network struct {
 	// hangUp, if not 0, is how long a new connection is ignored before it is closed.
 	hangUp atomic.Int64
 
-	// detours are where its next connections go in place of their doors, as with a load balancer.
-	detours chan string
 	// moved, unless it is nil, has what has taken the place of each door.
 	moved atomic.Pointer[[]string]
 
@@ -53,7 +51,6 @@ func newNetwork(t *testing.T, doors []string) *network {
 	n := &network{held: make([]direction, len(doors)), conns: map[net.Conn]bool{}, withheld: map[direction]int{}}
 	n.answered = make([]atomic.Int64, len(doors))
 	n.open = make([]atomic.Int64, len(doors))
-	n.detours = make(chan string, 2)
 	n.changed = sync.NewCond(&n.mu)
 	t.Cleanup(n.reset)
 	for i, door := range doors {
@@ -118,10 +115,6 @@ func (n *network) join(i int, client net.Conn, addr string) {
 	}
 	if moved := n.moved.Load(); moved != nil {
 		addr = (*moved)[i]
-	}
-	select {
-	case addr = <-n.detours:
-	default:
 	}
 	door, err := net.Dial("tcp", addr)
 	if err != nil {
