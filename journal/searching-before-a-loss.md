@@ -32,6 +32,10 @@ claim. With a new one, a copy that was still running is simply taken over again.
 disk. Giving the former node the erasure would need a ledger for it. Beginning a new erasure afterward would leave the bytes if the leader
 died in between.
 
+**A whole copy with other bytes takes a lost object's place in the ledger.** A run that is written again gets its old name only if its bytes come out the
+same, which they do not if an earlier release wrote it. Its events could then be read, but the ledger kept naming the lost object, and so erasures waited.
+The node that leads now commits the new name and removes the old in one entry.
+
 **A recovery still lists the archive once, and does not wait for the claim.** Waiting would deadlock a repeated move, whose first run has deleted
 that claim. What that listing misses is now found by `set accept-loss`, which gives up only the events that the lost trim had freed.
 
@@ -39,6 +43,5 @@ that claim. What that listing misses is now found by `set accept-loss`, which gi
 
 - A former node that is down is not asked. The cluster keeps no list of them.
 - Reads wait until the operator runs `set accept-loss`, even if nothing is lost. The search reads whole objects, so it does not start by itself.
-- A run that is written again gets its old name only if its bytes come out the same. If they do not, its events can be read, but the status stays degraded until a trim has it rewritten.
 
 The simulation puts the archive back from a copy in every run that has one. No event may be given up, and the last erasure must leave no byte in the copy.

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -158,4 +159,24 @@ func TestKnownBugARecoveryWaitsForTheArchive(t *testing.T) {
 	bucket.before.Store(new(func(context.Context, string, string) error { return fs.ErrPermission }))
 	n.open()
 	knownbug.Expect(t, n.recover() != nil, "a node takes no appends after a recovery until it has listed the archive")
+}
+
+func TestAWholeCopyWithOtherBytesTakesTheLostObjectsPlace(t *testing.T) {
+	t.Parallel()
+	h, objects, r := newHistory(7, 40), newMem(9), new(record)
+	nodes := setWith(t, h, archive.Folder{FS: objects}, archive.Folder{FS: objects})
+	first, whole := nodes[0], nodes[1]
+	h.trim(0, h.streams[0].next())
+	first.settle()
+	_, err := first.rewrite(t.Context(), first.runs()[:1], first.runs()[0].Level, h.first)
+	must(t, errors.Join(err, first.tryArchive(r, true)))
+	must(t, objects.Remove(first.archiver.ObjectName(first.runs()[0].Info)))
+	for _, n := range nodes {
+		n.node.archive.Forget()
+	}
+	if first.readAll() == nil {
+		t.Fatal("no object is lost")
+	}
+	must(t, errors.Join(whole.tryArchive(r, true), first.tryArchive(r, false)))
+	checkAll(nodes)
 }

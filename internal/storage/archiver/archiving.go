@@ -42,7 +42,12 @@ func (ar *Archiver) Round(ctx context.Context, lead bool) (change *pb.ArchiveCha
 	}
 	archived, superseded := splitArchived(names)
 	for _, a := range archived {
-		err = cmp.Or(err, ar.adopt(ctx, a.Info, lead))
+		failed := ar.adopt(ctx, a.Info, lead)
+		if err = cmp.Or(err, failed); lead && errors.Is(failed, errUnsound) {
+			if swap := ar.replaceLost(ctx, a.Info); swap != nil {
+				return swap, nil
+			}
+		}
 	}
 	if lead {
 		uploaded, failed := ar.uploadNext(ctx, archived)
@@ -124,7 +129,7 @@ func (ar *Archiver) adopt(ctx context.Context, info run.Info, leading bool) erro
 	r, ok := ar.set.Runs().Next(info.After)
 	if r.Info == info && r.Archived {
 		return ar.putBackEmpty(ctx, r)
-	} else if ok && (r.Level > info.Level || r.Archived && !info.Supersedes(r.Info) || leading && improves(r.Info, info)) {
+	} else if ok && (r.Level > info.Level || r.Archived && !info.Supersedes(r.Info) && !ar.isSwappedFor(r, info) || leading && improves(r.Info, info)) {
 		return nil
 	}
 	err := ar.fetchIndex(ctx, info)

@@ -99,6 +99,29 @@ func (ar *Archiver) putBack(ctx context.Context, r catalog.Run) error {
 	return ar.Upload(ctx, r)
 }
 
+// replaceLost uploads this node's whole copy of a run whose object is lost, if that has other bytes and so another name: it may have been
+// written again by a later release, or hold more trimmed events. It returns the change that swaps the two, or nil.
+func (ar *Archiver) replaceLost(ctx context.Context, lost run.Info) *pb.ArchiveChange {
+	r, _ := ar.set.Settled().Next(lost.After)
+	if r.Archived || r.Extent != lost.Extent || r.Info == lost || !ar.set.MayShare(ar.state().GetErasure().GetDisks(), r) {
+		return nil
+	}
+	bytes := ar.Object(ctx, lost, scan)
+	index, read := run.Open(lost, bytes)
+	if read == nil {
+		read = index.Verify(ctx, bytes)
+	}
+	if _, err := ar.ConfirmLoss(ctx, read); read == nil || err != nil || ar.Upload(ctx, r) != nil {
+		return nil // the round reports the lost object
+	}
+	return &pb.ArchiveChange{Add: []*pb.ArchivedRun{{Name: r.Name()}}, Remove: []string{lost.Name()}}
+}
+
+// isSwappedFor reports whether a committed run has so taken the place of one of which this node has the index.
+func (ar *Archiver) isSwappedFor(own catalog.Run, committed run.Info) bool {
+	return own.Extent == committed.Extent && ar.unread.failure(own) != nil && ar.allowIfCurrent() == nil
+}
+
 // putBackEmpty puts back an archived run that has failed to read, if it has no events. Its index is then all of it.
 func (ar *Archiver) putBackEmpty(ctx context.Context, r catalog.Run) error {
 	if r.Events > 0 || ar.unread.failure(r) == nil {
