@@ -30,6 +30,8 @@ type s3 struct {
 	hidesVersions atomic.Bool
 	// covered has, as keys, the names that a deletion has covered with a marker, until a listing lacks them.
 	covered sync.Map
+	// pageSize is nil until a listing has been cut short.
+	pageSize atomic.Pointer[int32]
 }
 
 func openS3(address s3Address, cluster string) *s3 {
@@ -185,8 +187,11 @@ func (s *s3) List(ctx context.Context) ([]string, error) {
 
 // list returns the objects under a prefix, without the prefix, and the whole paths of the folders there.
 func (s *s3) list(ctx context.Context, prefix string) (names, folders []string, _ error) {
-	for query := (&sdk.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix, Delimiter: new("/")}); ; {
+	for query := (&sdk.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix, Delimiter: new("/"), MaxKeys: s.pageSize.Load()}); ; {
 		page, err := request(ctx, s.s3Client, s.ListObjectsV2, query)
+		if query.MaxKeys != nil && refusalIn(err).status == http.StatusBadRequest {
+			s.pageSize.Store(new(usualPage)) // for the next try
+		}
 		for _, object := range page.Contents {
 			if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") { // a console makes such an object for a folder
 				names = append(names, strings.TrimPrefix(key, prefix))

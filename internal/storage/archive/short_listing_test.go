@@ -10,7 +10,10 @@ import (
 // SeaweedFS counts delete markers toward a page's size, and then calls the short listing complete.
 func TestAListingThatDeleteMarkersHaveCutShortIsCompleted(t *testing.T) {
 	a := archiveBehind(t, func(w http.ResponseWriter, r *http.Request) {
-		if !r.URL.Query().Has("versions") {
+		if size := r.URL.Query().Get("max-keys"); size != "" && size != "1000" {
+			refuse(w, http.StatusBadRequest, "InvalidArgument")
+			return
+		} else if !r.URL.Query().Has("versions") {
 			fmt.Fprint(w, "<ListBucketResult><Contents><Key>a</Key></Contents></ListBucketResult>")
 			return
 		}

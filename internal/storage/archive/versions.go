@@ -91,6 +91,9 @@ func (s *s3) listsCovered(names []string) (found bool) {
 	return found
 }
 
+// Most stores give no more than the usual page, whatever is asked for, and some refuse a wider one.
+const usualPage, widePage int32 = 1000, 30_000
+
 // corrected returns a listing, or that of the versions in its place if it is in doubt. The two are never joined, since they may have reached
 // two buckets. SeaweedFS counts delete markers toward a page's size, and then calls the short page the last. It also goes on listing
 // a deleted object that is from before versioning was turned on.
@@ -113,6 +116,8 @@ func (s *s3) corrected(ctx context.Context, names []string) ([]string, error) {
 		return names, nil
 	case err != nil || len(later) == 0 && !stale:
 		return names, err
+	case len(later) > 0 && s.pageSize.CompareAndSwap(nil, new(widePage)):
+		return s.List(ctx) // which is many times quicker, if it helps
 	}
 	return objectsAfter("")
 }
