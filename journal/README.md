@@ -84,6 +84,7 @@ The last column marks each entry whose design has been replaced since.
 | [late-commands](late-commands.md) | Late copies of administrative commands, and half-replayed state | |
 | [log-format](log-format.md) | Telling a torn write from damage | |
 | [log-repair](log-repair.md) | Repairing a log or a snapshot from a peer | |
+| [failed-reads](failed-reads.md) | Why nothing is written over or forgotten because of a failed read | |
 | [node-connections](node-connections.md) | Connections between nodes, and their certificates | |
 | **Storage sets** | | |
 | [event-path-roofline](event-path-roofline.md) | The least that an event can cost with storage sets | |

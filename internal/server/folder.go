@@ -1,21 +1,17 @@
 package server
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/gofrs/flock"
 
-	"github.com/driftproof/driftproof/internal/authority/consensus"
-	"github.com/driftproof/driftproof/internal/authority/query"
-	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/backup"
-	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/version"
 )
@@ -23,6 +19,8 @@ import (
 const (
 	lockFile     = "lock"
 	lostAndFound = "lost+found"
+	// unfinishedFile is made first when a folder is founded or restored, and becomes its label at the end.
+	unfinishedFile = "driftproof-unfinished"
 )
 
 // folder is a data folder that this process has to itself.
@@ -41,13 +39,17 @@ type folder struct {
 
 // openFolder opens the folder at dir, or else fs if that is not nil.
 func openFolder(dir string, fs disk.FS, cluster string, id uint64, p version.Program) (*folder, error) {
+	return openFolderWith((*folder).check, dir, fs, cluster, id, p)
+}
+
+func openFolderWith(check func(*folder) error, dir string, fs disk.FS, cluster string, id uint64, p version.Program) (*folder, error) {
 	f := &folder{dir: dir, fs: fs, program: p, label: label{release: p.Release, cluster: cluster, id: strconv.FormatUint(id, 10)}}
 	if fs == nil {
 		if err := f.claim(); err != nil {
 			return nil, err
 		}
 	}
-	if err := f.check(); err != nil {
+	if err := check(f); err != nil {
 		return nil, errors.Join(err, f.close())
 	}
 	return f, nil
@@ -76,14 +78,31 @@ func (f *folder) check() error {
 	if f.empty = len(names) == 0; f.empty {
 		return nil
 	}
-	if err := f.checkLabel(names); err != nil {
+	if isUnfinished(names) {
+		return fmt.Errorf("the data folder %s was left unfinished, and no node has run on it: run `driftproof found` or the restore again", f.dir)
+	} else if err := f.checkLabel(names); err != nil {
 		return err
 	}
 	if slices.Contains(names, backup.OrderFile) {
 		return fmt.Errorf("the restored data folder %s has yet to get its events: run `driftproof restore REPOSITORY %[1]s --fetch-events`", f.dir)
 	}
+	// The folder may be a copy that another program has just written, as a restored one is. A power cut would then take its files.
+	if f.lock != nil || f.isRestored() {
+		if err := f.syncAll(); err != nil {
+			return fmt.Errorf("cannot sync the data folder %s: %w", f.dir, err)
+		}
+	}
 	// A killed process may have made the label and not synced it. A power cut would then keep later files without it.
 	return errors.Join(f.checkInventory(names), f.fs.SyncDir("."))
+}
+
+func (f *folder) syncAll() error {
+	if f.lock != nil {
+		if err := f.fs.SyncDir(".."); err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+	}
+	return disk.SyncTree(f.fs)
 }
 
 func (f *folder) close() error {
@@ -91,90 +110,4 @@ func (f *folder) close() error {
 		return nil
 	}
 	return f.lock.Unlock()
-}
-
-// Founding describes a new cluster, and which of its members a folder is for.
-type Founding struct {
-	Cluster string
-	ID      uint64
-	Members []*pb.Member
-	Genesis *pb.Genesis
-	// Backup, if set, is what the cluster starts with. It has been renewed, and Genesis only adds keys.
-	Backup *backup.Backup
-	// FS, if set, takes the place of the folder, as in Config.
-	FS disk.FS
-	// Program is as in Node. The cluster begins at the newest version that it supports.
-	Program version.Program
-}
-
-// begin returns the cluster's first state and its log index, and puts any history in the folder.
-func (c Founding) begin(folder disk.FS) (*state.Machine, uint64, error) {
-	b := c.Backup
-	if b == nil {
-		return state.New(c.Genesis), state.Origin, nil
-	}
-	for _, k := range c.Genesis.GetKeys() {
-		if err := b.State.RestoreKey(k); err != nil {
-			return nil, 0, err
-		}
-	}
-	b.State.RestorePositions(func(cursor []byte) []byte { return query.MovePosition(cursor, b.Cluster, c.Cluster) })
-	return b.State, b.Index, b.Unpack(folder, c.ID)
-}
-
-// Found prepares an empty folder for a founding member. Every member must be given the same
-// cluster id, members and genesis. It is the only way that a cluster comes to exist.
-func Found(dir string, c Founding) error {
-	if err := checkCluster(c.Cluster, c.Members); err != nil {
-		return err
-	}
-	if _, err := findMember(c.Members, c.ID); err != nil {
-		return err
-	}
-	return c.fill(dir, c.writeServer)
-}
-
-// FoundStorage prepares an empty folder for a storage node that the backup has been placed on.
-func FoundStorage(dir string, c Founding) error {
-	return c.fill(dir, func(f *folder) error { return c.Backup.Unpack(f.fs, c.ID) })
-}
-
-// fill labels the folder last, so that no node starts on one that was left unfinished.
-func (c Founding) fill(dir string, write func(*folder) error) error {
-	program := cmp.Or(c.Program, version.This())
-	if c.Backup != nil && c.Backup.State.Version() > program.Newest {
-		return &version.TooNew{What: "the backup", Version: c.Backup.State.Version(), Runs: program}
-	}
-	f, err := openFolder(dir, c.FS, c.Cluster, c.ID, program)
-	if err != nil {
-		return err
-	}
-	defer f.close()
-	if !f.empty {
-		return fmt.Errorf("the data folder %s is already in use by this cluster: start it with `driftproof server`", dir)
-	}
-	if err = write(f); err == nil && c.Backup != nil {
-		err = f.writeInventory(c.Backup.State.SetCount())
-	}
-	if err != nil {
-		return err
-	}
-	return f.writeLabel(program.Newest)
-}
-
-func (c Founding) writeServer(f *folder) error {
-	machine, index, err := c.begin(f.fs)
-	if err != nil {
-		return err
-	}
-	machine.BeginAt(f.program.Newest)
-	snapshot := machine.BeginSnapshot()
-	return consensus.Found(f.fs, c.Members, index, func(w io.Writer) (err error) {
-		var chunk []byte
-		for done := false; !done && err == nil; {
-			chunk, done = snapshot.Next(chunk)
-			_, err = w.Write(chunk)
-		}
-		return err
-	})
 }

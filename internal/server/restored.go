@@ -107,7 +107,7 @@ func (f *folder) writeInventory(setCount int) error {
 		return err
 	}
 	f.label.release = restoredMark + f.label.release
-	names = slices.DeleteFunc(names, func(name string) bool { return name == lockFile || name == lostAndFound })
+	names = slices.DeleteFunc(names, func(name string) bool { return name == lockFile || name == lostAndFound || name == unfinishedFile })
 	list := inventory{Version: inventoryVersion, Sizes: map[string]int64{}, Top: slices.Clone(names)}
 	for set := 1; set < setCount; set++ {
 		names = append(names, storage.RunsDir(wire.SetID(set)))

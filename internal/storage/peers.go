@@ -20,6 +20,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/plan"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 const (
@@ -79,12 +80,14 @@ func (n *Node) openRun(_ context.Context, path string) (*io.SectionReader, func(
 	h, err := s.catalog.Hold(r)
 	if failed, ok := errors.AsType[*run.Error](err); ok {
 		s.repairer.Suspect(failed)
-		if errors.Is(err, run.ErrDamaged) { // the peer checks what it gets, and may lack only the sound parts
-			return s.catalog.OpenUnchecked(r)
+		// The peer checks what it gets, and may lack only the sound parts.
+		file, release, err := s.catalog.OpenUnchecked(r)
+		if err != nil {
+			return nil, nil, err
 		}
-		return nil, nil, err
+		return disk.ZerosForUnread(file), release, nil
 	}
-	return s.repairer.Watch(r, h.File, len(s.peers())), h.Release, nil
+	return disk.ZerosForUnread(s.repairer.Watch(r, h.File, len(s.peers()))), h.Release, nil
 }
 
 // list says what this node has and does in a stretch of the log. If that is as the asker knows, it waits a while for news.

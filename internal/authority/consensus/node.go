@@ -106,6 +106,7 @@ func Start(cfg Config) (*Node, error) {
 	n.group.Go(func() { consume(n.ctx, n.writes, n.write) })
 	n.group.Go(func() { consume(n.ctx, n.applies, n.apply) })
 	n.group.Go(func() { consume(n.ctx, n.maintenance, n.maintain) })
+	n.group.Go(n.reread)
 	if cfg.Record != nil {
 		n.group.Go(func() { consume(n.ctx, n.ackedChanged, n.writeAcked) })
 		n.group.Go(func() { consume(n.ctx, n.ackedUnsynced, n.syncAcked) })

@@ -17,11 +17,13 @@ import (
 const maxEntries = 1 << 28
 
 // Open reads and verifies the log and the snapshot in a folder, which may be empty. It leaves out a
-// torn last write. Damage is not an error here: see Damage and State.Lost.
+// torn last write. Damage is not an error here: see Damage and State.Lost. A failed read is one, if it hides
+// part of a log that has no other copy.
 func Open(fs disk.FS, opts Options) (*Log, error) {
 	opts.MaxSegment = min(cmp.Or(opts.MaxSegment, 64<<20), maxSectors*sectorSize)
 	opts.MinSegment = min(cmp.Or(opts.MinSegment, 1<<20), opts.MaxSegment)
-	l := &Log{fs: fs, drafts: disk.NewDrafts(fs, SnapshotDir), opts: opts, terms: startingAfter(0, 0), segments: map[uint32]*segment{}}
+	l := &Log{fs: fs, drafts: disk.NewDrafts(fs, SnapshotDir), opts: opts, terms: startingAfter(0, 0), segments: map[uint32]*segment{},
+		unread: map[uint64]unreadEntry{}}
 	if err := l.recover(); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
@@ -67,6 +69,7 @@ func (l *Log) recover() error {
 	for _, w := range sc.partial {
 		l.attempt = max(l.attempt, w.number)
 	}
+	l.attempt += uint64(sc.unread) // each may hold a write, which must not pass for the newest once it can be read
 	l.index(sc)
 
 	// Where would the next write have gone, and is something unreadable there?
@@ -77,6 +80,10 @@ func (l *Log) recover() error {
 	lost = lost || receipt.Writes > head.number || sc.garbled[next] || s.sealed && l.segments[next.segment] == nil
 	if l.active = cmp.Or(l.segments[next.segment], l.segments[head.segment]); l.active == nil && len(l.segments) > 0 {
 		l.active, lost = l.segments[slices.Max(slices.Collect(maps.Keys(l.segments)))], true
+	}
+	alone := receipt.Writes > 0 && (receipt.Run == s.state.Run || receipt.Writes > head.number)
+	if alone && sc.unread > 0 && (lost || l.damaged) {
+		return errUnreadable
 	}
 	if l.active != nil {
 		l.tail = sc.ends[l.active.id]
@@ -200,18 +207,28 @@ func (l *Log) index(sc *scanner) {
 
 // resync makes sure that what Open has read is on the disk and not only in the kernel's cache. A
 // sync is not enough: if the last process died of a failed one, the kernel takes the pages for
-// clean. So the last write, the only one that can be affected, is written again.
+// clean. So the last write, the only one that can be affected, is written again. Only its
+// intact sectors are, since the disk may still hold one that it has failed to read.
 func (l *Log) resync(head foundWrite) error {
 	if head.number == 0 {
 		return nil
 	}
 	file := l.segments[head.segment].file
 	data := make([]byte, sectorOffset(head.count))
-	if err := readSectors(file, data, head.start); err != nil {
+	if _, err := readSectors(file, data, head.start); err != nil {
 		return err
 	}
-	if _, err := file.WriteAt(data, sectorOffset(head.start)); err != nil && !errors.Is(err, syscall.ENOSPC) {
-		return err
+	for from, to := uint32(0), uint32(0); to <= head.count; to++ {
+		if to < head.count && intact(data[sectorOffset(to):], head.start+to) {
+			continue
+		}
+		if from < to {
+			_, err := file.WriteAt(data[sectorOffset(from):sectorOffset(to)], sectorOffset(head.start+from))
+			if err != nil && !errors.Is(err, syscall.ENOSPC) {
+				return err
+			}
+		}
+		from = to + 1
 	}
 	return file.Sync()
 }

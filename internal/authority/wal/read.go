@@ -5,7 +5,8 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"syscall"
+
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // place is where an entry lies: 16 bytes of memory for each entry, without pointers.
@@ -141,14 +142,14 @@ func (l *Log) entries(lo, hi, maxBytes uint64, buf []byte) ([]Entry, error) {
 		for len(entries) < len(places) {
 			span := nearby(places[len(entries):])
 			first, _ := span[0].sectors()
-			buffer, err := l.readSpan(*pooled, span)
+			buffer, unread, err := l.readSpan(*pooled, span)
 			if *pooled = buffer; err != nil {
 				return nil, err
 			}
 			for _, p := range span {
 				index := lo + uint64(len(entries))
 				if sector, ok := p.verify(buffer, first); !ok {
-					l.suspect(index, p, sector)
+					l.suspect(index, p, sector, unread > 0)
 					places = places[:len(entries)]
 					break
 				}
@@ -202,39 +203,31 @@ func nearby(places []place) []place {
 	return places
 }
 
-// readSpan reads the sectors under the places. If their segment has been dropped meanwhile, it
+// readSpan reads the sectors under the places, as readSectors does. If their segment has been dropped meanwhile, it
 // returns sectors that do not verify.
-func (l *Log) readSpan(buffer []byte, span []place) ([]byte, error) {
+func (l *Log) readSpan(buffer []byte, span []place) (_ []byte, unread int, _ error) {
 	from, _ := span[0].sectors()
 	_, to := span[len(span)-1].sectors()
 	size := int(sectorOffset(to - from))
 	buffer = slices.Grow(buffer[:0], size)[:size]
 	if s := l.segment(span[0].segment); s != nil {
-		if err := readSectors(s.file, buffer, from); err == nil || l.segment(s.id) != nil {
-			return buffer, err
+		if unread, err := readSectors(s.file, buffer, from); err == nil || l.segment(s.id) != nil {
+			return buffer, unread, err
 		}
 	}
 	clear(buffer)
-	return buffer, nil
+	return buffer, 0, nil
 }
 
-// readSectors fills buffer. What lies past the end of the file reads as zeros, and a sector that the
-// disk cannot read as one with a bad checksum.
-func readSectors(file io.ReaderAt, buffer []byte, from uint32) error {
-	n, err := file.ReadAt(buffer, sectorOffset(from))
-	switch {
-	case err == nil || errors.Is(err, io.EOF):
-		clear(buffer[n:])
-		return nil
-	case !errors.Is(err, syscall.EIO):
-		return err
-	case len(buffer) == sectorSize:
-		clear(buffer)
-		buffer[0] = 1
-		return nil
+// readSectors fills buffer. What lies past the end of the file reads as zeros. A sector that the disk cannot
+// read looks like one with a bad checksum, and is counted, since the disk may still hold its bytes.
+func readSectors(file io.ReaderAt, buffer []byte, from uint32) (unread int, _ error) {
+	n, err := disk.ReadAround(file, buffer, sectorOffset(from), func(sector []byte, _ int64) { sector[0], unread = 1, unread+1 })
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
 	}
-	half := uint32(len(buffer) / sectorSize / 2)
-	return errors.Join(readSectors(file, buffer[:sectorOffset(half)], from), readSectors(file, buffer[sectorOffset(half):], from+half))
+	clear(buffer[n:])
+	return unread, nil
 }
 
 // verify checks the entry's sectors in a buffer that starts at sector first, and names the first bad one.
@@ -249,13 +242,16 @@ func (p place) verify(buffer []byte, first uint32) (bad uint32, ok bool) {
 }
 
 // suspect marks an entry as damaged, if it still lies where it failed to verify.
-func (l *Log) suspect(index uint64, p place, sector uint32) {
+func (l *Log) suspect(index uint64, p place, sector uint32, unread bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if index <= l.terms.base || index > l.terms.last || *l.placeOf(index) != p {
 		return
 	}
 	*l.placeOf(index), l.damaged = p.failedAt(sector), true
+	if unread {
+		l.unread[index] = unreadEntry{p, p.failedAt(sector)}
+	}
 	if s := l.segments[p.segment]; s != nil {
 		s.tainted = true
 	}

@@ -75,7 +75,9 @@ func readReceipt(folder disk.FS) (Mark, error) {
 		return Mark{}, err
 	}
 	var b [receiptSize]byte
-	if _, err := file.ReadAt(b[:], 0); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
+	if _, err := file.ReadAt(b[:], 0); errors.Is(err, syscall.EIO) {
+		return Mark{}, errors.Join(errUnreadable, file.Close())
+	} else if err != nil && !errors.Is(err, io.EOF) {
 		return Mark{}, errors.Join(err, file.Close())
 	}
 	if b[0] != receiptVersion || le.Uint32(b[17:]) != crc32.Checksum(b[:17], castagnoli) {

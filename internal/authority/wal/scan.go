@@ -42,6 +42,8 @@ type scanner struct {
 	ends map[uint32]uint32
 	// garbled has the broken sectors that start a segment or directly follow a write.
 	garbled map[place]bool
+	// unread counts the broken sectors that the disk failed to read.
+	unread int
 
 	data, header []byte
 	contents     []content // for each sector of data
@@ -92,7 +94,8 @@ func (sc *scanner) classify(s *segment, count uint32) error {
 	sc.contents = sc.contents[:0]
 	for i := range count {
 		if i%piece == 0 {
-			if err := readSectors(s.file, sc.data[sectorOffset(i):sectorOffset(min(i+piece, count))], i); err != nil {
+			unread, err := readSectors(s.file, sc.data[sectorOffset(i):sectorOffset(min(i+piece, count))], i)
+			if sc.unread += unread; err != nil {
 				return err
 			}
 		}

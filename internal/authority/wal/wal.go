@@ -113,10 +113,11 @@ type Log struct {
 	state          State
 	writes         uint64
 	terms          terms
-	places         []place // of the entries after terms.base
-	damaged        bool    // false only if no place is missing
-	syncedBase     uint64  // terms.base as of the last synced write
-	syncedIn       uint32  // the segment with that write, which is the only record of the state
+	places         []place                // of the entries after terms.base
+	damaged        bool                   // false only if no place is missing
+	unread         map[uint64]unreadEntry // by index
+	syncedBase     uint64                 // terms.base as of the last synced write
+	syncedIn       uint32                 // the segment with that write, which is the only record of the state
 	segments       map[uint32]*segment
 	active         *segment // nil before the first write; changing it takes writing and naming too
 	used           int64    // bytes of active

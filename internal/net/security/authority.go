@@ -89,6 +89,12 @@ func LoadAuthority(dir string) (*Authority, error) {
 		return nil, err
 	}
 	pair, err := tls.X509KeyPair(trusted, key)
+	// A replacement that failed between its two writes has left a certificate in front whose key is gone.
+	if _, older := pem.Decode(trusted); err != nil {
+		if earlier, failed := tls.X509KeyPair(older, key); failed == nil {
+			pair, trusted, err = earlier, older, nil
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s in %s must start with the certificate of %s: %w", CAFile, dir, caKeyFile, err)
 	}

@@ -41,6 +41,8 @@ type segment struct {
 	file disk.File
 	// size is that of the file, which may be more than has been written since its reuse.
 	size, written, synced int64
+	// syncFailed says that synced can never grow again.
+	syncFailed bool
 	// These are the lowest and the highest in the names of its bundles.
 	firstWindow, lastWindow uint64
 	names                   []wire.BundleName

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // Reassembling a run needs a sound index. Copies of one name have the same bytes, so a node whose index is damaged takes each part
@@ -51,7 +53,11 @@ func (rp *Repairer) spliceIndex(ctx context.Context, r catalog.Run) error {
 		}
 	}
 	draft, err := rp.Catalog.Draft(func(dst io.Writer) (catalog.Run, error) {
+		file.unread = false
 		_, err := io.CopyN(dst, io.NewSectionReader(file, 0, size), size)
+		if file.unread {
+			return r, errors.New("its file is kept, since the disk fails to read a part of it that no other node has")
+		}
 		return r, err
 	})
 	if err != nil {
@@ -68,11 +74,24 @@ type spliced struct {
 	from   map[filePart]int
 	// last is what was read last. A run's reader checks each part before it reads the next.
 	last filePart
+	// unread says that the disk has failed to read bytes which no other copy has.
+	unread bool
+}
+
+// standIn takes a sector that the disk fails to read from another copy. That has zeros if its own disk failed there too.
+func (s *spliced) standIn(b []byte, offset int64) {
+	for _, other := range s.copies[1:] {
+		if n, _ := other.ReadAt(b, offset); n == len(b) && slices.Max(b) != 0 {
+			return
+		}
+	}
+	s.unread = true
 }
 
 func (s *spliced) ReadAt(b []byte, offset int64) (int, error) {
 	s.last = filePart{offset, offset + int64(len(b))}
-	if n, _ := s.copies[0].ReadAt(b, offset); n < len(b) {
+	if n, err := disk.ReadAround(s.copies[0], b, offset, s.standIn); n < len(b) {
+		s.unread = s.unread || !errors.Is(err, io.EOF)
 		clear(b[n:]) // which fails a checksum, like any other damage
 	}
 	for part, copy := range s.from {

@@ -69,11 +69,7 @@ func Recycle(fs FS, dirs ...string) (*Recycler, error) {
 	if err := fs.MkdirAll(SpareDir); err != nil {
 		return nil, err
 	}
-	names, err := fs.List(SpareDir)
-	for _, name := range names {
-		err = errors.Join(err, fs.Remove(path.Join(SpareDir, name)))
-	}
-	return r, err
+	return r, RemoveAll(fs, SpareDir, isNumber)
 }
 
 // Create implements FS.

@@ -1,0 +1,42 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"strings"
+	"syscall"
+)
+
+// EachFile calls visit for every file below a folder, and syncs each folder after its files. It leaves out the folders
+// that this user may not read, and hidden names, such as a file server's .snapshot.
+func EachFile(fsys FS, dir string, visit func(name string) error) error {
+	names, err := fsys.List(dir)
+	switch {
+	case errors.Is(err, syscall.ENOTDIR) || errors.Is(err, fs.ErrNotExist):
+		return visit(dir)
+	case errors.Is(err, fs.ErrPermission):
+		return nil
+	case err != nil:
+		return err
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, ".") {
+			continue
+		} else if err := EachFile(fsys, path.Join(dir, name), visit); err != nil {
+			return err
+		}
+	}
+	return fsys.SyncDir(dir)
+}
+
+// SyncTree makes all that this user can open durable, whichever program wrote it.
+func SyncTree(fsys FS) error {
+	return EachFile(fsys, ".", func(name string) error {
+		file, err := fsys.Open(name)
+		if err != nil {
+			return nil //nolint:nilerr // whoever needs the file meets the error too
+		}
+		return errors.Join(file.Sync(), file.Close())
+	})
+}
