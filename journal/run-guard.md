@@ -13,7 +13,7 @@ once SIGKILL had been sent, not once the processes were gone.
 
 | Option | Verdict |
 | --- | --- |
-| A cgroup | Needs a delegated one, which cron jobs and containers lack. Nothing kills it when its owner dies |
+| A cgroup | Needs a delegated one, which cron jobs and containers lack. Nothing kills it when its owner dies. It is now [used as well](bugs/step-outlives-the-lease-while-run-and-guard-are-paused.md) where it is allowed |
 | A PID namespace whose first process is the guard | Complete. But without root it needs a user namespace, which breaks `sudo`, and containers forbid it. The command's ids, and so its pid files, would mean nothing outside |
 | `ptrace` with `PTRACE_O_EXITKILL` | Complete. But setuid programs lose their rights, and debuggers and leak checkers cannot attach |
 | A seccomp filter against `setpgid` and `setsid` | Breaks setuid programs too, and those that check the result |
@@ -30,7 +30,7 @@ A pipe end with `O_ASYNC` signals its owner when the other end closes. The owner
 SIGKILL (`F_SETSIG`). The guard holds both ends of one such pipe for each group, so whichever closes first fires the other, and the
 command inherits nothing. It needs no privilege. For a pause, a POSIX timer sends the guard SIGKILL 25 ms after the deadline, which then fires the pipes.
 
-**What remains.** The command's first group is covered before it starts, and the group that its first process may make as it starts.
+**What remains without a cgroup.** The command's first group is covered before it starts, and the group that its first process may make as it starts.
 Any other new group is covered within 40 ms, so one made in the last 40 ms before *both* are killed survives. Only the namespace and `ptrace` close
 that, and they would break commands that work today. macOS has neither subreapers nor `F_SETSIG`.
 

@@ -150,3 +150,31 @@ func TestRunSparesProcessesThatItDidNotStart(t *testing.T) {
 	s.equal(len(e.alive()), 1)
 	_ = syscall.Kill(e.workers[0], syscall.SIGKILL)
 }
+
+func TestRunEndsAGroupThatItsGuardNeverSaw(t *testing.T) {
+	s, _ := newCluster(t, 1)
+	probe := s.pipe("", "run", "probe", "--", "true")
+	if probe.exits(0); strings.Contains(probe.stderr.String(), "has no cgroup") {
+		t.Skip(&probe.stderr)
+	}
+	for _, fault := range []string{"killed", "paused"} {
+		e := escaped{command: s.start("run", fault, "--lease", "5s", "--", "sh", "-c",
+			`echo $PPID; read line; setsid sh -c 'echo $$ started; exec sleep 600 >/dev/null 2>&1' & wait`)}
+		e.shows("\n")
+		must(fmt.Sscan(e.stdout.String(), &e.guard))
+		pause(t, e.PID(), e.guard)
+		e.send("\n")
+		e.shows("started")
+		e.workers = make([]int, 1)
+		must(fmt.Sscan(e.stdout.String(), &e.guard, &e.workers[0]))
+		if fault == "killed" {
+			_, _ = syscall.Kill(e.guard, syscall.SIGKILL), e.Signal(os.Kill)
+		}
+		s.ok("run", fault, "--", "true")
+		for _, pid := range e.alive() {
+			t.Errorf("a process outlived the lease when both were %s", fault)
+			_ = syscall.Kill(pid, syscall.SIGKILL)
+		}
+		_ = e.Signal(syscall.SIGCONT)
+	}
+}

@@ -1,7 +1,7 @@
 // Package guard runs a command so that neither it nor any process that it starts outlives a deadline,
 // or the caller. The command's parent is a guard: a second copy of this program, which keeps the
 // deadline while the caller is paused, and kills the command when the caller dies. On Linux, the kernel
-// does both for the guard in turn.
+// does both for the guard in turn, and a cgroup catches the processes that the guard had not seen by then.
 package guard
 
 import (
@@ -40,6 +40,8 @@ type Spec struct {
 	// the deadline can no longer be put off. At the deadline they get SIGKILL.
 	Deadline clock.Instant
 	Grace    time.Duration
+	// Lifeline is set by Start. It is a descriptor that the guard keeps from the command, or 0.
+	Lifeline int
 }
 
 // An order is a signal to pass on, or else a new deadline.
@@ -70,6 +72,7 @@ type Command struct {
 	done     chan Result
 	// earlier are the processes that were below this one before the guard, as a shell's `> >(tee)` is.
 	earlier []process
+	cgroup  *cgroup // nil if none could be made
 }
 
 // Start starts a guard, which starts the command. The guard is this program, whose arguments must lead to Main.
@@ -79,6 +82,11 @@ func Start(clk clock.Clock, spec Spec, guardArgs ...string) (*Command, error) {
 		return nil, err
 	}
 	c := &Command{clock: clk, guard: exec.Command(self, guardArgs...), deadline: spec.Deadline, done: make(chan Result, 1)}
+	var noCgroup error
+	if c.cgroup, noCgroup = newCgroup(); noCgroup == nil {
+		spec.Lifeline = c.cgroup.lifeline
+		defer unix.Close(spec.Lifeline)
+	}
 	if c.earlier, err = newTree(nil).survey(); err != nil {
 		return nil, err
 	}
@@ -98,6 +106,13 @@ func Start(clk clock.Clock, spec Spec, guardArgs ...string) (*Command, error) {
 	c.guard.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := c.guard.Start(); err != nil {
 		return nil, errors.Join(fmt.Errorf("starting the command's guard: %w", err), c.socket.Close())
+	}
+	if noCgroup == nil {
+		noCgroup = c.cgroup.admit(c.guard.Process.Pid)
+	}
+	if noCgroup != nil {
+		fmt.Fprintf(os.Stderr, "driftproof: the command has no cgroup (%v), so a new process group of it could outlive the lease "+
+			"if this program and its guard are both paused or killed\n", noCgroup)
 	}
 	signal.Ignore(syscall.SIGTTOU) // so that the terminal can be taken back
 	c.orders = gob.NewEncoder(c.socket)
@@ -147,6 +162,10 @@ func (c *Command) Close() {
 	_ = c.socket.Close()
 	_ = c.guard.Process.Kill()
 	_ = c.guard.Wait()
+	if c.cgroup != nil {
+		_ = c.cgroup.sentinel.Process.Signal(syscall.SIGCONT)
+		_ = c.cgroup.sentinel.Wait()
+	}
 }
 
 // passTerminal hands the terminal from one process group to another, if the first has it.

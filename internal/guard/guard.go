@@ -59,6 +59,9 @@ func Main(clk clock.Clock) error {
 	if from.Decode(&g.Spec) != nil {
 		return nil // the caller has died
 	}
+	if g.Lifeline != 0 {
+		unix.CloseOnExec(g.Lifeline)
+	}
 	if err := adoptOrphans(); err != nil {
 		return err
 	}

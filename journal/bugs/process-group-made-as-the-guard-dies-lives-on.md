@@ -14,7 +14,7 @@ Once both are dead only the kernel can act, and it signals only the groups that 
 
 ## Fix
 
-There is none that keeps working commands working. Only a PID namespace, a cgroup or `ptrace` follows every descendant.
+`run` [uses a cgroup](step-outlives-the-lease-while-run-and-guard-are-paused.md) where it may. Elsewhere there is no fix that keeps working commands working. Only a PID namespace, a cgroup or `ptrace` follows every descendant.
 The first two need rights that `run` may not have, and the first and last [change what a command can
 do](../run-guard.md). The service still refuses the appends of such a process, since its token has ended.
 
@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-The expected failure `leads/process-group-made-as-run-is-killed-lives-on`.
+The expected failure `leads/process-group-made-as-run-is-killed-lives-on`, which hides the cgroups.

@@ -2,6 +2,7 @@
 
 from cluster import *
 
+WITHOUT_CGROUPS = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /sys/fs/cgroup && exec "$@"', "sh"]
 COMMAND = """
 import os, subprocess, sys, time
 sys.stdin.readline()
@@ -20,6 +21,7 @@ def alive(pid):
 c = Cluster(servers=1)
 for attempt in range(1, 9):
     run = spawn(
+        *WITHOUT_CGROUPS,
         BIN,
         "run",
         f"job{attempt}",
