@@ -59,7 +59,7 @@ func (m *Machine) acquire(s *session, r *pb.AcquireRequest) error {
 func (m *Machine) refusesPart(s *session, r *pb.AcquireRequest) bool {
 	n, named := len(r.GetShards()), map[string]bool{}
 	noPlaces := s.places+n > maxWaitsPerSession || m.waiters+n > maxWaiters
-	noShards := m.LivingShards()+n > MaxShards || m.names.full() || m.checkNewStreams(s.key, n) != nil
+	noShards := m.LivingShards()+n > MaxShards || m.namesFull() || m.checkNewStreams(s.key, n) != nil
 	return n > wire.MaxShardsPerCall || slices.ContainsFunc(r.GetShards(), func(name string) bool {
 		id, exists := m.Lookup(name)
 		cannotQueue := named[name] || exists && (noPlaces || len(s.waiting[id]) > 0 || len(m.queues[id]) >= maxWaitersPerShard)
@@ -84,7 +84,7 @@ func (m *Machine) acquireOne(s *session, name string, r *pb.AcquireRequest) erro
 	}
 	id, ok := m.Lookup(name)
 	if !ok {
-		if m.LivingShards() == MaxShards || m.names.full() {
+		if m.LivingShards() == MaxShards || m.namesFull() {
 			return invalid("the cluster has reached its limit of %d shards, or of 4 GiB of their names", MaxShards)
 		}
 		if err := m.checkNewStreams(s.key, 1); err != nil {

@@ -73,13 +73,15 @@ func ascending[T any](items []T, compare func(a, b T) int) bool {
 
 func (m *Machine) loadShards(d *decoder) {
 	for id := skipSpare(m.spare, 0); int(id) < m.shardCount && d.item(); id = skipSpare(m.spare, id+1) {
-		if m.extentOf(id) == nil {
+		if e := m.extentOf(id); e == nil {
 			name := d.name()
 			_, _, taken := m.names.find(name)
 			if p, _ := m.poolNamed(name); !d.require(!taken && p == nil, "two shards have one name") {
 				return
 			}
 			m.names.add(id, name)
+		} else if e.adopted != 0 { // the name is not stored, but counts toward the limit as it does where the log was applied
+			m.names.add(id, e.pool.nameOf(e.index+uint32(id-e.id)))
 		}
 		m.readShard(d, id)
 	}

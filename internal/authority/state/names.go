@@ -13,13 +13,16 @@ const (
 	arenaChunk = 64 << 10
 	// maxArenaChunks lets a place in the arena fit 32 bits.
 	maxArenaChunks = 1 << 16
+	// maxNamesBytes fit in the arena in any order, though each chunk may end with a gap.
+	maxNamesBytes = (maxArenaChunks - 1) * (arenaChunk - wire.MaxNameBytes)
 )
 
-// names maps between ids and names for the shards that are not in a pool. It holds no pointer for
+// names maps between ids and names for the shards that no pool has created. It holds no pointer for
 // each name, so the garbage collector does not walk it. Names never change.
 type names struct {
 	arena  [][]byte      // a length byte, then the name
 	places table[uint32] // by id
+	bytes  uint64        // that the arena holds
 	seed   maphash.Seed
 	// The indexes are keyed by a hash. On a collision, the next key is tried.
 	byName map[uint32]wire.ShardID
@@ -58,7 +61,13 @@ func (n *names) findStem(stem string) (id wire.ShardID, key uint32, ok bool) {
 	}
 }
 
-func (n *names) full() bool { return len(n.arena) == maxArenaChunks }
+// namesFull reports whether no more names may be added. The number of chunks depends on the names' order, which a snapshot does not keep.
+func (m *Machine) namesFull() bool {
+	if m.has(countedNames) {
+		return m.names.bytes >= maxNamesBytes
+	}
+	return len(m.names.arena) >= maxArenaChunks
+}
 
 // add names a new shard. No shard has that name yet.
 func (n *names) add(id wire.ShardID, name string) {
@@ -68,6 +77,7 @@ func (n *names) add(id wire.ShardID, name string) {
 	chunk := &n.arena[len(n.arena)-1]
 	*n.places.at(uint32(id)) = uint32((len(n.arena)-1)*arenaChunk + len(*chunk))
 	*chunk = append(append(*chunk, byte(len(name))), name...)
+	n.bytes += 1 + uint64(len(name))
 
 	_, key, _ := n.find(name)
 	n.byName[key] = id

@@ -79,6 +79,9 @@ func (m *Machine) createPool(spec *pb.PoolSpec, plan []stretch) *pool {
 	}
 	if g := spec.GetGroup(); g != nil {
 		p.group = &Group{Shares: spec.GetShards(), FromNow: g.GetFromNow(), Index: m.index, Created: m.clock.now}
+		if m.has(ownSplits) {
+			m.setGroupPrefix(p.group, g.GetPrefix())
+		}
 		if m.has(fixedSplits) {
 			m.fixWidestRange(p)
 		}
@@ -217,8 +220,8 @@ func (m *Machine) setMember(h *holding, member bool) {
 		if member && m.has(probation) {
 			h.since, h.onProbation, h.penalty = now, h.pool.admitsOnProbation(now) && h.pool.established > 0, 0
 		}
-		if !member && m.has(turnovers) {
-			h.pool.noteDeparture(now, !h.session.overdue && !h.session.called())
+		if !member && m.has(turnovers) && !m.restartsAgain(h) {
+			h.pool.noteDeparture(now, m.longestTurnover(), !h.session.overdue && !h.session.called())
 		}
 		if !h.onProbation {
 			h.pool.noteChurn(now, member)

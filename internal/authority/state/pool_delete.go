@@ -162,13 +162,13 @@ func (m *Machine) checkUnused(extents []extent) error {
 	var held error
 	for _, e := range extents {
 		for id, sh := range m.shards.written(uint32(e.id), e.count) {
-			if sh.last > 0 {
+			if sh.last > 0 && (sh.appended >= e.adopted || !m.has(undoneAdoptions)) {
 				return refused("the stream %q has stored events, whose numbers must never be used again, so it stays", m.name(wire.ShardID(id)))
 			} else if sh.phase != vacant && held == nil {
 				held = refused("%q is still held: pause the pool, and wait until its shards have been released", m.name(wire.ShardID(id)))
 			}
 		}
-		if e.adopted != 0 && m.names.full() {
+		if e.adopted != 0 && !m.has(countedNames) && m.namesFull() {
 			return refused("the cluster has no room for the names of the streams that %q has adopted", e.pool.name)
 		}
 	}
@@ -188,10 +188,6 @@ func (m *Machine) checkUnused(extents []extent) error {
 func (m *Machine) giveBack(e extent) {
 	if e.adopted != 0 {
 		for i := range e.count {
-			name := e.pool.nameOf(e.index + i)
-			if _, _, known := m.names.find(name); !known { // a snapshot leaves it out
-				m.names.add(e.id+wire.ShardID(i), name)
-			}
 			if id := e.id + wire.ShardID(i); m.shard(id).strikes == everywhere {
 				e.pool.setStrikes(m.editShard(id), 0)
 			}

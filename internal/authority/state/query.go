@@ -86,6 +86,10 @@ func (m *Machine) info(id wire.ShardID) *pb.ShardInfo {
 	}
 	if p, _ := m.poolOf(id); p != nil {
 		info.Pool = p.named().name
+		// An operator works out the first cursor of a paused pool's block from those of the streams that it has adopted.
+		if own := m.shard(id); sh.cursorLen == 0 && own.cursorLen > 0 && !p.dealt().active() {
+			info.Cursor = bytes.Clone(m.cursors.get(own))
+		}
 	}
 	if p, block := m.blockAt(id); p != nil {
 		info.CursorAgeMs = new(uint64(m.cursorAge(p, block).Milliseconds()))

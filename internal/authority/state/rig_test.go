@@ -44,7 +44,7 @@ func (r *rig) apply(entry []byte) {
 			r.tb.Fatal(err)
 		}
 		same := slices.Equal(r.out.Statuses, other.Statuses) && slices.Equal(r.out.Ended, other.Ended) && r.out.Owners == other.Owners &&
-			r.m.HasWork() == r.twin.HasWork() && r.m.Stats() == r.twin.Stats()
+			r.m.HasWork() == r.twin.HasWork() && r.m.Stats() == r.twin.Stats() && limitedCounts(r.m) == limitedCounts(r.twin)
 		if !other.Quiet {
 			same = same && slices.Equal(r.out.Notices, other.Notices) &&
 				proto.Equal(&pb.Responses{Responses: r.out.Responses}, &pb.Responses{Responses: other.Responses})
@@ -56,6 +56,31 @@ func (r *rig) apply(entry []byte) {
 	if r.applied != nil {
 		r.applied()
 	}
+}
+
+// limitedCounts returns what apply compares with a limit. A snapshot must change none of it.
+func limitedCounts(m *Machine) (counts struct {
+	nameBytes, streams                                                      uint64
+	shards, waiters, keys, living, rules, pools, extents, spare, subjects   int
+	sessions, freeIDs, places, changes, refusedOfSessions, refused, surplus int
+	keptWindows, keptVerdicts                                               int
+}) {
+	c := &counts
+	c.nameBytes, c.shards, c.waiters, c.keys, c.living, c.rules = m.names.bytes, m.LivingShards(), m.waiters, len(m.keys), m.living, len(m.rules)
+	c.pools, c.extents, c.spare, c.subjects, c.sessions, c.freeIDs = len(m.pools), len(m.extents), len(m.spare), len(m.stamps.latest), len(m.sessions), m.freeIDs.Len()
+	for _, k := range m.keys {
+		c.streams += m.streamsOf[k.GetId()]
+	}
+	for _, s := range m.sessions {
+		if s != nil {
+			c.places, c.changes, c.refusedOfSessions = c.places+s.places, c.changes+len(s.log.changes), c.refusedOfSessions+s.log.refused
+			c.refused, c.surplus = c.refused+m.refused[s.key], c.surplus+m.surplus[s.key]
+		}
+	}
+	for _, l := range m.ledgers {
+		c.keptWindows, c.keptVerdicts = c.keptWindows+len(l.KeptWindows), c.keptVerdicts+len(l.kept)
+	}
+	return counts
 }
 
 func (r *rig) do(requests ...*pb.Request) []*pb.Response {

@@ -141,6 +141,15 @@ func (m *Machine) orderInGroup(name string) (follows, marks *subject) {
 	return nil, nil
 }
 
+// poolSought returns the name of the pool or the group whose cursors the seek of a name moves, if there is one.
+func (m *Machine) poolSought(name string) string {
+	around, _ := m.poolNamed(name)
+	if p := cmp.Or(m.poolsBy[name], around); p != nil {
+		return p.named().name
+	}
+	return ""
+}
+
 const groupPart = "group-part"
 
 func orderAsPartOf(group string) (follows, marks *subject) {

@@ -19,10 +19,15 @@ const (
 	wholeAdoptedRuns applyRule = 3 // the tokens of a block that was added to an adopted pool are recorded in one piece
 	grantsByName     applyRule = 3 // a grant says that it was asked for by name, even if a pool has adopted the shard since
 
-	movedFailures applyRule = version.V5 // a shard that keeps failing is tried at other members
-	spreadDeals   applyRule = version.V5 // a member is dealt blocks that lie apart
-	turnovers     applyRule = version.V5 // a block that has moved lately goes to a member that has joined lately
-	promptRetries applyRule = version.V6 // a seek, or a skip of trims, ends the delay of a shard that has been failing
+	movedFailures   applyRule = version.V5 // a shard that keeps failing is tried at other members
+	spreadDeals     applyRule = version.V5 // a member is dealt blocks that lie apart
+	turnovers       applyRule = version.V5 // a block that has moved lately goes to a member that has joined lately
+	promptRetries   applyRule = version.V6 // a seek, or a skip of trims, ends the delay of a shard that has been failing
+	shortTurnovers  applyRule = version.V6 // a turnover lasts no longer than a deploy, where departures kept it going for an hour
+	ownSplits       applyRule = version.V6 // a new group is split by a pool that it reads, where any pool counted
+	undoneAdoptions applyRule = version.V6 // events from before an adoption do not keep the pool from being deleted
+	dismissals      applyRule = version.V6 // retiring a pool ends its memberships
+	countedNames    applyRule = version.V6 // the limit on names counts their bytes, where it counted the memory that they took
 
 	// Of sessions and leases.
 	reopenedLeases   applyRule = version.V6 // a lease that is given to `reopen` counts toward the longest
@@ -35,14 +40,15 @@ const (
 	markedReads      applyRule = version.V6 // after a recovery or a restore, a read that resumes past the fork needs a mark
 
 	// Of keys, prefixes and administrative commands.
-	wholePrefixes  applyRule = 3          // the prefix "scans" no longer covers "scans-hr/1"
-	monitorRole    applyRule = 3          // a key may have the role of a monitor
-	poolReach      applyRule = 3          // to hold a block or a group's share, a key must reach all the streams that it covers
-	countedRules   applyRule = 3          // the retention rules' version counts their changes, where it was the last stamp
-	seekReach      applyRule = version.V4 // to seek, a key needs that reach too
-	strictStamps   applyRule = version.V4 // a command that may be a late copy overrides nothing
-	distinctGroups applyRule = version.V4 // a new group's "scans" and "scans*" differ
-	keyLimits      applyRule = version.V5 // a key may create only so many streams, and a revoked one leaves room for another
+	wholePrefixes    applyRule = 3          // the prefix "scans" no longer covers "scans-hr/1"
+	monitorRole      applyRule = 3          // a key may have the role of a monitor
+	poolReach        applyRule = 3          // to hold a block or a group's share, a key must reach all the streams that it covers
+	countedRules     applyRule = 3          // the retention rules' version counts their changes, where it was the last stamp
+	seekReach        applyRule = version.V4 // to seek, a key needs that reach too
+	strictStamps     applyRule = version.V4 // a command that may be a late copy overrides nothing
+	distinctGroups   applyRule = version.V4 // a new group's "scans" and "scans*" differ
+	keyLimits        applyRule = version.V5 // a key may create only so many streams, and a revoked one leaves room for another
+	partsFollowPools applyRule = version.V6 // a seek or a skip takes turns with the deletion and the shrinking of its pool
 
 	// Of inboxes.
 	runningSums applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent

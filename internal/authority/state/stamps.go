@@ -98,6 +98,8 @@ type adminCommand struct {
 	// content, if set, stands for the command's exact words. It is remembered if the command is refused, since a
 	// copy with no stamp can be told by nothing else.
 	content *subject
+	// partOf, if set, names the pool of which the command changes a part. A deletion or a shrinking may have replaced that part.
+	partOf string
 }
 
 type subject struct {
@@ -135,6 +137,9 @@ func (m *Machine) inOrder(r *pb.Request, c adminCommand) (*pb.Response, error) {
 	}
 	last := m.stamps.about(c.kind, c.name)
 	decided := max(last.GetDecided(), m.stamps.decided(c.follows))
+	if c.partOf != "" && m.has(partsFollowPools) {
+		decided = max(decided, m.stamps.decided(&subject{poolDeletion, c.partOf}), m.stamps.decided(&subject{poolShrinking, c.partOf}))
+	}
 	mayBeLate := r.GetStampedByDoor() && decided != 0
 	switch {
 	case stamp <= last.GetAccepted() && c.confirm != nil:
@@ -187,13 +192,13 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 			confirm:   func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, false) },
 			overrides: func() bool { return m.changesState(key, b.SetPoolState) }}
 	case *pb.Request_Seek:
-		c = adminCommand{kind: "seek", name: b.Seek.GetName(),
+		c = adminCommand{kind: "seek", name: b.Seek.GetName(), partOf: m.poolSought(b.Seek.GetName()),
 			run:       func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, true) },
 			confirm:   func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, false) },
 			overrides: func() bool { return m.seek(key, b.Seek, false) == nil }}
 		c.follows, c.marks = m.orderInGroup(b.Seek.GetName())
 	case *pb.Request_Skip:
-		c = adminCommand{kind: "skip", name: skipSubject(b.Skip),
+		c = adminCommand{kind: "skip", name: skipSubject(b.Skip), partOf: b.Skip.GetGroup(),
 			run:       func() (*pb.Response, error) { return nil, m.skip(key, b.Skip, true) },
 			confirm:   func() (*pb.Response, error) { return nil, m.skip(key, b.Skip, false) },
 			overrides: func() bool { return m.skip(key, b.Skip, false) == nil }}

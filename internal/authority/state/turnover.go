@@ -12,8 +12,8 @@ import (
 // in such a turnover goes to a newcomer next. One that has moved twice is the last to be recalled. See journal/dealing-by-load.md.
 
 const (
-	// A turnover ends when no member has left for turnoverQuiet, or after longestTurnover.
-	turnoverQuiet, longestTurnover = time.Minute, time.Hour
+	// A turnover ends when none of the earlier members has left for turnoverQuiet, or after longestTurnover.
+	turnoverQuiet = time.Minute
 	// The first member's blocks wait this long, so that they do not go to the other workers of a machine that is stopping.
 	companionsLeave = 150 * time.Millisecond
 	// Rebalancing waits at most this long for a rolling deploy to end.
@@ -28,8 +28,21 @@ const (
 	maxCandidates, settledSample = 64, 32
 )
 
+// longestTurnover bounds how long blocks are spared. In a large fleet, some member leaves in every minute.
+func (m *Machine) longestTurnover() time.Duration {
+	if m.has(shortTurnovers) {
+		return longestDeploy
+	}
+	return time.Hour
+}
+
+// restartsAgain says whether a member that leaves has joined in the present turnover. Its departure is then no step of the deploy.
+func (m *Machine) restartsAgain(h *holding) bool {
+	return m.has(shortTurnovers) && h.isNewcomer() && m.clock.now < h.pool.turnover.ends
+}
+
 // noteDeparture comes just before a member leaves.
-func (p *pool) noteDeparture(now time.Duration, orderly bool) {
+func (p *pool) noteDeparture(now, longest time.Duration, orderly bool) {
 	if now >= p.turnover.ends {
 		if p.turnover.begin(now); orderly && p.members > 2 {
 			p.dealAt = now + companionsLeave
@@ -39,7 +52,7 @@ func (p *pool) noteDeparture(now time.Duration, orderly bool) {
 		}
 		p.newcomers.items, p.filledFirst.items = nil, nil
 	}
-	p.turnover.extend(now, turnoverQuiet, longestTurnover)
+	p.turnover.extend(now, turnoverQuiet, longest)
 }
 
 // feedsNewcomers says whether departures have lately given every newcomer a good part of its share, so that rebalancing can wait for their end.
