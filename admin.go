@@ -197,7 +197,7 @@ func (a Admin) Retention(ctx context.Context) ([]Retention, error) {
 	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_ListRetention{ListRetention: &pb.ListRetentionRequest{}}}, 0)
 	var rules []Retention
 	for _, r := range reply.GetRetention().GetRules() {
-		rules = append(rules, Retention{Name: r.Name, IsPrefix: r.IsPrefix, MaxAge: millis(r.MaxAgeMs), MaxBytes: r.MaxBytes, Ambiguous: r.Ambiguous})
+		rules = append(rules, Retention{Name: r.Name, IsPrefix: r.IsPrefix, MaxAge: r.MaxAge(), MaxBytes: r.MaxBytes, Ambiguous: r.Ambiguous})
 	}
 	return rules, err
 }

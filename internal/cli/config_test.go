@@ -148,3 +148,23 @@ func TestAPastedCharacterIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEnrolledNodeKnowsEveryServer(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "setup")
+	for _, line := range []string{"init --server db1,db2,db3", "enroll --server db4", "enroll --server db2", "enroll --server db6", "enroll --gateway gw", "enroll --storage st"} {
+		if Main(append(strings.Fields(line), dir)) != 0 {
+			t.Fatalf("%s failed", line)
+		}
+	}
+	for _, node := range []string{"gateway-1", "storage-7"} {
+		var config nodeConfig
+		err := configFile(filepath.Join(dir, node, nodeConfigFile)).decode(&config)
+		var ids []byte
+		for _, member := range config.Member {
+			ids = append(ids, member[0])
+		}
+		if string(ids) != "13456" {
+			t.Errorf("%s knows %v: %v", node, config.Member, err)
+		}
+	}
+}

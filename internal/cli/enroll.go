@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -38,8 +40,15 @@ func (c enrollCmd) Run(a *app) error {
 		return err
 	}
 	last := highest("server", c.nodes())
-	if err := configFile(filepath.Join(c.Dir, fmt.Sprintf("server-%d", last), nodeConfigFile)).decode(&m.shared); err != nil {
+	if m.shared, err = c.serverConfig(last); err != nil {
 		return err
+	}
+	lists, err := c.memberLists(last)
+	if err != nil {
+		return err
+	}
+	if c.Server == nil { // the folders do not tell which servers have been removed, and any one that is left leads to the others
+		m.shared.Member = latestAtEachDoor(slices.Concat(lists...))
 	}
 	if c.Gateway != nil {
 		number, err := c.nextNumber("gateway")
@@ -60,14 +69,10 @@ func (c enrollCmd) Run(a *app) error {
 		return c.enrollStorage(a, m, id)
 	}
 	member := c.Server.member(id)
-	first, err := c.firstServer(last)
-	if err != nil {
-		return err
-	}
 	// A recovery waits for each listed server, and one that an earlier `enroll` listed may never have been added.
 	// A former member at the same address is of no use as a seed.
 	m.shared.Member = append(slices.DeleteFunc(m.shared.Member, func(old string) bool {
-		return !slices.Contains(first.Member, old) || strings.HasSuffix(old, ","+member.door)
+		return !slices.Contains(lists[0], old) || strings.HasSuffix(old, ","+member.door)
 	}), member.String())
 	dir, err := m.server(member.id, *c.Server, nodeConfig{})
 	if err == nil {
@@ -76,16 +81,31 @@ func (c enrollCmd) Run(a *app) error {
 	return err
 }
 
-// firstServer returns the config of the server with the lowest id that still has a folder.
-func (c enrollCmd) firstServer(last uint64) (config nodeConfig, err error) {
-	first := last
-	for _, name := range c.nodes() {
-		if id := highest("server", []string{name}); id != 0 {
-			first = min(first, id)
+func (c enrollCmd) serverConfig(id uint64) (config nodeConfig, err error) {
+	err = configFile(filepath.Join(c.Dir, fmt.Sprintf("server-%d", id), nodeConfigFile)).decode(&config)
+	return config, err
+}
+
+// memberLists returns the members in the config of each server that still has one, by ascending id.
+func (c enrollCmd) memberLists(last uint64) (lists [][]string, _ error) {
+	for id := range last {
+		if config, err := c.serverConfig(id + 1); err == nil {
+			lists = append(lists, config.Member)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
 	}
-	err = configFile(filepath.Join(c.Dir, fmt.Sprintf("server-%d", first), nodeConfigFile)).decode(&config)
-	return config, err
+	return lists, nil
+}
+
+// latestAtEachDoor leaves out repeats, and the members whose address a later one has taken.
+func latestAtEachDoor(members []string) (latest []string) {
+	for i, member := range members {
+		if _, door, _ := strings.Cut(member, ","); !slices.Contains(members[:i], member) {
+			latest = append(slices.DeleteFunc(latest, func(old string) bool { return strings.HasSuffix(old, ","+door) }), member)
+		}
+	}
+	return latest
 }
 
 func (c enrollCmd) enrollStorage(a *app, m nodeMaker, first uint64) error {

@@ -42,11 +42,12 @@ type groupCreateCmd struct {
 
 func (c groupCreateCmd) Run(a *app) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		_, err := client.Admin().Pool(ctx, c.Name)
+		old, err := client.Admin().Pool(ctx, c.Name)
 		if err := checkNewPool(c.Name, err); err != nil {
 			return err
 		}
-		err = client.Admin().PutGroup(ctx, driftproof.Group{Name: c.Name, Prefix: c.Prefix, Shares: c.Shares, FromNow: c.FromNow, ByCount: c.ByCount})
+		err = client.Admin().PutGroup(ctx, driftproof.Group{Name: c.Name, Prefix: c.Prefix, Shares: c.Shares, FromNow: c.FromNow,
+			ByCount: c.ByCount || old.ByCount, MaxPerWorker: old.MaxPerWorker, RebalanceDelay: old.RebalanceDelay})
 		if err == nil {
 			a.out.printf("The group %[1]s has the shares %[1]s/0 to %[1]s/%[2]d.\n", c.Name, c.Shares-1)
 		}

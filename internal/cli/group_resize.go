@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -45,10 +48,17 @@ func (c groupResizeCmd) Run(a *app) error {
 		if errors.Is(err, driftproof.ErrRefused) {
 			err = c.resizePaused(a, admin)
 		}
-		if err == nil {
-			a.out.printf("The group %[1]s has the shares %[1]s/0 to %[1]s/%[2]d.\n", c.Name, c.Shares-1)
+		if err != nil {
+			return err
 		}
-		return err
+		a.out.printf("The group %[1]s has the shares %[1]s/0 to %[1]s/%[2]d.\n", c.Name, c.Shares-1)
+		return a.within(func(ctx context.Context) error { // an earlier run may have been killed
+			info, err := admin.Pool(ctx, c.Name)
+			if info.State == driftproof.PoolPaused {
+				notef("%q is still paused, so its consumers get nothing until you run `driftproof group resume %s`", c.Name, shellWords(c.Name))
+			}
+			return err
+		})
 	})
 }
 
@@ -58,6 +68,13 @@ func (c groupResizeCmd) resize(a *app, admin driftproof.Admin) error {
 
 // resizePaused leaves the group in the state that it had, even if the command is interrupted.
 func (c groupResizeCmd) resizePaused(a *app, admin driftproof.Admin) (err error) {
+	// The loss of the terminal, or of the output's reader, counts as an interrupt.
+	hangups := []os.Signal{syscall.SIGPIPE}
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		hangups = append(hangups, syscall.SIGHUP)
+	}
+	waiting, stop := signal.NotifyContext(a.ctx, hangups...)
+	defer stop()
 	var info driftproof.PoolInfo
 	defer func() {
 		if info.State != driftproof.PoolActive {
@@ -81,7 +98,7 @@ func (c groupResizeCmd) resizePaused(a *app, admin driftproof.Admin) (err error)
 	for {
 		if err := c.resize(a, admin); !errors.Is(err, driftproof.ErrRefused) {
 			return err
-		} else if clock.Sleep(a.ctx, a.clock, 200*time.Millisecond) != nil {
+		} else if clock.Sleep(waiting, a.clock, 200*time.Millisecond) != nil {
 			return errors.Join(errInterrupted, err)
 		}
 	}

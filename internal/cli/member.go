@@ -150,6 +150,9 @@ func (c memberReplaceCmd) Run(a *app) error {
 	if err != nil {
 		return err
 	}
+	if onlyShrinks(status, c.Old, c.New.id) {
+		return fmt.Errorf("server %d votes already, so this would only remove a server: name a new one, or run `driftproof member remove %d`", c.New.id, c.Old)
+	}
 	var replaces uint64
 	if status.ClusterVersion >= version.V5 {
 		replaces = c.Old
@@ -173,6 +176,17 @@ func (c memberReplaceCmd) Run(a *app) error {
 	}
 	a.out.printf("Server %d %s.\n", c.Old, removed)
 	return nil
+}
+
+// onlyShrinks reports whether both servers vote, though no replacement was interrupted. That would have left an even number of voters.
+func onlyShrinks(status driftproof.Status, old, id uint64) bool {
+	var voters []uint64
+	for _, m := range status.Members {
+		if !m.Learner {
+			voters = append(voters, m.ID)
+		}
+	}
+	return len(voters)%2 == 1 && slices.Contains(voters, old) && slices.Contains(voters, id)
 }
 
 // isWholeServer reports whether a server votes and has copied the events.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,10 @@ type poolCreateCmd struct {
 	Paused  bool `help:"Assign nothing until it is resumed, so that its shards can be imported by name."`
 }
 
+func (poolCreateCmd) Help() string {
+	return "If the pool exists, it keeps each setting that is not given."
+}
+
 func (c poolCreateCmd) Run(a *app) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
 		old, err := client.Admin().Pool(ctx, c.Name)
@@ -59,7 +64,8 @@ func (c poolCreateCmd) Run(a *app) error {
 			return err
 		}
 		return putPool(ctx, a, client, driftproof.Pool{Name: c.Name, Shards: c.Shards, Block: c.Block, Partitions: c.Partitions,
-			MaxPerWorker: c.MaxPerWorker, RebalanceDelay: c.RebalanceDelay, ByCount: c.ByCount, Adopt: c.Adopt, StartPaused: c.Paused})
+			MaxPerWorker: cmp.Or(c.MaxPerWorker, old.MaxPerWorker), RebalanceDelay: cmp.Or(c.RebalanceDelay, old.RebalanceDelay),
+			ByCount: c.ByCount || old.ByCount, Adopt: c.Adopt, StartPaused: c.Paused})
 	})
 }
 

@@ -31,21 +31,29 @@ func WorseForSet(servers, before, after []string) []string {
 //
 // They change one at a time, and three in three zones cannot become five, or replace one of them, without being four in between.
 // So an even number counts as the best that removing one could make of it, unless a removal has led to it.
-func WorseForServers(before, after []string) []string {
-	needs := fewestNeeded(after)
-	if len(after) < len(before) {
-		needs = len(Needed(after))
+//
+// WorseForSet lets a set need a zone because the servers do. So the servers' zones are also counted together with those that the sets need.
+func WorseForServers(before, after, neededBySets []string) []string {
+	for _, besides := range [][]string{nil, neededBySets} {
+		needs := fewestNeeded(after, besides)
+		if len(after) < len(before) {
+			needs = countNeeded(after, besides)
+		}
+		if needs > fewestNeeded(before, besides) {
+			return Needed(after)
+		}
 	}
-	if needs <= fewestNeeded(before) {
-		return nil
-	}
-	return Needed(after)
+	return nil
 }
 
-func fewestNeeded(group []string) int {
-	fewest := len(Needed(group))
+func countNeeded(group, besides []string) int {
+	return len(slices.Compact(slices.Sorted(slices.Values(append(Needed(group), besides...)))))
+}
+
+func fewestNeeded(group, besides []string) int {
+	fewest := countNeeded(group, besides)
 	for i := 0; i < len(group) && len(group)%2 == 0; i++ {
-		fewest = min(fewest, len(Needed(slices.Concat(group[:i], group[i+1:]))))
+		fewest = min(fewest, countNeeded(slices.Concat(group[:i], group[i+1:]), besides))
 	}
 	return fewest
 }

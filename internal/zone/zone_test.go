@@ -42,11 +42,21 @@ func TestAChangeMayNotNeedMoreZones(t *testing.T) {
 		{"abc", "", "abc", ""}, {"abc", "", "aab", "a"}, {"abc", "abc", "abb", "b"}, {"abc", "aab", "abb", ""},
 		{"aaa", "", "aaa", ""}, {"aaa", "", "bbb", "b"}, {"abc", "", "???", ""},
 	} {
-		got := WorseForServers(nodesIn(c.before), nodesIn(c.after))
+		got := WorseForServers(nodesIn(c.before), nodesIn(c.after), nil)
 		if c.servers != "" {
 			got = WorseForSet(nodesIn(c.servers), nodesIn(c.before), nodesIn(c.after))
 		}
 		if strings.Join(got, "") != c.want {
+			t.Errorf("%+v gives %q", c, got)
+		}
+	}
+}
+
+func TestTheServersMayNotNeedAnotherZoneThanTheSets(t *testing.T) {
+	for _, c := range []struct{ before, after, sets, want string }{
+		{"aab", "abb", "a", "b"}, {"aabb", "abb", "a", "b"}, {"aab", "aabb", "a", ""}, {"abb", "aab", "a", ""}, {"abc", "aab", "a", "a"},
+	} {
+		if got := WorseForServers(nodesIn(c.before), nodesIn(c.after), nodesIn(c.sets)); strings.Join(got, "") != c.want {
 			t.Errorf("%+v gives %q", c, got)
 		}
 	}

@@ -115,7 +115,7 @@ func (c *Controller) CheckServerZones(ctx context.Context, req *pb.MemberRequest
 		if report, asked := reports[id]; asked && report.NodeReport == nil {
 			return nil
 		}
-		leaving = id
+		leaving, members = id, slices.DeleteFunc(slices.Clone(members), (*pb.Member).GetLearner) // a learner may never come to vote
 	}
 	var before, after []string
 	for _, m := range members {
@@ -127,7 +127,13 @@ func (c *Controller) CheckServerZones(ctx context.Context, req *pb.MemberRequest
 		report, _ := c.askNewNode(ctx, &pb.SetMember{Id: id, PeerAddr: req.GetMember().GetPeerAddr()})
 		after = append(after, report.GetZone())
 	}
-	return c.refuseZones("the servers", zone.WorseForServers(before, after))
+	var neededBySets []string
+	for _, v := range views {
+		if !v.OnServers && v.Holder == v.ID {
+			neededBySets = append(neededBySets, zone.Needed(p.zonesOf(sets.Target(v)))...)
+		}
+	}
+	return c.refuseZones("the servers", zone.WorseForServers(before, after, neededBySets))
 }
 
 func (c *Controller) refuseZones(what string, needed []string) error {

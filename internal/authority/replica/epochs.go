@@ -3,7 +3,6 @@ package replica
 import (
 	"math/rand/v2"
 	"sync/atomic"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/epoch"
@@ -38,7 +37,7 @@ func (r *Replica) noteRecovery(out *state.Outcome) {
 	}
 	for _, rule := range out.DroppedRules {
 		r.cfg.Logger.Warn("the recovery has removed a retention rule", "name", rule.GetName(), "prefix", rule.GetIsPrefix(),
-			"max_age", time.Duration(rule.GetMaxAgeMs())*time.Millisecond, "max_bytes", rule.GetMaxBytes())
+			"max_age", rule.MaxAge(), "max_bytes", rule.GetMaxBytes())
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/controller"
@@ -86,7 +87,21 @@ func (r *Replica) ownProblem(node consensus.Status, stored monitor.Stored) strin
 	if node.Leader == 0 && node.Problem != "" && r.checkVersion() != nil {
 		return node.Problem + "; its data is of an earlier version, and it refuses any node that still runs at that version, as its log then says"
 	}
-	return cmp.Or(node.Problem, stored.Problem, r.snapshots.problem())
+	return cmp.Or(node.Problem, stored.Problem, r.snapshots.problem(), r.doorProblem(node.Members))
+}
+
+// doorProblem compares the address that clients are given for this server with the server's own setting.
+func (r *Replica) doorProblem(members []*pb.Member) string {
+	doorIn := func(list []*pb.Member) string {
+		if i := slices.IndexFunc(list, func(m *pb.Member) bool { return m.GetId() == r.cfg.ID }); i >= 0 {
+			return list[i].GetDoorAddr()
+		}
+		return ""
+	}
+	if given, own := doorIn(members), doorIn(r.cfg.Seeds); given != "" && own != "" && !strings.EqualFold(given, own) {
+		return fmt.Sprintf("has its door at %s, but clients are sent to %s: correct its `member` setting, or replace it if it was added with a wrong address", own, given)
+	}
+	return ""
 }
 
 // stored sums up the sets on this server's own disk.

@@ -34,15 +34,15 @@ type Result struct {
 func Compare(servers []Server, expected []Copy) (v Result) {
 	var states []*pb.CopyDigest
 	copies := map[uint32][]*pb.CopyDigest{}
-	answered := map[uint64]bool{}
+	answered, silent := map[Copy]bool{}, map[uint64]bool{}
 	for _, m := range servers {
-		if answered[m.ID] = true; m.Err != nil {
+		if silent[m.ID] = m.Err != nil; m.Err != nil {
 			v.Problems = append(v.Problems, fmt.Sprintf("server %d could not be compared: %v", m.ID, m.Err))
 			continue
 		}
 		v.Servers, states = append(v.Servers, m.ID), append(states, &pb.CopyDigest{Node: m.ID, Digest: &pb.Digest{State: m.Digest.GetState()}})
 		for _, c := range m.Digest.GetCopies() {
-			if answered[c.GetNode()] = true; c.GetProblem() != "" {
+			if answered[Copy{int(c.GetSet()), c.GetNode()}] = true; c.GetProblem() != "" {
 				v.Problems = append(v.Problems, fmt.Sprintf("storage node %d of set %d could not be compared: %s", c.GetNode(), c.GetSet(), c.GetProblem()))
 				continue
 			}
@@ -55,7 +55,7 @@ func Compare(servers []Server, expected []Copy) (v Result) {
 	v.StorageNodes = slices.Compact(v.StorageNodes)
 	v.findOutliers(states)
 	for _, c := range expected {
-		if !answered[c.Node] {
+		if !answered[c] && !silent[c.Node] {
 			v.Problems = append(v.Problems, fmt.Sprintf("storage node %d of set %d could not be compared: no server read it", c.Node, c.Set))
 		}
 	}

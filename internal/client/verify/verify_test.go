@@ -36,3 +36,11 @@ func TestANodeThatHoldsTwoSetsIsListedOnce(t *testing.T) {
 		t.Errorf("the storage nodes are %v", v.StorageNodes)
 	}
 }
+
+func TestAnAnswerForOneSetDoesNotStandForAnother(t *testing.T) {
+	digest := &pb.Digest{Copies: []*pb.CopyDigest{{Node: 1}, {Set: 1, Node: 11}}}
+	v := Compare([]Server{{ID: 1, Digest: digest}}, []Copy{{Node: 1}, {Set: 1, Node: 11}, {Set: 2, Node: 11}})
+	if !slices.Equal(v.Problems, []string{"storage node 11 of set 2 could not be compared: no server read it"}) {
+		t.Errorf("the problems are %q", v.Problems)
+	}
+}
