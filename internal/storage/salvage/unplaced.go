@@ -16,7 +16,7 @@ import (
 // be their last copy, and a stand-in would let the node drop it. See journal/bugs/accept-loss-deletes-bundles-that-have-no-verdict.md.
 
 var errFormerHasBundles = pb.Errorf(pb.Code_CODE_REFUSED, "it has bundles that may hold lost events, and nothing shows any more which of their appends were confirmed. "+
-	"To give those up, stop it and move that set's folder to a safe place")
+	"To give those up, stop it and move that set's folder `bundles` to a safe place")
 
 func (s *Node) setAsideUnplaced(ctx context.Context, lost Holding) error {
 	names := s.Set.LastCopies()

@@ -3,7 +3,9 @@ package nodesim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"time"
 
@@ -42,6 +44,7 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 		var loss driftproof.Loss
 		o.insist("find the loss", func(ctx context.Context) (err error) {
 			loss, err = c.Admin().FindLoss(ctx)
+			w.putBundlesAside(err)
 			return err
 		}, driftproof.ErrRefused)
 		status, err := c.Admin().Status(ctx)
@@ -54,7 +57,7 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 		}
 		o.insist("accept the loss", func(ctx context.Context) error {
 			_, err := c.Admin().AcceptLoss(ctx)
-			if errors.Is(err, driftproof.ErrRefused) { // a new leader has listed nothing. It must still give up no more than the first has
+			if w.putBundlesAside(err); errors.Is(err, driftproof.ErrRefused) { // a new leader has listed nothing. It must still give up no more than the first has
 				_, _ = c.Admin().FindLoss(ctx)
 			}
 			return err
@@ -75,6 +78,24 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 		for err := w.cluster.verify(ctx, c); err != nil; err = w.cluster.verify(ctx, c) {
 			w.notef("verify: %v", err)
 			w.sleep(time.Second)
+		}
+	})
+}
+
+var formerBundles = regexp.MustCompile(`node ([0-9]+) has files of set ([0-9]+), which may hold lost events: it has bundles`)
+
+// putBundlesAside does what a refusal asks for, if that names the bundles of a node that is no longer in their set.
+func (w *world) putBundlesAside(refusal error) {
+	named := formerBundles.FindStringSubmatch(fmt.Sprint(refusal))
+	w.locked(func() {
+		for _, n := range w.cluster.nodesThat(func(n *node) bool { return named != nil && fmt.Sprint(n.id) == named[1] }) {
+			n.kill(false)
+			n.data.sound = false
+			for _, name := range n.data.Files() {
+				if path.Dir(name) == path.Join("sets", named[2], bundlelog.Dir) {
+					w.notef("the operator takes %s from %v: %v", name, n, n.data.Remove(name))
+				}
+			}
 		}
 	})
 }
