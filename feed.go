@@ -36,7 +36,8 @@ type FeedOptions struct {
 	// BlockSplit resumes, as the whole feed, the position of a share that splits the streams as the first release did.
 	// It is refused together with Shares.
 	BlockSplit bool
-	// Follow waits for new events instead of stopping once the feed has caught up.
+	// Follow waits for new events instead of stopping once the feed has passed all that was stored when it began.
+	// Without it, the last page may end inside a later batch, unless it has CaughtUp.
 	Follow bool
 	// SkipTrimmed goes on past events that were deleted before the feed reached them, and lists them
 	// in FeedPage.Missed. Without it, the feed then ends with a *TrimmedError. Events that were
@@ -304,6 +305,7 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 	return iterate(func(yield func(FeedPage) bool) error {
 		r := proto.CloneOf(first) // asks for the next page to yield
 		last, refsFrom, aheadFrom, quick, slow := new(askedPage), c.clock.Now(), c.clock.Now(), false, false
+		var end uint64 // of the log, as the first page gave it
 		from := &pager{client: c}
 		run := c.askPages(ctx, from, r, last, false, true)
 		defer func() { run.stop() }()
@@ -336,7 +338,9 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 			// A page that was asked for early may lack what was confirmed while the page before it was handled.
 			caughtUp, began := asked.reply.GetCaughtUp() && !asked.early, c.clock.Now()
 			slow = slow && began.Sub(asked.began) > slowPage
-			if asked.page.CaughtUp = caughtUp; !yield(asked.page) || caughtUp && !follow {
+			end = cmp.Or(end, asked.reply.GetEnd())
+			isLast := caughtUp || end != 0 && asked.reply.GetReached() >= end
+			if asked.page.CaughtUp = caughtUp; !yield(asked.page) || isLast && !follow {
 				return nil
 			}
 			took := c.clock.Now().Sub(began)

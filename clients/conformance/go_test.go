@@ -175,6 +175,16 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, _ error) {
 				<-d.working.Done()
 			}
 		}
+	case "slow_feed":
+		r.Next = 1
+		for page, err := range client.Feed(ctx, driftproof.FeedOptions{Prefix: c.Shard}) {
+			if err != nil {
+				return r, err
+			}
+			r.Next += driftproof.Seq(len(page.Events))
+			d.say(reply{Stored: c.Shard, Seq: r.Next})
+			<-d.working.Done()
+		}
 	case "feed":
 		for page, err := range client.Feed(ctx, driftproof.FeedOptions{Prefix: c.Prefix, Position: c.Position}) {
 			if err != nil {

@@ -28,6 +28,7 @@ var rules = []struct {
 	{"AReleaseAfterARevokeFreesTheShard", single, aReleaseAfterARevokeFreesTheShard},
 	{"BadAppendsTakeNoNumber", single, badAppendsTakeNoNumber},
 	{"ReadsAndTheFeedResume", single, readsAndTheFeedResume},
+	{"AFeedEndsBehindAFasterWriter", single, aFeedEndsBehindAFasterWriter},
 	{"ATrimDropsPushedPages", single, aTrimDropsPushedPages},
 	{"LostRepliesStoreOnce", single, lostRepliesStoreOnce},
 	{"ALostLeaseSettlesItsAppends", single, aLostLeaseSettlesItsAppends},

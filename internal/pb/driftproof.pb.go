@@ -4287,7 +4287,11 @@ type FeedResponse struct {
 	// With skip_trimmed, or after a Skip: streams with events that the feed passed over. Only these can have a gap.
 	Missed []*MissedEvents `protobuf:"bytes,5,rep,name=missed,proto3" json:"missed,omitempty"`
 	// Only in the native protocol, whose clients fail on `missed` by themselves: the part of that list which a Skip allows.
-	Skipped       []*MissedEvents `protobuf:"bytes,6,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped []*MissedEvents `protobuf:"bytes,6,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	// Only in a page that has not caught up, and 0 if they are unknown: the log index that the position has passed, and the
+	// log's end. A reader that is slower than the writers never catches up, but can stop once `reached` is at the first `end` that it got.
+	Reached       uint64 `protobuf:"varint,7,opt,name=reached,proto3" json:"reached,omitempty"`
+	End           uint64 `protobuf:"varint,8,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4362,6 +4366,20 @@ func (x *FeedResponse) GetSkipped() []*MissedEvents {
 		return x.Skipped
 	}
 	return nil
+}
+
+func (x *FeedResponse) GetReached() uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
+func (x *FeedResponse) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
 }
 
 // MissedEvents says that a feed passed over trimmed events of a stream, all with numbers below `before`.
@@ -6928,14 +6946,16 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\asubject\x18\v \x01(\tR\asubject\"R\n" +
 	"\fStreamEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12,\n" +
-	"\x06events\x18\x02 \x03(\v2\x14.driftproof.v1.EventR\x06events\"\x81\x02\n" +
+	"\x06events\x18\x02 \x03(\v2\x14.driftproof.v1.EventR\x06events\"\xad\x02\n" +
 	"\fFeedResponse\x125\n" +
 	"\astreams\x18\x01 \x03(\v2\x1b.driftproof.v1.StreamEventsR\astreams\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x15\n" +
 	"\x06lag_ms\x18\x04 \x01(\x04R\x05lagMs\x123\n" +
 	"\x06missed\x18\x05 \x03(\v2\x1b.driftproof.v1.MissedEventsR\x06missed\x125\n" +
-	"\askipped\x18\x06 \x03(\v2\x1b.driftproof.v1.MissedEventsR\askipped\"<\n" +
+	"\askipped\x18\x06 \x03(\v2\x1b.driftproof.v1.MissedEventsR\askipped\x12\x18\n" +
+	"\areached\x18\a \x01(\x04R\areached\x12\x10\n" +
+	"\x03end\x18\b \x01(\x04R\x03end\"<\n" +
 	"\fMissedEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\";\n" +

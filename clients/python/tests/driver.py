@@ -168,6 +168,13 @@ class Driver:
                     if c["op"] == "slow_read" and len(events) > c["shift"]:
                         await self.stop.wait()
                 return {"events": events, "mark": mark}
+            case "slow_feed":
+                seq = 1
+                async for page in (await self.client()).feed(shard):
+                    seq += len(page.events)
+                    say(stored=shard, seq=seq)
+                    await self.stop.wait()
+                return {"next": seq}
             case "feed":
                 feed = (await self.client()).feed(c.get("prefix", ""), position=base64.b64decode(c.get("position", "")))
                 pages = [page async for page in feed]

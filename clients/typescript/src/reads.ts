@@ -158,6 +158,7 @@ export async function* feed(
     const fromNow = Boolean(options.fromNow) && position.length === 0;
     return { ...(ofGroup ?? { prefix, subject, fromNow, part, parts, blockSplit }), position, skipTrimmed, waitMs };
   };
+  let end = 0n; // of the log, as the first page gave it
   for await (const page of feedPages(doors, start, requestAt, signal)) {
     yield {
       events: page.streams.flatMap(({ shard, events }) => events.map((event) => stored(shard, event))),
@@ -166,7 +167,8 @@ export async function* feed(
       caughtUp: page.caughtUp,
       lagMs: Number(page.lagMs),
     };
-    if (page.caughtUp && !follow) return;
+    end ||= page.end;
+    if (!follow && (page.caughtUp || (end > 0n && page.reached >= end))) return;
   }
 }
 

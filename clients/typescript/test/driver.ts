@@ -150,6 +150,15 @@ const operations: Record<string, (c: Command) => Promise<object | undefined>> = 
   read: (c) => read(c, false),
   slow_read: (c) => read(c, false),
   follow: (c) => read(c, true),
+  async slow_feed(c) {
+    let next = 1;
+    for await (const page of (await connect()).feed({ prefix: c.shard })) {
+      next += page.events.length;
+      say({ stored: c.shard, seq: next });
+      while (!stop.signal.aborted) await setTimeout(10);
+    }
+    return { next };
+  },
   async feed(c) {
     const events = [];
     let position: Buffer = Buffer.from(c.position ?? "", "base64");

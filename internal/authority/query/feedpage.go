@@ -113,6 +113,7 @@ func (f *feedPage) fill(ctx context.Context, p *page) (*pb.FeedResponse, error) 
 	rest := &pb.FeedResponse{Position: f.at.encode(), CaughtUp: f.caughtUp(), Missed: f.named(f.missed), Skipped: f.named(f.skipped)}
 	if !rest.CaughtUp {
 		rest.LagMs = uint64(max(f.nowMs-f.at.oldestMilli(), 0))
+		rest.Reached, rest.End = f.at.oldestIndex(), f.index
 	}
 	return rest, nil
 }

@@ -87,6 +87,14 @@ func (p *position) oldestMilli() int64 {
 	return p.From.Milli
 }
 
+// oldestIndex returns the log index that every set has reached.
+func (p *position) oldestIndex() uint64 {
+	if p.To.Index == 0 {
+		return p.At.After
+	}
+	return p.From.Index
+}
+
 // positionHead says which streams a position is for. The feed has passed over the events of all others.
 type positionHead struct {
 	Version uint8

@@ -20,7 +20,7 @@ func TestPagesMatchProtoJSON(t *testing.T) {
 	const name = `é/"<\` + "\u2028"
 	for _, page := range []proto.Message{
 		&pb.ReadResponse{}, &pb.ReadResponse{Events: events, Next: 4, End: 5}, &pb.FeedResponse{},
-		&pb.FeedResponse{Streams: []*pb.StreamEvents{{}, {Shard: name, Events: events}}, Position: []byte{0xfb}, CaughtUp: true, LagMs: 6,
+		&pb.FeedResponse{Streams: []*pb.StreamEvents{{}, {Shard: name, Events: events}}, Position: []byte{0xfb}, CaughtUp: true, LagMs: 6, Reached: 7, End: 8,
 			Missed: []*pb.MissedEvents{{}, {Shard: name, Before: 7}}},
 	} {
 		ours, _ := (jsonCodec{decoding: newDecoding()}).Marshal(page)

@@ -38,7 +38,9 @@ func feedJSON(out []byte, page *pb.FeedResponse) []byte {
 	out = appendList(append(out, `","missed":`...), page.GetMissed(), func(out []byte, m *pb.MissedEvents) []byte {
 		return append(strconv.AppendUint(append(openShard(out, m.GetShard()), `,"before":"`...), m.GetBefore(), 10), `"}`...)
 	})
-	return append(out, `,"skipped":[]}`...) // the door has moved those to "missed"
+	out = append(out, `,"skipped":[]`...) // the door has moved those to "missed"
+	out = strconv.AppendUint(append(out, `,"reached":"`...), page.GetReached(), 10)
+	return append(strconv.AppendUint(append(out, `","end":"`...), page.GetEnd(), 10), `"}`...)
 }
 
 // openShard begins an object whose first field is a shard's name.

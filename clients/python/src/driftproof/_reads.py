@@ -115,6 +115,7 @@ async def read(
 
 
 async def feed(doors: Doors, request: pb.FeedRequest, follow: bool) -> AsyncIterator[FeedPage]:
+    end = 0  # of the log, as the first page gave it
     async with contextlib.aclosing(feed_pages(doors, request)) as pages:
         async for page in pages:
             events = [
@@ -125,5 +126,6 @@ async def feed(doors: Doors, request: pb.FeedRequest, follow: bool) -> AsyncIter
             ]
             missed = [Missed(m.shard, m.before) for m in page.missed]
             yield FeedPage(events, missed, page.position, page.caught_up, page.lag_ms / 1000)
-            if page.caught_up and not follow:
+            end = end or page.end
+            if not follow and (page.caught_up or 0 < end <= page.reached):
                 return

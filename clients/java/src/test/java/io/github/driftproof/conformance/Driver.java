@@ -116,6 +116,7 @@ public final class Driver {
       case "release" -> lease.release();
       case "read", "follow", "slow_read" -> read(command, reply);
       case "feed" -> feed(command, reply);
+      case "slow_feed" -> slowFeed(command, reply);
       case "clock" -> clockOffset.addAndGet(TimeUnit.MILLISECONDS.toNanos(command.stepMs));
       case "work" -> await(client().work(command.pool, dealt -> work.count(dealt, command)));
       case "work_blocks" ->
@@ -175,6 +176,16 @@ public final class Driver {
       }
     }
     reply.putAll(Map.of("events", texts, "mark", mark));
+  }
+
+  private void slowFeed(Command command, Map<String, Object> reply) throws InterruptedException {
+    long next = 1;
+    for (FeedPage page : client().feed(FeedOptions.prefix(command.shard))) {
+      next += page.events().size();
+      say(Map.of("stored", command.shard, "seq", next));
+      stop.join();
+    }
+    reply.put("next", next);
   }
 
   private void feed(Command command, Map<String, Object> reply) throws InterruptedException {

@@ -19,6 +19,7 @@ public final class FeedRead implements Pull<FeedPage> {
   private final Pager<FeedResponse> pager;
   private final FeedRequest.Builder request;
   private final boolean follow;
+  private long end; // of the log, as the first page gave it
 
   public FeedRead(Doors doors, FeedRequest request, boolean follow) {
     this.request = request.toBuilder();
@@ -47,7 +48,10 @@ public final class FeedRead implements Pull<FeedPage> {
     boolean caughtUp = page.getCaughtUp();
     // No wait may delay the news that the feed has caught up.
     request.setPosition(page.getPosition()).setFromNow(false).setWaitMs(caughtUp ? Rpc.POLL_MS : 0);
-    if (caughtUp && !follow) {
+    if (end == 0) {
+      end = page.getEnd();
+    }
+    if (!follow && (caughtUp || (end != 0 && page.getReached() >= end))) {
       close();
     }
     return toPage(page);
