@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
@@ -85,11 +86,13 @@ func TestAMoveTakesACommittedObjectThatNoListingShows(t *testing.T) {
 func TestAPlaceThatStillGivesAnUnmovedObjectIsNotOutOfReach(t *testing.T) {
 	n, _ := leaveBucket(t)
 	left, current := sets.LeftPlaces(n.places)[0], sets.CurrentPlace(n.places)
-	if n.node.archive.CheckOutOfReach(t.Context(), left, current) == nil {
+	committed := archiver.CommittedObjects(0, n.archived)
+	must(t, n.node.archive.CheckOutOfReach(t.Context(), left, current, nil)) // as once they have all been rewritten
+	if n.node.archive.CheckOutOfReach(t.Context(), left, current, committed) == nil {
 		t.Error("it could be forgotten with its objects")
 	}
 	must(t, n.tryEmpty(func() {}))
-	must(t, n.node.archive.CheckOutOfReach(t.Context(), left, current))
+	must(t, n.node.archive.CheckOutOfReach(t.Context(), left, current, committed))
 }
 
 func TestAFolderOfAnotherFoundingIsNotTakenOver(t *testing.T) {
@@ -179,4 +182,13 @@ func TestAWholeCopyWithOtherBytesTakesTheLostObjectsPlace(t *testing.T) {
 	}
 	must(t, errors.Join(whole.tryArchive(r, true), first.tryArchive(r, false)))
 	checkAll(nodes)
+}
+
+func TestAMoveDoesNotAdviseTakingOutAnObjectThatHasSoundEvents(t *testing.T) {
+	t.Parallel()
+	n, at := leaveTroubled(t, new(record), func(context.Context, string, string) error { return nil })
+	must(t, at["a"].Corrupt(objectsIn(at["a"])[0], 10, 1))
+	if err := n.tryEmpty(func() {}); !strings.Contains(fmt.Sprint(err), "leave it there") {
+		t.Errorf("the move gave %v", err)
+	}
 }

@@ -310,7 +310,7 @@ func (c *Controller) forgetPlaces(ctx context.Context, s *RaftView, v archiveVie
 			continue
 		} else if places = append(places, emptied(p)); p.GetEmptied() {
 			continue
-		} else if err := c.cfg.Archive.CheckOutOfReach(ctx, p, current); err != nil {
+		} else if err := c.cfg.Archive.CheckOutOfReach(ctx, p, current, c.committedObjects()); err != nil {
 			return nil, refusedFor(err)
 		}
 	}

@@ -135,7 +135,7 @@ func (ar *Archiver) nextStray(ctx context.Context, committed []string) (string, 
 		info := ar.strays[0]
 		if ar.strays = ar.strays[1:]; !slices.Contains(committed, info.Name()) {
 			if err := ar.CheckHolds(ctx, info); err != nil {
-				return "", err
+				return "", fmt.Errorf("an erasure waits for %s, which was never committed, so delete it if it is damaged: %w", ar.ObjectName(info), err)
 			}
 			return info.Name(), nil
 		}

@@ -135,8 +135,8 @@ func (p *Places) CheckNoOtherFolder(ctx context.Context) error {
 	return current.findOpen(ctx)
 }
 
-// CheckOutOfReach fails if a place that the archive has left still gives an object that the current one lacks.
-func (p *Places) CheckOutOfReach(ctx context.Context, left, current *pb.ArchivePlace) error {
+// CheckOutOfReach fails if a place that the archive has left still gives events of one of the CommittedObjects that the current one lacks.
+func (p *Places) CheckOutOfReach(ctx context.Context, left, current *pb.ArchivePlace, committed []string) error {
 	to, err := p.open(current)
 	if err != nil {
 		return err
@@ -154,10 +154,11 @@ func (p *Places) CheckOutOfReach(ctx context.Context, left, current *pb.ArchiveP
 	asking, cancel := clock.WithTimeout(ctx, p.cfg.Clock, leftPatience)
 	defer cancel()
 	names, _ := from.List(asking) // or else it is out of reach
+	missing := lacking(committed, moved)
 	for _, name := range names {
-		if info, whole, _ := parseAnyObject(name); whole && info.Events > 0 && !slices.Contains(moved, name) {
+		if info, _, _ := parseAnyObject(name); checkNotNeeded(name, missing) != nil && !slices.Contains(moved, name) {
 			if _, err := run.Open(info, from.Reader(asking, name, info.Bytes, oneStream)); err == nil {
-				return fmt.Errorf("%q still answers, and has %s, which has not been moved: wait for the move, or take that object out", left.GetAddress(), name)
+				return fmt.Errorf("%q still answers, and has %s, which has not been moved: wait for the move, or if that object is damaged, run `driftproof set accept-loss`", left.GetAddress(), name)
 			}
 		}
 	}

@@ -164,8 +164,11 @@ func (p *Places) moveObject(ctx context.Context, from, to place, name string) er
 func (p *Places) copyObject(ctx context.Context, from, to place, name string, info run.Info) error {
 	err := to.verify(ctx, name, info)
 	if errors.Is(err, fs.ErrNotExist) || IsDamage(err) {
-		if err := from.verify(ctx, name, info); err != nil {
-			return fmt.Errorf("%w: %w. If that lasts, put a sound copy there, or else take the object out and run `driftproof set accept-loss`", errUnmovable, err)
+		if err := from.verify(ctx, name, info); IsDamage(err) {
+			return fmt.Errorf("%w: %w. Put a sound copy there, or else leave it there and run `driftproof set accept-loss`, which saves its sound events. "+
+				"Delete it only if it outlasts that, and the status names no other problem", errUnmovable, err)
+		} else if err != nil {
+			return fmt.Errorf("%w: %w. If that lasts, put a copy there, even one with zeros for the bytes that cannot be read", errUnmovable, err)
 		}
 		from.Forget() // the bytes are read once the upload shows, so it fails if another move and an erasure have ended meanwhile
 		if err = p.send(ctx, to, name, from.Reader(ctx, name, info.Bytes, true)); err == nil {
