@@ -125,7 +125,8 @@ func (s publisher) publishAs(ctx context.Context, name string, from numbered, me
 	if err != nil {
 		return at, 0, err
 	}
-	if at.Epoch != 0 && at.Epoch != found.GetEpoch() {
+	// Apply takes a publish with no epoch at any version, so only a look-up shows that the cluster has been upgraded.
+	if found.GetEpoch() == 0 || at.Epoch != 0 && at.Epoch != found.GetEpoch() {
 		found = nil
 	}
 	for pause := time.Duration(0); ; pause = max(2*pause, firstPublishPause) {
@@ -153,7 +154,7 @@ func (s publisher) publishAs(ctx context.Context, name string, from numbered, me
 	}
 }
 
-// inboxCache spares most calls a look-up. Apply checks all that it holds, so any of it may be out of date, or be dropped.
+// inboxCache spares most calls a look-up. Apply checks all that is used of it, so any of it may be out of date, or be dropped.
 type inboxCache struct {
 	mu    sync.Mutex
 	found map[inboxOfKey]*pb.Inbox

@@ -17,6 +17,8 @@ type forgetfulInbox struct {
 	forgotten uint64
 	// failover loses the next publish's answer. Its copy comes after the producer has been forgotten.
 	failover bool
+	// epoch is 0 before version 6.
+	epoch uint32
 }
 
 func (f *forgetfulInbox) Call(_ context.Context, _ *pb.Key, r *pb.Request) (*pb.Response, error) {
@@ -24,7 +26,7 @@ func (f *forgetfulInbox) Call(_ context.Context, _ *pb.Key, r *pb.Request) (*pb.
 	if err == nil && id.Birth <= f.forgotten {
 		return nil, pb.Errorf(pb.Code_CODE_FORGOTTEN, "forgotten")
 	}
-	return &pb.Response{Body: &pb.Response_Inbox{Inbox: &pb.Inbox{Birth: f.forgotten + 1, Next: f.stored[id] + 1}}}, nil
+	return &pb.Response{Body: &pb.Response_Inbox{Inbox: &pb.Inbox{Birth: f.forgotten + 1, Next: f.stored[id] + 1, Epoch: f.epoch}}}, nil
 }
 
 func (f *forgetfulInbox) Publish(_ context.Context, _ *pb.Key, item []byte) (wire.Status, error) {
@@ -65,6 +67,17 @@ func TestOneCallWithNoProducerIsStoredOnce(t *testing.T) {
 		_, err := door.publish(t.Context(), &pb.PublishRequest{Inbox: "in", Events: [][]byte{nil}, AtLeastOnce: true})
 		if (err != nil) != step.failover || err != nil && pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE || in.events != i+1 || len(in.stored) != step.producers {
 			t.Fatalf("%s: %d calls stored %d events under %d producers, and the last returned %v", step.name, i+1, in.events, len(in.stored), err)
+		}
+	}
+}
+
+func TestAPublishAfterAnUpgradeNamesItsEpoch(t *testing.T) {
+	in := &forgetfulInbox{stored: map[inbox.Producer]uint64{}}
+	door := publisher{in, clock.System{}, new(inboxCache)}
+	for in.epoch = range uint32(2) {
+		resp, err := door.publish(t.Context(), &pb.PublishRequest{Inbox: "in", Producer: inbox.IssueID(1, uint64(in.epoch)), Number: 1, Events: [][]byte{nil}})
+		if mark, _ := inbox.ParseMark(resp.GetMark()); err != nil || mark.Epoch != in.epoch {
+			t.Fatalf("a publish in epoch %d returned the mark %q and %v", in.epoch, resp.GetMark(), err)
 		}
 	}
 }
