@@ -9,6 +9,7 @@ network disk fails for a moment, and three bugs destroyed sound bytes for it. Th
 | The log of a lone server, at a start | It does not open if a failed read hides any entry, its end or its receipt. Nothing is changed |
 | The log, while it runs | The entry counts as damaged, so a peer repairs it. Its place is kept, and it is read again twice a second |
 | A run that a peer asks for | The unread sectors are sent as zeros, since the peer checks every byte and may lack only the rest |
+| A run, in a recovery | The cut waits until the read has failed for 10 s, and then leaves the run to the repairer |
 | A run that is pieced together | An unread sector comes from another copy. If none has it, the file is kept |
 
 `disk.ReadAround` is the one function that finds such sectors.

@@ -4,7 +4,8 @@
  * Three servers run Raft, which compares entries only by index and term. An entry also has the epoch in which it was
  * made, which no server looks at. A disk may go back to any beginning of its log, and its server then knows that it has lost
  * writes. It is sure again by a vouch, by a commit without it, or by a recovery in which all answer and no majority has lost writes. How a server
- * finds out that its disk is old is the subject of unsure.pml.
+ * finds out that its disk is old is the subject of unsure.pml. A vouch that drops a damaged end of the log is two of these
+ * steps: the disk goes back, and then the server is vouched for.
  *
  * -DTERMS, -DENTRIES, -DLOSSES, -DLEAVES  bounds. There may be as many vouches as losses
  * -DFLAW  NONE, or one of the rejected rules

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/recovery"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -42,10 +44,21 @@ func (n *Node) Recover(ctx context.Context, order recovery.Order) error {
 	s.halt(errBehind)
 	s.mu.Unlock()
 	s.stopWork()
-	err = s.enter(ctx, order)
+	if err = s.enter(ctx, order); err == nil {
+		n.failingSince.Clear()
+	}
 	s.close()
 	n.reopen(s.id, err)
 	return err
+}
+
+// lastingFailure is how long reads of a run must fail before a recovery goes on without it.
+const lastingFailure = 10 * time.Second
+
+func (n *Node) failureLasts(failed *run.Error) bool {
+	now := n.cfg.Clock.Now()
+	since, _ := n.failingSince.LoadOrStore(failed.Run, now)
+	return now.Sub(since.(clock.Instant)) >= lastingFailure
 }
 
 // oldTrimsFile has the index of the vouch of version 4 whose lost trims the node has searched for.
@@ -57,7 +70,7 @@ func (s *set) findOldTrims(ctx context.Context, order recovery.Order) error {
 		return nil
 	} else if !s.layout.Load().chain.Current {
 		return unavailable(errors.New("it cannot tell yet which runs are of this history"))
-	} else if err := recovery.RollForward(ctx, recovery.Folder{Catalog: s.catalog, Logger: s.problems.logger}, order, s.runs()); err != nil {
+	} else if err := recovery.RollForward(ctx, recovery.Folder{Catalog: s.catalog, Logger: s.problems.logger, Lasts: s.node.failureLasts}, order, s.runs()); err != nil {
 		return err
 	}
 	return disk.WriteNumber(s.fs, oldTrimsFile, order.GetOldVouch())
@@ -73,7 +86,7 @@ func (s *set) enter(ctx context.Context, order recovery.Order) error {
 		return err == nil && synced
 	}
 	if err := recovery.Enter(ctx, recovery.Folder{Catalog: s.catalog, Log: s.log, Archive: recoveredArchive{s}, Seen: s.follower.seen.Load(),
-		Cores: s.cfg.Cores, Logger: s.problems.logger, Holds: holds}, order); err != nil {
+		Cores: s.cfg.Cores, Logger: s.problems.logger, Lasts: s.node.failureLasts, Holds: holds}, order); err != nil {
 		return err
 	}
 	// The indexes of lost erasures are used again. Only one that had ended on every disk before the fork still holds.

@@ -135,3 +135,18 @@ func (n *node) mergeAlone() {
 		}
 	}
 }
+
+func TestTheFirstCheckOfTheRunsComesSoon(t *testing.T) {
+	t.Parallel()
+	h, fs, options := newHistory(1, 40), newMem(1), small
+	options.ScrubPause = 100 * time.Second // which is longer than the test waits
+	n := newNode(t, h, fs, options)
+	h.grow(400)
+	n.settle()
+	r := n.runs()[0]
+	n.shut()
+	must(t, fs.Corrupt(fileOf(r), 0, 1))
+	n.open()
+	n.apply()
+	eventually(t, "the damage is found", func() bool { return n.repairer.Suspects(r) })
+}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -66,4 +67,20 @@ func TestARunWithAnUnreadableSectorOnEachNodeIsRepaired(t *testing.T) {
 		n.until("the run is repaired", n.sound)
 		n.check()
 	}
+}
+
+func TestALastingFailureToReadARunDoesNotStopARecovery(t *testing.T) {
+	t.Parallel()
+	n, _, _ := setAfterLostTrims(t, 100, 6, true, newMem(1))
+	r := n.catalog.Runs()[0]
+	n.shut()
+	n.fs = &badSector{FS: n.fs, name: fileOf(r), offset: r.Bytes - 1}
+	n.open()
+	if n.recover() == nil {
+		t.Fatal("one failed read counted as damage")
+	}
+	eventually(t, "the folder has entered the epoch", func() bool {
+		time.Sleep(200 * time.Millisecond)
+		return n.recover() == nil
+	})
 }

@@ -216,6 +216,7 @@ func (s *recovery) decide(c *Core) {
 	case !deciding || s.announced != c.incarnations.of(c.id):
 		s.beginRound(c)
 	case best.From != c.id && s.vouch.given: // it chooses the source, since it can do without a damaged log
+	case c.repair.abstains && s.vouch.given: // it has yet to drop the damaged entries
 	case best.From != c.id:
 		s.beginCopy(c, cmp.Or(other, best.From))
 	case c.history.halted() != "" || c.strangers.ahead != 0: // the status says so

@@ -31,6 +31,8 @@ type repair struct {
 	// lacking holds the servers that have said, since there was last a leader, that they do not have
 	// the first damaged entry. The value is true for one that has lost writes, and so may have had it.
 	lacking map[uint64]bool
+	// alsoDamaged holds those that have said that their copy of it is damaged too. The value is true for one that knows it to be committed.
+	alsoDamaged map[uint64]bool
 	// vouched is what their word rests on, or nil.
 	vouched *pb.Recovery
 	// stranded is a damaged entry behind the snapshot that the application needs, and that a peer's log begins after, or zero.
@@ -52,6 +54,7 @@ func (c *Core) Damaged(damage []wal.Damage) {
 		c.logger.Error("found damage on the disk", "err", &damage[0])
 	}
 	clear(r.lacking)
+	clear(r.alsoDamaged)
 	r.damage, r.askAt, r.stranded = damage, c.time.age, 0
 	r.abstains = r.abstains && r.blocksApply(c) || c.repair.tailDamaged(c)
 }
@@ -126,6 +129,28 @@ func (r *repair) orphaned(c *Core) bool {
 	return ok && len(lostWrites) == 0
 }
 
+// mayGiveUp reports whether a vouch may drop the first damaged entry and all later ones: every server that answers has
+// failed to supply it, and none knows it to be committed. A power cut leaves such an entry if it tears a sector.
+func (r *repair) mayGiveUp(c *Core) bool {
+	if d, ok := r.next(c); !ok || c.leader != 0 || d.Snapshot || d.First <= c.state.Commit || d.First > c.log.last().index {
+		return false
+	}
+	return !slices.ContainsFunc(c.suppliers(), func(m *pb.Member) bool {
+		_, lacks := r.lacking[m.Id]
+		committed, damaged := r.alsoDamaged[m.Id]
+		return committed || m.Id != c.id && c.present(m.Id) && !lacks && !damaged
+	})
+}
+
+// giveUp drops those entries. The disk has then lost writes, so if the server stops before the vouch has ended, it needs another.
+func (r *repair) giveUp(c *Core) {
+	d, _ := r.next(c)
+	if last := c.log.last().index; r.mayGiveUp(c) && r.shorten(c, d.First-1) {
+		c.logger.Warn("dropping damaged entries, since an operator has vouched", "first", d.First, "last", last)
+		c.state.Lost = true
+	}
+}
+
 // shorten ends the log after an index that is not below the commit, and reports whether it has. Otherwise it must be called
 // again, since it needs an idle disk and must first read that entry.
 func (r *repair) shorten(c *Core, keep uint64) bool {
@@ -155,6 +180,7 @@ func (r *repair) shorten(c *Core, keep uint64) bool {
 func (r *repair) tick(c *Core) {
 	if c.leader != 0 {
 		clear(r.lacking)
+		clear(r.alsoDamaged)
 		r.vouched = nil
 	}
 	r.abstains = r.abstains && r.blocksApply(c) // a new snapshot may cover the damage
@@ -180,14 +206,18 @@ func (r *repair) tick(c *Core) {
 	}
 }
 
-// supplierAfter returns the other servers in turn, or zero if there is none. Former members count:
-// one of them may hold the only other copy of what it helped to commit.
-func (c *Core) supplierAfter(id uint64) (next uint64) {
+// suppliers includes former members: one of them may hold the only other copy of what it helped to commit.
+func (c *Core) suppliers() []*pb.Member {
 	all := c.seeds
 	for _, m := range c.log.memberships {
 		all = union(all, m.Members)
 	}
-	for _, m := range slices.Backward(all) {
+	return all
+}
+
+// supplierAfter returns the other servers in turn, or zero if there is none.
+func (c *Core) supplierAfter(id uint64) (next uint64) {
+	for _, m := range slices.Backward(c.suppliers()) {
 		if m.Id != c.id && (m.Id > id || next <= id) {
 			next = m.Id
 		}
@@ -231,7 +261,9 @@ func (r *repair) takeSupply(c *Core, m *Message) {
 			return !c.log.holds(position{e.GetIndex(), e.GetTerm()})
 		})
 		r.asked, r.askAt = m.From-1, c.time.age+repairLimit // the same peer again, once this is written
-	case !same:
+	case same:
+		r.alsoDamaged[m.From] = m.Commit > m.Index
+	default:
 		r.lacking[m.From], r.vouched = m.Lost, epoch.Merge(r.vouched, m.History.GetVouched())
 	}
 }

@@ -407,3 +407,35 @@ func TestAServerWithoutItsSnapshotStillKnowsTheMembers(t *testing.T) {
 	}
 	w.settle()
 }
+
+func TestAVouchDropsAnEndThatIsDamagedEverywhere(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		w := newWorld(t, size, 7)
+		for _, s := range w.all() {
+			s.delay = 20 * ms
+		}
+		w.run(200 * ms)
+		last := w.leader().core.writer.synced + 1
+		w.until("all have synced an entry that none has saved as committed", func() bool {
+			return !slices.ContainsFunc(w.all(), func(s *server) bool {
+				return s.core.writer.synced < last || s.core.writer.saved.Commit >= last
+			})
+		})
+		before := w.epochs().ID()
+		for _, s := range w.all() {
+			s.losePower()
+			s.damageEntry(last)
+		}
+		for _, s := range w.all() {
+			s.start()
+		}
+		w.expectNoLeader(3 * time.Second)
+		for _, s := range w.all() {
+			w.giveUpHistory(min(w.committed, s.core.repair.damage[0].First-1)) // entries may share a sector
+			s.vouch()
+		}
+		if w.settle(); w.epochs().ID() == before {
+			t.Errorf("%d servers dropped entries, and began no epoch", size)
+		}
+	}
+}

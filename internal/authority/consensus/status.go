@@ -112,7 +112,9 @@ func (r *repair) problem(c *Core) string {
 			"bring back the right disk there, or vouch for %[4]s and accept the loss of entries %[1]d to %[5]d", d.First, d.Last, d.File, servers(ids), c.log.last().index)
 	}
 	what := fmt.Sprintf("entries %d to %d in %s are damaged: it waits for a server that has them", d.First, d.Last, d.File)
-	if d.Snapshot {
+	if c.repair.mayGiveUp(c) {
+		return what + fmt.Sprintf(". If there is none, vouch for this server and accept the loss of entries %d to %d", d.First, c.log.last().index)
+	} else if d.Snapshot {
 		what = fmt.Sprintf("%s is damaged: it waits for a server with a snapshot that reaches entry %d", d.File, c.log.base.index)
 	}
 	if len(c.knownMembers()) == 1 {

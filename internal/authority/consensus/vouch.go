@@ -58,9 +58,11 @@ func (c *Core) Vouch(asked *pb.Recovery) error {
 	if c.strangers.ahead != 0 {
 		return pb.Errorf(pb.Code_CODE_INVALID, "server %d cannot be vouched for, since %s", c.id, c.strangers.problem(c))
 	}
-	if c.repair.abstains {
+	if c.repair.abstains && !c.recovery.vouch.given && !c.repair.mayGiveUp(c) {
 		return pb.Errorf(pb.Code_CODE_INVALID, "server %d is damaged, which a vouch cannot repair (%s): start a server that has the data, "+
 			"or empty this one's folder, or restore a backup", c.id, c.problem())
+	} else if c.repair.abstains && !c.trust.doubting() {
+		c.distrust("the end of its log is damaged")
 	}
 	if v := &c.recovery.vouch; c.trust.doubting() && !v.given {
 		v.given, v.givenAt, v.leaderlessAt, v.retryAt = true, c.time.age, c.time.age, c.time.age+vouchWait
@@ -95,7 +97,9 @@ func (v *vouch) tick(c *Core) {
 		v.given = false
 	case c.leader != 0: // which either admits this server, or steps down
 		v.retryAt = c.time.age + vouchWait
-	case c.time.age < v.retryAt || s.source != 0 || c.snapshot.busy || c.repair.abstains || c.strangers.ahead != 0:
+	case c.time.age < v.retryAt || s.source != 0 || c.snapshot.busy || c.strangers.ahead != 0:
+	case c.repair.abstains:
+		c.repair.giveUp(c)
 	case v.fresher(c) != 0:
 		if v.retryAt = c.time.age + 2*recoveryEvery; c.present(v.fresher(c)) {
 			s.beginCopy(c, v.fresher(c))

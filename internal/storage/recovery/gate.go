@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"errors"
 	"io"
 	"math"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/bundlelog"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/rebuilt"
-	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
 // This file is the only one of the package that moves events, and it deletes none. The committed fact that allows it is the
@@ -60,7 +58,7 @@ func (e *entry) cut(objects []object) error {
 		}
 		parts, err := e.keep(r, lost)
 		// What cannot be read here comes from a peer. If none has it, the status names the hole.
-		if err != nil && !errors.Is(err, run.ErrDamaged) && (!r.Archived || !e.Archive.Lost(e.ctx, err)) {
+		if err != nil && !e.isDamage(r, err) && (!r.Archived || !e.Archive.Lost(e.ctx, err)) {
 			return err
 		} else if !lost {
 			continue

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"syscall"
 
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -94,6 +95,8 @@ type Folder struct {
 	Archive Archive
 	// Holds reports whether the node has a verdict's bundle, synced.
 	Holds func(*pb.Verdict) bool
+	// Lasts reports whether a read that the disk has failed has been failing for long.
+	Lasts func(*run.Error) bool
 	// Seen is the log that the node has followed, or nil. Its Known is the latest verdict with a bundle.
 	Seen   *pb.LedgerLoan
 	Cores  int
@@ -128,7 +131,7 @@ func Enter(ctx context.Context, folder Folder, order Order) error {
 		return err
 	}
 	for _, r := range e.Catalog.Runs() {
-		if err := e.finishPunch(r); err != nil && !errors.Is(err, run.ErrDamaged) {
+		if err := e.finishPunch(r); err != nil && !e.isDamage(r, err) {
 			return err
 		}
 	}
@@ -143,6 +146,15 @@ func Enter(ctx context.Context, folder Folder, order Order) error {
 		return err
 	}
 	return e.cut(objects)
+}
+
+// isDamage reports whether a run is to be left to the repairer, which can work only once the folder has entered the epoch.
+// A failed read counts only if it lasts, since the run may otherwise be set aside without its first parts.
+func (e *entry) isDamage(r catalog.Run, err error) bool {
+	if failed, ok := errors.AsType[*run.Error](err); ok && errors.Is(err, syscall.EIO) && (!r.Archived || !failed.InBlock) {
+		return e.Lasts(failed)
+	}
+	return errors.Is(err, run.ErrDamaged)
 }
 
 func (e *entry) loadStreams() error {

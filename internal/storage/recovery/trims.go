@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -48,7 +47,7 @@ func (e *entry) rollForward(runs catalog.Runs, objects []object) error {
 				defer h.Release()
 				err = e.findFreed(h.Reader, e.isLost(r), &found)
 			}
-			if errors.Is(err, run.ErrDamaged) {
+			if e.isDamage(r, err) {
 				return nil // a peer's copy replaces it
 			}
 			return err

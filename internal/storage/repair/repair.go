@@ -95,7 +95,7 @@ type Config struct {
 	ForgetObjects func()
 	Clock         clock.Clock
 	Logger        *slog.Logger
-	// ScrubPause is the rest before each pass of the scrub.
+	// ScrubPause is the rest between passes of the scrub.
 	ScrubPause time.Duration
 }
 
@@ -250,7 +250,8 @@ func (rp *Repairer) scrub(ctx context.Context) {
 			_ = clock.Sleep(ctx, rp.Clock, scrubPause)
 		}
 	}
-	clock.Every(ctx, rp.Clock, rp.ScrubPause, func() {
+	// The first rest is short, so that a node which restarts often gets to it too.
+	for rest := rp.ScrubPause / 20; clock.Sleep(ctx, rp.Clock, rest) == nil; rest = rp.ScrubPause {
 		runs := rp.Set.Runs()
 		start := rand.IntN(len(runs) + 1)
 		for _, r := range slices.Concat(runs[start:], runs[:start]) {
@@ -265,7 +266,7 @@ func (rp *Repairer) scrub(ctx context.Context) {
 			}
 		}
 		rp.Archiver.RetryUnread(ctx)
-	})
+	}
 }
 
 // Busy reports whether any run is suspected.

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -83,6 +85,8 @@ func makeFolders(path string, sync func(parent string) error) error {
 // List implements FS.
 func (d Dir) List(dir string) ([]string, error) {
 	entries, err := os.ReadDir(d.path(dir))
+	// Some file servers show a folder such as .snapshot inside every folder.
+	entries = slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.IsDir() && strings.HasPrefix(e.Name(), ".") })
 	names := make([]string, len(entries))
 	for i, e := range entries {
 		names[i] = e.Name()

@@ -2,8 +2,10 @@ package disk
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -152,5 +154,16 @@ func TestAFileThatIsNotKeptIsFreedInStepsAfterItsLastReader(t *testing.T) {
 	check(reader.Close())
 	if left, _ := mem.List(SpareDir); len(left) > 0 || mem.most != freeStep {
 		t.Fatalf("%q are left, and %d bytes were freed at once", left, mem.most)
+	}
+}
+
+func TestAFileServersHiddenFoldersAreLeftAlone(t *testing.T) {
+	dir := Dir(t.TempDir())
+	if err := errors.Join(dir.MkdirAll(SpareDir+"/.snapshot/hourly"), dir.MkdirAll(SpareDir+"/mine/old")); err != nil {
+		t.Fatal(err)
+	}
+	_, err := Recycle(dir)
+	if names, _ := dir.List(SpareDir); err != nil || !slices.Equal(names, []string{"mine"}) {
+		t.Errorf("the start gave %v, and the folder lists %v", err, names)
 	}
 }

@@ -4,12 +4,11 @@ import (
 	"errors"
 	"io/fs"
 	"path"
-	"strings"
 	"syscall"
 )
 
 // EachFile calls visit for every file below a folder, and syncs each folder after its files. It leaves out the folders
-// that this user may not read, and hidden names, such as a file server's .snapshot.
+// that this user may not read.
 func EachFile(fsys FS, dir string, visit func(name string) error) error {
 	names, err := fsys.List(dir)
 	switch {
@@ -21,9 +20,7 @@ func EachFile(fsys FS, dir string, visit func(name string) error) error {
 		return err
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, ".") {
-			continue
-		} else if err := EachFile(fsys, path.Join(dir, name), visit); err != nil {
+		if err := EachFile(fsys, path.Join(dir, name), visit); err != nil {
 			return err
 		}
 	}
