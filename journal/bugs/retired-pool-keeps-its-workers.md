@@ -14,8 +14,8 @@ Only a new join looked at the pool's state.
 
 ## Fix
 
-Retiring ends each membership with the refusal that a new worker gets. Workers therefore have to join again after `pool resume`. It needs cluster version 6.
+There is none yet. One attempt ended each membership, and gave its session the refusal that a new worker gets. That passed in the state machine, but a real worker still waited. The Go and Python clients take a refusal that names no shard for the answer to their oldest command. So it was dropped, or could have failed an unrelated command, and the attempt was undone. A fix needs a new kind of change that all four clients understand.
 
 ## Test
 
-`TestARetiredPoolTurnsItsWorkersAway` in `internal/authority/state`.
+The expected failure `TestKnownBugARetiredPoolKeepsItsWorkers` in `internal/authority/state`.

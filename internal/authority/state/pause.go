@@ -43,8 +43,6 @@ func (m *Machine) setPoolState(key uint64, r *pb.SetPoolStateRequest, apply bool
 		if dealt.state = r.GetState(); dealt.active() {
 			dealt.toRecall = 0
 			m.dismissWaiters(dealt)
-		} else if dealt.state == pb.PoolState_POOL_STATE_RETIRED && m.has(dismissals) {
-			m.dismissMembers(p)
 		}
 	}
 	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
@@ -53,21 +51,6 @@ func (m *Machine) setPoolState(key uint64, r *pb.SetPoolStateRequest, apply bool
 func (m *Machine) changesState(key uint64, r *pb.SetPoolStateRequest) bool {
 	p, err := m.findPool(key, pb.Role_ROLE_ADMIN, r.GetName())
 	return err == nil && p.dealt().state != r.GetState()
-}
-
-// dismissMembers tells the members of a retired pool what it tells a worker that asks to join.
-func (m *Machine) dismissMembers(p *pool) {
-	why := p.checkJoin(&pb.JoinPoolRequest{})
-	for _, s := range m.sessions {
-		if s == nil || !m.mayWrite(s) {
-			continue
-		}
-		if h := s.holdingIn(p.dealt()); h != nil && h.member {
-			m.editSession(s)
-			m.setMember(h, false)
-			m.refuse(s, "", p.name, why)
-		}
-	}
 }
 
 // dismissWaiters refuses the acquires that wait for shards of a pool that now deals them.

@@ -26,7 +26,6 @@ const (
 	shortTurnovers  applyRule = version.V6 // a turnover lasts no longer than a deploy, where departures kept it going for an hour
 	ownSplits       applyRule = version.V6 // a new group is split by a pool that it reads, where any pool counted
 	undoneAdoptions applyRule = version.V6 // events from before an adoption do not keep the pool from being deleted
-	dismissals      applyRule = version.V6 // retiring a pool ends its memberships
 	countedNames    applyRule = version.V6 // the limit on names counts their bytes, where it counted the memory that they took
 
 	// Of sessions and leases.
