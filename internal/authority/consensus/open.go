@@ -83,7 +83,9 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 		c.trust.doubt, err = w.checkDisk(c, record, l)
 	}
 	if err == nil {
-		c.record.open(c, cfg.Record, l.Mark())
+		err = c.record.open(c, cfg.Record, l.Mark())
+	}
+	if err == nil {
 		c.keepIncarnations, c.keepLead = w.keepIncarnations, w.keepLead
 		c.incarnations, err = w.openIncarnations(c.id, c.nonce, l.Mark(), c.writer.savedRoster)
 	}

@@ -74,13 +74,16 @@ func writeRecord(folder disk.FS, members *pb.Membership) error {
 	})
 }
 
-// open reads the record, and notes in the Core what it proves that a disk in doubt has lost.
-func (r *record) open(c *Core, folder disk.FS, mark wal.Mark) {
+// open reads the record, and notes in the Core what it proves that a disk in doubt has lost. A read that fails proves
+// nothing either way, so a server in doubt then does not start.
+func (r *record) open(c *Core, folder disk.FS, mark wal.Mark) (err error) {
 	if r.kept = folder != nil; !r.kept {
-		return
+		return nil
 	}
-	var err error
 	if r.members, err = readRecord(folder); err != nil {
+		if c.trust.doubt != "" && !errors.Is(err, wire.ErrGarbled) {
+			return unreadRecord(err)
+		}
 		c.logger.Warn("cannot read the record of the members, so only the config's list guards against an old disk", "err", err)
 	}
 	c.noteAddresses(r.members.GetMembers())
@@ -88,16 +91,21 @@ func (r *record) open(c *Core, folder disk.FS, mark wal.Mark) {
 		r.checkMembers(c, mark)
 	}
 	if c.trust.doubt != "" && c.trust.witnessed == (extent{}) {
-		r.checkAcked(c, folder, mark)
+		acked, err := readAcked(folder)
+		if err != nil {
+			return unreadRecord(err)
+		}
+		r.checkAcked(c, acked, mark)
 	}
+	return nil
+}
+
+func unreadRecord(err error) error {
+	return fmt.Errorf("the record, which would show lost writes, cannot be read: %w: start the server again once it can", err)
 }
 
 // checkAcked stands in for a witness that is gone.
-func (r *record) checkAcked(c *Core, folder disk.FS, mark wal.Mark) {
-	acked, err := readAcked(folder)
-	if err != nil && !c.state.Lost {
-		c.state.Lost, c.trust.doubt = true, fmt.Sprintf("its record, which would show lost writes, cannot be read: %v", err)
-	}
+func (r *record) checkAcked(c *Core, acked *witnessRecord, mark wal.Mark) {
 	if acked == nil || acked.agrees(mark) || acked.isMetBy(&c.log) {
 		return
 	}

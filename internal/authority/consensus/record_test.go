@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 	"time"
@@ -144,6 +145,32 @@ func TestServerGoesOnAndSaysSoWhileItCannotWriteItsRecord(t *testing.T) {
 	w.settle()
 	if !HasRun(folder) {
 		t.Error("it has no record")
+	}
+}
+
+type unreadableFile struct {
+	disk.FS
+	name string
+}
+
+func (u unreadableFile) Open(name string) (disk.File, error) {
+	if name == u.name {
+		return nil, syscall.EIO
+	}
+	return u.FS.Open(name)
+}
+
+func TestAFailedReadOfTheRecordCostsOnlyOneStart(t *testing.T) {
+	for _, name := range []string{ackedName, recordName} {
+		w := recordingWorld(t, 1)
+		w.blackout()
+		s := w.servers[1]
+		_, _, err := Open(CoreConfig{ID: s.id, Seeds: w.seeds, FS: s.fs, Witness: s.witness, Record: unreadableFile{s.record, name}, Nonce: 1, Proposer: s})
+		if !errors.Is(err, syscall.EIO) {
+			t.Fatalf("a start that could not read %q returned %v", name, err)
+		}
+		s.start()
+		w.settle()
 	}
 }
 
