@@ -44,7 +44,7 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 		var loss driftproof.Loss
 		o.insist("find the loss", func(ctx context.Context) (err error) {
 			loss, err = c.Admin().FindLoss(ctx)
-			w.putBundlesAside(err)
+			w.putBundlesAside(c, err)
 			return err
 		}, driftproof.ErrRefused)
 		status, err := c.Admin().Status(ctx)
@@ -57,7 +57,7 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 		}
 		o.insist("accept the loss", func(ctx context.Context) error {
 			_, err := c.Admin().AcceptLoss(ctx)
-			if w.putBundlesAside(err); errors.Is(err, driftproof.ErrRefused) { // a new leader has listed nothing. It must still give up no more than the first has
+			if w.putBundlesAside(c, err); errors.Is(err, driftproof.ErrRefused) { // a new leader has listed nothing. It must still give up no more than the first has
 				_, _ = c.Admin().FindLoss(ctx)
 			}
 			return err
@@ -85,10 +85,22 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 var formerBundles = regexp.MustCompile(`node ([0-9]+) has files of set ([0-9]+), which may hold lost events: it has bundles`)
 
 // putBundlesAside does what a refusal asks for, if that names the bundles of a node that is no longer in their set.
-func (w *world) putBundlesAside(refusal error) {
+func (w *world) putBundlesAside(c *driftproof.Client, refusal error) {
 	named := formerBundles.FindStringSubmatch(fmt.Sprint(refusal))
+	if named == nil {
+		return
+	}
+	status, err := c.Admin().Status(context.Background())
+	w.must(err, "asking who is in the set")
+	for _, set := range status.Sets {
+		for _, member := range set.Nodes {
+			if fmt.Sprint(member.ID) == named[1] && fmt.Sprint(set.ID) == named[2] {
+				w.failf("the operator is told to take away a member's bundles: %v", refusal)
+			}
+		}
+	}
 	w.locked(func() {
-		for _, n := range w.cluster.nodesThat(func(n *node) bool { return named != nil && fmt.Sprint(n.id) == named[1] }) {
+		for _, n := range w.cluster.nodesThat(func(n *node) bool { return fmt.Sprint(n.id) == named[1] }) {
 			n.kill(false)
 			n.data.sound = false
 			for _, name := range n.data.Files() {
