@@ -19,7 +19,7 @@ var inboxShards = []string{"inbox/0", "inbox/1", "inbox/2"}
 
 // published is all that producers were told, and where readers have found their events.
 type published struct {
-	vouched atomic.Bool // so a recovery may have stopped the producers that have names
+	recovered atomic.Bool // a leader has begun an epoch, which stops the producers that have names
 
 	mu        sync.Mutex
 	confirmed map[string]uint64 // one past each producer's last
@@ -49,7 +49,7 @@ func (w *world) produce(name string) {
 			if id != name {
 				return errors.Is(err, driftproof.ErrForgotten)
 			}
-			return errors.Is(err, driftproof.ErrConflict) && strings.Contains(err.Error(), "has been recovered") && w.inbox.vouched.Load()
+			return errors.Is(err, driftproof.ErrConflict) && strings.Contains(err.Error(), "has been recovered") && w.inbox.recovered.Load()
 		}
 		w.inbox.mu.Lock()
 		first := max(w.inbox.confirmed[id], 1)

@@ -99,7 +99,6 @@ func (o operator) vouch() {
 	if o.w.locked(func() { n.vouching = !n.isHarmed() }); n.vouching {
 		ctx, cancel := clock.WithTimeout(context.Background(), o.p, 2*time.Second)
 		defer cancel()
-		o.w.inbox.vouched.Store(true)
 		o.w.notef("%v: vouch for %v: %v", o.p.host, n, o.c.Admin().VouchWith(ctx, n.id, keepAll))
 		o.w.locked(func() { n.vouching = false })
 	}

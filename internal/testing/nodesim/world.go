@@ -278,6 +278,9 @@ type labelled struct {
 
 func (l labelled) Write(line []byte) (int, error) {
 	l.w.notef("    %v: %s", l.host, bytes.TrimSuffix(bytes.TrimPrefix(line, []byte("msg=")), []byte("\n")))
+	if bytes.Contains(line, []byte("beginning a new epoch after a vouch")) {
+		l.w.inbox.recovered.Store(true)
+	}
 	l.logged(line)
 	return len(line), nil
 }
