@@ -49,14 +49,26 @@ func (s publisher) publish(ctx context.Context, req *pb.PublishRequest) (*pb.Pub
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "%v", err)
 	case (from.id == "") != (from.Number == 0) || from.Number > inbox.MaxNumber:
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "`producer` and `number` go together, and a producer numbers its events from 1, with no gaps")
-	case from.id == "" && !req.GetAtLeastOnce():
-		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a publish needs a `producer` and a `number`, so that it is safe to send again: "+
-			"a call with no events issues both. If it may be stored twice, set `at_least_once` instead")
 	case from.id == "":
+		if err := s.checkUnnumbered(ctx, req); err != nil {
+			return nil, err
+		}
 		return &pb.PublishResponse{}, s.publishAsDoor(ctx, name, messages)
 	}
 	after, repeated, err := s.publishAs(ctx, name, from, messages)
 	return numbered{from.id, after}.response(repeated), err
+}
+
+// checkUnnumbered refuses a publish with no producer unless its caller accepts repeats. Before version 6 an inbox has no epoch,
+// and a caller cannot say so, since the doors of the earlier release refuse that field.
+func (s publisher) checkUnnumbered(ctx context.Context, req *pb.PublishRequest) error {
+	if req.GetAtLeastOnce() {
+		return nil
+	} else if found, err := s.findInbox(ctx, req.GetInbox(), ""); err != nil || found.GetEpoch() == 0 {
+		return err
+	}
+	return pb.Errorf(pb.Code_CODE_INVALID, "a publish needs a `producer` and a `number`, so that it is safe to send again: "+
+		"a call with no events issues both. If it may be stored twice, set `at_least_once` instead")
 }
 
 // numbered is a producer's id, and where its sender stands.

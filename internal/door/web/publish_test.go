@@ -81,3 +81,14 @@ func TestAPublishAfterAnUpgradeNamesItsEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestAPublishNeedsAProducerOnceTheUpgradeIsFinished(t *testing.T) {
+	in := &forgetfulInbox{stored: map[inbox.Producer]uint64{}}
+	door := publisher{in, clock.System{}, new(inboxCache)}
+	for in.epoch = range uint32(2) {
+		_, err := door.publish(t.Context(), &pb.PublishRequest{Inbox: "in", Events: [][]byte{nil}})
+		if refused := pb.CodeOf(err) == pb.Code_CODE_INVALID; refused != (in.epoch != 0) || in.events != 1 {
+			t.Fatalf("a publish in epoch %d returned %v, and %d events are stored", in.epoch, err, in.events)
+		}
+	}
+}
