@@ -72,6 +72,7 @@ func (c *Client) NewProducer(ctx context.Context, name string, o ProducerOptions
 	if p.core, err = producer.New(producerHost{c.core, p}, &pb.FindInboxRequest{Inbox: name, Producer: p.id}, found, max(o.First, 1)); err != nil {
 		return nil, publishCause(err)
 	}
+	p.core.Sole = o.ID == ""
 	return p, nil
 }
 

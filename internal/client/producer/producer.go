@@ -34,6 +34,9 @@ type Host interface {
 
 // Producer publishes under one id.
 type Producer struct {
+	// Sole says that the id was issued for this producer, so whatever the inbox has under it came from here.
+	Sole bool
+
 	host  Host
 	find  *pb.Request
 	id    inbox.Producer
@@ -104,7 +107,7 @@ func (p *Producer) skipStored(end uint64) {
 	case err != nil:
 		p.fail(err)
 		return
-	case to.Number == next && to.Sum != 0 && to.Sum == p.known.GetRunningSum():
+	case p.Sole, to.Number == next && to.Sum != 0 && to.Sum == p.known.GetRunningSum():
 		p.uncompared = 0
 	case max(from, 2) < min(to.Number, next-1): // the first and the latest are compared by themselves
 		p.uncompared += min(to.Number, next-1) - max(from, 2)

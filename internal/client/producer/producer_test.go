@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -73,5 +74,30 @@ func TestARepeatIsConfirmedOnlyByALookUpThatFollowsIt(t *testing.T) {
 	}
 	if p.Stored() != 3 || !bytes.HasSuffix(h.requests[2].GetPublish(), []byte("lost")) {
 		t.Errorf("the events below %d are confirmed, and the requests are %v", p.Stored(), h.requests)
+	}
+}
+
+// The cluster has version 5, so no running checksum shows whose events the inbox has.
+func TestEventsUnderAFreshIDNeedNoComparison(t *testing.T) {
+	for _, sole := range []bool{false, true} {
+		h := new(fakeHost)
+		p, err := New(h, &pb.FindInboxRequest{Producer: "p"}, &pb.Inbox{Partitions: 1, Next: 1}, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.Sole = sole
+		p.Add(make([]wire.Message, 5))
+		var a wire.Append
+		if _, _, _, err := wire.ParseTagged(h.requests[0].GetPublish(), &a); err != nil {
+			t.Fatal(err)
+		}
+		save, _ := a.Save()
+		head, _ := inbox.ParseHead(save.Cursor)
+		p.stop() // the answer is lost in a failover
+		p.lookUp()
+		h.dones[1](&pb.Response{Body: &pb.Response_Inbox{Inbox: &pb.Inbox{Next: 6, FirstSum: head.FirstSum, LastSum: head.LastSum}}}, nil)
+		if p.Stored() != 6 || (p.Uncompared() == 0) != sole {
+			t.Errorf("with Sole %v, the events below %d are confirmed, and %d are uncompared: %v", sole, p.Stored(), p.Uncompared(), p.Err())
+		}
 	}
 }
