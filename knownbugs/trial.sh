@@ -48,6 +48,13 @@ export RELEASES=${RELEASES:-$work}
 while read -r commit; do
   release "$commit" || unready "the release $commit does not build"
 done < <(grep -soP 'release\("\K[0-9a-f]+' "$trial/trial.py")
+# A trial that runs the Python client, or whose harness does, gets all three clients.
+if grep -qs GRPC_PYTHON "$trial"/*.py "$lib"/*.py; then
+  clients=$RELEASES/clients
+  export GRPC_PYTHON=$tools/python/bin/python3 NODE_PROJECT=$clients/typescript JAVA_LIB=$clients/java
+  flock "$clients.lock" knownbugs/clients.sh "$clients" || unready "the clients do not build"
+  lib+=:$clients/python
+fi
 
 command=("$work/program")
 [ ! -f "$trial/trial.py" ] || command=(python3 -u "$trial/trial.py")

@@ -1,8 +1,8 @@
-"""A follower is cut off, and events are trimmed. Then a stale read goes to it."""
+"""A follower is cut off, and events are trimmed. Then a stale read with an outage key goes to it."""
 
 from cluster import *
 
-c = Cluster()
+c = Cluster(flags=["--outage-keys", "all"])
 leader, (f, _) = c.leader(), c.followers()
 c.put("t", ["secret"] * 5)
 c.ok(f, "Read", {"shard": "t"})

@@ -3,7 +3,7 @@ That server and the set's nodes come back."""
 
 from cluster import *
 
-c = Cluster(sets=1)
+c = Cluster(sets=1, flags=["--outage-keys", "all"])
 c.must("set", "drain", 0)
 behind = c.followers()[0]
 c.put("t", ["x"] * 5)
