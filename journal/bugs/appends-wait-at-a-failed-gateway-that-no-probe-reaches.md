@@ -16,8 +16,8 @@ default of a minute.
 
 ## Fix
 
-This is only partly fixed. Python now sets `grpc.http2.ping_timeout_ms`, and waited 5.5 s in one run. The other two are unchanged.
-A shorter keepalive would cut slow links, so they need a probe on the late call's own connection.
+This is not fixed. With `grpc.http2.ping_timeout_ms`, Python waited 5.5 s in one run, but that option
+[cut slow links](python-read-never-ends-on-a-slow-link.md). All three clients need a probe on the late call's own connection.
 
 ## Test
 

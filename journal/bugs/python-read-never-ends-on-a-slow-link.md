@@ -14,8 +14,8 @@ A [partial fix](appends-wait-at-a-failed-gateway-that-no-probe-reaches.md) gave 
 
 ## Fix
 
-That fix is undone.
+That fix is undone, so an append can again wait a minute at a paused gateway behind a balancer.
 
 ## Test
 
-None was added, since the fault takes over a minute to show.
+`test_slow_link.py` in clients/python/tests.

@@ -29,7 +29,6 @@ _OPTIONS = [
     # Calls have no timeout, so these end a connection that carries no byte for 10 s. A slow one is kept.
     ("grpc.keepalive_time_ms", 5000),
     ("grpc.keepalive_timeout_ms", 5000),
-    ("grpc.http2.ping_timeout_ms", 5000),
     ("grpc.http2.max_pings_without_data", 0),
     ("grpc.max_receive_message_length", 64 << 20),
 ]
