@@ -109,3 +109,43 @@ This covers every change to a test or a scenario after 3faa9030, and two of the 
 | `TestATrimFreesSpaceOnADiskThatHasNone` | The earlier verdict stands |
 | `…RenewsBesideItsAppends…` | It could not fail once only a crowd renewed that way. It now has a crowd |
 | The rolling deploy, a client's dials, tiny events, and four scenarios without `by_count` | As strict or stricter |
+
+## A fifth check
+
+This covers every change to an existing test under `internal/` from 7cd8212f to d059fb8a. The reader had written none of them, and compared
+their texts without running them. Those that are not listed only follow an interface, or add demands. The tests in `cmd/`, `clients/` and `examples/` were not checked.
+
+### Weaker, and now tightened
+
+| Change | What it had lost | Now |
+| --- | --- | --- |
+| The simulation lets a recovery stop a named producer (ebf00981) | Any vouch excused that conflict, even the routine ones that have no effect | A leader must have begun an epoch (643791ea). After that, a producer that was opened later is still excused too |
+| The simulation's operator takes away the bundles that a refusal names | It never asked whether that node had left the set, so a wrong refusal would have passed | Naming a member fails the run (b147a9f7) |
+
+### Narrower, and left so
+
+| Change | What it has lost |
+| --- | --- |
+| `TestRunsKeepTheReleasedFormatUntilVersion5` went with the code for version 4 | It also let a node settle runs of both formats. The old clusters in `internal/server` still have earlier runs, but no test that was found demands a merge of the two formats |
+| `TestNoNumberOfAProducerIsStoredTwiceOrSkipped` goes to version 6 after a third of its steps | The snapshot that it loads midway is no longer of version 5. It gains the change of version |
+| Three of the simulation's reads give the mark `any` | Their checks are the same, but they would not notice a wrong refusal of a read with no mark. Its followers still give none |
+| `TestStuckCallersHold…` follows a constant that rose from 64 to 128 MiB | Full pages may hold twice as much. The total is still 256 MiB |
+
+### As strict as before, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| A dry run before `AcceptLoss`, in five files of `internal/server` and in the simulation | As strict. What may be lost is unchanged, and a second listing does not widen it |
+| `TestANewLeaderGivesUpNothingThatItHasNotListed` | Stricter. It was an expected failure |
+| `TestARestoreFitsTheRuns…` expects gaps | Stricter. The events before a hole must be kept |
+| `TestAPathFromBeforeABarIsClosed` | It follows the new rule. The path closes after 5 s and not 2 minutes, no new one opens, and renewals must go on |
+| `tellOfAHalt` and `TestServersThatGoBackPastARecovery…` take the records back too | As strict. The records would otherwise notice first, and the halt would go untested |
+| The simulation vouches when the records ask for it, and a power cut crashes their drive | The checks after the vouch are the same, and the fault is harsher |
+| `TestANodeThatHasSeenALostCommit…` shortens the leader's inquiry | As strict. There was no such wait before |
+| `TestServerThatWasAway…` and `TestARecoveryRevivesNoKeyAndNoRule` | Stricter. A corrected vouch must drop the first one's keys |
+| `TestAHaltedClusterStoresNoPublish…` codes its publish again, and two tests set `at_least_once` | As strict. They follow the new refusals, and count the same events |
+| `TestNoPositionIsKeptForAPipeOrASocket`, and the feed in `TestSubjectsOverHTTP…` | As strict. The first demands a refusal where a position could be saved too early. The second keeps its demands |
+| `TestADoorWorksOnALargePage…` counts two turns and not three | As strict. The count is still exact |
+| The simulation names an outage key, some servers start with no record, and restores give or shorten their wait | As strict. They state settings that were defaults |
+| `TestRollingUpgrade` and the tests of earlier data | As strict. They move up one version, and the latter keep every earlier one |
+| `TestNothingIsPushedWhileADoorMayBeOfTheEarlierRelease` | It went with the code for version 4 |
