@@ -42,7 +42,7 @@ func TestARestoreThatAcceptsALossKeepsTheEventsBeforeIt(t *testing.T) {
 	put(t, c.client(), "s", 1)
 	var read []driftproof.Seq
 	for from := driftproof.Seq(1); from != 0; {
-		options := driftproof.ReadOptions{From: from}
+		options := driftproof.ReadOptions{From: from, Mark: "any"}
 		from = 0
 		for e, err := range c.client().Read(deadline(t), "s", options) {
 			if gap, ok := errors.AsType[*driftproof.TrimmedError](err); ok {
