@@ -62,7 +62,7 @@ user=(--user --map-root-user)
 ((EUID)) || user=()
 for name in "${!DRIFTPROOF_@}"; do unset "$name"; done
 DP=$work/driftproof PROGRAM=$work/program WORK=$work WITNESS=$witness TMPDIR=$work PYTHONPATH=$lib PYTHONDONTWRITEBYTECODE=1 \
-  PATH=$PATH:$tools/bin:/usr/sbin:/sbin timeout -s KILL 200 \
+  TOOLS=$tools PATH=$PATH:$tools/bin:/usr/sbin:/sbin timeout -s KILL 200 \
   unshare "${user[@]}" --net --mount --pid --fork --kill-child --mount-proc \
   sh -c 'ip link set lo up && mount -t tmpfs none /run || exit 2; "$@"' sh "${command[@]}" </dev/null
 case $? in
