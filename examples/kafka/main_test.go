@@ -219,6 +219,21 @@ func TestAWorkerThatCannotReachKafkaGivesUpItsBlocks(t *testing.T) {
 // At first the worker is told that three records have come and gone. A new leader then begins at offset 0.
 func TestAQuietPartitionThatBeginsAgainIsRefused(t *testing.T) {
 	k := startKafka(t)
+	k.beginAgain(k.cluster.ShufflePartitionLeaders)
+}
+
+// The broker restarts empty and keeps its epoch, so that only a broken connection shows it.
+func TestAPartitionThatBeginsAgainInTheSameEpochIsRefused(t *testing.T) {
+	k := startKafka(t)
+	k.beginAgain(func() {
+		k.cluster.ControlKey(kmsg.Fetch.Int16(), func(kmsg.Request) (kmsg.Response, error, bool) {
+			return nil, errors.New("the broker restarts"), true
+		})
+	})
+}
+
+func (k *broker) beginAgain(restart func()) {
+	t := k.t
 	s := sourcetest.NewStory(t, k.env(), k.publish)
 	var begunAgain atomic.Bool
 	k.cluster.ControlKey(kmsg.ListOffsets.Int16(), func(r kmsg.Request) (kmsg.Response, error, bool) {
@@ -228,7 +243,7 @@ func TestAQuietPartitionThatBeginsAgainIsRefused(t *testing.T) {
 		if r.(*kmsg.ListOffsetsRequest).Topics[0].Partitions[0].Timestamp == latest {
 			begunAgain.Store(true)
 			k.cluster.SleepControl(func() {
-				k.cluster.ShufflePartitionLeaders()
+				restart()
 				s.Publish("vwxyz")
 			})
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -35,7 +36,7 @@ const (
 var (
 	errRewritten = errors.New("the partition has lost records since they were fetched, and the next grant reads it again")
 	errNoRecords = errors.New("the partition has more records, but no fetch brings them")
-	errNewLeader = errors.New("the partition has had a new leader since the cursor was checked")
+	errUnchecked = errors.New("the partition has had a new leader or a new connection since the cursor was checked")
 )
 
 // partition is one grant's reading of a partition. There is no consumer group: Driftproof deals the partitions and keeps the offsets.
@@ -55,18 +56,26 @@ func (p *partition) OnFetchBatchRead(kgo.BrokerMetadata, string, int32, kgo.Fetc
 	p.emptyPolls.Store(0)
 }
 
+// breaks notes that one of a client's connections has ended. The client then reconnects by itself, and goes on from the same offset.
+type breaks struct{ seen atomic.Bool }
+
+// OnBrokerDisconnect implements kgo.HookBrokerDisconnect.
+func (b *breaks) OnBrokerDisconnect(kgo.BrokerMetadata, net.Conn) { b.seen.Store(true) }
+
 // copyPartition stores a partition's committed records from the block's cursor on, until the block is draining.
-// A new leader may have given stored offsets to other records, which the client does not always notice. So the cursor is then checked again.
+// A new leader, or a broker that has restarted, may have given stored offsets to other records, which the client does not always
+// notice. So the cursor is then checked again.
 func copyPartition(b *driftproof.Block) error {
 	for p := (&partition{block: b}); ; {
-		if err := p.resume(); !errors.Is(err, errNewLeader) {
+		if err := p.resume(); !errors.Is(err, errUnchecked) {
 			return err
 		}
 	}
 }
 
 func (p *partition) resume() error {
-	kafka, err := p.connect(kgo.ReadCommitted())
+	var broken breaks
+	kafka, err := p.connect(kgo.ReadCommitted(), &broken)
 	if err != nil {
 		return err
 	}
@@ -87,12 +96,14 @@ func (p *partition) resume() error {
 		records, err := p.poll(kafka)
 		if err != nil {
 			return err
+		} else if broken.seen.Load() {
+			return errUnchecked
 		}
 		p.uncommitted = nil // they must be no older than these
 		for _, r := range records {
 			if r.LeaderEpoch > p.epoch {
 				p.epoch = r.LeaderEpoch
-				return errNewLeader
+				return errUnchecked
 			}
 			if err := p.passAborted(r); err != nil {
 				return err
@@ -154,11 +165,12 @@ func (p *partition) send(r *kgo.Record, items ...driftproof.Item) error {
 	return nil
 }
 
-func (p *partition) connect(level kgo.IsolationLevel) (*kgo.Client, error) {
+func (p *partition) connect(level kgo.IsolationLevel, hooks ...kgo.Hook) (*kgo.Client, error) {
 	var oldest kversion.Versions
 	oldest.SetMaxKeyVersion(kmsg.Fetch.Int16(), fetchByID)
 	return kgo.NewClient(kgo.SeedBrokers(strings.Split(os.Getenv("KAFKA_BROKERS"), ",")...),
-		kgo.FetchIsolationLevel(level), kgo.KeepControlRecords(), kgo.MinVersions(&oldest), kgo.WithHooks(p),
+		kgo.FetchIsolationLevel(level), kgo.KeepControlRecords(), kgo.MinVersions(&oldest), kgo.WithHooks(append(hooks, p)...),
+		kgo.ConnIdleTimeout(15*time.Minute),         // the most that it allows, since closing one has the cursor checked again
 		kgo.ConsumeResetOffset(kgo.NoResetOffset())) // fail if Kafka no longer has the offset
 }
 
