@@ -23,7 +23,7 @@ public record Network(Loop loop, Access access, Trust trust, Names names, Direct
         loop,
         access,
         trust,
-        new Names(loop::help, InetAddress::getAllByName),
+        new Names(loop::help, new FreshResolver(InetAddress::getAllByName, System::nanoTime)),
         new Directory(access.addrs(), access.cluster(), discover, access::allows));
   }
 
