@@ -46,6 +46,7 @@ type inboxReader struct {
 	block         *Block
 	client        *Client
 	inbox, suffix string // the suffix follows the number in its cursors
+	partitions    int
 
 	items               []Item
 	bytes               int
@@ -95,6 +96,7 @@ func (r *inboxReader) checkPartitions(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	r.partitions = in.Inbox.Partitions
 	pool, err := r.client.Admin().Pool(ctx, strings.TrimSuffix(r.block.Name(), fmt.Sprint("/block/", r.block.Index())))
 	if err == nil && pool.Partitions != in.Inbox.Partitions {
 		return invalid(fmt.Errorf("the inbox %q has %d partitions and the pool %q has %d, and they must be equal", r.inbox, in.Inbox.Partitions, pool.Name, pool.Partitions))
@@ -130,11 +132,32 @@ func (r *inboxReader) resume(ctx context.Context) error {
 		return errors.Join(refuse(pastEnd), r.save("!"))
 	} else if fields[2] == "+" {
 		r.last = max(r.last, kept.First-1)
+	} else if fields[2] == "" && r.last > 0 {
+		if err := r.checkNoOtherInboxFits(ctx); err != nil {
+			return err
+		}
 	}
 	if r.sent = r.last; fields[2] != r.suffix {
 		return r.save(r.suffix)
 	}
 	return nil
+}
+
+// checkNoOtherInboxFits refuses a number up to which the block may have read another inbox. An inbox that has stored an event is never deleted.
+func (r *inboxReader) checkNoOtherInboxFits(ctx context.Context) error {
+	pools, err := r.client.Admin().Pools(ctx)
+	for _, other := range pools {
+		if other.Inbox == nil || other.Inbox.Partitions != r.partitions || other.Name == r.inbox {
+			continue
+		}
+		if kept, err := r.client.Describe(ctx, fmt.Sprintf("%s/%d", other.Name, r.block.Index())); err != nil {
+			return err
+		} else if r.last < kept.Next {
+			return invalid(fmt.Errorf("the cursor %[1]d of %[2]s names no inbox, and fits %[3]q too: "+
+				"if it belongs to %[4]q, run `driftproof pool seek %[2]s --cursor '%[1]d%[5]s'`, and otherwise seek to 0", r.last, r.block.Name(), other.Name, r.inbox, r.suffix))
+		}
+	}
+	return err
 }
 
 // take moves past an event, unless it fails.

@@ -19,7 +19,7 @@ The name itself can be longer than a cursor. An inbox can be deleted only if it 
 | Cursor | Meaning |
 | --- | --- |
 | `N CHECKSUM` | The events up to N of that inbox were handled |
-| `N` | An operator, or release 0.5.0, says so. It is trusted if the partition has had N events, and gains its checksum at once |
+| `N` | An operator, or release 0.5.0, says so. It is trusted if the partition has had N events and [no other inbox fits](bugs/bare-cursor-of-another-inbox-is-trusted.md), and gains its checksum at once |
 | `N+` | The same, and the events that have been trimmed when the reader starts are passed over. That consent is used once |
 | `N!` | It was past the partition's end |
 

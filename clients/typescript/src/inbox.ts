@@ -78,9 +78,29 @@ export class InboxReader {
       await block.send([], { cursor: `${last}!` }); // the refusal must outlast the partition's growth
       throw refusal(PAST_END);
     }
+    const other = last > 0 && !suffix && (await this.#otherInboxWith(last));
+    if (other) {
+      const seek = `driftproof pool seek ${block.name} --cursor '${last}${this.#suffix}'`;
+      throw invalid(
+        `the cursor ${last} of ${block.name} names no inbox, and fits ${JSON.stringify(other)} too: ` +
+          `if it belongs to ${JSON.stringify(this.#inbox)}, run \`${seek}\`, and otherwise seek to 0`,
+      );
+    }
     if (suffix === "+") last = Math.max(last, kept.first - 1);
     if (suffix !== this.#suffix) await block.send([], { cursor: `${last}${this.#suffix}` });
     return last;
+  }
+
+  /** Finds one that the block may have read up to there. An inbox that has stored an event is never deleted. */
+  async #otherInboxWith(last: number): Promise<string | undefined> {
+    const { signal, index } = this.#block;
+    const partitions = (await this.#specOf(this.#inbox))?.shards;
+    const { pools } = await this.#doors.call((service, call) => service.listPools({}, call), { signal });
+    for (const { spec } of pools) {
+      if (!spec?.inbox || spec.shards !== partitions || spec.name === this.#inbox) continue;
+      if (last < (await describe(this.#doors, `${spec.name}/${index}`, { signal })).next) return spec.name;
+    }
+    return undefined;
   }
 
   async #checkIfDue(): Promise<void> {

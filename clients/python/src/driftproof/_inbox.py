@@ -79,11 +79,27 @@ class InboxReader:
         if last >= kept.next:
             await block.send(cursor=b"%d!" % last)  # the refusal must outlast the partition's growth
             raise refusal(_PAST_END)
+        if last and not suffix and (other := await self._other_inbox_with(last)):
+            seek = f"`driftproof pool seek {block.name} --cursor '{last}{self._suffix.decode()}'`"
+            raise InvalidError(
+                f"the cursor {last} of {block.name} names no inbox, and fits {other!r} too: "
+                f"if it belongs to {self._inbox!r}, run {seek}, and otherwise seek to 0"
+            )
         if suffix == b"+":
             last = max(last, kept.first - 1)
         if suffix != self._suffix:
             await block.send(cursor=b"%d%b" % (last, self._suffix))
         return last
+
+    async def _other_inbox_with(self, last: int) -> str | None:
+        """Find one that the block may have read up to there. An inbox that has stored an event is never deleted."""
+        partitions = (await self._spec(self._inbox)).shards
+        for pool in (await self._doors.call("ListPools", pb.ListPoolsRequest(), pb.ListPoolsResponse)).pools:
+            if pool.spec.HasField("inbox") and pool.spec.shards == partitions and pool.spec.name != self._inbox:
+                request = pb.DescribeRequest(shard=f"{pool.spec.name}/{self._block.index}")
+                if last < (await self._doors.call("Describe", request, pb.ShardInfo)).next:
+                    return pool.spec.name
+        return None
 
     async def _check_if_due(self) -> None:
         if self._block.index == 0 and now() - self._checked_at >= _CHECK_GAP:

@@ -120,6 +120,9 @@ final class InboxReader {
       block.send(List.of(), Cursor.of(last + "!"));
       throw refusal(cursor, PAST_END);
     }
+    if (last > 0 && saved.isEmpty()) {
+      checkNoOtherInboxHas(last);
+    }
     if (saved.equals("+")) {
       last = Math.max(last, kept.getFirst() - 1);
     }
@@ -127,6 +130,29 @@ final class InboxReader {
       block.send(List.of(), Cursor.of(last + suffix));
     }
     return last;
+  }
+
+  /**
+   * Refuses a number up to which the block may have read another inbox. An inbox that has stored an
+   * event is never deleted.
+   */
+  private void checkNoOtherInboxHas(long last) throws InterruptedException {
+    int partitions = specOf(inbox).getShards();
+    for (var pool :
+        doors.await(Rpc.LIST_POOLS, ListPoolsRequest.getDefaultInstance()).getPoolsList()) {
+      PoolSpec other = pool.getSpec();
+      if (!other.hasInbox() || other.getShards() != partitions || other.getName().equals(inbox)) {
+        continue;
+      }
+      var request = DescribeRequest.newBuilder().setShard(other.getName() + "/" + block.index());
+      if (last < doors.await(Rpc.DESCRIBE, request.build()).getNext()) {
+        String seek = "driftproof pool seek " + block.name() + " --cursor '" + last + suffix + "'";
+        throw Errors.invalid(
+            "the cursor %d of %s names no inbox, and fits \"%s\" too: if it belongs to \"%s\", run"
+                + " `%s`, and otherwise seek to 0",
+            last, block.name(), other.getName(), inbox, seek);
+      }
+    }
   }
 
   private DriftproofException refusal(Cursor cursor, String why) {
