@@ -93,6 +93,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, public(err)
 	}
 	c.side, c.producers, c.unreported.failures = dial.NewSide(c.finder), map[*Producer]struct{}{}, map[*report]error{}
+	c.unreported.repeating = map[*report]string{}
 	c.closing, c.beginClosing = context.WithCancel(context.Background())
 	c.driver = driver.New(driver.Config{Clock: clk, Finder: c.finder, DialDatagrams: config.datagramDialer(), Logger: config.Logger}, host{c})
 	c.core = c.driver.Core

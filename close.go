@@ -19,7 +19,8 @@ import (
 // and events that were unanswered fail with ErrOutcomeUnknown. Do not call it from a handler.
 //
 // It fails unless every event that was still on its way is stored. It also returns any earlier failure of a producer,
-// or of appends under a lease that was acquired by name, if no call or hook has reported it.
+// or of appends under a lease that was acquired by name, if no call or hook has reported it. And it returns ErrConflict
+// if a producer began at 1 and stopped among its repeats, which the inbox then cannot compare.
 func (c *Client) Shutdown(ctx context.Context) error {
 	var limit time.Duration
 	if deadline, ok := ctx.Deadline(); ok {
@@ -119,6 +120,8 @@ func (c *Client) awaitSettled(ctx context.Context) error {
 type unreported struct {
 	closing  bool // from then on it keeps even those that a call returns too
 	failures map[*report]error
+	// repeating has the ids of the producers that have had repeats confirmed which the inbox has yet to compare.
+	repeating map[*report]string
 }
 
 // A report belongs to one lease or producer.
@@ -137,14 +140,25 @@ func (u *unreported) told(of *report) {
 	}
 }
 
+func (u *unreported) noteRepeats(of *report, producer string, uncompared bool) {
+	if delete(u.repeating, of); uncompared {
+		u.repeating[of] = producer
+	}
+}
+
 // take returns one of the failures, and forgets them all.
 func (u *unreported) take() error {
 	defer clear(u.failures)
+	defer clear(u.repeating)
 	for _, failure := range u.failures {
 		if others := len(u.failures) - 1; others > 0 {
 			return fmt.Errorf("%w (other leases and producers whose events have failed too: %d)", failure, others)
 		}
 		return failure
+	}
+	for _, producer := range u.repeating {
+		return &refusal{ErrConflict, fmt.Sprintf("the producer %q stopped before the last event that its id had published, so its events "+
+			"were not compared: if they are other events, they are not stored, and need a new id", producer)}
 	}
 	return nil
 }

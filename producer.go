@@ -238,6 +238,7 @@ func (h producerHost) Changed() {
 		close(p.waiters[woken].done)
 	}
 	p.waiters = p.waiters[woken:]
+	p.client.unreported.noteRepeats(&p.report, p.id, !stopped && p.core.AmongRepeats())
 	if stopped {
 		p.client.unreported.note(&p.report, p.unknown(p.core.Err()))
 	} else {

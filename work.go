@@ -17,6 +17,8 @@ const (
 	firstBackOff, longestBackOff = 100 * time.Millisecond, 30 * time.Second
 	// A handler that ran this long was not failing, however it ended.
 	healthyRun = time.Minute
+	// A worker that is stopping waits so long for progress, in whole lease times.
+	longestStall = 10 * time.Second
 )
 
 // Work joins a pool and calls handler, in a goroutine of its own, once for each shard that the
@@ -29,7 +31,7 @@ const (
 // and must release those itself. When ctx ends or the client
 // shuts down, it leaves the pool, drains every lease, waits for the handlers, hands the shards on
 // and returns nil. A shard whose handler has not returned after one lease time is handed on without it. If the cluster is out of reach for a whole lease then, it gives up with
-// ErrUnavailable, after two leases at most. It also returns an error if there is no such pool or the key is refused.
+// ErrUnavailable, after two leases at most. So it does if the cluster stores none of its appends for a lease and for 10 s. It also returns an error if there is no such pool or the key is refused.
 func (c *Client) Work(ctx context.Context, pool string, handler func(*Lease) error) error {
 	return c.work(ctx, pool, (*holder.Session).Join, handler)
 }
@@ -61,7 +63,7 @@ func (c *Client) work(ctx context.Context, pool string, join joinFunc, handler f
 
 	running, stopped := context.WithCancel(context.Background())
 	defer stopped()
-	defer context.AfterFunc(ctx, func() { w.giveUpIfCutOff(running) })()
+	defer context.AfterFunc(ctx, func() { w.giveUpIfStalled(running) })()
 	for ctx.Err() == nil && err == nil {
 		if err = w.serve(ctx); errors.Is(err, ErrSessionEnded) {
 			c.config.Logger.Warn("driftproof: the session has ended, and its leases are lost", "pool", pool)
@@ -138,12 +140,14 @@ func (w *worker) serve(ctx context.Context) error {
 
 var errGaveUp = fmt.Errorf("%w: the worker stopped without handing its shards on, and they are free once its lease has run out", ErrUnavailable)
 
-// giveUpIfCutOff runs while the worker stops. Appends wait out any outage, so it might never do so.
-func (w *worker) giveUpIfCutOff(running context.Context) {
+// giveUpIfStalled runs while the worker stops. Appends wait out any outage, so it might never do so.
+func (w *worker) giveUpIfStalled(running context.Context) {
 	c := w.client
 	c.lock()
 	open := slices.ContainsFunc(w.sessions, func(s *Session) bool { return s.core.Err() == nil })
 	extensions := w.extensions()
+	// The handlers have the first lease time.
+	storingAt, stalledFor := c.core.StoringAt(), -c.config.Lease
 	c.unlock()
 	clock.Every(running, c.clock, c.config.Lease, func() {
 		c.lock()
@@ -154,13 +158,16 @@ func (w *worker) giveUpIfCutOff(running context.Context) {
 			return
 		}
 		newest := w.sessions[len(w.sessions)-1].core
+		if stalledFor += c.config.Lease; storingAt != c.core.StoringAt() {
+			storingAt, stalledFor = c.core.StoringAt(), 0
+		}
 		lapsed := newest.Remaining() == 0 && extensions == before
 		switch {
 		case open && newest.Err() != nil:
 			open = false // the cluster said so within this lease, and may yet answer the appends
 		case open && lapsed && c.driver.Door() != "" && c.core.Door() == holder.DoorWell:
 			open = false // a closing session does not renew, so a slow close looks like an outage, but the door has a leader
-		case lapsed:
+		case lapsed, stalledFor >= longestStall:
 			for _, s := range w.sessions {
 				w.gaveUp = w.gaveUp || !s.finished()
 				s.core.Abort(errGaveUp)

@@ -57,3 +57,18 @@ Refusing both means that every first restore must be told that it is one. That i
 ## A stale read of trimmed events
 
 A server that hears nobody [cannot tell](eased-promises.md#trims-and-stale-reads) whether the others are down or have confirmed a trim. The reader has asked for that server's own view, with a key that the operator named for it. Refusing both ends stale reads.
+
+## A source that has dropped the last stored item
+
+A worker stores items 1 to 3 and stops. In one run the source drops them by age or by compaction. In the other it loses item 3, gives that number to a new item, and then drops
+all three. The next worker sees the same in both. Here we refuse both, since the second run loses an item in silence. `NeverReuses` tells the client that the second cannot happen.
+
+## A cursor that the program makes itself
+
+The service sees only a cursor's bytes, and never the source. A worker that goes on from the number 2 sends the same appends whether or not its source was created again.
+Refusing both means refusing every cursor that is a number, which is right for a source that never reuses one, such as a table with row numbers.
+
+## A restore at a minority of the old addresses
+
+A client hears a stranger at one address, and nothing at the other two. In one run its cluster is gone. In the other it is cut off from two sound servers, and a rehearsal
+of a restore has the third's address. Giving up in both would let an outage end leases, so the client waits and logs the stranger. A restore at new addresses looks like an outage in any case.

@@ -107,6 +107,23 @@ func theCursorOfAnotherInboxIsRefused(w *world) {
 	w.awaitParcels("a", "x", "y")
 }
 
+// Workers of 0.5.0 saved the number alone.
+func aBareCursorThatFitsTwoInboxesIsRefused(w *world) {
+	w.inbox("departures", "x")
+	w.inbox("arrivals", "a", "b", "c")
+	w.seek("1")
+	d := w.driver(longLease)
+	d.readInbox("arrivals")
+	w.await("the reader stops or reads", func() bool { return len(d.confirmations())+len(w.text("parcels/0")) > 0 })
+	w.equal("the shard", w.text("parcels/0"), "[]")
+	d.awaitStop(1, "driftproof pool seek parcels/block/0 --cursor '1 b10bc22ca203cc53'")
+	w.seek("1 b10bc22ca203cc53")
+	w.awaitParcels("b", "c")
+	w.seek("3") // which the other inbox has never reached
+	w.publish("arrivals", "d")
+	w.awaitParcels("b", "c", "d")
+}
+
 func aTrimmedInboxSaysHowToGoOn(w *world) {
 	w.inbox("arrivals", "a", "b", "c")
 	trim := func(before driftproof.Seq) {

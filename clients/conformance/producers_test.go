@@ -29,6 +29,17 @@ func allRepeatedEventsAreCompared(w *world) {
 	w.equal("the inbox", w.text("arrivals/0"), "[header a b footer more]")
 }
 
+func aCloseReportsRepeatsThatWereNotCompared(w *world) {
+	for _, run := range []struct{ events, want string }{{"abcd", ""}, {"aX", "conflict"}, {"abcd", ""}} {
+		d := w.producer(longLease)
+		d.do(command{Op: "producer", Pool: "arrivals", Shard: "scans.csv"})
+		for _, event := range run.events {
+			d.publish(string(event)).succeeds()
+		}
+		w.equal("the close after "+run.events, d.start(command{Op: "close"}).outcome().Error, run.want)
+	}
+}
+
 // One producer sends events again that the recovery has lost, and another has an event of the lost history on its way.
 func aRecoveryStopsNamedProducers(w *world) {
 	cluster, _ := w.processes(1)

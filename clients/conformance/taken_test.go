@@ -124,6 +124,26 @@ func aCloseGivesUpWithoutProgress(w *world) {
 	w.equal("the close fails", d.start(command{Op: "close"}).outcome().Error != "", true)
 }
 
+func aCloseGivesUpOnAStoppedSet(w *world) {
+	cluster := w.twoSets()
+	w.must(w.client.Admin().DrainSet(w.ctx, 0))
+	addrs := "DRIFTPROOF_ADDR=" + strings.Join(cluster.Addrs(), ",")
+	d, worker := w.driver(shortLease, addrs), w.driver(shortLease, addrs)
+	w.pool(1, 1)
+	working := worker.start(command{Op: "work", Pool: "scans", Items: 1 << 30})
+	worker.awaitTaken(1)
+	d.acquire("dock")
+	d.append("dock", "", "a").succeeds()
+	for _, n := range cluster.Storage {
+		n.Kill()
+	}
+	d.do(command{Op: "send", Shard: "dock", Events: []string{"b"}})
+	time.Sleep(timeToBegin)
+	worker.do(command{Op: "stop"})
+	w.equal("the close fails", d.start(command{Op: "close"}).outcome().Error != "", true)
+	working.fails("unavailable")
+}
+
 func aCloseReportsLostAppends(w *world) {
 	for _, when := range []string{"during", "before", "reported"} {
 		d := w.driver(longLease)

@@ -60,6 +60,10 @@ export class Pipeline {
   #pauseMs = FIRST_PAUSE_MS;
   /** When the wait for the latest reply began. */
   #waitingSince = 0;
+  /** A batch was stored since the last look. */
+  #stored = false;
+  /** The latest batch that was answered must be sent again. */
+  #refused = false;
 
   constructor(doors: Doors, term: Term, set: number, outcomes: Outcomes) {
     this.path = new Path(doors.directory);
@@ -68,6 +72,13 @@ export class Pipeline {
     this.#term = term;
     this.#set = set;
     this.#outcomes = outcomes;
+  }
+
+  /** Says whether it has stored a batch since the last call, or one may be crossing a slow link. */
+  hasProgressed(): boolean {
+    const stored = this.#stored;
+    this.#stored = false;
+    return stored || (this.#active.size > 0 && !this.#refused);
   }
 
   hasRoom(outbox: Outbox): boolean {
@@ -231,6 +242,7 @@ export class Pipeline {
       const code = failure?.error?.code ?? Code.INTERNAL;
       // TRIMMED says that this token has stored the numbers, and the client gave them to this batch alone.
       if (!failure || code === Code.TRIMMED) {
+        [this.#stored, this.#refused] = [true, false];
         this.window.confirm(outbox, batch.made);
         this.#resting.delete(outbox);
         if (!outbox.pending) this.remove(outbox);
@@ -242,9 +254,10 @@ export class Pipeline {
       } else if (!isTemporary(code)) {
         this.#outcomes.failed(outbox, fromService(failure.error));
       } else if (failure.setStopped) {
+        this.#refused = true;
         this.#park(outbox);
       } else if (!this.#resting.has(outbox)) {
-        this.#stalled = true;
+        this.#refused = this.#stalled = true;
       }
     }
   }

@@ -1,6 +1,7 @@
 import { checkInteger, checkName, copyEvents, type Events } from "./checks.js";
 import type { Doors } from "./doors.js";
 import { closed, DriftproofError, invalid } from "./errors.js";
+import type { PublishResponse } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Abortable } from "./reads.js";
 import type { Settings } from "./settings.js";
 import { Condition, turnIfDue, within } from "./waiting.js";
@@ -43,6 +44,8 @@ export class Producer {
   readonly id: string;
   readonly #all: Producers;
   readonly #inbox: string;
+  /** The inbox compares all of its repeats together, once it has reached this number. */
+  readonly #comparedAt: number;
   readonly #unsent: Batch[] = [];
   readonly #answered = new Condition();
   #joined = LEAST_JOINED;
@@ -54,10 +57,11 @@ export class Producer {
   #failure: unknown;
 
   /** @internal */
-  constructor(all: Producers, inbox: string, id: string, first: number, mark: string) {
-    this.id = id;
+  constructor(all: Producers, inbox: string, found: PublishResponse, first: number) {
+    this.id = found.producer;
+    this.#comparedAt = first === 1 ? Number(found.next) : 0;
     this.#all = all;
-    this.#mark = mark;
+    this.#mark = found.mark;
     this.#inbox = inbox;
     this.#next = this.#stored = first;
   }
@@ -160,6 +164,7 @@ export class Producer {
     });
     this.#mark = reply.mark;
     this.#stored += events.length;
+    settings.unreported.noteRepeats(this, 2 < this.#stored && this.#stored < this.#comparedAt);
     this.#size -= size;
     this.#all.confirmedAt = performance.now();
     const fitting = (size * settings.leaseMs) / 4 / (this.#all.confirmedAt - began);
@@ -208,12 +213,11 @@ export class Producers {
       throw invalid("a producer takes at most one of first and resume, and either needs an id");
     const from = checkInteger("first", first ?? 1, 1);
     const request = { inbox, producer: id ?? "" };
-    const { producer, next, mark } = await this.doors.call((service, call) => service.publish(request, call), {
-      signal,
-    });
+    const found = await this.doors.call((service, call) => service.publish(request, call), { signal });
+    const { next } = found;
     if (from > next)
       throw new DriftproofError("conflict", `the inbox expects this producer's number ${next}, and not ${from}`);
-    return new Producer(this, inbox, producer, resume ? Number(next) : from, mark);
+    return new Producer(this, inbox, found, resume ? Number(next) : from);
   }
 
   /** Waits for all that they have taken, or else stops them once none of it has been confirmed for a lease time. */

@@ -51,6 +51,10 @@ export class Session {
     return !this.error && !this.#closing;
   }
 
+  hasProgressed(): boolean {
+    return this.#pipelines.filter((pipeline) => pipeline.hasProgressed()).length > 0;
+  }
+
   /** After two lease times with no claim, any lease that was revoked has expired. */
   closeWhenIdle(): void {
     const timer = setInterval(
@@ -236,25 +240,35 @@ export class Session {
   }
 }
 
-/** Bounds a shutdown, since appends wait out any outage. It throws if the cluster was out of reach for a whole lease. */
+/** A shutdown waits so long for progress, in whole lease times. */
+const LONGEST_STALL_MS = 10_000;
+
+/** Bounds a shutdown, since appends wait out any outage. It throws if the cluster is out of reach, or stores nothing. */
 export async function shutDown(sessions: readonly Session[], leaseMs: number, first?: Promise<unknown>): Promise<void> {
-  const anyOpen = () => sessions.some((session) => !session.error);
+  const anyLive = () => sessions.some((session) => !session.error);
   const extensions = () => sessions.reduce((sum, { term }) => sum + term.extensions, 0);
-  let wasOpen = anyOpen();
-  let before = extensions();
+  let [wasLive, wasOpen, before, stalledForMs] = [anyLive(), true, extensions(), 0];
   let failure: DriftproofError | undefined;
-  const timer = setInterval(() => {
-    // If the cluster has ended the session within this lease, it may yet answer the appends.
-    const justEnded = wasOpen && !anyOpen();
-    wasOpen = anyOpen();
-    const extended = extensions() !== before;
-    before = extensions();
-    if (justEnded || extended || sessions.some((session) => !session.error && session.term.remaining() > 0)) return;
+  const giveUp = (cause: string) => {
     for (const session of sessions.filter(({ finished }) => !finished)) {
-      const message = "the cluster is out of reach, so the shards are free only once their lease has run out";
-      failure ??= new DriftproofError("unavailable", message);
+      failure ??= new DriftproofError(
+        "unavailable",
+        `${cause}, so the shards are free only once their lease has run out`,
+      );
       session.abort(failure);
     }
+  };
+  const timer = setInterval(() => {
+    // If the cluster has ended the session within this lease, it may yet answer the appends.
+    const justEnded = wasLive && !anyLive();
+    const extended = extensions() !== before;
+    const progressed = sessions.filter((session) => session.hasProgressed()).length > 0;
+    stalledForMs = progressed || wasOpen ? 0 : stalledForMs + leaseMs;
+    [wasLive, wasOpen, before] = [anyLive(), sessions.some(({ open }) => open), extensions()];
+    if (justEnded) return;
+    if (!extended && !sessions.some((session) => !session.error && session.term.remaining() > 0))
+      giveUp("the cluster is out of reach");
+    else if (stalledForMs >= LONGEST_STALL_MS) giveUp("the cluster has stopped storing the appends");
   }, leaseMs);
   try {
     await first;

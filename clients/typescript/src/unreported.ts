@@ -1,11 +1,15 @@
+import { DriftproofError } from "./errors.js";
+
 /** Keeps, for a close to report, the failures of events that leases and producers had taken. */
 export class Unreported {
   /** From then on it keeps even those that a call reports too. */
   closing = false;
   readonly #failures = new Map<object, unknown>();
   readonly #told = new WeakSet<object>();
+  readonly #repeating = new Map<object, string>();
 
   note(of: object, failure: unknown): void {
+    this.#repeating.delete(of);
     if ((this.closing || !this.#told.has(of)) && !this.#failures.has(of)) this.#failures.set(of, failure);
   }
 
@@ -15,7 +19,20 @@ export class Unreported {
     if (!this.closing) this.#failures.delete(of);
   }
 
+  /** Notes whether a producer has had repeats confirmed which the inbox has yet to compare. */
+  noteRepeats(producer: { id: string }, uncompared: boolean): void {
+    if (uncompared) this.#repeating.set(producer, producer.id);
+    else this.#repeating.delete(producer);
+  }
+
   throwFirst(): void {
     for (const failure of this.#failures.values()) throw failure;
+    for (const id of this.#repeating.values()) {
+      throw new DriftproofError(
+        "conflict",
+        `the producer ${JSON.stringify(id)} stopped before the last event that its id had published, so its events ` +
+          "were not compared: if they are other events, they are not stored, and need a new id",
+      );
+    }
   }
 }

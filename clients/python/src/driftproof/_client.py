@@ -17,7 +17,7 @@ from ._lease import Lease
 from ._named import Named
 from ._producer import Producer, Producers
 from ._reads import FeedPage, MarkedEvent, ShardInfo
-from ._session import SessionSettings, Takes, giving_up_if_cut_off
+from ._session import SessionSettings, Takes, giving_up_if_stalled
 from ._settings import Access, boot_clock, check_name
 from ._subjects import check_subject
 from ._work import Handler, Worker
@@ -122,7 +122,7 @@ class Client:
             for worker in list(self._workers.values()):
                 await worker.handed_on.wait()
             self._producers.seal()
-            with giving_up_if_cut_off(sessions, self._settings.lease):
+            with giving_up_if_stalled(sessions, self._settings.lease):
                 await asyncio.gather(*[session.close() for session in sessions])
                 await self._producers.flush()
         finally:

@@ -57,6 +57,12 @@ class Pipeline:
         self._resting: set[Outbox] = set()  # those that a stopped set has refused, until their pause ends
         self._pause = FIRST_PAUSE
         self._waiting_since = 0.0  # for the latest reply
+        self._stored = self._refused = False  # a batch, since the last look; the latest batch that was answered
+
+    def has_progressed(self) -> bool:
+        """Say whether it has stored a batch since the last call, or one may be crossing a slow link."""
+        stored, self._stored = self._stored, False
+        return stored or (bool(self._active) and not self._refused)
 
     def has_room(self, outbox: Outbox) -> bool:
         return self._term.remaining() > 0 and self.window.has_room(outbox)
@@ -196,6 +202,7 @@ class Pipeline:
     ) -> None:
         # TRIMMED says that this token has stored the numbers, and the client gave them to this batch alone.
         if failure is None or failure.error.code == pb.CODE_TRIMMED:
+            self._stored, self._refused = True, False
             self.window.confirm(outbox, batch.made)
             self._resting.discard(outbox)
             if not outbox.pending:
@@ -210,9 +217,10 @@ class Pipeline:
         elif failure.error.code not in (pb.CODE_UNAVAILABLE, pb.CODE_OUT_OF_ORDER, pb.CODE_INTERNAL):
             self._failed(outbox, exception_for(failure.error))
         elif failure.set_stopped:
+            self._refused = True
             self._park(outbox)
         elif outbox not in self._resting:
-            self._stalled = True
+            self._refused = self._stalled = True
 
     def _park(self, outbox: Outbox) -> None:
         if not outbox.parked:

@@ -42,13 +42,14 @@ class Producer:
     stored: int
     """One past the last number that is known to be durable."""
 
-    def __init__(self, producers: "Producers", inbox: str, producer: str, first: int, mark: str) -> None:
-        self.id, self.next, self.stored = producer, first, first
+    def __init__(self, producers: "Producers", inbox: str, found: pb.PublishResponse, first: int) -> None:
+        self.id, self.next, self.stored = found.producer, first, first
+        self._compared_at = found.next if first == 1 else 0  # the inbox compares all of its repeats together
         self._all, self._inbox, self._turn, self._report = producers, inbox, Slice(), Report()
         self._line: deque[_Waiter] = deque()  # the first is a `send`
         self._unsent: deque[tuple[tuple[Data, ...], int]] = deque()
         self._size, self._joined = 0, _LEAST_JOINED
-        self._answered, self._mark = Signal(), mark
+        self._answered, self._mark = Signal(), found.mark
         self._failure: DriftproofError | None = None
 
     async def send(self, *events: Data) -> int:
@@ -167,6 +168,7 @@ class Producer:
         put_events(request, events)
         reply = await self._all.doors.call("Publish", request, pb.PublishResponse)
         self.stored, self._mark = reply.next, reply.mark
+        self._all.unreported.note_repeats(self._report, self.id, 2 < self.stored < self._compared_at)
         self._size -= size
         self._all.confirmed_at = now()
         self._joined = int(max(_LEAST_JOINED, min(most, size * self._all.lease / 4 / max(now() - began, 1e-6))))
@@ -201,7 +203,7 @@ class Producers:
         found = await self.doors.call("Publish", pb.PublishRequest(inbox=inbox, producer=producer), pb.PublishResponse)
         if first and first > found.next:
             raise ConflictError(f"the inbox expects this producer's number {found.next}, and not {first}")
-        return Producer(self, inbox, found.producer, found.next if resume else first or 1, found.mark)
+        return Producer(self, inbox, found, found.next if resume else first or 1)
 
     def seal(self) -> None:
         self.sealed, self.confirmed_at = True, now()

@@ -37,6 +37,7 @@ from ._unreported import Unreported
 from .v1 import driftproof_pb2 as pb
 
 _REVOKED = "the service has ended the lease's token"
+_LONGEST_STALL = 10.0  # a shutdown waits so long for progress, in whole lease times
 
 Kind = Literal["acquire", "try", "release", "join", "leave"]
 Takes = Literal["shards", "blocks", "shares"]
@@ -121,6 +122,9 @@ class Session:
     def finished(self) -> bool:
         """Whether it has ended, and each of its appends has an outcome."""
         return self.error is not None and not self._settling.pending
+
+    def has_progressed(self) -> bool:
+        return sum(pipeline.has_progressed() for pipeline in self._pipelines.values()) > 0
 
     def _start(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run a part of the session. If that fails, the session ends."""
@@ -435,30 +439,38 @@ class Session:
 
 
 @contextlib.contextmanager
-def giving_up_if_cut_off(sessions: list[Session], lease: float) -> Iterator[None]:
+def giving_up_if_stalled(sessions: list[Session], lease: float) -> Iterator[None]:
     """Appends wait out any outage, so this bounds a shutdown. It raises UnavailableError if it had to step in."""
-    error = UnavailableError("the cluster is out of reach, so the shards are free only once their lease has run out")
-    gave_up = False
+    failure: UnavailableError | None = None
+
+    def give_up(cause: str) -> None:
+        nonlocal failure
+        for session in sessions:
+            if not session.finished:
+                failure = failure or UnavailableError(
+                    f"{cause}, so the shards are free only once their lease has run out"
+                )
+                session.abort(failure)
 
     async def watch() -> None:
-        nonlocal gave_up
+        stalled_for = 0.0
         while True:
-            was_open = any(not s.error for s in sessions)
+            was_live, was_open = any(not s.error for s in sessions), any(s.is_open for s in sessions)
             extensions = sum(s.term.extensions for s in sessions)
             await asyncio.sleep(lease)
-            if sum(s.term.extensions for s in sessions) != extensions:
-                continue
-            if was_open and all(s.error for s in sessions):
+            stalled_for = 0 if sum(s.has_progressed() for s in sessions) or was_open else stalled_for + lease
+            if was_live and all(s.error for s in sessions):
                 continue  # the cluster said so within this lease, and may yet answer the appends
-            if not any(not s.error and s.term.remaining() for s in sessions):
-                for session in sessions:
-                    gave_up |= not session.finished
-                    session.abort(error)
+            extended = sum(s.term.extensions for s in sessions) != extensions
+            if not extended and not any(not s.error and s.term.remaining() for s in sessions):
+                give_up("the cluster is out of reach")
+            elif stalled_for >= _LONGEST_STALL:
+                give_up("the cluster has stopped storing the appends")
 
     watcher = asyncio.create_task(watch())
     try:
         yield
     finally:
         watcher.cancel()
-    if gave_up:
-        raise error
+    if failure:
+        raise failure

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from ._errors import DriftproofError
+from ._errors import ConflictError, DriftproofError
 
 
 @dataclass(eq=False, slots=True)
@@ -18,8 +18,10 @@ class Unreported:
     def __init__(self) -> None:
         self.closing = False  # from then on it keeps even those that a call raises too
         self._failures: dict[Report, DriftproofError] = {}
+        self._repeating: dict[Report, str] = {}
 
     def note(self, of: Report, failure: DriftproofError) -> None:
+        self._repeating.pop(of, None)
         if self.closing or not of.made:
             self._failures.setdefault(of, failure)
 
@@ -28,6 +30,18 @@ class Unreported:
         if not self.closing:
             self._failures.pop(of, None)
 
+    def note_repeats(self, of: Report, producer: str, uncompared: bool) -> None:
+        """Note whether a producer has had repeats confirmed which the inbox has yet to compare."""
+        if uncompared:
+            self._repeating[of] = producer
+        else:
+            self._repeating.pop(of, None)
+
     def raise_first(self) -> None:
         for failure in self._failures.values():
             raise failure
+        for producer in self._repeating.values():
+            raise ConflictError(
+                f"the producer {producer!r} stopped before the last event that its id had published, so its events "
+                "were not compared: if they are other events, they are not stored, and need a new id"
+            )

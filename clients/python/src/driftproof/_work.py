@@ -10,7 +10,7 @@ from ._doors import Doors
 from ._errors import AppendError, ClosedError, LostError, SessionEndedError
 from ._forks import spare_forked_children
 from ._lease import Lease
-from ._session import Session, SessionSettings, Takes, giving_up_if_cut_off
+from ._session import Session, SessionSettings, Takes, giving_up_if_stalled
 from ._tasks import Tasks, log, wait_for_either, wait_up_to
 from ._unreported import Report
 
@@ -57,13 +57,12 @@ class Worker:
                     break
                 log.warning("the session in pool %r has ended, and its leases are lost", self._pool)
             self.stop.set()
-            with giving_up_if_cut_off(self._sessions, self._settings.lease):
+            with giving_up_if_stalled(self._sessions, self._settings.lease):
                 session.leave(self._pool)  # before any release, so that no shard that is handed on comes back
                 for lease in list(session.leases.values()):
                     lease._drain()
                 await self._await_handlers(session)
-                for each in self._sessions:
-                    await each.close()
+                await asyncio.gather(*[each.close() for each in self._sessions])
             self.handed_on.set()  # a handler that is still running may be waiting for the client's close
             await self._handlers.wait()
             if session.error and not isinstance(session.error, ClosedError | SessionEndedError):

@@ -70,7 +70,7 @@ public final class Membership {
       return;
     }
     stopping = true;
-    sessions.giveUpIfCutOff(scope);
+    sessions.giveUpIfStalled(scope);
     // This goes before any release, so that no shard that is handed on comes back.
     session.commands.changePool(join.toBuilder().setLeave(true).build());
     session.holdings.all().forEach(Grant::drain);

@@ -39,8 +39,8 @@ public final class Parts {
     return worker;
   }
 
-  public Publisher publisher(PublishRequest from) {
-    return new Publisher(setup, publishers, from);
+  public Publisher publisher(PublishRequest from, long firstLacking) {
+    return new Publisher(setup, publishers, from, firstLacking);
   }
 
   /** Stops the work, for a thread that will wait for the end. */
@@ -80,7 +80,7 @@ public final class Parts {
               failure = gaveUp;
               scope.run(then);
             });
-    named.sessions().giveUpIfCutOff(releasing);
+    named.sessions().giveUpIfStalled(releasing);
     named.sessions().close(releasing, () -> scope.run(then));
   }
 

@@ -58,10 +58,22 @@ final class Pipeline {
 
   private final Set<Wakeup> waitingForRoom = new LinkedHashSet<>();
 
+  private boolean storedSinceLook;
+
+  /** The latest batch that was answered must be sent again. */
+  private boolean refused;
+
   Pipeline(Session session, int set) {
     this.session = session;
     this.set = set;
     sender = new Sender(session, this, "appends to set " + set);
+  }
+
+  /** Says whether it has stored a batch since the last call, or one may be crossing a slow link. */
+  boolean hasProgressed() {
+    boolean stored = storedSinceLook;
+    storedSinceLook = false;
+    return stored || (!pending.isEmpty() && !refused);
   }
 
   boolean hasRoom(Outbox outbox) {
@@ -201,6 +213,8 @@ final class Pipeline {
   private void stored(Joined batch, int inSet) {
     Outbox outbox = batch.outbox();
     window.confirm(batch);
+    storedSinceLook = true;
+    refused = false;
     resting.remove(outbox);
     if (!outbox.isPending()) {
       pending.remove(outbox);
@@ -228,8 +242,10 @@ final class Pipeline {
       session.holdings.giveUp(
           outbox, code == Code.CODE_FENCED ? Errors.revoked() : Errors.from(failure.getError()));
     } else if (failure.getSetStopped()) {
+      refused = true;
       park(outbox);
     } else {
+      refused = true;
       return !resting.contains(outbox);
     }
     return false;

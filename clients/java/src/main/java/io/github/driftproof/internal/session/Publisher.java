@@ -62,6 +62,10 @@ public final class Publisher {
   private final Unreported.Report report;
   private final Deque<Batch> unsent = new ArrayDeque<>();
   private final Deque<Wait> waits = new ArrayDeque<>();
+
+  /** The inbox compares all of its repeats together, once it has reached this number. */
+  private final long comparedAt;
+
   private String mark;
   private long next;
   private long stored;
@@ -69,8 +73,11 @@ public final class Publisher {
   private int joined = LEAST_JOINED;
   private DriftproofException failure;
 
-  /** Takes a request with the inbox, the producer, its first number and its mark. */
-  Publisher(Setup setup, Publishers all, PublishRequest from) {
+  /**
+   * Takes a request with the inbox, the producer, its first number and its mark, and the first
+   * number that the inbox lacks.
+   */
+  Publisher(Setup setup, Publishers all, PublishRequest from, long firstLacking) {
     this.all = all;
     this.from = from;
     doors = setup.doors();
@@ -82,6 +89,7 @@ public final class Publisher {
     next = from.getNumber();
     stored = next;
     mark = from.getMark();
+    comparedAt = next == 1 ? firstLacking : 0;
   }
 
   public long next() {
@@ -223,6 +231,7 @@ public final class Publisher {
 
   private void confirm(Batch call) {
     stored += call.entries.size();
+    report.noteRepeats(from.getProducer(), 2 < stored && stored < comparedAt);
     size -= call.size;
     all.noteProgress();
     if (!unsent.isEmpty()) {

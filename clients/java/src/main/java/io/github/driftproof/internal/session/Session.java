@@ -67,6 +67,10 @@ public final class Session {
     return error != null && !settling.isPending();
   }
 
+  boolean hasProgressed() {
+    return !pipelines.values().stream().filter(Pipeline::hasProgressed).toList().isEmpty();
+  }
+
   private void open() {
     var request =
         OpenSessionRequest.newBuilder()

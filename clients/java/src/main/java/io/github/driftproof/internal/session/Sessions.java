@@ -14,6 +14,9 @@ import java.util.function.Predicate;
  * Sessions that are shut down together. Appends wait out any outage, so this puts a bound on that.
  */
 public final class Sessions {
+  /** A shutdown waits so many seconds for progress, in whole lease times. */
+  private static final double LONGEST_STALL = 10;
+
   private final Setup setup;
   private final List<Session> sessions = new ArrayList<>();
   private DriftproofException gaveUp;
@@ -34,29 +37,42 @@ public final class Sessions {
   }
 
   /**
-   * Aborts the sessions once the cluster has been out of reach for a whole lease, while the scope
-   * lasts.
+   * Aborts the sessions if the cluster is out of reach or stores nothing, while the scope lasts.
    */
-  public void giveUpIfCutOff(Scope scope) {
+  public void giveUpIfStalled(Scope scope) {
+    watch(scope, 0);
+  }
+
+  private void watch(Scope scope, double stalledBefore) {
     boolean wasLive = anyLive(session -> true);
+    boolean wasOpen = !open().isEmpty();
     long before = extensions();
     scope.after(
         setup.lease(),
         () -> {
+          boolean progressed = !sessions.stream().filter(Session::hasProgressed).toList().isEmpty();
+          double stalledFor = progressed || wasOpen ? 0 : stalledBefore + setup.lease();
           // A cluster that has ended the sessions within this lease may yet answer their appends.
-          boolean heard = extensions() != before || (wasLive && !anyLive(session -> true));
-          if (!heard
-              && !anyLive(session -> session.term.isHeld())
-              && !sessions.stream().allMatch(Session::isFinished)) {
-            gaveUp =
-                Errors.of(
-                    ErrorCode.UNAVAILABLE,
-                    "the cluster is out of reach, so the shards are free only once their lease has"
-                        + " run out");
-            abort(gaveUp);
+          if (!wasLive || anyLive(session -> true)) {
+            if (extensions() == before && !anyLive(session -> session.term.isHeld())) {
+              giveUp("the cluster is out of reach");
+            } else if (stalledFor >= LONGEST_STALL) {
+              giveUp("the cluster has stopped storing the appends");
+            }
           }
-          giveUpIfCutOff(scope);
+          watch(scope, stalledFor);
         });
+  }
+
+  private void giveUp(String cause) {
+    if (!sessions.stream().allMatch(Session::isFinished)) {
+      gaveUp =
+          Errors.of(
+              ErrorCode.UNAVAILABLE,
+              "%s, so the shards are free only once their lease has run out",
+              cause);
+      abort(gaveUp);
+    }
   }
 
   private boolean anyLive(Predicate<Session> test) {

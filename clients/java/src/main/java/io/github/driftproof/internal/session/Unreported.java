@@ -1,6 +1,8 @@
 package io.github.driftproof.internal.session;
 
 import io.github.driftproof.DriftproofException;
+import io.github.driftproof.ErrorCode;
+import io.github.driftproof.internal.core.Errors;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -8,6 +10,7 @@ import java.util.Optional;
 /** Keeps, for a close to throw, the failures of events that leases and producers had taken. */
 public final class Unreported {
   private final Map<Report, DriftproofException> failures = new LinkedHashMap<>();
+  private final Map<Report, String> repeating = new LinkedHashMap<>();
   private boolean closing;
 
   /** That of one lease or producer. */
@@ -15,8 +18,18 @@ public final class Unreported {
     private boolean made;
 
     void note(DriftproofException failure) {
+      repeating.remove(this);
       if (closing || !made) {
         failures.putIfAbsent(this, failure);
+      }
+    }
+
+    /** Notes whether a producer has had repeats confirmed which the inbox has yet to compare. */
+    void noteRepeats(String producer, boolean uncompared) {
+      if (uncompared) {
+        repeating.put(this, producer);
+      } else {
+        repeating.remove(this);
       }
     }
 
@@ -39,6 +52,17 @@ public final class Unreported {
   }
 
   Optional<DriftproofException> first() {
-    return failures.values().stream().findFirst();
+    return failures.values().stream()
+        .findFirst()
+        .or(() -> repeating.values().stream().findFirst().map(Unreported::uncompared));
+  }
+
+  private static DriftproofException uncompared(String producer) {
+    return Errors.of(
+        ErrorCode.CONFLICT,
+        "the producer \"%s\" stopped before the last event that its id had published, so its events"
+            + " were not compared: if they are other events, they are not stored, and need a new"
+            + " id",
+        producer);
   }
 }

@@ -1,0 +1,29 @@
+# A producer that stopped among its repeats was never told
+
+## Found by
+
+A review of the running checksum.
+
+## How it showed
+
+Under an id that had published `a b c d`, a process published `a X` and closed. Every call succeeded, and `X` was not stored.
+
+## Cause
+
+The inbox compares repeats only when a sender reaches the latest stored event. Only the command `publish` checked that it had.
+
+## Fix
+
+In all four clients, a close fails with a conflict if a producer began at 1 and stopped among its repeats.
+
+The publish of `X` itself is still confirmed, so this stays a known issue. It cannot wait for the comparison, since a program may send its next event only once this one
+is confirmed. To judge `X` alone the inbox needs a checksum for each number. In the state that has no bound, and beside the events it would change the format of runs and go with
+each trim. Refusing repeats that cannot be compared would end going on after a crash. A producer that begins after 1 is not reported, since repeating one old call is its ordinary use.
+
+## Cost
+
+A program that is stopped while it replays the right events gets this error too.
+
+## Test
+
+`ACloseReportsRepeatsThatWereNotCompared` in clients/conformance, for all four clients.
