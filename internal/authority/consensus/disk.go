@@ -75,7 +75,7 @@ func (d *Disk) Write(w *Write) error {
 	if w.members != nil {
 		w.recordErr = writeRecord(d.record, w.members)
 	}
-	acked := describe(d.log)
+	acked := describe(d.log, w.history)
 	d.acked.latest.Store(&acked)
 	return d.witness.record(acked)
 }

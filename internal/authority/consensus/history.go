@@ -163,6 +163,7 @@ func (h *history) enter(c *Core, theirs *pb.History, later epoch.Chain) {
 	}
 	c.logger.Info("entering a new epoch", "epoch", epoch.Name(later.ID()), "fork", later.Last().Fork)
 	c.forgetPeers()
+	c.trust.forgetAcceptedLoss(c)
 	if c.leader != 0 && c.state.Term >= later.Last().Term {
 		c.adoptTerm(c.state.Term + 1)
 	}

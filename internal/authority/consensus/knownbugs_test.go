@@ -86,29 +86,3 @@ func TestKnownBugVouchOfAnAbsentServerStartsALaterRecovery(t *testing.T) {
 	w.settle()
 	knownbug.Expect(t, len(w.epochs()) > 0, "a power cut with five sound disks has begun a recovery")
 }
-
-func TestKnownBugRecordOfAnAbsentServerDemandsASecondRecovery(t *testing.T) {
-	elects := func(keepsItsRecord bool) bool {
-		w := recordingWorld(t, 3)
-		w.load = 0
-		w.run(100 * ms)
-		old, parted, absent := w.images(), w.committed, w.servers[3]
-		w.load = 1
-		w.run(3 * time.Second)
-		w.blackout()
-		each(w.all()[:2], old)
-		w.giveUpHistory(parted)
-		each(w.all()[:2], (*server).start, (*server).vouch)
-		w.settle()
-		w.blackout()
-		if absent.wipe(); !keepsItsRecord {
-			absent.record = nil
-		}
-		each(w.all(), (*server).start)
-		return w.elects()
-	}
-	if !elects(false) {
-		t.Fatal("there is no leader even without that record")
-	}
-	knownbug.Expect(t, !elects(true), "the servers wait for an entry that a recovery gave up")
-}

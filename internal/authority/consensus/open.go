@@ -84,6 +84,7 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	}
 	if err == nil {
 		err = c.record.open(c, cfg.Record, l.Mark())
+		c.trust.forgetAcceptedLoss(c)
 	}
 	if err == nil {
 		c.keepIncarnations, c.keepLead = w.keepIncarnations, w.keepLead

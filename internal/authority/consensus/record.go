@@ -112,9 +112,7 @@ func (r *record) checkAcked(c *Core, acked *witnessRecord, mark wal.Mark) {
 	if !c.state.Lost {
 		c.state.Lost, c.trust.doubt = true, "its record shows that it has lost writes"
 	}
-	if acked.commit.index >= c.state.FloorIndex {
-		c.state.FloorIndex, c.trust.floorTerm = acked.commit.index, acked.commit.term
-	}
+	c.raiseFloor(acked.extent)
 }
 
 func (r *record) checkMembers(c *Core, mark wal.Mark) {
@@ -129,7 +127,7 @@ func (r *record) checkMembers(c *Core, mark wal.Mark) {
 		c.state.Lost, c.trust.doubt = true, "it is from before a change of members"
 	}
 	if index > max(c.state.FloorIndex, c.log.last().index) {
-		c.state.FloorIndex, c.trust.floorTerm = index, 0
+		c.raiseFloor(extent{commit: position{index: index}})
 	}
 }
 

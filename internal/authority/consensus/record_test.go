@@ -83,6 +83,48 @@ func TestRecordsThatAreOutOfDateStopNothing(t *testing.T) {
 	}
 }
 
+func TestWhatAnAbsentServerRemembersDemandsNoSecondRecovery(t *testing.T) {
+	for name, goDown := range map[string]func(*server){"record": (*server).losePower, "witness": (*server).kill} {
+		t.Run(name, func(t *testing.T) {
+			w := recordingWorld(t, 3)
+			w.load = 0
+			w.run(100 * ms)
+			old, parted, absent := w.images(), w.committed, w.servers[3]
+			w.load = 1
+			w.run(3 * time.Second)
+			goDown(absent)
+			each(w.all()[:2], (*server).losePower, old)
+			w.giveUpHistory(parted)
+			each(w.all()[:2], (*server).start, (*server).vouch)
+			w.settle()
+			each(w.all()[:2], (*server).losePower)
+			absent.wipe()
+			each(w.all()[1:], (*server).start)
+			w.run(time.Second)
+			absent.kill() // it has entered the epoch, and reads the same record or witness again
+			each([]*server{absent, w.servers[1]}, (*server).start)
+			w.settle()
+		})
+	}
+}
+
+func TestARecordFromAfterARecoveryStillShowsALoss(t *testing.T) {
+	w := recordingWorld(t, 3)
+	w.blackout()
+	each(w.all()[:2], (*server).start, (*server).vouch)
+	w.settle()
+	w.servers[3].start()
+	w.settle()
+	old := w.images()
+	w.run(100 * ms)
+	w.blackout()
+	each(w.all()[:2], old, func(s *server) { s.record = nil })
+	w.servers[3].wipe()
+	each(w.all(), (*server).start)
+	w.expectNoLeader(3 * time.Second)
+	w.servers[1].expectProblem("server 3 knows that entry")
+}
+
 func (s *server) foundAgain() {
 	s.wipe()
 	s.digest = 0

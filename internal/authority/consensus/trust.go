@@ -32,7 +32,8 @@ type trust struct {
 	// lastAcked is the last entry for which a commit may rest on this server's word, by the witness, or zero.
 	lastAcked position
 	// floorTerm is the term of the state's FloorIndex, or zero if that is not known.
-	floorTerm uint64
+	floorTerm  uint64
+	floorEpoch loggedIn
 }
 
 // sure reports whether the server votes and counts.

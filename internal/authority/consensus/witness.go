@@ -8,6 +8,8 @@ import (
 	"io/fs"
 
 	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -21,12 +23,18 @@ import (
 // A third line is written apart from those, whenever the server commits as the leader:
 //
 //	that commit's index and term as u64, CRC-32C u32
+//
+// A fourth line, which 0.5.0 does not write, says which epoch the first two are of:
+//
+//	the epoch's id u64, CRC-32C of those lines and the id u32
 const (
 	witnessName    = "witness"
 	witnessVersion = 1
 	firstLineSize  = 1 + 4*8 + 4
 	witnessSize    = firstLineSize + 5*8 + 4
 	leadSize       = 2*8 + 4
+	epochLineAt    = witnessSize + leadSize
+	epochLineSize  = 8 + 4
 )
 
 // witnessRecord names the last synced write that the server may have told anyone about. It outlives the
@@ -44,19 +52,33 @@ type witnessRecord struct {
 }
 
 // extent is how far a log had come. Of a witness that an earlier release wrote, only commit's index is known.
-type extent struct{ commit, last position }
+type extent struct {
+	commit, last position
+	epoch        loggedIn
+}
+
+// loggedIn names the epoch that some entries are of. The zero value says that it is not known.
+type loggedIn struct {
+	id    uint64
+	known bool
+}
+
+// isLeftBy reports whether a recovery has ended the epoch. An operator has then accepted the loss of any of its entries.
+func (e loggedIn) isLeftBy(chain epoch.Chain) bool {
+	return e.known && chain.Has(e.id) && chain.RecoveredSince(e.id)
+}
 
 // isMetBy reports whether a log has every committed entry that the earlier one had.
 func (e extent) isMetBy(l *logView) bool {
 	return e.last.term != 0 && !e.last.fresherThan(l.last()) && l.includes(e.commit)
 }
 
-// describe returns the record of a log's last write.
-func describe(log *wal.Log) witnessRecord {
+// describe returns the record of a log's last write, which carried a history.
+func describe(log *wal.Log, h *pb.History) witnessRecord {
 	state := log.State()
 	t := witnessRecord{Mark: log.Mark(), term: state.Term, founding: state.Founding}
 	t.last.index, t.last.term = log.Last()
-	t.commit.index = state.Commit
+	t.commit.index, t.epoch = state.Commit, loggedIn{chainOf(h).ID(), true}
 	t.commit.term, _ = log.Term(state.Commit) // zero if the log begins after it
 	return t
 }
@@ -100,7 +122,7 @@ func openWitness(folder disk.FS) (*witness, *witnessRecord, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	var b [witnessSize]byte
+	var b [epochLineAt + epochLineSize]byte
 	n, _ := file.ReadAt(b[:], 0)
 	return &witness{fs: folder, file: file}, parseWitness(b[:n]), nil
 }
@@ -118,6 +140,9 @@ func parseWitness(b []byte) (record *witnessRecord) {
 		}
 		record, start = t, sum+4
 	}
+	if start == witnessSize && len(b) >= epochLineAt+epochLineSize && le.Uint32(b[epochLineAt+8:]) == epochLineSum(b) {
+		t.epoch = loggedIn{le.Uint64(b[epochLineAt:]), true}
+	}
 	return record
 }
 
@@ -127,17 +152,33 @@ func witnessSum(b []byte) uint32 {
 	return crc32.Update(sum, castagnoli, b[min(firstLineSize, len(b)):])
 }
 
-func (w *witness) record(t witnessRecord) error { return w.write(t.code(), 0) }
+func epochLineSum(b []byte) uint32 {
+	return crc32.Update(witnessSum(b[:witnessSize-4]), castagnoli, b[epochLineAt:][:8])
+}
 
+// record leaves the third line alone.
+func (w *witness) record(t witnessRecord) error {
+	b := t.code()
+	if err := w.write(b[:witnessSize], 0); err != nil || !t.epoch.known {
+		return err
+	}
+	return w.write(b[epochLineAt:], epochLineAt)
+}
+
+// code has zeros for the third line.
 func (t *witnessRecord) code() []byte {
-	b := append(make([]byte, 0, witnessSize), witnessVersion)
+	b := append(make([]byte, 0, epochLineAt+epochLineSize), witnessVersion)
 	for _, line := range t.lines() {
 		for _, n := range line {
 			b = le.AppendUint64(b, *n)
 		}
 		b = le.AppendUint32(b, witnessSum(b))
 	}
-	return b
+	if !t.epoch.known {
+		return b
+	}
+	b = le.AppendUint64(b[:epochLineAt], t.epoch.id)
+	return le.AppendUint32(b, epochLineSum(b))
 }
 
 func (w *witness) keepLead(commit position) error {
@@ -173,7 +214,7 @@ func (w *witness) checkDisk(c *Core, record *witnessRecord, log *wal.Log) (doubt
 		record = nil // it is from an earlier cluster of the same name
 	}
 	if record != nil && record.agrees(mark) && !state.Lost {
-		current := describe(log)
+		current := describe(log, c.writer.savedHistory)
 		current.next = state.Run
 		return "", w.record(current)
 	}
@@ -206,9 +247,7 @@ func (w *witness) checkDisk(c *Core, record *witnessRecord, log *wal.Log) (doubt
 	if record.term > state.Term { // a candidate and its voter may both have lost the term, and it must not be won again
 		state.Term, state.Vote = record.term, 0
 	}
-	if record.commit.index >= state.FloorIndex {
-		state.FloorIndex, c.trust.floorTerm = record.commit.index, record.commit.term
-	}
+	c.raiseFloor(record.extent)
 	if record.Run == mark.Run { // the log's own bookkeeping could yet reach that count
 		err = w.record(witnessRecord{extent: record.extent, term: record.term, founding: record.founding})
 	}
