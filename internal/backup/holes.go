@@ -14,7 +14,7 @@ import (
 type Hole struct {
 	Shard      wire.ShardID
 	First, End wire.Seq
-	// Gap says that the stream keeps its earlier events. Otherwise it has none, or the run is of format version 1, which has no gaps.
+	// Gap says that the stream keeps its earlier events. Otherwise it has none, or the run has been left out.
 	Gap bool
 	// run is the one in which the stream goes on, or that of its last append if it does not.
 	run int
@@ -121,7 +121,7 @@ func (b *Backup) holesOf(id wire.ShardID, held []stretch) (holes []Hole, _ error
 		if s.first < reach {
 			return nil, damaged("it holds event %d of stream %d twice, or past the stream's end", reach-1, id)
 		} else if s.first > reach {
-			holes = append(holes, Hole{id, reach, s.first, i > 0 && s.run >= 0 && b.runs[s.run].Digest != 0, s.run})
+			holes = append(holes, Hole{id, reach, s.first, i > 0 && s.run >= 0, s.run})
 		}
 		reach = s.end
 	}

@@ -44,7 +44,7 @@ func (l *spanList) Events() (events []run.Event, _ error) {
 }
 
 // withRuns returns a backup whose state keeps events 5 to 40 of the stream "kept". A run is written as "1-9 (10-20)",
-// where brackets mark a trimmed span.
+// where brackets mark a trimmed span. One of format version 1 begins with "v1:".
 func withRuns(t *testing.T, v byte, runs []string, changes ...func(*Manifest)) *bytes.Reader {
 	kept, err := os.ReadFile("../testing/operations/testdata/v2.backup")
 	must(t, err)
@@ -67,6 +67,9 @@ func withRuns(t *testing.T, v byte, runs []string, changes ...func(*Manifest)) *
 		extent := run.Extent{After: uint64(i + 1), Through: uint64(i + 2), Digest: 1}
 		if i == len(runs)-1 {
 			extent.Through = c.Index
+		}
+		if rest, old := strings.CutPrefix(text, "v1:"); old {
+			text, extent.Digest = rest, 0
 		}
 		spans := new(spanList)
 		for _, word := range strings.Fields(text) {
@@ -127,6 +130,7 @@ func TestARestoreFitsTheRunsToEachOtherAndToTheState(t *testing.T) {
 		"a change of node":             {version, []string{"(1-35)", "(1-35)", "21-40"}, []string{"", "(1-20)", "(21-35) 36-40"}, 36, 0, false},
 		"a released backup's hole":     {2, []string{"(1-4) 5-20", ""}, []string{"(1-4) 5-20", "[21-40]"}, 5, 1, true},
 		"a hole at the end":            {version, []string{"(1-4) 5-20", ""}, []string{"(1-4) 5-20", "[21-40]"}, 5, 1, true},
+		"holes in runs of format 1":    {version, []string{"v1:(1-4) 5-20", "v1:31-35", "v1:"}, []string{"(1-4) 5-20", "[21-30] 31-35", "[36-40]"}, 5, 2, true},
 		"holes in the middle":          {version, []string{"(1-4) 7-20", "31-40", ""}, []string{"(1-6) 7-20", "[21-30] 31-40", ""}, 7, 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {

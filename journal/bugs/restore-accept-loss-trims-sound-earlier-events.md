@@ -14,7 +14,7 @@ The restore was written before a stream could have a gap, and kept trimming once
 
 ## Fix
 
-Each hole after a kept event becomes a gap, in the run where the stream goes on, or else in that of its last append. A run of format version 1 has no place for one, so its stream is still trimmed, and the list says so beforehand.
+Each hole after a kept event becomes a gap, in the run where the stream goes on, or else in that of its last append. Runs of format version 1 [followed later](restore-accept-loss-trims-before-a-run-of-format-1.md).
 
 ## Cost
 
