@@ -9,12 +9,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
-// digestOf reads all the set's history on this node's disk. It fails unless the object of each archived run is there too, since that is the only copy.
+// digestOf reads all the set's history on this node's disk. It also checks the archive, which has the only copy of the rest.
 func (s *set) digestOf(ctx context.Context, at Checkpoint) (Digest, error) {
 	archived := archiver.Counting(at.Archived)
 	d := digester{ctx: ctx, at: at, Digest: Digest{Archived: archived.Reach(catalog.Origin)}}
@@ -45,14 +46,41 @@ func (s *set) digestOf(ctx context.Context, at Checkpoint) (Digest, error) {
 			return Digest{}, err
 		}
 	}
-	return d.Digest, s.attempt(ctx, func(l *layout) (err error) {
-		for _, r := range archiver.Counting(l.state.GetArchived()) {
-			if r.Events > 0 && err == nil {
-				err = s.archiver.Reach(ctx, r)
+	return d.Digest, s.checkObjects(ctx)
+}
+
+// checkObjects opens the object of each archived run, and reads this node's share of them through. That may take hours,
+// so it looks at the ledger afresh for each, and passes over the failure of one that has been replaced meanwhile.
+func (s *set) checkObjects(ctx context.Context) error {
+	var seen *pb.SetState
+	var archived catalog.Runs
+	next := func(after uint64) (catalog.Run, bool) {
+		if state := s.layout.Load().state; state != seen {
+			seen, archived = state, archiver.Counting(state.GetArchived())
+		}
+		if later := archived.From(after); len(later) > 0 {
+			return later[0], true
+		}
+		return catalog.Run{}, false
+	}
+	members := s.layout.Load().state.GetMembers()
+	for r, ok := next(catalog.Origin); ok; {
+		var err error
+		if r.Events > 0 {
+			err = s.archiver.Reach(ctx, r)
+			if err == nil && (len(members) == 0 || members[hash(r.After)%uint64(len(members))].GetId() == s.cfg.ID) {
+				err = s.archiver.Verify(ctx, r.Info)
 			}
 		}
-		return err
-	})
+		if now, _ := next(r.After); err == nil {
+			r, ok = next(r.Through)
+		} else if now == r || now == (catalog.Run{}) {
+			return err
+		} else {
+			r = now
+		}
+	}
+	return nil
 }
 
 type digester struct {
