@@ -11,6 +11,7 @@ network disk fails for a moment, and three bugs destroyed sound bytes for it. Th
 | A run that a peer asks for | The unread sectors are sent as zeros, since the peer checks every byte and may lack only the rest |
 | A run, in a recovery | The cut waits until the read has failed for 10 s, and then leaves the run to the repairer |
 | A run that is pieced together | An unread sector comes from another copy. If none has it, the file is kept |
+| A storage node's small files and folders, at a start | The node does not start. Nothing is changed |
 
 `disk.ReadAround` is the one function that finds such sectors.
 
@@ -29,4 +30,3 @@ A lone server with a sector that stays unreadable no longer starts. Its operator
 ## What remains
 
 - A server with peers that cannot read the end of its log at a start still records that it has lost writes, and is filled by the others. If that strikes a majority at once, they need a recovery.
-- A storage node takes a small file that it fails to read at a start, such as the latest commit that it has seen, for a missing one. That matters only if all servers' disks have gone back too.

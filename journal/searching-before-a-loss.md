@@ -13,7 +13,7 @@ Eleven bugs came from the lack of that rule. In most, the runbook's own steps de
 | --- | --- | --- |
 | Another object in the archive, if the node has the lost one's index | It overlaps, and both have one digest at some cut | Its events up to that cut are read like a peer's, and the run is written again |
 | The same, if no node has the index | It ends at a known cut | It is copied whole. One that ends elsewhere is refused |
-| An old version in a bucket | It overlaps a committed object that is missing | Refused, since the keys may not be able to read it. No move or erasure deletes it |
+| An old version in a bucket | It overlaps a committed object that is missing or damaged | Refused, since the keys may not be able to read it. No move or erasure deletes it |
 | Another folder of the cluster at the archive's address | The address is listed | Every attach, move and forget takes it over. A loss or an erasure waits for that |
 | A former node's sound run | The node calls in | It is copied, whatever erasures it has missed |
 | A former node's damaged run | The same | It is copied with its damage if that replaces nothing readable, and is otherwise refused |

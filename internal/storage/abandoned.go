@@ -31,8 +31,8 @@ const abandonedCleanFile = "abandoned-erased"
 // noneAbandoned holds an erasure up while the disk has abandoned runs or bundles. They may be last copies, and they may be copies of
 // erased events. A lost history gave its streams ids and numbers of its own, so only an operator can tell.
 func (s *set) noneAbandoned(askedAt uint64) error {
-	if askedAt <= disk.ReadNumber(s.fs, abandonedCleanFile) {
-		return nil
+	if clean, err := disk.ReadNumber(s.fs, abandonedCleanFile); err != nil || askedAt <= clean {
+		return err
 	}
 	count, err := s.catalog.CountAbandoned()
 	if err == nil && count > 0 {

@@ -10,7 +10,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
@@ -36,9 +35,9 @@ type runsAhead struct {
 	lenderIsBehind bool
 }
 
-func (a *runsAhead) open(fs disk.FS) {
+func (a *runsAhead) open(files *smallFiles) {
 	a.changed = wake.NewBell()
-	_, _ = binary.Decode(readChecked(fs, sealedFile), binary.LittleEndian, &a.atStart) // or else it stays zero
+	_, _ = binary.Decode(files.checked(sealedFile), binary.LittleEndian, &a.atStart) // or else it stays zero
 }
 
 // noteLender follows each update. A lender whose log has had a later leader may have parted from the followed one before atStart.

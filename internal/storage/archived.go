@@ -15,7 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/varint"
 )
 
-func newPlaces(cfg *Config) *archiver.Places {
+func newPlaces(cfg *Config) (*archiver.Places, error) {
 	setting := cfg.Archive
 	if cfg.Bucket != nil {
 		setting = cmp.Or(setting, "archive")
@@ -60,8 +60,8 @@ func (r *Remote) FindClaim(ctx context.Context, at *pb.ArchivePlace) (address st
 // archivedSet is what a set shows to its archiver. It implements archiver.Set.
 type archivedSet struct{ s *set }
 
-func newArchiver(s *set) *archiver.Archiver {
-	return archiver.New(archiver.Config{Set: archivedSet{s}, ID: s.id, Catalog: s.catalog, FS: s.fs, Clock: s.cfg.Clock,
+func newArchiver(s *set, marker uint64) *archiver.Archiver {
+	return archiver.New(archiver.Config{Set: archivedSet{s}, ID: s.id, Catalog: s.catalog, Marker: marker, Clock: s.cfg.Clock,
 		Places: s.node.archive, KeepLocal: s.cfg.KeepLocal, ScrubPause: s.cfg.ScrubPause})
 }
 

@@ -1,38 +1,50 @@
 package storage
 
 import (
+	"io"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/storage/archive"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
+	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
-// Such an object cannot be committed, and a node that deleted it might delete a later leader's sound upload of the same name.
-func TestKnownBugAnErasureWaitsForADamagedObjectThatWasNeverCommitted(t *testing.T) {
+func TestAnErasureGetsPastADamagedObjectThatWasNeverCommitted(t *testing.T) {
 	t.Parallel()
-	h, objects, r := newHistory(1, 40), newMem(9), new(record)
-	options := withBucket(archive.Folder{FS: objects})
-	options.KeepLocal = time.Hour
-	n := newNode(t, h, newMem(1), options)
-	h.grow(400)
-	n.settle()
-	must(t, n.tryAttach())
-	must(t, n.archiver.Put(t.Context(), n.runs()[0]))
-	spoiled := objectsIn(objects)[0]
-	must(t, objects.Corrupt(spoiled, 10, 1))
-	h.trimAll()
-	n.eraseDiskFirst()
-	ends := func() bool {
-		for range 4 {
-			n.eraseOnce(true)
-			_ = n.tryArchive(r, true) // which names the object
-		}
-		return n.report().GetArchiveErased() != 0
+	for name, c := range map[string]struct {
+		parts int // of the node's runs, that the object holds
+		trims bool
+	}{"a run that is not due": {1, true}, "a merge": {2, true}, "a merge with nothing to erase": {2, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, objects, r := newHistory(1, 40), newMem(9), new(record)
+			options := withBucket(archive.Folder{FS: objects})
+			options.KeepLocal = time.Hour
+			n := newNode(t, h, newMem(1), options)
+			h.grow(400)
+			n.settle()
+			must(t, n.tryAttach())
+			parts := n.runs()[:c.parts]
+			spoiled := n.archiver.ObjectName(run.Info{Extent: parts.Joined(uint8(c.parts)), Events: uint64(eventsIn(parts)), Bytes: 900})
+			must(t, disk.Replace(objects, spoiled, func(io.Writer) error { return nil }))
+			if c.trims {
+				h.trim(0, h.streams[0].next())
+				h.trimSome()
+			}
+			n.eraseDiskFirst()
+			for round := 0; n.report().GetArchiveErased() == 0; round++ {
+				if n.later += time.Minute; round == 10 {
+					t.Fatalf("the erasure waits: %s", n.problem())
+				}
+				n.eraseOnce(true)
+				_ = n.tryArchive(r, true) // which names the object
+			}
+			if c.trims && slices.Contains(objects.Files(), spoiled) {
+				t.Error("the object has outlasted the erasure")
+			}
+			n.check()
+		})
 	}
-	waits := !ends()
-	if _ = objects.Remove(spoiled); !ends() {
-		t.Fatal("the erasure does not end once the operator has deleted it")
-	}
-	knownbug.Expect(t, waits, "the erasure waits for the operator")
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -186,7 +187,10 @@ func (r round) erase() error {
 	case onDisk:
 		failure = r.endOnDisk(r.ctx, e)
 	case e.GetDisks() == index: // no node has anything else to upload any more
-		failure = r.archiver.EndErasure(r.ctx, index)
+		for _, stray := range r.archiver.UnsoundStrays() {
+			failure = cmp.Or(failure, r.supersede(index, stray, trims()))
+		}
+		failure = cmp.Or(failure, r.archiver.EndErasure(r.ctx, index))
 	}
 	return r.problems.report(erasingRuns, failure)
 }
@@ -240,6 +244,32 @@ func (r round) cleanRun(index uint64, in catalog.Run, trims *trimmedStreams) err
 		r.erasure.markClean(index, clean)
 	}
 	return err
+}
+
+// supersede sees to it that a run of this node supersedes a damaged object that was never committed, since no node may just delete
+// that. The run is written with the latest trims. So if it has as many events as the object, they are the same ones, and none is erased.
+func (r round) supersede(index uint64, stray run.Info, trims *trimmedStreams) error {
+	parts := r.settled().Overlap(stray.After, stray.Through)
+	if trims == nil || len(parts) == 0 || parts.Joined(stray.Level) != stray.Extent || parts[0].Supersedes(stray) || r.erasure.isClean(index, stray) {
+		return nil
+	}
+	c := r.claimToErase(parts)
+	if c == nil {
+		return nil // the next round tries again
+	}
+	defer r.release(c)
+	if !r.hasRoomBeside(c, c.bytes+Reserve) {
+		return errNoRoomFor(catalog.Run{Info: stray}, c.bytes)
+	}
+	made, err := r.rewrite(r.ctx, parts, stray.Level, trims.first)
+	if err != nil || made == (run.Info{}) {
+		return err
+	} else if r.erasure.markClean(index, made); made.Events == stray.Events {
+		r.erasure.markClean(index, stray)
+	} else if made.Events > stray.Events {
+		return fmt.Errorf("the archive holds %s, which is damaged and is of a history that was given up: delete it", r.archiver.ObjectName(stray))
+	}
+	return nil
 }
 
 // endOnDisk removes all but the runs, once those are clean and hold everything through the erasure's second cut.

@@ -1,11 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"path"
 	"slices"
 
@@ -38,16 +40,36 @@ func folderOf(root disk.FS, id wire.SetID) disk.FS {
 	return subFolder{root, setDir(id)}
 }
 
-func hasFiles(folder disk.FS) bool {
-	return slices.ContainsFunc(eventDirs, func(dir string) bool {
-		names, _ := folder.List(dir)
-		return len(names) > 0
-	})
+// hasFiles reports whether a set's folder has events, or one of some other files.
+func hasFiles(folder disk.FS, others ...string) (bool, error) {
+	for _, dir := range append([]string{"."}, eventDirs...) {
+		names, err := folder.List(dir)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return false, err
+		} else if slices.ContainsFunc(names, func(name string) bool { return dir != "." || slices.Contains(others, name) }) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
-// readChecked returns what replaceChecked has written, or nil if the file is missing or damaged.
-func readChecked(fs disk.FS, name string) []byte {
-	coded, _ := disk.ReadFile(fs, name)
+// smallFiles reads the files that a set opens with. It keeps the first failure, after which the set must not open: it would
+// forget what the file says, and soon write over it. See journal/failed-reads.md.
+type smallFiles struct {
+	fs  disk.FS
+	err error
+}
+
+func (f *smallFiles) number(name string) uint64 {
+	n, err := disk.ReadNumber(f.fs, name)
+	f.err = cmp.Or(f.err, err)
+	return n
+}
+
+// checked returns what replaceChecked has written, or nil if the file is missing or damaged.
+func (f *smallFiles) checked(name string) []byte {
+	coded, err := disk.ReadIfPresent(f.fs, name)
+	f.err = cmp.Or(f.err, err)
 	if size := len(coded) - crc32.Size; size > 0 && binary.LittleEndian.Uint32(coded[size:]) == crc32.ChecksumIEEE(coded[:size]) {
 		return coded[:size]
 	}
@@ -55,8 +77,8 @@ func readChecked(fs disk.FS, name string) []byte {
 }
 
 // replaceChecked writes a small file, with a CRC-32 at its end.
-func replaceChecked(fs disk.FS, name string, coded []byte) error {
-	return disk.Replace(fs, name, func(w io.Writer) error {
+func replaceChecked(folder disk.FS, name string, coded []byte) error {
+	return disk.Replace(folder, name, func(w io.Writer) error {
 		_, err := w.Write(binary.LittleEndian.AppendUint32(coded, crc32.ChecksumIEEE(coded)))
 		return err
 	})

@@ -11,7 +11,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/recovery"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
@@ -39,21 +38,15 @@ type follower struct {
 }
 
 // open takes a file that is missing or damaged for none. The folder then enters the cluster's epoch again, which does no harm.
-func (f *follower) open(fs disk.FS) {
+func (f *follower) open(files *smallFiles) {
 	f.changed = wake.NewBell()
-	if h := new(pb.History); wire.ParseMessage(readChecked(fs, epochsFile), h) == nil {
+	if h := new(pb.History); wire.ParseMessage(files.checked(epochsFile), h) == nil {
 		f.epochs = h.GetEpochs()
 	}
-	if l := new(pb.LedgerLoan); wire.ParseMessage(readChecked(fs, followedFile), l) == nil && l.GetLineage() != 0 &&
+	if l := new(pb.LedgerLoan); wire.ParseMessage(files.checked(followedFile), l) == nil && l.GetLineage() != 0 &&
 		(len(f.epochs) == 0 || l.GetEpoch() == f.epochs.ID()) { // or else it is from before the last cut
 		f.seen.Store(l)
 	}
-}
-
-// hasFollowed reports whether a folder may tell of a commit, even if it has no events.
-func hasFollowed(folder disk.FS) bool {
-	names, _ := folder.List(".")
-	return slices.Contains(names, followedFile) || slices.Contains(names, epochsFile)
 }
 
 // refusal returns why the set has stopped, or nil.

@@ -41,7 +41,9 @@ type voter struct {
 	applied atomic.Uint64
 	sealed  uint64
 	// frozen keeps the ledger from being sealed further.
-	frozen   bool
+	frozen bool
+	// later is added to the service time of each poll.
+	later    time.Duration
 	archived []string
 	places   *pb.ArchivePlaces
 	// earlier keeps the archive from being attached, as at version 4.
@@ -149,7 +151,7 @@ func (v *voter) setState() *pb.SetState {
 
 func (n *node) feedTo(host Host) {
 	u := &pb.LedgerUpdate{Set: uint32(n.voter.id), After: max(n.sent, n.sealed), Through: n.applied.Load(), Epoch: n.epochs.ID()}
-	u.ServiceMs = 10 * int64(u.GetThrough()-catalog.Origin)
+	u.ServiceMs = 10*int64(u.GetThrough()-catalog.Origin) + n.later.Milliseconds()
 	if state := n.setState(); n.sent == 0 || !proto.Equal(state, n.sentState) {
 		u.State, n.sentState = state, state
 	}

@@ -234,7 +234,9 @@ func TestANodeRemembersAMoveThatTheLogHasLost(t *testing.T) {
 	must(t, n.tryEmpty(func() {}))
 	after := n.places
 	eventually(t, "it is on the disk", func() bool {
-		saved := archiver.NewPlaces(archiver.PlacesConfig{FS: n.fs}).Known()
+		places, err := archiver.NewPlaces(archiver.PlacesConfig{FS: n.fs})
+		must(t, err)
+		saved := places.Known()
 		return proto.Equal(saved, after)
 	})
 	n.shut()

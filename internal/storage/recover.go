@@ -66,8 +66,8 @@ const oldTrimsFile = "old-trims"
 
 // findOldTrims needs n.recovering, which keeps the set open.
 func (s *set) findOldTrims(ctx context.Context, order recovery.Order) error {
-	if disk.ReadNumber(s.fs, oldTrimsFile) == order.GetOldVouch() {
-		return nil
+	if searched, err := disk.ReadNumber(s.fs, oldTrimsFile); err != nil || searched == order.GetOldVouch() {
+		return err
 	} else if !s.layout.Load().chain.Current {
 		return unavailable(errors.New("it cannot tell yet which runs are of this history"))
 	} else if err := recovery.RollForward(ctx, recovery.Folder{Catalog: s.catalog, Logger: s.problems.logger, Lasts: s.node.failureLasts}, order, s.runs()); err != nil {
@@ -96,8 +96,9 @@ func (s *set) enter(ctx context.Context, order recovery.Order) error {
 		erased = 0
 	}
 	// One that was under way is done again, since the log may have brought its events back. But the lost history's files are rid of them.
-	clean := max(ended, disk.ReadNumber(s.fs, abandonedCleanFile))
-	if err := disk.WriteNumber(s.fs, abandonedCleanFile, min(clean, fork)); err != nil {
+	if clean, err := disk.ReadNumber(s.fs, abandonedCleanFile); err != nil {
+		return err
+	} else if err := disk.WriteNumber(s.fs, abandonedCleanFile, min(max(ended, clean), fork)); err != nil {
 		return err
 	}
 	for _, name := range []string{sealedFile, floorFile} {

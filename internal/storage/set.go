@@ -83,15 +83,20 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	logger := n.cfg.Logger.With("set", id)
 	s := &set{node: n, cfg: &n.cfg, id: id, fs: folderOf(n.cfg.FS, id), toIndex: wake.NewBell(), toPlan: wake.NewBell(),
 		problems: problems{logger: logger}}
-	s.follower.open(s.fs)
-	s.ahead.open(s.fs)
+	files := &smallFiles{fs: s.fs}
+	s.follower.open(files)
+	s.ahead.open(files)
 	s.resting, s.watcher = map[plan.Task]rest{}, peerWatcher{s, map[uint64]*watch{}}
 	s.layout.Store(new(layout))
-	s.erasure.ended.Store(disk.ReadNumber(s.fs, erasedFile))
+	s.erasure.ended.Store(files.number(erasedFile))
+	before, floor, marker := files.number(beganFile), files.number(floorFile), files.number(archiver.MarkerFile)
+	if files.err != nil {
+		return nil, fmt.Errorf("set %d: %w", id, files.err)
+	}
 	if s.catalog, err = catalog.Open(s.fs, logger); err != nil {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
-	s.archiver = newArchiver(s)
+	s.archiver = newArchiver(s, marker)
 	s.repairer = newRepairer(s)
 	var began clock.Instant
 	s.log, err = bundlelog.Open(bundlelog.Config{FS: s.fs, SegmentBytes: n.cfg.SegmentBytes, Written: s.bundlesWritten,
@@ -109,10 +114,10 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 		s.erasure.wasEmpty = err == nil && abandoned == 0
 	}
 	if !s.erasure.wasEmpty {
-		s.erasure.before.Store(disk.ReadNumber(s.fs, beganFile))
+		s.erasure.before.Store(before)
 	}
 	s.salvager = newSalvager(s)
-	s.setFloor(disk.ReadNumber(s.fs, floorFile))
+	s.setFloor(floor)
 	s.ctx, s.stop = context.WithCancel(n.ctx)
 	for _, task := range []func(){s.indexAll, s.keepFollowed, s.keepSealedEnd, s.planAll, s.refill} {
 		s.tasks.Go(task)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,14 +26,22 @@ type oldVersion struct {
 	*fakeS3
 	name string
 	kept atomic.Bool
+	// of, if set, is the version's own name.
+	of atomic.Pointer[string]
 }
 
 func leaveBucket(t *testing.T) (*node, *oldVersion) {
+	n, store := withOldVersion(t, new(record))
+	n.moveTo("b")
+	return n, store
+}
+
+func withOldVersion(t *testing.T, r *record) (*node, *oldVersion) {
 	store := &oldVersion{fakeS3: newFakeS3()}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch body, _ := io.ReadAll(r.Body); {
 		case r.URL.Query().Has("versions") && store.kept.Load():
-			fmt.Fprintf(w, "<ListVersionsResult><Version><Key>c/%s</Key><VersionId>1</VersionId></Version></ListVersionsResult>", store.name)
+			fmt.Fprintf(w, "<ListVersionsResult><Version><Key>c/%s</Key><VersionId>1</VersionId></Version></ListVersionsResult>", *cmp.Or(store.of.Load(), &store.name))
 		case r.URL.Query().Has("versionId"):
 			store.kept.Store(false)
 		default:
@@ -42,7 +51,7 @@ func leaveBucket(t *testing.T) (*node, *oldVersion) {
 	t.Cleanup(server.Close)
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	r, at := new(record), shares{"b": newMem(9)}
+	at := shares{"b": newMem(9)}
 	n := setAt(t, newHistory(1, 40), r, func(address string, folder uint32) (archive.Bucket, error) {
 		if address == "a" {
 			return archive.OpenBucket("s3://bucket?region=test&endpoint="+server.URL, "c")
@@ -50,7 +59,6 @@ func leaveBucket(t *testing.T) (*node, *oldVersion) {
 		return at.open(address, folder)
 	}, "a")[0]
 	store.name = r.runs[0] + ".run"
-	n.moveTo("b")
 	return n, store
 }
 
@@ -190,5 +198,38 @@ func TestAMoveDoesNotAdviseTakingOutAnObjectThatHasSoundEvents(t *testing.T) {
 	must(t, at["a"].Corrupt(objectsIn(at["a"])[0], 10, 1))
 	if err := n.tryEmpty(func() {}); !strings.Contains(fmt.Sprint(err), "leave it there") {
 		t.Errorf("the move gave %v", err)
+	}
+}
+
+func (s *oldVersion) overwrite() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.objects[s.name] = slices.Clone(s.objects[s.name])
+	s.objects[s.name][10] ^= 1
+	s.kept.Store(true)
+}
+
+func TestALossIsRefusedWhileTheBucketKeepsAnOldVersionOfADamagedObject(t *testing.T) {
+	n, store := withOldVersion(t, new(record))
+	for _, damaged := range []bool{true, false} {
+		store.overwrite()
+		if _, err := n.remote.TakeCopies(t.Context(), 0, new(pb.Member)); (pb.CodeOf(err) == pb.Code_CODE_REFUSED) != damaged {
+			t.Errorf("with damage: %v, the search gave %v", damaged, err)
+		}
+	}
+}
+
+func TestAnErasureKeepsTheOldVersionThatADamagedObjectWasMadeFrom(t *testing.T) {
+	r := new(record)
+	n, store := withOldVersion(t, r)
+	n.eraseDiskFirst()
+	n.eraseArchive(r)
+	store.of.Store(new(store.name))
+	store.name = n.archiver.ObjectName(n.runs()[0].Info)
+	for _, damaged := range []bool{true, false} {
+		store.overwrite()
+		if err := n.archiver.EndErasure(t.Context(), n.voter.erasure.GetIndex()); store.kept.Load() != damaged {
+			t.Fatalf("with damage: %v, the erasure gave %v, and the version is kept: %v", damaged, err, store.kept.Load())
+		}
 	}
 }

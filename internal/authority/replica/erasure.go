@@ -29,7 +29,8 @@ func (r *Replica) erasure() *pb.ErasureState {
 // eraseLogs removes set 0's bundles from the Raft log, after each erasure. A snapshot of an earlier
 // release has them until they are sealed, so the log must go back to no snapshot from before that.
 func (r *Replica) eraseLogs() {
-	ended, failing := disk.ReadNumber(r.cfg.FS, logErasedFile), false
+	ended, _ := disk.ReadNumber(r.cfg.FS, logErasedFile) // or else the log is erased again
+	failing := false
 	r.storage.NoteLogErased(ended)
 	clock.Every(r.ctx, r.cfg.Clock, controller.UpkeepPause/2, func() {
 		e := r.erasure()

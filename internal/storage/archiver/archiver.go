@@ -17,7 +17,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 // Level is the lowest of the runs that move to object storage.
@@ -64,8 +63,8 @@ type Config struct {
 	Set     Set
 	ID      wire.SetID
 	Catalog *catalog.Catalog
-	// FS is the set's folder.
-	FS     disk.FS
+	// Marker is the number in the set's MarkerFile, or 0.
+	Marker uint64
 	Clock  clock.Clock
 	Places *Places
 	// KeepLocal is the age, in service time, at which a run moves.
@@ -80,8 +79,6 @@ type Archiver struct {
 	cfg    Config
 	unread unreadObjects
 	opened openedObjects
-	// marker is as in markerFile.
-	marker uint64
 	erased atomic.Pointer[erasedAt]
 	// leads says that this node led the latest round.
 	leads atomic.Bool
@@ -93,6 +90,8 @@ type Archiver struct {
 	collector collector
 	// strays are the objects of this history that an erasure has found, and that were never committed.
 	strays []run.Info
+	// unsound are those of them that cannot be committed, since they do not read back.
+	unsound []run.Info
 }
 
 const failedBlocksKept = 256
@@ -100,7 +99,6 @@ const failedBlocksKept = 256
 // New returns the Archiver of a set. The caller runs OpenObjects and Scrub for as long as the set is open.
 func New(cfg Config) *Archiver {
 	ar := &Archiver{set: cfg.Set, cfg: cfg, collector: collector{late: map[string]bool{}}}
-	ar.marker = disk.ReadNumber(cfg.FS, markerFile)
 	ar.failedBlocks, _ = lru.New[run.Info, int64](failedBlocksKept) // fails only for a size below 1
 	return ar
 }

@@ -132,16 +132,17 @@ func (ar *Archiver) adopt(ctx context.Context, info run.Info, leading bool) erro
 	} else if ok && (r.Level > info.Level || r.Archived && !info.Supersedes(r.Info) && !ar.isSwappedFor(r, info) || leading && improves(r.Info, info)) {
 		return nil
 	}
-	err := ar.fetchIndex(ctx, info)
+	err := ar.FetchIndex(ctx, info)
 	if r.Info == info && errors.Is(err, errUnsound) {
 		if err = ar.putBack(ctx, r); err == nil {
-			err = ar.fetchIndex(ctx, info)
+			err = ar.FetchIndex(ctx, info)
 		}
 	}
 	return err
 }
 
-func (ar *Archiver) fetchIndex(ctx context.Context, info run.Info) error {
+// FetchIndex copies the index of a committed run from its object, unless other runs are in the way.
+func (ar *Archiver) FetchIndex(ctx context.Context, info run.Info) error {
 	if len(ar.set.Runs().Overlap(info.After, info.Through)) < len(ar.cfg.Catalog.Runs().Overlap(info.After, info.Through)) {
 		return nil // runs that may be of another history are in the way
 	}
@@ -180,7 +181,8 @@ func (ar *Archiver) uploadNext(ctx context.Context, archived catalog.Runs) (uplo
 			}
 			h, err := ar.header(r)
 			// What takes an object's place is due at any age, since an erasure may wait for that object to go.
-			if err != nil || !rewritten && h.EndMilli > ar.set.ServiceMilli()-ar.cfg.KeepLocal.Milliseconds() {
+			replaces := rewritten || slices.ContainsFunc(ar.unsound, r.Supersedes)
+			if err != nil || !replaces && h.EndMilli > ar.set.ServiceMilli()-ar.cfg.KeepLocal.Milliseconds() {
 				return err
 			}
 			if err := ar.Upload(ctx, r); err != nil {

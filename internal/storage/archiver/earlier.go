@@ -20,12 +20,13 @@ import (
 // upgraded cluster may attach it, and until then they let a set go on in its node's own setting.
 //
 // In a bucket that sign is a marker: two objects with one random number, or one that an operator has made. A node has the number
-// in markerFile. In a folder, and in a bucket of an older release, it is the committed runs.
+// in MarkerFile. In a folder, and in a bucket of an older release, it is the committed runs.
 
-const markerFile = "archive-marker"
+// MarkerFile lies in the set's folder.
+const MarkerFile = "archive-marker"
 
 // hasEarlierObjects reports whether the set has begun to use some place as its archive.
-func (ar *Archiver) hasEarlierObjects() bool { return ar.marker != 0 || len(ar.earlierRuns()) > 0 }
+func (ar *Archiver) hasEarlierObjects() bool { return ar.cfg.Marker != 0 || len(ar.earlierRuns()) > 0 }
 
 // earlierRuns returns the committed runs that have events. An earlier release uploaded the others anywhere.
 func (ar *Archiver) earlierRuns() catalog.Runs {
@@ -38,7 +39,7 @@ func (ar *Archiver) markerIn(names []string) string {
 	for _, name := range names {
 		stem, isSecond := strings.CutSuffix(name, ".2")
 		number, err := strconv.ParseUint(strings.TrimPrefix(stem, byOperator+"."), 10, 64)
-		if name == byOperator || isSecond && err == nil && (ar.marker == 0 || ar.marker == number) && slices.Contains(names, stem+".1") {
+		if name == byOperator || isSecond && err == nil && (ar.cfg.Marker == 0 || ar.cfg.Marker == number) && slices.Contains(names, stem+".1") {
 			return name
 		}
 	}
@@ -57,7 +58,7 @@ func (ar *Archiver) checkEarlierObjects(names []string, isFolder bool) error {
 			listed++
 		}
 	}
-	if ar.marker == 0 && (listed == len(runs) || isFolder && listed > 0) {
+	if ar.cfg.Marker == 0 && (listed == len(runs) || isFolder && listed > 0) {
 		return nil
 	}
 	return fmt.Errorf("the archive lacks the set's marker or the runs that were moved there: check that it is the right one, and is mounted. "+

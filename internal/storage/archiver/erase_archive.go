@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -86,12 +87,13 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64) error {
 			err = fmt.Errorf("the archive holds %s, which is of a history that was given up: delete it", name)
 		}
 	}
+	ar.unsound = slices.DeleteFunc(ar.unsound, func(info run.Info) bool { return !slices.Contains(ar.strays, info) })
 	if !clean || err != nil {
 		return err
 	}
 	// An object that the listing lacks can still come back, if whoever deleted it failed or died before syncing the folder.
 	if err = at.Sync(); err == nil {
-		err = sparingMissing(lacking(needed, names), dirty, func(match func(string) bool) error { return ar.deleteOldVersions(ctx, at, index, match) })
+		err = ar.eraseVersions(ctx, at, index, needed, names, dirty)
 	}
 	if err == nil {
 		err = ar.cfg.Places.CheckNoOtherFolder(ctx)
@@ -135,10 +137,19 @@ func (ar *Archiver) nextStray(ctx context.Context, committed []string) (string, 
 		info := ar.strays[0]
 		if ar.strays = ar.strays[1:]; !slices.Contains(committed, info.Name()) {
 			if err := ar.CheckHolds(ctx, info); err != nil {
-				return "", fmt.Errorf("an erasure waits for %s, which was never committed, so delete it if it is damaged: %w", ar.ObjectName(info), err)
+				if errors.Is(err, errUnsound) && !slices.Contains(ar.unsound, info) {
+					ar.unsound = append(ar.unsound, info)
+				}
+				return "", fmt.Errorf("an erasure waits for %s, which was never committed: %w", ar.ObjectName(info), err)
 			}
 			return info.Name(), nil
 		}
 	}
 	return "", nil
+}
+
+// UnsoundStrays returns such runs that do not read back. A local run that supersedes one is uploaded at any age, so that the collector deletes it.
+func (ar *Archiver) UnsoundStrays() []run.Info {
+	defer ar.Pause()()
+	return slices.Clone(ar.unsound)
 }

@@ -65,19 +65,21 @@ type storeKey struct {
 }
 
 // NewPlaces returns the places that the node's folder has on record.
-func NewPlaces(cfg PlacesConfig) *Places {
+func NewPlaces(cfg PlacesConfig) (*Places, error) {
 	p := &Places{cfg: cfg, stores: map[storeKey]*archive.Archive{}}
 	if cfg.Bucket != nil {
 		p.stores[storeKey{address: cfg.Setting}] = archive.New(cfg.Bucket, cfg.Clock)
 	}
 	saved := new(pb.ArchivePlaces)
-	if coded, err := disk.ReadFile(cfg.FS, placesFile); err == nil && len(coded) > 4 {
+	if coded, err := disk.ReadIfPresent(cfg.FS, placesFile); err != nil {
+		return nil, err
+	} else if len(coded) > 4 {
 		if body := coded[:len(coded)-4]; slices.Equal(withSum(slices.Clone(body)), coded) && proto.Unmarshal(body, saved) == nil {
 			p.Learn(saved) // or else the ledger says it again
 		}
 	}
 	p.saved = p.Known()
-	return p
+	return p, nil
 }
 
 func withSum(b []byte) []byte {

@@ -21,7 +21,7 @@ import (
 // margin stays free on the disk beside a reassembled run.
 const margin = 64 << 20
 
-// CanReassemble reports whether a run is sealed, and has a sound index.
+// CanReassemble reports whether a run is sealed, and has a sound index of its spans and ranges.
 func (rp *Repairer) CanReassemble(ctx context.Context, r catalog.Run) bool {
 	if !slices.Contains(rp.Set.Settled(), r) {
 		return false
@@ -31,7 +31,7 @@ func (rp *Repairer) CanReassemble(ctx context.Context, r catalog.Run) bool {
 		return false
 	}
 	defer h.Release()
-	return h.Verify(ctx, nil) == nil
+	return h.VerifyContents(ctx, nil) == nil
 }
 
 // reassemble replaces a damaged run. It needs no copy of the events that first says are trimmed.

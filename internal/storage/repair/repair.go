@@ -194,7 +194,7 @@ func (rp *Repairer) repairRun(ctx context.Context, r catalog.Run) error {
 	return nil
 }
 
-// replace installs a peer's copy of a run, or else sorts its window again, or else reassembles it.
+// replace installs a peer's copy of a run, or else sorts its window again, or takes its index from the archive, or else reassembles it.
 func (rp *Repairer) replace(ctx context.Context, r catalog.Run) error {
 	peers, _ := rp.Set.Peers()
 	drafts, err := blob.FromAny(ctx, peers, func(peer *pb.Member) ([]*catalog.Draft, error) {
@@ -207,6 +207,8 @@ func (rp *Repairer) replace(ctx context.Context, r catalog.Run) error {
 	if err == nil {
 		return rp.Set.Install(drafts...)
 	} else if rp.Set.SortAgain(ctx, r) {
+		return nil
+	} else if r.Archived && rp.Archiver.FetchIndex(ctx, r.Info) == nil && rp.Catalog.Verify(ctx, r, nil) == nil {
 		return nil
 	}
 	if slices.Contains(rp.Set.Settled(), r) && !rp.CanReassemble(ctx, r) {

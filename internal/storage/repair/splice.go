@@ -46,7 +46,7 @@ func (rp *Repairer) spliceIndex(ctx context.Context, r catalog.Run) error {
 	}
 	for try := 0; ; try++ {
 		index, err := run.Open(r.Info, io.NewSectionReader(file, size-r.Bytes, r.Bytes))
-		if err == nil && index.Verify(ctx, nil) == nil {
+		if err == nil && index.VerifyContents(ctx, nil) == nil {
 			break
 		} else if file.from[file.last]++; file.from[file.last] == len(file.copies) || try == maxSplices || ctx.Err() != nil {
 			return fmt.Errorf("no node has a sound copy of its index at offset %d", file.last.offset)

@@ -217,6 +217,14 @@ func (r *Reader) VerifyBlock(blocks io.ReaderAt, offset int64) error {
 
 // Verify checks every checksum of the index, and those of the blocks unless blocks is nil.
 func (r *Reader) Verify(ctx context.Context, blocks io.ReaderAt) error {
+	if err := r.VerifyContents(ctx, blocks); err != nil {
+		return err
+	}
+	return r.eachKey(ctx, nil)
+}
+
+// VerifyContents is Verify without the subject index, which writing the run again makes from its events.
+func (r *Reader) VerifyContents(ctx context.Context, blocks io.ReaderAt) error {
 	c := r.Seek(blocks, 0, 0)
 	defer c.Close()
 	for pacer := priority.PacerOf(ctx); c.Next(); {
@@ -240,5 +248,5 @@ func (r *Reader) Verify(ctx context.Context, blocks io.ReaderAt) error {
 			return err
 		}
 	}
-	return r.eachKey(ctx, nil)
+	return nil
 }

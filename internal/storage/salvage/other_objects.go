@@ -55,7 +55,7 @@ func (s *Node) surveySpares(ctx context.Context, r catalog.Run, yield func(Holdi
 func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
 	objects, err := s.Archiver.Objects(ctx)
 	if err == nil {
-		err = s.Archiver.CheckNoOldVersion(ctx, objects)
+		err = s.Archiver.CheckNoOldVersion(ctx)
 	}
 	if err != nil {
 		return false, err

@@ -142,7 +142,7 @@ func (s *Node) mayTakeDamaged(ctx context.Context, d *catalog.Draft) bool {
 		return false
 	}
 	defer h.Release()
-	return h.Verify(ctx, nil) == nil && !slices.ContainsFunc(s.Catalog.Runs().Overlap(d.After, d.Through), func(own catalog.Run) bool {
+	return h.VerifyContents(ctx, nil) == nil && !slices.ContainsFunc(s.Catalog.Runs().Overlap(d.After, d.Through), func(own catalog.Run) bool {
 		return own.Events > 0 && (!own.Archived || !errors.Is(s.Archiver.Find(ctx, own.Info), fs.ErrNotExist))
 	})
 }

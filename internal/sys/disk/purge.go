@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -87,13 +88,24 @@ func WriteNumber(fsys FS, name string, n uint64) error {
 }
 
 // ReadNumber returns what WriteNumber wrote, or 0 if the file is missing or damaged.
-func ReadNumber(fsys FS, name string) uint64 {
-	text, _ := ReadFile(fsys, name)
+func ReadNumber(fsys FS, name string) (uint64, error) {
+	text, err := ReadIfPresent(fsys, name)
 	n, _ := strconv.ParseUint(string(text[:max(slices.Index(text, ' '), 0)]), 10, 64)
 	if string(text) != numberText(n) {
-		return 0
+		return 0, err
 	}
-	return n
+	return n, nil
+}
+
+// ReadIfPresent returns a whole file, or nil if it is missing. A failed read is not that, since it may pass.
+func ReadIfPresent(fsys FS, name string) ([]byte, error) {
+	data, err := ReadFile(fsys, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("the disk fails to read the file %q: %w", name, err)
+	}
+	return data, nil
 }
 
 func numberText(n uint64) string {

@@ -39,7 +39,14 @@ func TestPurgingReachesSparesThatAreReadOrWrittenOver(t *testing.T) {
 		}
 	}
 	check(mem.Corrupt("runs/e", 0, 1))
-	if other, damaged, last := ReadNumber(mem, SpareDir+"/other"), ReadNumber(mem, "runs/e"), ReadNumber(mem, "runs/f"); other != 7 || damaged != 0 || last != 9 {
+	read := func(name string) uint64 {
+		n, err := ReadNumber(mem, name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return n
+	}
+	if other, damaged, last := read(SpareDir+"/other"), read("runs/e"), read("runs/f"); other != 7 || damaged != 0 || last != 9 {
 		t.Errorf("the numbers are %d, %d and %d", other, damaged, last)
 	}
 }
