@@ -9,7 +9,7 @@ import (
 type verifyCmd struct{ format }
 
 func (verifyCmd) Help() string {
-	return `Every server reads its state, and every node all the history on its disk, as of one log position, while appends go on. It also opens each object in the archive, but does not read it through. That takes about a second for each two million events, whatever --timeout says. The exit code is 0 only if all nodes answered and agree.
+	return `Every server reads its state, and every node all the history on its disk, as of one log position, while appends go on. That takes about a second for each two million events, whatever --timeout says. The nodes also read all of the archive, once between them. The exit code is 0 only if all nodes answered and agree.
 
 A node that meets a damaged run repairs it from a peer, so verify again. If one node still differs from the rest, stop it, empty its data folder and start it.
 
