@@ -5167,6 +5167,8 @@ type StorageSet struct {
 	AbsentNodes []uint64 `protobuf:"varint,24,rep,packed,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
 	// How many runs and bundles stay missing or damaged until the loss is accepted, even if no stream has lost an event.
 	Missing uint64 `protobuf:"varint,25,opt,name=missing,proto3" json:"missing,omitempty"`
+	// The former nodes of those streams' sets that do not answer. The loss is accepted only if the request names them as gone.
+	FormerNodes []uint64 `protobuf:"varint,26,rep,packed,name=former_nodes,json=formerNodes,proto3" json:"former_nodes,omitempty"`
 	// The zones whose loss would leave the set without a majority. For set 0, that stops the servers.
 	NeededZones   []string `protobuf:"bytes,40,rep,name=needed_zones,json=neededZones,proto3" json:"needed_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5287,6 +5289,13 @@ func (x *StorageSet) GetMissing() uint64 {
 	return 0
 }
 
+func (x *StorageSet) GetFormerNodes() []uint64 {
+	if x != nil {
+		return x.FormerNodes
+	}
+	return nil
+}
+
 func (x *StorageSet) GetNeededZones() []string {
 	if x != nil {
 		return x.NeededZones
@@ -5384,6 +5393,8 @@ type ChangeSetsRequest struct {
 	OldNode uint64         `protobuf:"varint,4,opt,name=old_node,json=oldNode,proto3" json:"old_node,omitempty"`
 	// The default, 0, is the servers.
 	Into uint32 `protobuf:"varint,5,opt,name=into,proto3" json:"into,omitempty"`
+	// For accepting a loss: former nodes whose files are gone for good, so that they need not answer.
+	GoneNodes []uint64 `protobuf:"varint,6,rep,packed,name=gone_nodes,json=goneNodes,proto3" json:"gone_nodes,omitempty"`
 	// Make the change even if the loss of one zone could then stop more than before.
 	AnyZone       bool `protobuf:"varint,40,opt,name=any_zone,json=anyZone,proto3" json:"any_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5453,6 +5464,13 @@ func (x *ChangeSetsRequest) GetInto() uint32 {
 		return x.Into
 	}
 	return 0
+}
+
+func (x *ChangeSetsRequest) GetGoneNodes() []uint64 {
+	if x != nil {
+		return x.GoneNodes
+	}
+	return nil
 }
 
 func (x *ChangeSetsRequest) GetAnyZone() bool {
@@ -7006,7 +7024,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\x04 \x01(\x04R\rdiskFreeBytes\x12!\n" +
 	"\fsealed_bytes\x18\x05 \x01(\x04R\vsealedBytes\x12#\n" +
 	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xbb\x03\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xde\x03\n" +
 	"\n" +
 	"StorageSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -7021,16 +7039,19 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0etrimmed_before\x18\x17 \x03(\x04R\rtrimmedBefore\x12!\n" +
 	"\fabsent_nodes\x18\x18 \x03(\x04R\vabsentNodes\x12\x18\n" +
 	"\amissing\x18\x19 \x01(\x04R\amissing\x12!\n" +
+	"\fformer_nodes\x18\x1a \x03(\x04R\vformerNodes\x12!\n" +
 	"\fneeded_zones\x18( \x03(\tR\vneededZones\"\x11\n" +
 	"\x0fListSetsRequest\"A\n" +
 	"\x10ListSetsResponse\x12-\n" +
-	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\xb4\x03\n" +
+	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\xd3\x03\n" +
 	"\x11ChangeSetsRequest\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.driftproof.v1.ChangeSetsRequest.ActionR\x06action\x12\x15\n" +
 	"\x03set\x18\x02 \x01(\rH\x00R\x03set\x88\x01\x01\x120\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x1a.driftproof.v1.StorageNodeR\x05nodes\x12\x19\n" +
 	"\bold_node\x18\x04 \x01(\x04R\aoldNode\x12\x12\n" +
-	"\x04into\x18\x05 \x01(\rR\x04into\x12\x19\n" +
+	"\x04into\x18\x05 \x01(\rR\x04into\x12\x1d\n" +
+	"\n" +
+	"gone_nodes\x18\x06 \x03(\x04R\tgoneNodes\x12\x19\n" +
 	"\bany_zone\x18( \x01(\bR\aanyZone\"\xc2\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +

@@ -294,7 +294,9 @@ type SetRecord struct {
 	// They go when it next stores an event.
 	DrainedEnds        []uint64 `protobuf:"varint,60,rep,packed,name=drained_ends,json=drainedEnds,proto3" json:"drained_ends,omitempty"`
 	DrainedLastAppends []uint64 `protobuf:"varint,61,rep,packed,name=drained_last_appends,json=drainedLastAppends,proto3" json:"drained_last_appends,omitempty"`
-	Verdicts           uint64   `protobuf:"varint,10,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// From version 6: the latest nodes that the set has dropped, oldest first. They may still have its files.
+	Former   []*SetMember `protobuf:"bytes,62,rep,name=former,proto3" json:"former,omitempty"`
+	Verdicts uint64       `protobuf:"varint,10,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The set's latest verdict when one of its nodes last restarted, perhaps without a bundle that it had given a receipt for.
 	Restarted uint64 `protobuf:"varint,11,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// Sealed windows whose runs some node may lack. So many of the verdicts that follow are theirs, and come first.
@@ -428,6 +430,13 @@ func (x *SetRecord) GetDrainedEnds() []uint64 {
 func (x *SetRecord) GetDrainedLastAppends() []uint64 {
 	if x != nil {
 		return x.DrainedLastAppends
+	}
+	return nil
+}
+
+func (x *SetRecord) GetFormer() []*SetMember {
+	if x != nil {
+		return x.Former
 	}
 	return nil
 }
@@ -1412,7 +1421,7 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x1e.driftproof.internal.SetMemberR\x05nodesJ\x04\b\x04\x10\x05\x1a0\n" +
 	"\bReleased\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12\x12\n" +
-	"\x04cuts\x18\x02 \x03(\x04R\x04cuts\"\x86\a\n" +
+	"\x04cuts\x18\x02 \x03(\x04R\x04cuts\"\xbe\a\n" +
 	"\tSetRecord\x123\n" +
 	"\x05state\x18\x01 \x01(\v2\x1d.driftproof.internal.SetStateR\x05state\x12?\n" +
 	"\awindows\x18\x02 \x03(\v2%.driftproof.internal.SetRecord.WindowR\awindows\x12#\n" +
@@ -1428,7 +1437,8 @@ const file_driftproof_internal_sets_proto_rawDesc = "" +
 	"\x04host\x18\x1e \x01(\rR\x04host\x12\x18\n" +
 	"\adrained\x18\t \x01(\bR\adrained\x12!\n" +
 	"\fdrained_ends\x18< \x03(\x04R\vdrainedEnds\x120\n" +
-	"\x14drained_last_appends\x18= \x03(\x04R\x12drainedLastAppends\x12\x1a\n" +
+	"\x14drained_last_appends\x18= \x03(\x04R\x12drainedLastAppends\x126\n" +
+	"\x06former\x18> \x03(\v2\x1e.driftproof.internal.SetMemberR\x06former\x12\x1a\n" +
 	"\bverdicts\x18\n" +
 	" \x01(\x04R\bverdicts\x12\x1c\n" +
 	"\trestarted\x18\v \x01(\x04R\trestarted\x12H\n" +
@@ -1541,23 +1551,24 @@ var file_driftproof_internal_sets_proto_depIdxs = []int32{
 	11, // 6: driftproof.internal.SetSteps.released:type_name -> driftproof.internal.SetSteps.Released
 	17, // 7: driftproof.internal.SetRecord.state:type_name -> driftproof.internal.SetState
 	12, // 8: driftproof.internal.SetRecord.windows:type_name -> driftproof.internal.SetRecord.Window
-	12, // 9: driftproof.internal.SetRecord.kept_windows:type_name -> driftproof.internal.SetRecord.Window
-	3,  // 10: driftproof.internal.SetsRecord.sets:type_name -> driftproof.internal.SetRecord
-	4,  // 11: driftproof.internal.SetsRecord.owners:type_name -> driftproof.internal.SlotOwners
-	13, // 12: driftproof.internal.SetsRecord.released:type_name -> driftproof.internal.SetsRecord.ReleasedWindow
-	18, // 13: driftproof.internal.SetsRecord.erasure:type_name -> driftproof.internal.ErasureState
-	19, // 14: driftproof.internal.SetsRecord.recovery:type_name -> driftproof.internal.SetsRecovery
-	14, // 15: driftproof.internal.Layout.sets:type_name -> driftproof.internal.Layout.Set
-	15, // 16: driftproof.internal.Layout.extents:type_name -> driftproof.internal.Layout.Extent
-	8,  // 17: driftproof.internal.CompareRequest.save:type_name -> driftproof.internal.ComparedSave
-	16, // 18: driftproof.internal.SetSteps.Reached.nodes:type_name -> driftproof.internal.SetMember
-	16, // 19: driftproof.internal.Layout.Set.members:type_name -> driftproof.internal.SetMember
-	16, // 20: driftproof.internal.Layout.Set.next:type_name -> driftproof.internal.SetMember
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 9: driftproof.internal.SetRecord.former:type_name -> driftproof.internal.SetMember
+	12, // 10: driftproof.internal.SetRecord.kept_windows:type_name -> driftproof.internal.SetRecord.Window
+	3,  // 11: driftproof.internal.SetsRecord.sets:type_name -> driftproof.internal.SetRecord
+	4,  // 12: driftproof.internal.SetsRecord.owners:type_name -> driftproof.internal.SlotOwners
+	13, // 13: driftproof.internal.SetsRecord.released:type_name -> driftproof.internal.SetsRecord.ReleasedWindow
+	18, // 14: driftproof.internal.SetsRecord.erasure:type_name -> driftproof.internal.ErasureState
+	19, // 15: driftproof.internal.SetsRecord.recovery:type_name -> driftproof.internal.SetsRecovery
+	14, // 16: driftproof.internal.Layout.sets:type_name -> driftproof.internal.Layout.Set
+	15, // 17: driftproof.internal.Layout.extents:type_name -> driftproof.internal.Layout.Extent
+	8,  // 18: driftproof.internal.CompareRequest.save:type_name -> driftproof.internal.ComparedSave
+	16, // 19: driftproof.internal.SetSteps.Reached.nodes:type_name -> driftproof.internal.SetMember
+	16, // 20: driftproof.internal.Layout.Set.members:type_name -> driftproof.internal.SetMember
+	16, // 21: driftproof.internal.Layout.Set.next:type_name -> driftproof.internal.SetMember
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_sets_proto_init() }
