@@ -3705,6 +3705,10 @@ type Topology struct {
 	StoppedSets []uint32 `protobuf:"varint,22,rep,packed,name=stopped_sets,json=stoppedSets,proto3" json:"stopped_sets,omitempty"`
 	// By set, the SetReport.merge_backlog that most of its nodes have at least.
 	MergeBacklogs []uint32 `protobuf:"varint,23,rep,packed,name=merge_backlogs,json=mergeBacklogs,proto3" json:"merge_backlogs,omitempty"`
+	// Only a leader sends this: the sets of which its polls or its ledger reach no majority.
+	UnservedSets []uint32 `protobuf:"varint,24,rep,packed,name=unserved_sets,json=unservedSets,proto3" json:"unserved_sets,omitempty"`
+	// The sets of which no node answers the sender's reads.
+	UnreadableSets []uint32 `protobuf:"varint,25,rep,packed,name=unreadable_sets,json=unreadableSets,proto3" json:"unreadable_sets,omitempty"`
 	// Random, and new each time that the sender starts. Doors derive passes from it.
 	PassSecret []byte `protobuf:"bytes,70,opt,name=pass_secret,json=passSecret,proto3" json:"pass_secret,omitempty"`
 	// The servers' secrets that the sender has kept on its disk. Clients may still have passes from them.
@@ -3835,6 +3839,20 @@ func (x *Topology) GetStoppedSets() []uint32 {
 func (x *Topology) GetMergeBacklogs() []uint32 {
 	if x != nil {
 		return x.MergeBacklogs
+	}
+	return nil
+}
+
+func (x *Topology) GetUnservedSets() []uint32 {
+	if x != nil {
+		return x.UnservedSets
+	}
+	return nil
+}
+
+func (x *Topology) GetUnreadableSets() []uint32 {
+	if x != nil {
+		return x.UnreadableSets
 	}
 	return nil
 }
@@ -4493,7 +4511,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\x124\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\x120\n" +
 	"\x04seen\x18\x03 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seen\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xfc\x06\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xca\a\n" +
 	"\bTopology\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
@@ -4506,7 +4524,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06layout\x18\x14 \x01(\v2\x1b.driftproof.internal.LayoutR\x06layout\x12\x1b\n" +
 	"\tfull_sets\x18\x15 \x03(\rR\bfullSets\x12!\n" +
 	"\fstopped_sets\x18\x16 \x03(\rR\vstoppedSets\x12%\n" +
-	"\x0emerge_backlogs\x18\x17 \x03(\rR\rmergeBacklogs\x12\x1f\n" +
+	"\x0emerge_backlogs\x18\x17 \x03(\rR\rmergeBacklogs\x12#\n" +
+	"\runserved_sets\x18\x18 \x03(\rR\funservedSets\x12'\n" +
+	"\x0funreadable_sets\x18\x19 \x03(\rR\x0eunreadableSets\x12\x1f\n" +
 	"\vpass_secret\x18F \x01(\fR\n" +
 	"passSecret\x12*\n" +
 	"\x11kept_pass_secrets\x18G \x03(\fR\x0fkeptPassSecrets\x12\x1d\n" +
