@@ -1,15 +1,21 @@
 package server_test
 
 import (
+	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"path"
+	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -47,22 +53,53 @@ func (f hangingRun) ReadAt(b []byte, offset int64) (int, error) {
 	return f.File.ReadAt(b, offset)
 }
 
-func TestAReadThatHangsOnOneServersDiskIsAnsweredByAnother(t *testing.T) {
+// startWithHang has the first disk that reads a run hang, until the caller closes over.
+func startWithHang(t *testing.T) (*historyCluster, *hang) {
 	c, h := startHistoryCluster(t, nil), &hang{over: make(chan struct{})}
-	defer close(h.over)
 	c.check(c.write(200))
 	c.until("some events are in runs", func() bool { return c.sealedEvents() > 400 })
 	c.diskOf = func(n *local.Node) disk.FS { return hangingDisk{disk.Dir(n.Dir), h, n} }
 	c.whileStopped(func(*local.Node) {}) // which empties the caches
 	c.awaitHealth()
 	h.armed.Store(true)
-	// Unlike the Go client, this one asks only once.
+	return c, h
+}
+
+func TestAVerificationEndsThoughAServersDiskHangs(t *testing.T) {
+	c, h := startWithHang(t)
+	defer close(h.over)
+	ctx, cancel := context.WithTimeout(c.ctx, 40*time.Second)
+	defer cancel()
+	if v, err := c.client.Admin().Verify(ctx); err != nil || !strings.Contains(fmt.Sprint(v.Problems), sets.DiskHangs) {
+		t.Errorf("it gave %+v, %v", v, err)
+	}
+}
+
+func TestAReadThatHangsOnOneServersDiskIsAnsweredByAnother(t *testing.T) {
+	c, h := startWithHang(t)
+	defer close(h.over)
+	c.readOnce(h)
+}
+
+func TestReadsThatHangWithAllOfAServersTurnsAreAnsweredByAnother(t *testing.T) {
+	c, h := startWithHang(t)
+	defer close(h.over)
+	h.victim.Store(c.layout.Servers[0])
+	var reads sync.WaitGroup
+	for range 3 * query.TurnsAtOnce(runtime.GOMAXPROCS(0)) {
+		reads.Go(func() { c.readOnce(h) })
+	}
+	reads.Wait()
+}
+
+// readOnce reads a stream at the first server's door. Unlike the Go client, it asks only once.
+func (c *historyCluster) readOnce(h *hang) {
 	resp, err := (&http.Client{Timeout: 30 * time.Second}).Post("http://"+c.layout.Servers[0].Door+"/driftproof.v1.Driftproof/Read", "application/json",
 		strings.NewReader(`{"shard": "`+streamName(0)+`"}`))
 	c.check(err)
 	defer resp.Body.Close()
 	var page struct{ Events []json.RawMessage }
 	if err := json.NewDecoder(resp.Body).Decode(&page); err != nil || len(page.Events) != 200 || h.victim.Load() == nil {
-		t.Errorf("the read gave %s and %d events (%v), and hung: %v", resp.Status, len(page.Events), err, h.victim.Load() != nil)
+		c.t.Errorf("the read gave %s and %d events (%v), and hung: %v", resp.Status, len(page.Events), err, h.victim.Load() != nil)
 	}
 }

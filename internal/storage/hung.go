@@ -41,12 +41,17 @@ func (n *Node) watchDisk() {
 // Hung reports whether the node's disk hangs.
 func (n *Node) Hung() bool { return n.hung.Load() }
 
-// stuckIn returns the test for whether a call should fall silent. A long one that is cut off begins again, and so would never end
+// HungForLong reports whether a long call should be given up. One that is cut off begins again, and so would never end
 // on a disk that stalls now and then. It therefore waits twice as long as the longest stall that this disk has come back from.
+func (n *Node) HungForLong() bool {
+	return n.Hung() && n.stalled.Load() >= min(2*n.longestStall.Load(), mostPatientLooks)
+}
+
+// stuckIn returns the test for whether a call should fall silent.
 func (n *Node) stuckIn(call wire.Type) func() bool {
 	switch call {
 	case typeSurvey, typeSurveyRuns, typeStandIn, typeExpire, typeDigest, typeExport, typeTidy, typeArchive, typeRecover, typeTakeCopies:
-		return func() bool { return n.Hung() && n.stalled.Load() >= min(2*n.longestStall.Load(), mostPatientLooks) }
+		return n.HungForLong
 	}
 	return n.Hung
 }

@@ -16,7 +16,7 @@ A server reads its own disk in the query's goroutine, and a system call cannot b
 
 While its disk hangs, a server tells the doors that it lags. They already ask another server whatever waits at one that lags, and send it no more. Giving each read a goroutine and a buffer of its own would have slowed every read.
 
-A read that must be answered by that very server, as in `verify`, still waits.
+A read that must be answered by that very server, as in `verify`, [was mended later](verify-never-ends-if-a-servers-disk-hangs.md).
 
 ## Cost
 

@@ -33,6 +33,9 @@ const (
 // TurnsAtOnce leaves cores for appends however many reads there are.
 func TurnsAtOnce(cores int) int { return max(cores/2, 1) }
 
+// RenewTurns lets other readers go on without those that have their turns now.
+func (r *Readers) RenewTurns() { r.reading.Renew() }
+
 // flow is what gets an even share of the time for reading. A caller's feeds, reads and other queries
 // each have their own, so that it cannot starve itself either. A consumer group has one for all its shares, or
 // one that catches up would leave other readers almost nothing.

@@ -59,9 +59,9 @@ func (r *Replica) beginVerification() {
 	for i, src := range sources {
 		checkpoints[i] = storage.Checkpoint{Index: v.index, Archived: controller.ArchivedRuns(r.machine, src.Set), Stream: streams.Of}
 	}
+	context.AfterFunc(ctx, release) // even if the task hangs on the disk
 	r.tasks.Go(func() {
 		defer close(v.done)
-		defer release()
 		defer v.expiry.Stop()
 		defer cancel()
 		defer r.abort(snapshot)
@@ -160,6 +160,10 @@ func (a asked) digest(index uint64) (*pb.Response, error) {
 	defer cancel()
 	select {
 	case <-ctx.Done():
+		if a.storage.HungForLong() {
+			v.cancel()
+			return nil, pb.Errorf(pb.Code_CODE_INTERNAL, "%s", sets.DiskHangs)
+		}
 		return &pb.Response{Body: &pb.Response_Digest{Digest: &pb.Digest{Index: index, Pending: true}}}, nil
 	case <-v.done:
 	}

@@ -25,15 +25,17 @@ var ErrTooManyAside = fmt.Errorf("%d reads are already waiting for it", MaxAside
 // used the least time. A flow earns nothing while it is idle. Its own turns go in order.
 type Scheduler[K comparable] struct {
 	clock clock.Clock
+	slots int
 
-	mu      sync.Mutex
-	free    int
-	aside   int
-	onDisk  atomic.Int32
-	now     time.Duration // the use of the flow that was served last
-	flows   map[K]*flow
-	waiting flowHeap
-	owed    time.Duration // what has been charged, and not yet rested for
+	mu       sync.Mutex
+	free     int
+	renewals int // counts the calls of Renew
+	aside    int
+	onDisk   atomic.Int32
+	now      time.Duration // the use of the flow that was served last
+	flows    map[K]*flow
+	waiting  flowHeap
+	owed     time.Duration // what has been charged, and not yet rested for
 	// rests has the timer of each slot that rests. askedAt is when a turn was last asked for during one.
 	rests   map[*clock.Timer]struct{}
 	askedAt clock.Instant
@@ -42,13 +44,16 @@ type Scheduler[K comparable] struct {
 type flow struct {
 	used    time.Duration
 	turns   int       // waiting, running or aside
-	waiters list.List // of chan struct{}
+	waiters list.List // of waiter
 	at      int       // in the heap, while it has waiters
 }
 
+// waiter is told under which renewal it has got its slot.
+type waiter chan int
+
 // New returns a Scheduler that runs so many turns at a time.
 func New[K comparable](c clock.Clock, slots int) *Scheduler[K] {
-	return &Scheduler[K]{clock: c, free: slots, flows: map[K]*flow{}, rests: map[*clock.Timer]struct{}{}}
+	return &Scheduler[K]{clock: c, slots: slots, free: slots, flows: map[K]*flow{}, rests: map[*clock.Timer]struct{}{}}
 }
 
 // Do runs work in a turn of the flow, unless ctx ends first. The work should be short, and must
@@ -77,6 +82,23 @@ func (s *Scheduler[K]) Do(ctx context.Context, key K, work func(context.Context)
 	return work(context.WithValue(ctx, turnInContext{}, t))
 }
 
+// Renew makes every slot free, and goes on without the turns that are running. They may never end, as on a disk that hangs.
+func (s *Scheduler[K]) Renew() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	clear(s.rests)
+	s.free, s.renewals = s.slots, s.renewals+1
+	s.grant()
+}
+
+// giveBack frees a slot, unless Renew has done so since it was taken.
+func (s *Scheduler[K]) giveBack(renewal int) {
+	if renewal == s.renewals {
+		s.free++
+		s.grant()
+	}
+}
+
 // A slot rests only for so much at a time: timers are too coarse for less, and a clock that jumps must not stop the readers.
 const shortestRest, longestRest = 2 * time.Millisecond, 100 * time.Millisecond
 
@@ -91,7 +113,7 @@ func (s *Scheduler[K]) Charge(d time.Duration) {
 // Spread does n pieces of a turn's work, side by side as far as slots are free. It takes none that anybody waits for.
 func (s *Scheduler[K]) Spread(n int, piece func(i int)) {
 	s.mu.Lock()
-	helpers := max(min(s.free, n-1), 0)
+	helpers, renewal := max(min(s.free, n-1), 0), s.renewals
 	s.free -= helpers
 	s.mu.Unlock()
 	var taken atomic.Int32
@@ -106,8 +128,7 @@ func (s *Scheduler[K]) Spread(n int, piece func(i int)) {
 			work()
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.free++
-			s.grant()
+			s.giveBack(renewal)
 		})
 	}
 	work()
@@ -170,6 +191,7 @@ type turn[K comparable] struct {
 	nested  bool
 	running bool
 	hasRun  bool
+	renewal int
 	began   clock.Instant
 }
 
@@ -211,7 +233,7 @@ func (t *turn[K]) resume(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	f, granted := t.flow, make(chan struct{})
+	f, granted := t.flow, make(waiter, 1)
 	t.mu.Lock()
 	place := f.waiters.PushBack(granted)
 	if t.hasRun { // it may hold a page
@@ -225,14 +247,13 @@ func (t *turn[K]) resume(ctx context.Context) error {
 	t.grant()
 	t.mu.Unlock()
 	select {
-	case <-granted:
+	case t.renewal = <-granted:
 	case <-ctx.Done():
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		select {
-		case <-granted:
-			t.free++
-			t.grant()
+		case renewal := <-granted:
+			t.giveBack(renewal)
 		default:
 			t.remove(f, place)
 		}
@@ -255,9 +276,8 @@ func (t *turn[K]) pause() {
 	if t.flow.used += took; t.flow.waiters.Len() > 0 {
 		heap.Fix(&t.waiting, t.flow.at)
 	}
-	if t.owed < shortestRest || now == t.began { // a clock that stands still would never end the rest
-		t.free++
-		t.grant()
+	if t.owed < shortestRest || t.renewal != t.renewals || now == t.began { // a clock that stands still would never end the rest
+		t.giveBack(t.renewal)
 		return
 	}
 	rest := new(clock.Timer)
@@ -295,12 +315,12 @@ func (s *Scheduler[K]) grant() {
 	for ; s.free > 0 && len(s.waiting) > 0; s.free-- {
 		f := s.waiting[0]
 		s.now = max(s.now, f.used)
-		close(s.remove(f, f.waiters.Front()))
+		s.remove(f, f.waiters.Front()) <- s.renewals
 	}
 }
 
-func (s *Scheduler[K]) remove(f *flow, place *list.Element) chan struct{} {
-	granted := f.waiters.Remove(place).(chan struct{})
+func (s *Scheduler[K]) remove(f *flow, place *list.Element) waiter {
+	granted := f.waiters.Remove(place).(waiter)
 	if f.waiters.Len() == 0 {
 		heap.Remove(&s.waiting, f.at)
 	}

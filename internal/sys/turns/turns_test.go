@@ -131,3 +131,27 @@ func TestWorkIsSpreadOverFreeSlotsOnly(t *testing.T) {
 		}
 	})
 }
+
+func TestARenewalReplacesATurnThatHangsAndAddsNoSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, hang, rest := New[string](new(clock.Manual), 1), make(chan struct{}), make(chan struct{})
+		defer close(rest)
+		var begun atomic.Int32
+		for _, until := range []chan struct{}{hang, rest, rest} {
+			go func() {
+				_ = s.Do(t.Context(), "a", func(context.Context) error {
+					begun.Add(1)
+					<-until
+					return nil
+				})
+			}()
+			synctest.Wait()
+		}
+		for _, step := range []func(){s.Renew, func() { close(hang) }} {
+			step()
+			if synctest.Wait(); begun.Load() != 2 {
+				t.Errorf("%d turns have begun", begun.Load())
+			}
+		}
+	})
+}
