@@ -60,3 +60,31 @@ func checkRest(id uint64, voters []*pb.SetMember, reports map[uint64]sets.Report
 	return pb.Errorf(pb.Code_CODE_REFUSED, "server %d was not removed, because the rest would have no working majority (server %d %s): add space, or remove that server first",
 		id, full[0], monitor.LacksReserve)
 }
+
+// worthCutting is the least of events for which a window is cut early.
+const worthCutting = 16 << 20
+
+// needsEarlyCut reports whether a set's open window will soon stop its appends. Its events count at their full size until they are
+// in a run, where they may take far less. So it is cut once they count for half of the room that a majority has beside its reserve.
+func needsEarlyCut(v sets.View, reports map[uint64]sets.Report) bool {
+	roomy := slices.DeleteFunc(sets.Nodes(v), func(m *pb.SetMember) bool {
+		r := reports[m.GetId()]
+		own := r.Of(v.ID)
+		return own == nil || own.GetUnsortedWindows() == 0 && monitor.Unclaimed(r.NodeReport) < monitor.Reserve+own.GetUnsortedBytes()
+	})
+	worthIt := slices.ContainsFunc(sets.Nodes(v), func(m *pb.SetMember) bool {
+		own := reports[m.GetId()].Of(v.ID)
+		return own.GetUnsortedWindows() == 0 && own.GetHeld() > v.GetSealed() && own.GetUnsortedBytes() >= worthCutting
+	})
+	return len(v.Cuts) == 0 && worthIt && !sets.QuorumOf(v).Met(sets.Receipts(roomy))
+}
+
+// NeedsEarlyCut reports whether this server leads, and any set needs that.
+func (c *Controller) NeedsEarlyCut(s *RaftView) bool {
+	if !s.Leading {
+		return false
+	}
+	views, _ := c.viewSets(s) // or else there are none
+	reports := c.LatestReports(views)
+	return slices.ContainsFunc(views, func(v sets.View) bool { return needsEarlyCut(v, reports) })
+}

@@ -33,6 +33,7 @@ type rig struct {
 	door      *door.Door
 	root      *pb.Key
 	low       atomic.Bool
+	room      atomic.Uint64 // if set, the free space beside the reserve
 	wallAhead atomic.Int64
 	secrets   uint64
 	bent      atomic.Pointer[bentHistory] // if set, stands before the node's history
@@ -74,12 +75,15 @@ func (bentHistory) Cursor(context.Context, storage.At, uint64, wire.ShardID, wir
 
 type lowDisk struct {
 	disk.FS
-	low *atomic.Bool
+	low  *atomic.Bool
+	room *atomic.Uint64
 }
 
 func (d lowDisk) Free() (uint64, error) {
 	if d.low.Load() {
 		return monitor.Reserve - 1, nil
+	} else if room := d.room.Load(); room != 0 {
+		return monitor.Reserve + room, nil
 	}
 	return monitor.BallastBelow, nil
 }
@@ -161,7 +165,7 @@ func startAs(t *testing.T, program version.Program, at uint8, size uint64, found
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	r := &rig{t: t, ctx: ctx}
-	fs := lowDisk{disk.Dir(t.TempDir()), &r.low}
+	fs := lowDisk{disk.Dir(t.TempDir()), &r.low, &r.room}
 	machine := state.New(&pb.Genesis{DriftPpm: 100_000, Keys: keys})
 	machine.BeginAt(at)
 	snapshot := machine.BeginSnapshot()

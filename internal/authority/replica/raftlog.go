@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -32,16 +33,22 @@ func (r *Replica) strandedSealer() func() {
 		if !s.Leading || r.node.Stranded() <= cutAfter {
 			return
 		}
-		cut := &pb.Request{Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}}
-		index, err := r.viewAs(s, func(m *state.Machine) error {
-			cut.KeyId = m.RootKey()
-			return nil
-		})
+		cut, index, err := r.ownCut(s)
 		// A node keeps its last sealed window for readers, so the next must be sealed too.
 		if err == nil && r.submit(s.Ctx, s, cut) == nil && r.submit(s.Ctx, s, cut) == nil {
 			cutAfter = index
 		}
 	}
+}
+
+// ownCut returns a request of the leader's own to cut the windows, and an index that lies before it.
+func (r *Replica) ownCut(s *controller.RaftView) (cut *pb.Request, after uint64, err error) {
+	cut = &pb.Request{Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}}
+	after, err = r.viewAs(s, func(m *state.Machine) error {
+		cut.KeyId = m.RootKey()
+		return nil
+	})
+	return cut, after, err
 }
 
 var _ consensus.Keeper = app{}

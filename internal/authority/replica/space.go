@@ -66,6 +66,15 @@ func (r *Replica) watchSpace() {
 	})
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, freeEvery, r.logCutter()) })
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, strandedEvery, r.strandedSealer()) })
+	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, beat, r.cutEarly) })
+}
+
+func (r *Replica) cutEarly() {
+	if s := r.raft.Load(); r.controller.NeedsEarlyCut(s) {
+		if cut, _, err := r.ownCut(s); err == nil {
+			_ = r.submit(s.Ctx, s, cut) // or else the next beat does
+		}
+	}
 }
 
 // checkDisk counts as used the space that accepted appends will take: each goes into the log, and then into a run.

@@ -49,3 +49,24 @@ func TestAFullDiskGetsBackTheSpaceOfTheLogAndOfUnsealedEvents(t *testing.T) {
 	r.call(trim("a", uint64(next)))
 	r.until("the runs are empty", func() bool { return r.bytesIn("runs") < 1<<10 })
 }
+
+func TestEventsThatCompressWellDoNotStopAppendsOnADiskWithLittleRoom(t *testing.T) {
+	r := startAlone(t)
+	r.room.Store(40 << 20)
+	l, seq := r.acquire("a"), wire.Seq(0)
+	store := func(bytes int) {
+		if seq++; r.append(l, seq, string(make([]byte, bytes))) != wire.Stored {
+			t.Fatalf("append %d was not stored", seq)
+		}
+	}
+	for range 2 {
+		before := seq
+		for range 48 {
+			store(512 << 10)
+		}
+		r.until("most of them are in runs", func() bool {
+			store(1) // since a pause would cut the window
+			return r.stored().Events >= uint64(before)+24
+		})
+	}
+}
