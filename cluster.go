@@ -303,6 +303,8 @@ type Loss struct {
 	Trimmed        []Missed
 	// Absent has the storage nodes that were not asked, since they do not answer and are being replaced. Their disks may have the events.
 	Absent []uint64
+	// Former has the nodes that have left those streams' sets, and do not answer. Their disks may have the events too.
+	Former []uint64
 	// Missing counts the runs and bundles that stay missing or damaged until AcceptLoss. Reads may wait for them even if Streams is 0.
 	Missing int
 }
@@ -316,16 +318,17 @@ func (a Admin) FindLoss(ctx context.Context) (Loss, error) {
 // AcceptLoss gives up the events that are gone from every disk of their set, so that the set goes on. They leave a gap, at which
 // a read ends with a TrimmedError, unless their stream is in Loss.Trimmed. It fails with ErrRefused if it would have to delete
 // an event that can be read, as FindLoss then does, or give up any event that this leader's last FindLoss has not listed.
-// So call FindLoss first, and both again after a failure.
-func (a Admin) AcceptLoss(ctx context.Context) (Loss, error) {
-	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS)
+// So call FindLoss first, and both again after a failure. It is also refused while a node is in Loss.Former: start that node, or
+// name it in gone if its files are gone for good.
+func (a Admin) AcceptLoss(ctx context.Context, gone ...uint64) (Loss, error) {
+	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS, gone...)
 }
 
-func (a Admin) loss(ctx context.Context, action pb.ChangeSetsRequest_Action) (Loss, error) {
-	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_ChangeSets{ChangeSets: &pb.ChangeSetsRequest{Action: action}}})
+func (a Admin) loss(ctx context.Context, action pb.ChangeSetsRequest_Action, gone ...uint64) (Loss, error) {
+	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_ChangeSets{ChangeSets: &pb.ChangeSetsRequest{Action: action, GoneNodes: gone}}})
 	set := reply.GetSet()
 	loss := Loss{Streams: int(set.GetLostStreams()), TrimmedStreams: int(set.GetLostStreams() - set.GetUntrimmedStreams()), Absent: set.GetAbsentNodes(),
-		Missing: int(set.GetMissing())}
+		Former: set.GetFormerNodes(), Missing: int(set.GetMissing())}
 	for i, m := range set.GetLost() {
 		missed := Missed{Shard: m.GetShard(), Before: Seq(m.GetBefore())}
 		if loss.Lost = append(loss.Lost, missed); i < len(set.GetTrimmedBefore()) && set.GetTrimmedBefore()[i] != 0 {

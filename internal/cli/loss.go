@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"slices"
 
 	"github.com/driftproof/driftproof"
 )
 
 type acceptLossCmd struct {
-	AcceptRisk bool `help:"Go ahead. Without this, it only lists what would be given up."`
+	AcceptRisk bool     `help:"Go ahead. Without this, it only lists what would be given up."`
+	Gone       []uint64 `placeholder:"ID" help:"Former nodes whose files are gone for good, so that they need not answer."`
 }
 
 func (acceptLossCmd) Help() string {
@@ -24,7 +27,10 @@ Example:
 func (c acceptLossCmd) Run(a *app) error {
 	act, outcome := driftproof.Admin.FindLoss, "Nothing was changed. To give those events up, add --accept-risk."
 	if c.AcceptRisk {
-		act, outcome = driftproof.Admin.AcceptLoss, "They have been trimmed, or have a marked gap."
+		act = func(admin driftproof.Admin, ctx context.Context) (driftproof.Loss, error) {
+			return admin.AcceptLoss(ctx, c.Gone...)
+		}
+		outcome = "They have been trimmed, or have a marked gap."
 	}
 	return a.withClient(func(client *driftproof.Client) error {
 		loss, err := act(client.Admin(), a.ctx)
@@ -48,6 +54,11 @@ func (c acceptLossCmd) Run(a *app) error {
 		a.out.table(rows)
 		for _, node := range loss.Absent {
 			a.out.printf("Node %d does not answer, and may have the last copy of these events. If it can be started, it puts them back.\n", node)
+		}
+		for _, node := range loss.Former {
+			if !slices.Contains(c.Gone, node) {
+				a.out.printf("The former node %d does not answer, and may have these events. Start it, or if its files are gone for good, add --gone %[1]d.\n", node)
+			}
 		}
 		a.out.printf("Streams that are trimmed from their start: %d.\n", loss.TrimmedStreams)
 		a.out.printf("Streams that have lost events: %d. %s\n", loss.Streams, outcome)

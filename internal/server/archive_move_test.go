@@ -6,11 +6,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 )
 
@@ -147,6 +149,23 @@ func TestAnOldArchiveThatIsGoneCanBeGivenUpForItsCopy(t *testing.T) {
 
 func TestADeadNodeIsReplacedWhileTheArchiveIsDown(t *testing.T) {
 	c, _, store := startWithAttachedArchive(t, true)
+	c.replaceDeadInOutage(store)
+	store.off.Store(false)
+	c.awaitHealth()
+	c.readBack()
+}
+
+func TestALossIsRefusedWithoutTheNodeThatWasReplacedWhileTheArchiveWasDown(t *testing.T) {
+	c, address, store := startWithAttachedArchive(t, true)
+	dead := c.replaceDeadInOutage(store)
+	c.check(os.Remove(c.objectsAt(address)[slices.IndexFunc(c.objectsAt(address), func(name string) bool {
+		return strings.HasPrefix(filepath.Base(name), "set1-") && !strings.Contains(name, "-0e-")
+	})]))
+	store.off.Store(false)
+	c.wantLossRefusedFor(dead)
+}
+
+func (c *historyCluster) replaceDeadInOutage(store *switches) *local.Node {
 	store.off.Store(true)
 	dead, restarted := c.holders[0], c.holders[1]
 	c.stop(dead)
@@ -161,7 +180,5 @@ func TestADeadNodeIsReplacedWhileTheArchiveIsDown(t *testing.T) {
 		status, err := c.client.Admin().Status(c.ctx)
 		return err == nil && len(status.Sets) > 1 && len(status.Sets[1].Nodes) == 3
 	})
-	store.off.Store(false)
-	c.awaitHealth()
-	c.readBack()
+	return dead
 }

@@ -3,6 +3,7 @@ package server_test
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,11 +15,11 @@ import (
 )
 
 // acceptLoss takes both of the operator's steps.
-func (c *historyCluster) acceptLoss() (driftproof.Loss, error) {
+func (c *historyCluster) acceptLoss(gone ...uint64) (driftproof.Loss, error) {
 	if loss, err := c.client.Admin().FindLoss(c.ctx); err != nil {
 		return loss, err
 	}
-	return c.client.Admin().AcceptLoss(c.ctx)
+	return c.client.Admin().AcceptLoss(c.ctx, gone...)
 }
 
 // wantNothingLost follows the runbook, and requires that every kept event is then back.
@@ -256,7 +257,30 @@ func TestALossIsRefusedWhileAFormerNodeHasItsBundles(t *testing.T) {
 		return strings.Contains(err.Error(), "has bundles that may hold lost events")
 	})
 	c.stop(former)
-	c.until("the loss is accepted without it", func() bool { _, err := c.acceptLoss(); return err == nil })
+	c.until("the loss is accepted without it", func() bool { _, err := c.acceptLoss(former.ID); return err == nil })
+}
+
+func (c *historyCluster) wantLossRefusedFor(former *local.Node) {
+	c.t.Helper()
+	c.until("the refusal names the former node", func() bool {
+		loss, err := c.acceptLoss()
+		if err == nil {
+			c.t.Fatalf("it gave up %+v", loss)
+		}
+		return strings.Contains(err.Error(), fmt.Sprintf("former node %d does not answer", former.ID))
+	})
+}
+
+func TestALossIsRefusedWhileAFormerNodeIsDown(t *testing.T) {
+	c := unmergedSet(t)
+	c.writeRun(10, "*-80e-*")
+	former := c.holders[0]
+	c.stop(former)
+	c.replaceDead(former)
+	c.loseFolders("runs", "bundles")
+	c.wantLossRefusedFor(former)
+	c.start(former)
+	c.wantNothingLost()
 }
 
 // A member was away, so the state has kept the window's verdicts for it.

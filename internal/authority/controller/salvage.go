@@ -75,8 +75,8 @@ type survey struct {
 	sets        [sets.Max]inventory
 }
 
-// AcceptLoss returns the streams that have lost events. With dryRun it gives nothing up.
-func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.StorageSet, error) {
+// AcceptLoss returns the streams that have lost events. With dryRun it gives nothing up. The former nodes in gone need not answer.
+func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool, gone []uint64) (*pb.StorageSet, error) {
 	ctx := s.Ctx // a survey reads all history, and may outlast its request
 	found, err := c.surveyWithStrays(ctx, s)
 	if err != nil {
@@ -84,7 +84,7 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 	}
 	unheld := found.unheld() // before the plan fills that with gaps
 	plan := c.planLoss(ctx, found)
-	plan.term, plan.events = s.Ctx, found.lostEvents(unheld)
+	plan.term, plan.events, plan.former = s.Ctx, found.lostEvents(unheld), c.unaskedFor(found, plan.ids())
 	answer, trims := plan.describe(c.nameOf), new(pb.TrimMany)
 	answer.Missing = found.missing()
 	if err := c.checkRewrites(found, plan); err != nil {
@@ -100,6 +100,8 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool) (*pb.Stora
 		// A run that can be made again in full gives nothing up, and the operator would see no reason to go on.
 		return answer, c.storeStandIns(ctx, found, (*lostPiece).allSaved)
 	} else if err := plan.checkListed(c.listedLoss.Load(), c.nameOf); err != nil {
+		return nil, err
+	} else if err := plan.checkGone(gone); err != nil {
 		return nil, err
 	} else if err := c.setAsideUnplaced(ctx, found, unheld); err != nil {
 		return nil, err

@@ -28,8 +28,8 @@ type lossPlan struct {
 	events []run.Span
 	// term ends with the leadership under which the plan was made. Another leader may have listed less since.
 	term context.Context
-	// absent are the nodes that have not been asked.
-	absent []uint64
+	// These nodes have not been asked. The absent ones are being replaced, and the former ones have been.
+	absent, former []uint64
 	// unspared are the streams whose trims would delete events that can be read.
 	unspared []wire.ShardID
 }
@@ -41,7 +41,7 @@ func (p *lossPlan) ids() []wire.ShardID { return slices.Sorted(maps.Keys(p.strea
 
 // describe names the streams that are trimmed before those that are not.
 func (p *lossPlan) describe(name func(wire.ShardID) string) *pb.StorageSet {
-	answer := &pb.StorageSet{LostStreams: uint64(len(p.streams)), AbsentNodes: p.absent}
+	answer := &pb.StorageSet{LostStreams: uint64(len(p.streams)), AbsentNodes: p.absent, FormerNodes: p.former}
 	var trimmed, untrimmed []wire.ShardID
 	for _, id := range p.ids() {
 		if p.streams[id].trim != 0 {
@@ -106,6 +106,16 @@ func (p *lossPlan) checkListed(listed *lossPlan, name func(wire.ShardID) string)
 	for _, id := range p.ids() {
 		if now, then := p.streams[id], listed.streams[id]; now.whole > then.whole || now.trim > then.trim || unlisted[id] {
 			return refuse("%q would lose more than was last listed by the present leader", name(id))
+		}
+	}
+	return nil
+}
+
+// checkGone fails if a former node may have the lost events. It may have left long ago, so the operator must say that its files are gone.
+func (p *lossPlan) checkGone(gone []uint64) error {
+	for _, node := range p.former {
+		if !slices.Contains(gone, node) {
+			return refused("the former node %d does not answer, and may have the last copy of some events: start it, or if its files are gone for good, name it with --gone", node)
 		}
 	}
 	return nil

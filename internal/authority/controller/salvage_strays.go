@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/authority/query"
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
@@ -23,6 +25,8 @@ import (
 type strays struct {
 	of      [sets.Max][]*pb.SetMember
 	reports map[uint64]sets.Report
+	// silent has, by set, its former nodes that do not answer.
+	silent [sets.Max][]uint64
 }
 
 // surveyWithStrays surveys again for as long as that brings anything.
@@ -44,10 +48,30 @@ func (c *Controller) findStrays(ctx context.Context, s *RaftView) (found strays,
 	if err != nil {
 		return found, err
 	}
+	var former [sets.Max][]*pb.SetMember
+	if _, err := c.server.ViewAs(s, func(m *state.Machine) error {
+		for _, v := range polled.views {
+			former[v.ID] = m.FormerNodes(v.ID)
+		}
+		return nil
+	}); err != nil {
+		return found, err
+	}
 	nodes := c.unlistedCallers(polled.views)
+	for _, m := range slices.Concat(former[:]...) {
+		if sets.Find(nodes, m.GetId()) == nil && sets.Listing(polled.views, m.GetId()) == nil {
+			nodes = append(nodes, m)
+		}
+	}
+	visited := make([]*pb.NodeReport, len(nodes))
+	var visits sync.WaitGroup
+	for i, m := range nodes {
+		visits.Go(func() { visited[i] = c.visit(ctx, s, m) })
+	}
+	visits.Wait()
 	found.reports = map[uint64]sets.Report{}
-	for _, m := range nodes {
-		found.reports[m.GetId()] = sets.Report{NodeReport: c.visit(ctx, s, m)}
+	for i, m := range nodes {
+		found.reports[m.GetId()] = sets.Report{NodeReport: visited[i]}
 	}
 	for _, v := range polled.views {
 		for _, m := range sets.Nodes(v) {
@@ -60,8 +84,27 @@ func (c *Controller) findStrays(ctx context.Context, s *RaftView) (found strays,
 		found.of[v.ID] = slices.DeleteFunc(slices.Clone(nodes), func(m *pb.SetMember) bool {
 			return found.reports[m.GetId()].Of(v.ID) == nil || sets.Lists(v, m.GetId())
 		})
+		for _, m := range former[v.ID] {
+			if found.reports[m.GetId()].NodeReport == nil {
+				found.silent[v.ID] = append(found.silent[v.ID], m.GetId())
+			}
+		}
 	}
 	return found, nil
+}
+
+// unaskedFor returns the silent former nodes of the sets that have held some streams.
+func (c *Controller) unaskedFor(v *survey, streams []wire.ShardID) (nodes []uint64) {
+	var seen [sets.Max]bool
+	for _, id := range streams {
+		for _, set := range c.holders(id) {
+			if !seen[set] {
+				seen[set], nodes = true, append(nodes, v.strays.silent[set]...)
+			}
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // onEachStray has a set's strays do something in turn. It goes on after a failure, and returns the first.

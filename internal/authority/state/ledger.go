@@ -82,7 +82,9 @@ func (l *ledger) setState(s *pb.SetState) { l.State, l.quorum = s, sets.QuorumOf
 // editState gives a set a changed copy of its state.
 func (m *Machine) editState(l *ledger, edit func(*pb.SetState)) {
 	s := copyState(l.State)
-	edit(s)
+	if edit(s); m.has(formerNodes) {
+		l.noteFormer(s)
+	}
 	l.setState(s)
 	m.out.Sets = true
 }

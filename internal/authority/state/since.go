@@ -55,6 +55,7 @@ const (
 	// Of storage.
 	drainedEnds    applyRule = version.V6 // a set that loses slots records where the streams end
 	eventsInLog    applyRule = 3          // set 0's events stay in the log, where a verdict held them
+	formerNodes    applyRule = version.V6 // a set remembers the nodes that it has dropped
 	drainedCuts    applyRule = 3          // a drained set 0 is cut when it is idle, so that it does not hold the log
 	windowSlack    applyRule = 3          // a set whose bundles arrive late gets more unsealed windows
 	savesOnServers applyRule = 3          // set 0 takes every save of a group's share

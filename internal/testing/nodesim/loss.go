@@ -56,9 +56,10 @@ func (w *world) loseEvents(d dice, c *driftproof.Client, feed *consumer) {
 			w.ledger.with(m.Shard, func(s *stream) { s.asked = max(s.asked, m.Before) })
 		}
 		o.insist("accept the loss", func(ctx context.Context) error {
-			_, err := c.Admin().AcceptLoss(ctx)
+			_, err := c.Admin().AcceptLoss(ctx, loss.Former...)
 			if w.putBundlesAside(c, err); errors.Is(err, driftproof.ErrRefused) { // a new leader has listed nothing. It must still give up no more than the first has
-				_, _ = c.Admin().FindLoss(ctx)
+				again, _ := c.Admin().FindLoss(ctx)
+				loss.Former = again.Former
 			}
 			return err
 		}, driftproof.ErrRefused)

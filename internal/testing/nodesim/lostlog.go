@@ -85,10 +85,10 @@ func (w *world) acceptUnconfirmed(d dice) {
 	var loss driftproof.Loss
 	o := operator{w: w, p: w.observer, c: c, dice: d}
 	o.insist("accept the loss", func(context.Context) (err error) {
-		if _, err = c.Admin().FindLoss(ctx); err != nil {
+		if loss, err = c.Admin().FindLoss(ctx); err != nil {
 			return err
 		}
-		loss, err = c.Admin().AcceptLoss(ctx) // a call that is given up goes on, and the next then has no gaps to list
+		loss, err = c.Admin().AcceptLoss(ctx, loss.Former...) // a call that is given up goes on, and the next then has no gaps to list
 		return err
 	}, driftproof.ErrRefused)
 	w.notef("lost with the logs: %v", loss.Lost)
