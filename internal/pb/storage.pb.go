@@ -1381,6 +1381,8 @@ type RunList struct {
 	ErasedDisks uint64 `protobuf:"varint,6,opt,name=erased_disks,json=erasedDisks,proto3" json:"erased_disks,omitempty"`
 	// Its disk is short of space, so the others should seal at full speed.
 	Short bool `protobuf:"varint,7,opt,name=short,proto3" json:"short,omitempty"`
+	// Its ledger is sealed through this index.
+	Sealed uint64 `protobuf:"varint,8,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// The last recovery that its folder has entered, or 0.
 	Epoch         uint64 `protobuf:"fixed64,250,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Zone          string `protobuf:"bytes,40,opt,name=zone,proto3" json:"zone,omitempty"`
@@ -1465,6 +1467,13 @@ func (x *RunList) GetShort() bool {
 		return x.Short
 	}
 	return false
+}
+
+func (x *RunList) GetSealed() uint64 {
+	if x != nil {
+		return x.Sealed
+	}
+	return 0
 }
 
 func (x *RunList) GetEpoch() uint64 {
@@ -1902,7 +1911,7 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1b\n" +
 	"\tknown_sum\x18\x04 \x01(\x06R\bknownSum\x12\x1a\n" +
-	"\bunjudged\x18\x05 \x01(\bR\bunjudged\"\xdd\x01\n" +
+	"\bunjudged\x18\x05 \x01(\bR\bunjudged\"\xf5\x01\n" +
 	"\aRunList\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\tR\x05files\x12\x12\n" +
 	"\x04able\x18\x02 \x01(\bR\x04able\x12\x18\n" +
@@ -1910,7 +1919,8 @@ const file_driftproof_internal_storage_proto_rawDesc = "" +
 	"\amerging\x18\x04 \x03(\x04R\amerging\x12\x10\n" +
 	"\x03sum\x18\x05 \x01(\x06R\x03sum\x12!\n" +
 	"\ferased_disks\x18\x06 \x01(\x04R\verasedDisks\x12\x14\n" +
-	"\x05short\x18\a \x01(\bR\x05short\x12\x15\n" +
+	"\x05short\x18\a \x01(\bR\x05short\x12\x16\n" +
+	"\x06sealed\x18\b \x01(\x04R\x06sealed\x12\x15\n" +
 	"\x05epoch\x18\xfa\x01 \x01(\x06R\x05epoch\x12\x12\n" +
 	"\x04zone\x18( \x01(\tR\x04zone\"\xb8\x06\n" +
 	"\vHistoryCall\x12\x10\n" +
