@@ -23,6 +23,7 @@ const (
 	KindHeartbeat
 	// KindHeartbeatReply has in Hint a damaged entry that the sender cannot repair or drop, or zero.
 	// Beat is how many bytes of the latest large append had come when that was last seen unfinished.
+	// Matched is the sender's health.Place.Doors.
 	KindHeartbeatReply
 	KindPreVote
 	KindPreVoteReply
@@ -66,6 +67,8 @@ const (
 	// KindRefusal answers a message of the epoch Beat, which the sender is not in. Reject says that the sender leads.
 	// It has the Echo and Round of a KindRecovery.
 	KindRefusal
+	// KindPing, from version 6, asks for one byte back on the connection that carried it. The Core never sees it.
+	KindPing
 	endOfKinds
 )
 

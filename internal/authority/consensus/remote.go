@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -48,7 +50,7 @@ func (n *Node) remote(id uint64) *remote {
 		ctx, cancel := context.WithCancel(n.ctx)
 		r = &remote{cancel: cancel, inbound: map[transport.Service]net.Conn{}}
 		r.bulk = n.startSender(ctx, id, transport.RaftBulk, func() {})
-		// Only the control connection has a limit on TCP's retransmissions, so its end stands for that of both.
+		// Only the control connection is pinged, so its end stands for that of both.
 		r.control = n.startSender(ctx, id, transport.Raft, r.bulk.hangUp)
 		n.remotes[id] = r
 	}
@@ -79,6 +81,9 @@ func (n *Node) updateRemotes() {
 		n.core.SetDistance(id, n.config.Net.Distance(id))
 		n.noteArrival(id, r)
 		r.redialStalledBulk()
+		if n.config.Net.Versions().Current() >= version.V6 && r.control.ping() && !slices.Contains(n.unsent, r.control) {
+			n.unsent = append(n.unsent, r.control)
+		}
 		member := find(members, id) != nil
 		if r.unanswered > 0 || !member && len(r.inbound) == 0 {
 			r.unanswered++
@@ -135,7 +140,7 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 		if service == transport.RaftBulk {
 			source = notingReader{conn, &r.watch.arrived}
 		}
-		if err := n.receive(newDecoder(source), from, r); errors.Is(err, wire.ErrGarbled) || errors.Is(err, wire.ErrVersion) {
+		if err := n.receive(newDecoder(source), conn, from, r); errors.Is(err, wire.ErrGarbled) || errors.Is(err, wire.ErrVersion) {
 			n.config.Logger.Warn("dropped a connection", "from", from, "err", err)
 		}
 		n.run(func(clock.Instant) {
@@ -150,7 +155,7 @@ func (n *Node) receiver(service transport.Service) func(net.Conn, uint64) {
 }
 
 // receive steps all messages that have arrived at once, so that they share a write.
-func (n *Node) receive(d decoder, from uint64, r *remote) error {
+func (n *Node) receive(d decoder, back io.Writer, from uint64, r *remote) error {
 	var batch []Message
 	var roster Roster
 	var history *pb.History
@@ -166,7 +171,12 @@ func (n *Node) receive(d decoder, from uint64, r *remote) error {
 		}
 		history = cmp.Or(m.History, history)
 		m.From, m.Roster, m.History = from, roster, history
-		if batch = append(batch, m); len(batch) < maxBatch && d.ready() {
+		if m.Kind != KindPing {
+			batch = append(batch, m)
+		} else if _, err := back.Write([]byte{0}); err != nil {
+			return err
+		}
+		if len(batch) == 0 || len(batch) < maxBatch && d.ready() {
 			continue
 		}
 		if !n.run(func(now clock.Instant) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/socket"
@@ -16,6 +17,7 @@ import (
 
 const (
 	redialPause = 100 * time.Millisecond
+	pingTicks   = int(500 * time.Millisecond / TickEvery)
 	// A sender drops what it cannot queue, and Raft sends that again.
 	maxQueued      = 4 * maxInflight
 	maxQueuedBytes = 2 * maxInflightBytes
@@ -29,7 +31,8 @@ type sender struct {
 	to      uint64
 	service transport.Service
 	bell    wake.Bell
-	lost    func() // follows the end of each connection
+	lost    func()                // follows the end of each connection
+	pings   atomic.Pointer[pings] // nil while there is no connection
 
 	mu     sync.Mutex
 	queue  []Message
@@ -103,6 +106,30 @@ func (s *sender) hangUp() {
 	s.end()
 }
 
+// ping must be called at each tick, and reports whether there is something to flush. It ends a connection that leaves a
+// ping unanswered. Messages go one way, so those that arrive from the other server say nothing of this connection.
+func (s *sender) ping() bool {
+	p := s.pings.Load()
+	if p == nil {
+		return false
+	}
+	switch p.ticks++; {
+	case p.ticks >= pingTicks && !p.unanswered.Swap(true):
+		p.ticks = 0
+		s.add(&Message{Kind: KindPing, To: s.to})
+		return true
+	case p.ticks >= silentTicks:
+		s.hangUp()
+	}
+	return false
+}
+
+// pings are those of one connection.
+type pings struct {
+	ticks      int // since the last
+	unanswered atomic.Bool
+}
+
 func (s *sender) run(ctx context.Context) {
 	var refused string
 	for ctx.Err() == nil {
@@ -150,8 +177,13 @@ func (s *sender) connect(ctx context.Context, end context.CancelFunc) error {
 	}
 	defer s.lost()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	n.group.Go(func() { // nothing comes back, so this only notices the end
-		_, _ = conn.Read(make([]byte, 1))
+	pings := new(pings)
+	s.pings.Store(pings)
+	defer s.pings.Store(nil)
+	n.group.Go(func() {
+		for answer, err := make([]byte, 1), error(nil); err == nil; pings.unanswered.Store(false) {
+			_, err = conn.Read(answer)
+		}
 		end()
 	})
 
@@ -254,6 +286,9 @@ func (o *outgoing) write(load func(*Message) bool) error {
 }
 
 func (o *outgoing) leaveOutKnown(m *Message) {
+	if m.Kind == KindPing {
+		return
+	}
 	if m.Roster.equal(o.roster) {
 		m.Roster = Roster{}
 	} else {
