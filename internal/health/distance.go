@@ -48,6 +48,9 @@ func (d *Distance) Note(trip, now time.Duration) {
 // RoundTrip returns 0 until a trip has been noted.
 func (d *Distance) RoundTrip() time.Duration { return min(d.least, cmp.Or(d.earlier, d.least)) }
 
+// Latest returns the last trip that was noted, or 0.
+func (d *Distance) Latest() time.Duration { return d.last }
+
 // Delay returns the part of a round trip that a distance does not explain. It is positive.
 func Delay(trip, distance time.Duration) time.Duration {
 	return max(trip-distance-distance/jitterShare, 1)

@@ -34,6 +34,14 @@ func (n *Network) Distance(id uint64) time.Duration {
 	return d.RoundTrip()
 }
 
+// LatestTrip returns the time that a node last took to answer, or 0 if it was never reached.
+func (n *Network) LatestTrip(id uint64) time.Duration {
+	n.distances.mu.Lock()
+	defer n.distances.mu.Unlock()
+	d := n.distances.to[id]
+	return d.Latest()
+}
+
 // Remoteness orders the nodes that could do the same work, given the zone that each has named. It is 0 for all of a
 // cluster in one place, 1 in another zone nearby, and grows each time that the distance is health.Farther again, up to MostRemote.
 func (n *Network) Remoteness(id uint64, zone string) int {
