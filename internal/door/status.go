@@ -60,6 +60,7 @@ func (d *Door) status(of *pb.Request) *pb.Response {
 		unreached = d.askThroughOthers(of, members, views)
 	}
 	status := judge(members, views, d.upstream.DiskFull())
+	unreached = slices.Concat(unreached, strandedGateways(status, views), unreadableSets(status, known.Links))
 	if status.Reasons = append(status.Reasons, unreached...); len(unreached) > 0 && status.GetHealth() == "healthy" {
 		status.Health = "degraded"
 	}

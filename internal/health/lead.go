@@ -37,9 +37,11 @@ type Place struct {
 	// Rank is the place of its zone among those that the operator prefers. Less is better.
 	Rank  int
 	Space Space
-	// Lacks has the storage sets that its door does not reach, if SaysReach. Stops has those of them that take no appends.
+	// Lacks has the storage sets that it does not reach, if SaysReach. Stops has those of them that it fails to serve as the leader.
 	Lacks, Stops []wire.SetID
 	SaysReach    bool
+	// Doors counts those whose links to it work.
+	Doors int
 }
 
 // Follower is another voter, as the leader sees it.
@@ -53,6 +55,8 @@ type Follower struct {
 	KeepsUp bool
 	// Busy says that it has no room for more work.
 	Busy bool
+	// GaveWayAt is when it last failed as the leader, or 0.
+	GaveWayAt time.Duration
 	// Rating is the leader's of it, and Finds is its own of the leader.
 	Rating, Finds Rating
 }
@@ -97,10 +101,8 @@ var rules = [causes]struct {
 		func(l Leader, _ Follower) bool { return l.Stalled }, 0, shortRest},
 	Broken: {"it cannot go on leading",
 		func(l Leader, f Follower) bool { return l.Broken && f.Match > l.Synced }, 0, 0},
-	CutOff: {"it cannot reach a storage set that another server reaches", // its door needs the time to try new connections
-		func(l Leader, f Follower) bool {
-			return f.noWorseThan(l) && f.Space == Roomy && f.SaysReach && !subset(l.Stops, f.Lacks)
-		}, lasting, 0},
+	CutOff: {"it cannot serve a storage set or a door that another server reaches", // doors need the time to try new connections
+		func(l Leader, f Follower) bool { return f.KeepsUp && f.Space <= Roomy && f.reachBeside(l) > 0 }, lasting, shortRest},
 	NoSpace: {"it is short of disk space, and other servers are not",
 		func(l Leader, f Follower) bool { return l.Space == Full && f.Space == Roomy && f.KeepsUp }, time.Second, 0},
 	Slow: {"it is much slower than its peers",
@@ -119,7 +121,19 @@ func (c Cause) String() string { return rules[c].text }
 func (c Cause) Urgent() bool { return c < Slow }
 
 func (f Follower) noWorseThan(l Leader) bool {
-	return f.KeepsUp && f.Space <= max(l.Space, Roomy) && subset(f.Lacks, l.Lacks)
+	return f.KeepsUp && f.Space <= max(l.Space, Roomy) && f.reachBeside(l) >= 0
+}
+
+// reachBeside is positive if the follower would serve more than the leader does, and negative if less. Sets count before doors,
+// so the order has no cycle.
+func (f Follower) reachBeside(l Leader) int {
+	switch {
+	case !subset(f.Lacks, l.Lacks):
+		return -1
+	case f.SaysReach && !subset(l.Stops, f.Lacks):
+		return 1
+	}
+	return cmp.Compare(f.Doors, l.Doors)
 }
 
 func subset(some, of []wire.SetID) bool {
@@ -131,13 +145,13 @@ type Judge struct {
 	rests [causes]Rest // which servers pass on
 	tries Rest         // of this server's own handovers, whatever came of them
 
-	began, lateAt time.Duration
-	needlessAt    [causes]time.Duration // when no follower was last better
+	began, lateAt, cutOffAt time.Duration
+	needlessAt              [causes]time.Duration // when no follower was last better
 }
 
 // Begin starts a term in which this server leads.
 func (j *Judge) Begin(now time.Duration) {
-	j.began, j.lateAt = now, now
+	j.began, j.lateAt, j.cutOffAt = now, now, now
 	for c := range j.needlessAt {
 		j.needlessAt[c] = now
 	}
@@ -146,7 +160,7 @@ func (j *Judge) Begin(now time.Duration) {
 // Decide says whether the leader should give way now, and to which of the other voters. With Stalled it names none, since
 // no successor could be sent the entries that it lacks.
 func (j *Judge) Decide(l Leader, others []Follower, now time.Duration) (_ Cause, to uint64) {
-	j.review(l, now)
+	j.review(l, others, now)
 	for c := Stalled; c < causes; c++ {
 		better := slices.DeleteFunc(slices.Clone(others), func(f Follower) bool { return !f.Fit || !rules[c].better(l, f) })
 		if !wouldServe(c, l, others, len(better)) {
@@ -156,6 +170,9 @@ func (j *Judge) Decide(l Leader, others []Follower, now time.Duration) (_ Cause,
 			if c == Stalled {
 				return c, 0
 			}
+			if c == CutOff {
+				better = leastTried(better)
+			}
 			j.tries.note(now)
 			return c, Successor(better)
 		}
@@ -163,12 +180,24 @@ func (j *Judge) Decide(l Leader, others []Follower, now time.Duration) (_ Cause,
 	return None, 0
 }
 
+// leastTried returns the followers that have never failed as the leader, or else the one that did so longest ago. Some
+// faults show only in a leader, and two servers that share one must not pass the lead to each other.
+func leastTried(followers []Follower) []Follower {
+	first := slices.MinFunc(followers, func(a, b Follower) int { return cmp.Compare(a.GaveWayAt, b.GaveWayAt) })
+	return slices.DeleteFunc(followers, func(f Follower) bool { return f.GaveWayAt > first.GaveWayAt })
+}
+
 // review notes whether the moves that led to this leader have helped.
-func (j *Judge) review(l Leader, now time.Duration) {
+func (j *Judge) review(l Leader, others []Follower, now time.Duration) {
 	if l.Late {
 		j.lateAt = now
 	} else if now-j.lateAt >= lasting {
 		j.rests[Slow].Unproven = 0
+	}
+	if slices.ContainsFunc(others, func(f Follower) bool { return f.Fit && f.Doors > l.Doors }) {
+		j.cutOffAt = now
+	} else if now-j.cutOffAt >= 2*lasting { // a new leader takes seconds to find out what it cannot serve
+		j.rests[CutOff].Unproven = 0
 	}
 	if l.Quick {
 		j.rests[Stalled].Unproven = 0
@@ -194,14 +223,18 @@ func wouldServe(c Cause, l Leader, others []Follower, better int) bool {
 }
 
 func (j *Judge) rested(c Cause, l Leader, voters int, now time.Duration) bool {
+	triesOver := j.tries.overFor(shortRest, now) >= 0
+	if c == CutOff && len(l.Stops) > 0 {
+		return triesOver // a whole set must not wait because moves for one door's sake were in vain
+	}
 	if r := &j.rests[c]; r.inVain(voters) {
 		if r.Moves = max(r.Moves, movesInVain); l.Carrying {
 			return false // the next leader would only start the entry again
 		}
 	}
 	over := func(c Cause) bool { return j.rests[c].overFor(rules[c].rest, now) >= 0 }
-	return over(c) && (c == Stalled || j.tries.overFor(shortRest, now) >= 0) && (c.Urgent() || now-j.began >= settleFor) &&
-		(c != Misplaced || over(Slow) && over(Stalled)) // the lead returns only when it could leave again
+	return over(c) && (c == Stalled || triesOver) && (c.Urgent() || now-j.began >= settleFor) &&
+		(c != Misplaced || over(Slow) && over(Stalled) && over(CutOff)) // the lead returns only when it could leave again
 }
 
 // Moved says that this server has given way. It returns the rest that the other servers must hear of, if any.
@@ -230,7 +263,7 @@ func Successor(followers []Follower) uint64 {
 		return 0
 	}
 	flaws := func(f Follower) []int {
-		return []int{oneIf(f.Rating.Slow), oneIf(!f.KeepsUp), oneIf(f.Space == Full), f.Rank, oneIf(f.Rating.Far)}
+		return []int{oneIf(f.Rating.Slow), oneIf(!f.KeepsUp), oneIf(f.Space == Full), len(f.Lacks), -f.Doors, f.Rank, oneIf(f.Rating.Far)}
 	}
 	return slices.MinFunc(followers, func(a, b Follower) int {
 		return cmp.Or(slices.Compare(flaws(a), flaws(b)), cmp.Compare(b.Match, a.Match))

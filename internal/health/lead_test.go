@@ -40,6 +40,10 @@ func TestTheLeadGoesOnlyToABetterServer(t *testing.T) {
 	}{
 		"one reaches more":            {Leader{Place: lacking(1, 3)}, wellPlaced(lacking(2, 3), lacking(1, 3), roomy, lacking(3)), CutOff, 5},
 		"none reaches more":           {Leader{Place: lacking(3)}, wellPlaced(lacking(2, 3), lacking(1, 3), roomy, lacking(3)), None, 0},
+		"its space is unknown":        {Leader{Place: lacking(1)}, wellPlaced(lacking(1), Place{SaysReach: true}), CutOff, 3},
+		"one serves more doors":       {Leader{Place: Place{Doors: 3}}, wellPlaced(Place{Doors: 4}, Place{Doors: 5, Rank: 1}), CutOff, 3},
+		"more doors, but fewer sets":  {Leader{Place: Place{Doors: 3}}, wellPlaced(Place{Doors: 4, Lacks: []wire.SetID{1}}, Place{Doors: 3}), None, 0},
+		"the best zone lacks a door":  {Leader{Place: Place{Doors: 4, Rank: 1}}, wellPlaced(Place{Doors: 3}, third), None, 0},
 		"one has room":                {Leader{Place: full}, wellPlaced(tight, roomy), NoSpace, 3},
 		"most are full":               {Leader{Place: full}, wellPlaced(full, roomy), None, 0},
 		"the best zone":               {Leader{Place: third}, wellPlaced(second, Place{}), Misplaced, 3},
@@ -80,5 +84,30 @@ func TestAnEntryThatIsAsSlowUnderTheNextLeaderMayOutlastAnyRest(t *testing.T) {
 	first, _, at := j.firstMove(onSlowLink, others, time.Hour)
 	if second, _, _ := j.firstMove(onSlowLink, others, at+time.Second); first != Stalled || second != None {
 		t.Errorf("the first leader gave way for %q, and the second for %q", first, second)
+	}
+}
+
+// A door whose own link loses large packets sticks at whichever server leads.
+func TestADoorThatNoLeaderCanServeSeldomMovesTheLeadAndHoldsUpNoSet(t *testing.T) {
+	var j Judge
+	leader, others := Leader{Place: Place{Doors: 3}}, wellPlaced(Place{Doors: 4, SaysReach: true}, Place{Doors: 4, SaysReach: true})
+	var now time.Duration
+	for range 8 {
+		_, _, now = j.firstMove(leader, others, now)
+	}
+	if now < 30*time.Minute {
+		t.Errorf("the lead moved 8 times in %v", now)
+	}
+	leader.Lacks, leader.Stops = []wire.SetID{1}, []wire.SetID{1}
+	if _, _, at := j.firstMove(leader, others, now); at-now > lasting {
+		t.Errorf("a set waited for %v", at-now)
+	}
+}
+
+func TestTheLeadGoesLastToAServerThatHasFailedAsTheLeader(t *testing.T) {
+	others := wellPlaced(Place{Doors: 4}, Place{Doors: 4, Rank: 1})
+	others[0].GaveWayAt = time.Second
+	if _, to, _ := new(Judge).firstMove(Leader{Place: Place{Doors: 3}}, others, time.Minute); to != others[1].ID {
+		t.Errorf("it went to server %d", to)
 	}
 }

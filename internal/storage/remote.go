@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/net/rpc"
 	"github.com/driftproof/driftproof/internal/net/transport"
@@ -35,12 +36,13 @@ type Remote struct {
 	stop   context.CancelFunc
 
 	// The connection for updates is made at the first one, since only the leader needs it.
-	progress remote.Progress
-	feeding  sync.Once
-	done     sync.WaitGroup
-	mu       sync.Mutex
-	out      *wire.Outbox    // nil while there is no connection
-	started  map[uint32]bool // the sets that have had a first update on it, and taken it
+	progress       remote.Progress
+	offered, taken atomic.Uint64 // see LedgerProgress
+	feeding        sync.Once
+	done           sync.WaitGroup
+	mu             sync.Mutex
+	out            *wire.Outbox    // nil while there is no connection
+	started        map[uint32]bool // the sets that have had a first update on it, and taken it
 }
 
 // Dial returns a node, which it connects to as needed.
@@ -66,7 +68,7 @@ func (r *Remote) UpdateLedger(u *pb.LedgerUpdate) bool {
 	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.out == nil {
+	if r.offered.Add(1); r.out == nil {
 		return true
 	}
 	if !r.started[u.GetSet()] && (u.GetState() == nil || u.GetAfter() != u.GetState().GetSealed()) {
@@ -76,6 +78,11 @@ func (r *Remote) UpdateLedger(u *pb.LedgerUpdate) bool {
 	r.progress.Sent.Add(1)
 	r.out.SendCall(typeUpdate, r.progress.Sent.Load(), u)
 	return true
+}
+
+// LedgerProgress returns two counts. One rises with each call of UpdateLedger, and the other while updates reach the node.
+func (r *Remote) LedgerProgress() (offered, taken uint64) {
+	return r.offered.Load(), r.taken.Load() + r.progress.Arriving.Load()
 }
 
 func (r *Remote) feedOver(conn net.Conn) {
@@ -98,8 +105,8 @@ func (r *Remote) feedOver(conn net.Conn) {
 		}
 		if t == typeUpdateRefused {
 			delete(r.started, uint32(n))
-		} else {
-			r.progress.Answered.Store(n)
+		} else if before := r.progress.Answered.Swap(n); before > 0 && n > before { // each connection may stick after its first small update
+			r.taken.Add(1)
 		}
 		r.mu.Unlock()
 	}

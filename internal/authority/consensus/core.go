@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftproof/driftproof/internal/authority/wal"
-	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
@@ -123,7 +122,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	case KindAppended:
 		c.fromFollower(&m)
 	case KindHeartbeatReply:
-		c.peer(m.From).stranded = m.Hint
+		c.peer(m.From).stranded, c.peer(m.From).doors = m.Hint, int(m.Matched)
 		c.handover.progress.takePieces(c, &m)
 		c.fromFollower(&m)
 	case KindPreVote, KindVote:
@@ -142,7 +141,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 		c.step(m.toRaft())
 	case KindHello:
 		c.noteAddresses(m.Members)
-		c.handover.judge.Heard(health.Cause(m.Beat), health.Rest{Moves: m.Matched, Unproven: m.Beat >> 8}, c.time.age)
+		c.handover.heard(c, &m)
 	case KindNudge:
 		if c.leading() {
 			c.local(raftpb.MsgBeat)
@@ -213,7 +212,7 @@ func (c *Core) send(m Message) {
 		m.Snapshot = c.snapshot.index
 	}
 	if m.Kind == KindHeartbeatReply {
-		m.Hint, m.Beat = c.repair.stranded, c.peer(m.To).arriving
+		m.Hint, m.Beat, m.Matched = c.repair.stranded, c.peer(m.To).arriving, uint64(c.handover.places[c.id].Doors)
 	}
 	if !c.sure() {
 		m.Nonce = c.nonce
@@ -399,6 +398,9 @@ type peer struct {
 	incarnation   uint64
 	unsure, unfit bool
 	stranded      uint64 // as in its repair
+	// doors and gaveWayAt are as in health.Follower.
+	doors     int
+	gaveWayAt time.Duration
 	// arriving is how far the latest large append from it has come, and taken how far the latest to it has.
 	arriving, taken uint64
 	// campaignedWith is where its log ended when it last asked for a vote.

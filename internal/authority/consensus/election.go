@@ -151,7 +151,7 @@ func (e *election) turn(c *Core) time.Duration {
 }
 
 func (c *Core) mayCampaign() bool {
-	return c.sure() && !c.founders.contested(c) && !c.writer.stuck(c) && !c.handover.retiring && !c.handover.gaveUpWithin(c, abstainFor) &&
+	return c.sure() && !c.founders.contested(c) && !c.writer.stuck(c) && !c.handover.retiring && c.time.age >= c.handover.abstainUntil &&
 		slices.ContainsFunc(c.members.GetMembers(), func(m *pb.Member) bool { return m.Id == c.id && !m.Learner })
 }
 

@@ -14,8 +14,8 @@ const (
 	handoverLimit = 300 * time.Millisecond
 	// A handover that an operator asks for is tried this often.
 	handoverTries = 15
-	// A leader that has stalled has the longest log, and would win the election. So it does not campaign for abstainFor,
-	// and is unfit for discreditFor.
+	// A leader that has stalled has the longest log, as has any minority that its entries did reach, and one of them would win
+	// the election. So they do not campaign for abstainFor. The leader is also unfit for discreditFor.
 	abstainFor   = 3 * time.Second
 	discreditFor = 30 * time.Second
 	// With more than this to apply, a server would keep clients waiting if it led.
@@ -33,6 +33,8 @@ type handover struct {
 	trip      time.Duration // of the last probe to the successor before then
 	retiring  bool
 	gaveUpAt  time.Duration // when this server last stepped down for a stall, or zero
+	// abstainUntil is the age before which it does not campaign.
+	abstainUntil time.Duration
 
 	progress progress
 	judge    health.Judge
@@ -78,7 +80,7 @@ func (h *handover) tick(c *Core) {
 	}
 	switch cause, to := h.judge.Decide(self, c.followers(), c.time.age); {
 	case cause == health.Stalled:
-		h.cause, h.gaveUpAt = cause, c.time.age
+		h.cause, h.gaveUpAt, h.abstainUntil = cause, c.time.age, c.time.age+abstainFor
 		c.stepDown(cause.String())
 	case to != 0:
 		c.logger.Warn("handing leadership over", "to", to, "because", cmp.Or(c.problem(), cause.String()))
@@ -96,12 +98,25 @@ func (h *handover) end(c *Core) {
 	h.to, h.cause = 0, health.None
 }
 
+// heard takes what end has sent on another server.
+func (h *handover) heard(c *Core, m *Message) {
+	cause := health.Cause(m.Beat)
+	h.judge.Heard(cause, health.Rest{Moves: m.Matched, Unproven: m.Beat >> 8}, c.time.age)
+	if cause == health.Stalled || cause == health.CutOff {
+		c.peer(m.From).gaveWayAt = c.time.age
+	}
+	if last := c.log.last(); cause == health.Stalled && m.From == c.leader && last.term == c.state.Term && last.index > c.state.Commit {
+		h.abstainUntil = c.time.age + abstainFor
+	}
+}
+
 // followers describes the other voters.
 func (c *Core) followers() (all []health.Follower) {
 	for _, id := range c.otherVoters() {
-		p := &c.peer(id).speed
-		all = append(all, health.Follower{ID: id, Place: c.handover.places[id], Fit: c.eligible(id), Match: c.match(id), KeepsUp: c.keepsUp(id),
-			Busy: p.busy, Rating: p.ours, Finds: p.theirs})
+		p, place := &c.peer(id).speed, c.handover.places[id]
+		place.Doors = c.peer(id).doors
+		all = append(all, health.Follower{ID: id, Place: place, Fit: c.eligible(id), Match: c.match(id), KeepsUp: c.keepsUp(id),
+			Busy: p.busy, GaveWayAt: c.peer(id).gaveWayAt, Rating: p.ours, Finds: p.theirs})
 	}
 	return all
 }

@@ -51,7 +51,8 @@ func (c *Core) beginLeading() {
 // endLeading tells the others, unless this was a handover. That saves them their wait for silence,
 // or shows them that they gave up on a live leader.
 func (c *Core) endLeading(term uint64) {
-	if c.handover.to == 0 {
+	resigns := c.handover.to == 0
+	if c.handover.end(c); resigns { // the others must know why before they campaign
 		for _, m := range c.members.GetMembers() {
 			if m.Id != c.id {
 				c.send(Message{Kind: KindResign, To: m.Id, Term: term})
@@ -61,7 +62,6 @@ func (c *Core) endLeading(term uint64) {
 			c.election.await(c)
 		}
 	}
-	c.handover.end(c)
 }
 
 // established reports whether this server leads and has settled all that earlier leaders committed.

@@ -20,6 +20,8 @@ type Health struct {
 	Full    []uint32 // the sets with no majority that has disk space
 	Stopped []uint32 // those, and the others that cannot take their shards' appends
 	Reasons []string // about sets, and about nodes that are not servers
+	// Unserved are the sets of which the leader's polls or its ledger reach no majority.
+	Unserved []uint32
 	// Spare says for each of Sets how many more of its nodes may fail, whichever they are.
 	Spare []int
 	// MergeBacklogs is by set, or nil.
@@ -98,7 +100,8 @@ func spareNodes(v sets.View, set *pb.StorageSet, reports map[uint64]sets.Report)
 // isNewsAfter reports whether doors must be told. old may be nil.
 func (h *Health) isNewsAfter(old *Health) bool {
 	old = cmp.Or(old, new(Health))
-	return !slices.Equal(old.Full, h.Full) || !slices.Equal(old.Stopped, h.Stopped) || !slices.Equal(old.MergeBacklogs, h.MergeBacklogs)
+	return !slices.Equal(old.Full, h.Full) || !slices.Equal(old.Stopped, h.Stopped) || !slices.Equal(old.MergeBacklogs, h.MergeBacklogs) ||
+		!slices.Equal(old.Unserved, h.Unserved)
 }
 
 // LatestHealth returns what the leader's last polls showed. It is nil on any other server.
@@ -110,7 +113,7 @@ func (c *Controller) FreshHealth(ctx context.Context) Health {
 	if s.Leading {
 		if found, err := c.pollAfresh(ctx); err == nil {
 			health := judgeSets(found.views, votersOf(s), found.reports)
-			health.Reasons = append(health.Reasons, describeTurns(s.Members, found.views[0])...)
+			health.Reasons = slices.Concat(c.describeDeliveries(found.reports), health.Reasons, describeTurns(s.Members, found.views[0]))
 			_, _ = c.server.ViewAs(s, func(m *state.Machine) error {
 				if why := m.SetsAwaited(); why != "" {
 					health.Reasons = append(health.Reasons, why)

@@ -25,6 +25,8 @@ type Nodes struct {
 	beats atomic.Int64
 	turn  atomic.Uint64 // spreads queries over a set
 
+	unreadable atomic.Pointer[[]uint32] // see findUnreadable
+
 	mu     sync.Mutex
 	remote map[uint64]*Node
 }
@@ -43,7 +45,8 @@ func (ns *Nodes) Own() *Node { return ns.own }
 // Node is a storage node, and what this server knows of it.
 type Node struct {
 	storage.Host
-	Impatient storage.Host // see storage.Remote.Impatient; nil for the server's own node
+	Impatient storage.Host    // see storage.Remote.Impatient; nil for the server's own node
+	remote    *storage.Remote // likewise
 	id        uint64
 	addr      string
 	ctx       context.Context // ends when no set lists it any more
@@ -51,11 +54,13 @@ type Node struct {
 
 	avoidedUntil atomic.Int64
 	silent       atomic.Bool  // from a question that it left unanswered until it answers a probe
+	silentUntil  atomic.Int64 // the beat until which that question counts against it all the same
 	questions    atomic.Int32 // unanswered
 	timedOut     atomic.Bool  // it kept the leader waiting for its last report
 	polled       atomic.Bool  // as in HeardAll
 	recovering   atomic.Bool
 	ledgers      ledgerSender
+	delivery     delivery
 	speed        nodeSpeed
 	watched      uint64                      // the last term in which this server began to watch it; only reconcile uses it
 	report       atomic.Pointer[sets.Report] // the latest, while it does
@@ -75,7 +80,7 @@ func (ns *Nodes) Of(m *pb.SetMember) *Node {
 		n.drop()
 	}
 	remote := storage.Dial(ns.cfg.Net, ns.cfg.Clock, m)
-	n = &Node{Host: remote, Impatient: remote.Impatient(), id: m.GetId(), addr: m.GetPeerAddr()}
+	n = &Node{Host: remote, Impatient: remote.Impatient(), remote: remote, id: m.GetId(), addr: m.GetPeerAddr()}
 	if ns.cfg.Wrap != nil {
 		n.Host, n.Impatient = ns.cfg.Wrap(remote), ns.cfg.Wrap(n.Impatient)
 	}
@@ -184,7 +189,7 @@ func (ns *Nodes) Ask(ctx context.Context, s query.Source, local bool, question f
 
 // probe marks a node as silent until it answers again, so that no reader has to find that out.
 func (ns *Nodes) probe(n *Node) {
-	if n.silent.Swap(true) {
+	if n.silentUntil.Store(ns.beats.Load() + silentBeats); n.silent.Swap(true) {
 		return
 	}
 	go func() {

@@ -46,6 +46,7 @@ func (c *Controller) reconcile(s *RaftView) {
 	views, err := c.viewSets(s)
 	if err == nil {
 		c.Nodes.keepOnly(views)
+		c.findUnreadable(views)
 	}
 	managed, reports := []*Node{c.Nodes.own}, map[uint64]sets.Report{}
 	if err != nil || !s.Leading {
@@ -61,6 +62,7 @@ func (c *Controller) reconcile(s *RaftView) {
 			}
 			if !isServer && !slices.Contains(managed, n) {
 				managed = append(managed, n)
+				n.measureDelivery(c.Nodes.beats.Load())
 			}
 			if report := n.report.Load(); report != nil {
 				reports[n.id] = *report
@@ -73,6 +75,7 @@ func (c *Controller) reconcile(s *RaftView) {
 	}
 	c.judgeNodes(views)
 	found := judgeSets(views, votersOf(s), reports)
+	found.Unserved = c.unserved(views, reports)
 	c.Placement().describe(found, views)
 	if found.isNewsAfter(c.health.Swap(found)) {
 		c.server.Announce()
@@ -89,6 +92,7 @@ func (c *Controller) watchNode(s *RaftView, n *Node, m *pb.SetMember, isServer b
 	n.report.Store(nil)
 	n.timedOut.Store(false)
 	n.polled.Store(false)
+	n.delivery.stuckBeats.Store(0)
 	n.speed.meter = health.Meter{}
 	ctx, cancel := context.WithCancel(s.Ctx)
 	stop := context.AfterFunc(n.ctx, cancel)

@@ -97,7 +97,9 @@ func (r *Replica) blockedDoors() []blockedDoor {
 	if health == nil {
 		return nil
 	}
-	return findBlocked(r.doorsReach(), func(set wire.SetID) bool { return int(set) < len(health.Sets) && !sets.Stopped(health.Sets[set]) })
+	return findBlocked(r.doorsReach(), func(set wire.SetID) bool {
+		return int(set) < len(health.Sets) && health.Sets[set].GetSlots() > 0 && !sets.Stopped(health.Sets[set])
+	})
 }
 
 func findBlocked(doors []doorReach, works func(wire.SetID) bool) (found []blockedDoor) {

@@ -51,6 +51,7 @@ type doorLink struct {
 	load    atomic.Uint64                // see wire.LinkProbe
 	blocked atomic.Pointer[wire.Blocked] // nil until the door has said
 	stores  storeTimes
+	service service
 	sighting
 }
 
@@ -157,7 +158,9 @@ func (r *Replica) announce() {
 	}
 	if health := r.controller.LatestHealth(); health != nil {
 		t.FullSets, t.StoppedSets, t.MergeBacklogs = health.Full, health.Stopped, health.MergeBacklogs
+		t.UnservedSets = health.Unserved
 	}
+	t.UnreadableSets = r.controller.UnreadableSets()
 	for _, l := range r.doors.links {
 		l.out.SendMessage(wire.TypeTopology, t)
 	}
@@ -231,11 +234,12 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 	arriving := func() {
 		l.silent.Store(0)
 		if now := r.beats.Load(); now > answeredIn+1 {
+			l.service.noteArrival(now)
 			answeredIn = now
 			l.out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
 		}
 	}
-	frames.Partial = arriving
+	frames.Partial, l.service.began = arriving, r.beats.Load()
 	for beats, probesInBeat := r.beats.Load(), 0; ; {
 		t, body, err := frames.Next()
 		if err != nil {
@@ -249,7 +253,8 @@ func (r *Replica) readLink(link uint32, l *doorLink, frames *wire.Reader) error 
 			} else if probesInBeat%stoppedProbes == 0 {
 				r.controller.Wake()
 			}
-			if probe, _ := wire.ParseLinkProbe(body); probe.LastTrip > 0 {
+			probe, _ := wire.ParseLinkProbe(body)
+			if l.service.noteProbe(probe, beats); probe.LastTrip > 0 {
 				l.delay.Store(int64(probe.LastTrip))
 				l.load.Store(probe.Load)
 			}

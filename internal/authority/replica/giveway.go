@@ -13,10 +13,11 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/monitor"
+	"github.com/driftproof/driftproof/internal/version"
 	"github.com/driftproof/driftproof/internal/zone"
 )
 
-// Appends stop if the leader's disk is full, or if it cannot reach a set, though Raft finds nothing wrong with it.
+// Appends stop if the leader's disk is full, or if it cannot reach a set or a door, though Raft finds nothing wrong with it.
 const (
 	// A door that has been blocked for doubtBeats does not count as reaching the set.
 	doubtBeats = 5
@@ -39,7 +40,7 @@ func (r *Replica) placeTeller() func() {
 	}
 }
 
-// places has only the zones' ranks, unless this server leads.
+// places has only the zones' ranks and this server's doors, unless it leads.
 func (r *Replica) places(p controller.Placement) map[uint64]health.Place {
 	s, places := r.raft.Load(), map[uint64]health.Place{}
 	var reports map[uint64]sets.Report
@@ -53,10 +54,19 @@ func (r *Replica) places(p controller.Placement) map[uint64]health.Place {
 		place := health.Place{Rank: zone.Rank(p.Zones[m.GetId()], p.Preferred), Space: spaceOf(reports[m.GetId()].NodeReport)}
 		if i := slices.IndexFunc(doors, func(d doorReach) bool { return d.server == m.GetId() }); i >= 0 {
 			place.Lacks, place.SaysReach = doors[i].blocked.Lasting(doubtBeats), doors[i].blocked != nil
-			place.Stops = slices.DeleteFunc(slices.Clone(place.Lacks), func(set wire.SetID) bool { return !slices.Contains(found.Stopped, uint32(set)) })
 		}
 		places[m.GetId()] = place
 	}
+	own := places[r.cfg.ID]
+	if found != nil {
+		for _, set := range found.Unserved {
+			own.Stops, own.Lacks = append(own.Stops, wire.SetID(set)), append(own.Lacks, wire.SetID(set))
+		}
+	}
+	if r.versions().Current() >= version.V6 { // or else some servers may not say
+		own.Doors = r.servedDoors()
+	}
+	places[r.cfg.ID] = own
 	return places
 }
 

@@ -40,8 +40,15 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 	var running sync.Map // of *asked, by the query's id
 	for {
 		t, body, err := frames.Next()
-		if err != nil || t != wire.TypeRequest {
+		if err == nil && t == wire.TypeProbe {
+			out.Send(wire.TypeProbed, func(b []byte) []byte { return b })
+			frames.Partial = r.lifeShower(out) // a caller that never probes expects only replies
+			continue
+		} else if err != nil || t != wire.TypeRequest {
 			return
+		}
+		if frames.Partial != nil {
+			frames.Partial()
 		}
 		req := new(pb.Request)
 		id, body, err := wire.SplitID(body)
@@ -69,6 +76,17 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 			defer running.CompareAndDelete(id, a)
 			a.reply(out, id, req)
 		}()
+	}
+}
+
+// lifeShower returns what tells a door, at most at every other beat, that its queries are arriving. Its probes may wait behind them.
+func (r *Replica) lifeShower(door *wire.Outbox) func() {
+	shownIn := r.beats.Load()
+	return func() {
+		if now := r.beats.Load(); now > shownIn+1 {
+			shownIn = now
+			door.Send(wire.TypeProbed, func(b []byte) []byte { return b })
+		}
 	}
 }
 

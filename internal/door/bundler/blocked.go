@@ -57,11 +57,18 @@ func (q *queue) blockedFor(l *layout) int {
 	q.mu.Unlock()
 	q.pipelineMu.Lock()
 	defer q.pipelineMu.Unlock()
-	if !slices.Contains(l.Owners, q.set) {
-		q.blockage = blockage{}
-		return 0
+	reaches := func(patiently bool) bool {
+		return q.pipeline.Reaches(func(node uint64) bool {
+			n := l.nodes[node] // or nil for a server
+			return n == nil || n.Connected() && (patiently || !n.Silent())
+		})
 	}
-	connected := q.pipeline.Reaches(func(node uint64) bool { return l.nodes[node] != nil && l.nodes[node].Connected() })
+	if !slices.Contains(l.Owners, q.set) { // it takes no appends, but a leader must still reach it
+		if q.blockage = (blockage{beats: q.blockage.beats + 1}); !q.bundler.cfg.InServer || len(q.members) == 0 || reaches(false) {
+			q.blockage.beats = 0
+		}
+		return q.blockage.beats
+	}
 	var arrivals uint64
 	for _, m := range q.members {
 		if n := l.nodes[m.GetId()]; n != nil {
@@ -76,13 +83,16 @@ func (q *queue) blockedFor(l *layout) int {
 	if arriving || q.pipeline.Waiting() == 0 && q.bundler.cfg.Upstream.Carrying() {
 		q.noteMoving()
 	}
-	return q.blockage.onBeat(q.pipeline.Stored(), q.pipeline.Waiting() > 0 && !arriving, unanswered, connected)
+	return q.blockage.onBeat(q.pipeline.Stored(), q.pipeline.Waiting() > 0 && !arriving, unanswered, reaches(arriving))
 }
 
 func (s *Bundler) measureBlockage(beat int64) {
 	l, blocked := s.layout.Load(), wire.Blocked{}
 	if s.cfg.Upstream.Carrying() {
 		l.queues[0].noteMoving()
+	}
+	for _, n := range l.nodes {
+		n.OnBeat()
 	}
 	for _, q := range l.queues[1:] {
 		if beats := q.blockedFor(l); beats > 0 {
@@ -97,11 +107,11 @@ func (s *Bundler) measureBlockage(beat int64) {
 	}
 }
 
-// doubtedLinks returns the links to the nodes of the sets that the leader cannot reach. They carry no bundles,
-// so only a new connection shows whether this server would do better.
+// doubtedLinks returns the links to the nodes of the sets that the leader cannot serve. A leader needs new connections,
+// so only a new one shows whether this server would do better.
 func (l *layout) doubtedLinks(t *pb.Topology) (links []*nodeLink) {
 	for id, set := range t.GetLayout().GetSets() {
-		if !slices.Contains(t.GetStoppedSets(), uint32(id)) || slices.Contains(t.GetFullSets(), uint32(id)) {
+		if !slices.Contains(t.GetUnservedSets(), uint32(id)) {
 			continue
 		}
 		for _, m := range sets.Nodes(set) {

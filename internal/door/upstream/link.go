@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -37,9 +38,8 @@ type link struct {
 	id       uint64
 	addr     string
 	stop     context.CancelFunc
-	silent   atomic.Int64 // beats since anything last arrived
-	// renewalsSilent is the same for the connection for renewals, which may be the only one that breaks.
-	renewalsSilent atomic.Int64
+	// These count the beats since anything last arrived on each connection. Any of them may be the only one that breaks.
+	bundlesSilent, queriesSilent, renewalsSilent atomic.Int64
 	// lastTrip is that of the latest probe among the bundles, less the distance. By these the leader tells a slow door from the others.
 	lastTrip atomic.Int64
 	proving  atomic.Bool // see askForProofs
@@ -71,9 +71,15 @@ func startLink(u *Upstream, m *pb.Member) *link {
 	return l
 }
 
-func (l *link) alive() bool { return l.topology != nil && l.silent.Load() <= quietBeats }
+func (l *link) alive() bool { return l.topology != nil && l.bundlesSilent.Load() <= quietBeats }
 
-func (l *link) ready() bool { return l.alive() && l.topology.GetServing() && !l.topology.GetLagging() }
+func (l *link) takesQueries() bool { return l.topology != nil && l.queriesSilent.Load() <= quietBeats }
+
+func (l *link) ready() bool {
+	return l.takesQueries() && l.topology.GetServing() && !l.topology.GetLagging()
+}
+
+func (l *link) readsAllSets() bool { return len(l.topology.GetUnreadableSets()) == 0 }
 
 // outboxFor returns the connection that an entry takes.
 func (l *link) outboxFor(entry []byte) *wire.Outbox {
@@ -87,18 +93,26 @@ func (l *link) onBeat() {
 	if l.bundles == nil {
 		return
 	}
-	renewalsSilent := l.renewalsSilent.Add(1)
-	if l.silent.Add(1) > deadBeats || renewalsSilent > deadBeats {
+	u, renewalsSilent := l.upstream, l.renewalsSilent.Add(1)
+	if max(l.bundlesSilent.Add(1), l.queriesSilent.Add(1), renewalsSilent) > deadBeats {
 		l.hangUp()
+	}
+	if u.probesQueries() {
+		l.queries.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	}
 	if renewalsSilent%quietBeats == 0 {
 		l.renewals.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	}
-	u := l.upstream
-	probe := wire.LinkProbe{SentAt: int64(u.cfg.Clock.Now()), LastTrip: time.Duration(l.lastTrip.Load()), Load: u.load.Load()}
+	probe := wire.LinkProbe{SentAt: int64(u.cfg.Clock.Now()), Load: u.load.Load()}
+	if l.alive() {
+		probe.LastTrip = time.Duration(l.lastTrip.Load())
+	}
 	blocked := u.Blocked().Less(u.cfg.Net.Distance(l.id))
 	l.bundles.Send(wire.TypeProbe, func(b []byte) []byte { return blocked.AppendTo(probe.AppendTo(b)) })
 }
+
+// probesQueries is false while a server may be of a release that hangs up on such a probe.
+func (u *Upstream) probesQueries() bool { return u.cfg.Net.Versions().Current() >= version.V6 }
 
 func (l *link) dial(ctx context.Context, service transport.Service) (net.Conn, error) {
 	dialing, cancel := clock.WithTimeout(ctx, l.upstream.cfg.Clock, DialTimeout)
@@ -140,12 +154,13 @@ func (l *link) connect(ctx context.Context) error {
 	bundles.SendMessage(wire.TypeLinkHello, &hello)
 	l.bundles, l.queries, l.hangUp = bundles, wire.NewOutbox(queryConn, MaxLinkSend), hangUp
 	l.renewals = wire.NewOutbox(renewalConn, MaxLinkSend)
-	l.silent.Store(0)
+	l.bundlesSilent.Store(0)
+	l.queriesSilent.Store(0)
 	l.renewalsSilent.Store(0)
 	u.mu.Unlock()
 
-	readers.Go(func() error { return l.read(bundleConn, &l.silent) })
-	readers.Go(func() error { return l.read(queryConn, &l.silent) })
+	readers.Go(func() error { return l.read(bundleConn, &l.bundlesSilent) })
+	readers.Go(func() error { return l.read(queryConn, &l.queriesSilent) })
 	readers.Go(func() error { return l.read(renewalConn, &l.renewalsSilent) })
 	err = readers.Wait()
 
@@ -164,13 +179,18 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 	u := l.upstream
 	frames := wire.NewReader(conn)
 	frames.Limit = wire.MaxLinkFrame
-	frames.Partial = func() { silent.Store(0) }
+	heard := func() {
+		if silent.Store(0); silent == &l.bundlesSilent && !u.probesQueries() {
+			l.queriesSilent.Store(0)
+		}
+	}
+	frames.Partial = heard
 	for {
 		t, body, err := frames.Next()
 		if err != nil {
 			return err
 		}
-		silent.Store(0)
+		heard()
 		switch t {
 		case wire.TypeResults:
 			err = u.onResults(l, body)
@@ -188,8 +208,8 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 			if err == nil {
 				u.onTopology(l, topology)
 				u.Queries.reroute(nil)
-				if topology.GetLagging() {
-					u.Queries.relieve(l)
+				if u.hasBetterServer(topology) {
+					u.Queries.relieve(l, len(topology.GetUnreadableSets()) > 0)
 				}
 			}
 		case wire.TypeShed:

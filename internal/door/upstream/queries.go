@@ -175,15 +175,12 @@ func (qs *Queries) reroute(from *link) {
 	}
 }
 
-// relieve also asks another server what waits at one that lags, if there is a better one. The first answer counts.
-func (qs *Queries) relieve(lagging *link) {
-	if !qs.upstream.hasReadyServer() {
-		return
-	}
+// relieve also asks another server what waits at one that lags or cannot read a set. The first answer counts.
+func (qs *Queries) relieve(at *link, cannotRead bool) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	for _, q := range qs.pending {
-		if q.at == lagging && q.route.allowsAny() && len(q.tried) == 0 {
+		if q.at == at && q.route.allowsAny() && (len(q.tried) == 0 || cannotRead) {
 			qs.send(q)
 		}
 	}
@@ -193,7 +190,7 @@ func (qs *Queries) onBeat(now int64) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	for _, q := range qs.pending {
-		if q.at != nil && q.at.silent.Load() <= quietBeats {
+		if q.at != nil && q.at.queriesSilent.Load() <= quietBeats {
 			continue
 		}
 		// Time on a server that then refused it or fell silent counts too, but at least two rounds are tried.

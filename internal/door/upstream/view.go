@@ -69,7 +69,7 @@ func (u *Upstream) InTouch() bool {
 func (u *Upstream) Touch() (inTouch, late bool) {
 	defer u.mu.UnlockLow(u.mu.LockLow())
 	inTouch = u.leader != nil && u.leader.alive()
-	return inTouch, inTouch && u.leader.silent.Load() > 2
+	return inTouch, inTouch && u.leader.bundlesSilent.Load() > 2
 }
 
 // Carrying reports whether the leader's answers wait for a large entry that is still on its way to its followers.

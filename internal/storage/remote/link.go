@@ -5,6 +5,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"strings"
 	"sync"
@@ -31,6 +32,11 @@ const (
 	// LinkTimeout is the time between two looks at a connection. It is given up when it has owed an answer, and shown no progress, at both.
 	LinkTimeout = 2 * time.Second
 
+	// An idle link is probed after probeBeats, and one that has owed an answer for quietBeats does not count.
+	probeBeats, quietBeats = 10, 10
+	// A probe is an empty bundle for a set that cannot exist. A node of any release refuses that at once, and uses no disk for it.
+	probeSet wire.SetID = math.MaxUint32
+
 	firstRedial, lastRedial = 10 * time.Millisecond, 250 * time.Millisecond
 )
 
@@ -50,7 +56,11 @@ type Link struct {
 	out      atomic.Pointer[wire.Outbox] // nil while there is no connection
 	conn     atomic.Pointer[net.Conn]
 	progress Progress
-	answered atomic.Uint64 // as of the last Recheck
+	used     atomic.Bool // the node has answered a bundle since the last Recheck
+
+	// These belong to the caller of OnBeat: the signs of life so far, and the beats since the last in which an answer was owed, or none was.
+	signs        uint64
+	silent, idle int
 }
 
 // NewLink starts to connect.
@@ -117,7 +127,10 @@ func (l *Link) use(conn net.Conn, clk clock.Clock, node uint64, events LinkEvent
 			if name, body, err = wire.ParseBundleName(body); err != nil {
 				return
 			}
-			if l.progress.Answered.Add(1); t == TypeRefusal {
+			if l.progress.Answered.Add(1); t == TypeRefusal && name == (wire.BundleName{}) {
+				break // of a probe
+			}
+			if l.used.Store(true); t == TypeRefusal {
 				if events.Refused != nil {
 					events.Refused(name, errors.New(strings.ToValidUTF8(string(body), "?")))
 				}
@@ -146,16 +159,30 @@ func (l *Link) Send(set wire.SetID, name wire.BundleName, body []byte) bool {
 	return true
 }
 
-// Connected reports whether there is a connection. An idle one may lead nowhere: see Recheck.
+// Connected reports whether there is a connection. It may lead nowhere: see Silent.
 func (l *Link) Connected() bool { return l.out.Load() != nil }
+
+// OnBeat times the connection's silence, and probes it if it is idle. It must be called once in each wire.Beat.
+func (l *Link) OnBeat() {
+	answered := l.progress.Answered.Load()
+	if signs := answered + l.progress.Arriving.Load(); signs != l.signs {
+		l.signs, l.silent, l.idle = signs, 0, 0
+	} else if l.progress.Sent.Load() > answered {
+		l.silent++
+	} else if l.silent, l.idle = 0, l.idle+1; l.idle >= probeBeats {
+		l.Send(probeSet, wire.BundleName{}, nil)
+	}
+}
+
+// Silent reports whether the node has long owed an answer. Only the caller of OnBeat may ask.
+func (l *Link) Silent() bool { return l.silent >= quietBeats }
 
 // Arrivals returns a number that rises while the node says that a large bundle is reaching it.
 func (l *Link) Arrivals() uint64 { return l.progress.Arriving.Load() }
 
-// Recheck makes the connection afresh, unless the node has answered on it since the last call.
+// Recheck makes the connection afresh, unless the node has answered a bundle on it since the last call.
 func (l *Link) Recheck() {
-	now := l.progress.Answered.Load()
-	if before, conn := l.answered.Swap(now), l.conn.Load(); before == now && conn != nil {
+	if conn := l.conn.Load(); !l.used.Swap(false) && conn != nil {
 		go (*conn).Close() // closing TLS may block
 	}
 }

@@ -25,7 +25,7 @@ type conn struct {
 	received bytes.Buffer
 
 	closed, hungUp, reset bool
-	// silent says that its host lost power.
+	// silent says that its host lost power, or that the network drops all its packets.
 	silent bool
 	// interrupted says that the read deadline is in the past.
 	interrupted bool
@@ -62,8 +62,12 @@ func (c *conn) deliver() {
 		w.after(w.hold(retransmitAfter+c.process.dice.upTo(retransmitAfter, 10*retransmitAfter)), c.deliver)
 		return
 	}
+arriving:
 	for ; len(c.flying) > 0 && c.flying[0].due <= w.now(); c.flying = c.flying[1:] {
 		switch data := c.flying[0].data; {
+		case w.net.loses(c.process.host, peer.process.host, data):
+			c.flying[0].due = w.now() + retransmitAfter
+			break arriving
 		case data == nil:
 			peer.hungUp = true
 		case peer.closed:

@@ -46,6 +46,8 @@ type network struct {
 	listeners map[string]*listener
 	// cuts counts the faults that block each direction between two hosts.
 	cuts map[[2]*host]int
+	// largest has, for each direction that loses large packets, the most bytes that one write can get across.
+	largest map[[2]*host]int
 	// detours sends what is dialled at one host to another, as a stale DNS record or a reused address does.
 	detours map[detour]*host
 	loss    float64
@@ -71,6 +73,11 @@ func (w *world) newHost(name string) *host {
 }
 
 func (n *network) blocked(from, to *host) bool { return n.cuts[[2]*host{from, to}] > 0 }
+
+func (n *network) loses(from, to *host, data []byte) bool {
+	largest, limited := n.largest[[2]*host{from, to}]
+	return limited && len(data) > largest
+}
 
 func (w *world) latency(from, to *host) time.Duration {
 	d := from.delay + w.distance(from, to) + w.setup.Latency/2 + from.dice.upTo(w.setup.Latency)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestADoorThatIsCutFromSomeServersDoesNotCallTheClusterDown(t *testing.T) {
-	tell(t, func(w *world, _ dice) {
+	tellWith(t, func(s *setup) { s.Gateways = 2 }, func(w *world, _ dice) {
 		leader, gateway := w.leader(), w.cluster.nodes[w.setup.Servers]
 		var followers []*host
 		for _, n := range w.cluster.serversNow() {
@@ -20,8 +20,10 @@ func TestADoorThatIsCutFromSomeServersDoesNotCallTheClusterDown(t *testing.T) {
 			}
 		}
 		admin := w.cluster.connectTo(gateway).Admin()
-		for _, cut := range [][]*host{{leader.host}, followers} {
-			heal := w.cutBothWays(gateway.host, cut)
+		cuts := [][]*host{{leader.host}, followers}
+		for i, cut := range cuts {
+			// The second gateway lacks the other servers, so that a move of the lead would gain nothing.
+			heal := all(w.cutBothWays(gateway.host, cut), w.cutBothWays(w.cluster.nodes[w.setup.Servers+1].host, cuts[1-i]))
 			w.sleep(5 * time.Second)
 			status, err := admin.Status(context.Background())
 			w.must(err, "asking for the status")
