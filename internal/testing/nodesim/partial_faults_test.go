@@ -331,8 +331,20 @@ func TestASetDoesNotCountAsStoppedOnceItsRoundTripGrows(t *testing.T) {
 	tellOfLinks(t, func(w *world, d dice) {
 		set, before := w.withASet(d), w.statusAfter(time.Second)
 		w.locked(func() {
+			w.setup.RoundTrip = 300 * time.Millisecond
+			for _, h := range w.net.hosts {
+				if h.zone = 0; slices.Contains(set, h) {
+					h.zone = 1
+				}
+			}
+		})
+		w.sleep(2 * time.Second)
+		w.locked(func() { // so that each poll needs a new connection
 			for _, h := range set {
-				h.delay = 300 * time.Millisecond
+				for _, c := range h.process.conns {
+					c.abort()
+					c.peer.abort()
+				}
 			}
 		})
 		for range 40 {
