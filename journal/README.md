@@ -177,6 +177,7 @@ The last column marks each entry whose design has been replaced since.
 | [round-trips](round-trips.md) | Dealing, windows and gathering at a distance, and the longest wait behind a slow gateway | |
 | [where-zones-wait](where-zones-wait.md) | Each step of an append across three zones, and why no setting brings it to 8 ms | |
 | [one-judge](one-judge.md) | Telling distance from illness, how soon a verdict comes, and one rest between moves of the lead | |
+| [partial-faults](partial-faults.md) | Judging each connection by its own progress, and a leader by the sets and doors that it serves | |
 | [slow-doors](slow-doors.md) | Moving clients off a door that is slower than the others | |
 | [spreading-busy-connections](spreading-busy-connections.md) | Moving a large connection from a busy door to an idle one | |
 | [braking-for-a-set](braking-for-a-set.md) | Slowing doors to the pace at which a set seals and merges | |
