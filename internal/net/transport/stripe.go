@@ -26,8 +26,10 @@ import (
 // one. Bytes the other way use only the first. Each stripe begins with its group's random number u64
 // and its own index u8.
 const (
-	stripes     = 8
-	stripeChunk = 64 << 10
+	stripes = 8
+	// The writer waits until a stripe has taken the whole chunk, and the others are idle meanwhile. So a chunk, with its
+	// header and those of TLS, must fit in a socket's buffer of 64 KiB.
+	stripeChunk = 63 << 10
 	chunkHeader = 5
 )
 
