@@ -18,6 +18,9 @@ const (
 	// While many renewals come, they linger for this long after each answer. An entry costs the servers as
 	// much as hundreds of renewals, and one in each round trip would keep an idle cluster busy.
 	renewalLinger = 20 * time.Millisecond
+	// Renewals do not wait for the answer to an earlier entry, since that would double their round trip. They linger
+	// instead, and longer with every lingerStep entries that are unanswered, so that a slow leader gets fewer.
+	lingerStep, maxRenewalEntries = 4, 16
 	// Enough renewals to fill an entry go at once, unless this many bytes are unanswered. The rest wait here, where a
 	// later one takes an earlier one's place, and then all go together. With a slow leader a round trip takes a second,
 	// and any fixed number in each would keep too few sessions alive.
@@ -36,6 +39,7 @@ type RenewalQueue struct {
 	waiting   map[renewer]*command
 	movedAt   int64 // the beat of the last answer, or in which an entry went after a pause
 	sent      int   // renewals in the last entry
+	entries   int   // that are unanswered
 	lingering bool
 }
 
@@ -84,35 +88,50 @@ func (q *RenewalQueue) place(from any, isDatagram bool, req *pb.Request, reply R
 	}
 	if c := q.push(from, req, size, reply); c != nil {
 		c.renewer, q.waiting[who] = who, c
-		q.send()
+		q.send(false)
 	}
 }
 
 func (q *RenewalQueue) onAnswer() {
 	q.movedAt = q.upstream.beats.Load()
-	if !q.lingering && (q.sent > 1 || len(q.waiting) > 0) {
-		q.lingering = true
-		q.clock.AfterFunc(renewalLinger, q.stopLingering)
+	if q.entries--; q.sent > 1 {
+		q.linger()
 	}
-	q.send()
+	q.send(false)
+}
+
+func (q *RenewalQueue) linger() {
+	if !q.lingering {
+		q.lingering = true
+		q.clock.AfterFunc(renewalLinger*time.Duration(1+min(q.entries, maxRenewalEntries)/lingerStep), q.stopLingering)
+	}
 }
 
 func (q *RenewalQueue) stopLingering() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.lingering = false
-	q.send()
+	q.send(true)
 }
 
-func (q *RenewalQueue) send() {
-	for open := q.inFlight < maxRenewalsInFlight; !q.lingering && q.inFlight == 0 && len(q.waiting) > 0 || len(q.waiting) >= BundleWeight && open; {
-		if q.inFlight == 0 {
+func (q *RenewalQueue) hasRoom() bool {
+	return q.inFlight < maxRenewalsInFlight && q.entries < maxRenewalEntries
+}
+
+// send sends what is due, and has the rest linger. lingered says that the waiting renewals have done so.
+func (q *RenewalQueue) send(lingered bool) {
+	due := q.hasRoom() && (lingered || !q.lingering && q.entries == 0)
+	for open := q.inFlight < maxRenewalsInFlight; due && len(q.waiting) > 0 || open && len(q.waiting) >= BundleWeight; due = false {
+		if q.entries == 0 {
 			q.movedAt = q.upstream.beats.Load()
 		}
 		commands := q.sendEntry()
 		for _, c := range commands {
 			delete(q.waiting, c.renewer)
 		}
-		q.sent = len(commands)
+		q.sent, q.entries = len(commands), q.entries+1
+	}
+	if len(q.waiting) > 0 && q.hasRoom() {
+		q.linger()
 	}
 }
