@@ -138,7 +138,7 @@ func (s *Session) mayAwaitAnswer() bool {
 	return c.now.Sub(s.validity.bypass.copied[0].sentAt) < usualDelays*c.delay.is && s.hasTime() && s.doorStillAnswers()
 }
 
-func (s *Session) hasTime() bool { return s.Remaining() > s.validity.hold*2/5 }
+func (s *Session) hasTime() bool { return s.Remaining()-s.core.distance() > s.validity.hold*2/5 }
 
 // doorStillAnswers reports whether a renewal on the connection is likely to be only late. After slow answers, a door
 // that is of no use counts as well for longer than a lease, so a session that is short of time asks for more.
@@ -151,7 +151,7 @@ func (s *Session) doorStillAnswers() bool {
 
 // noteAnswerTo takes the time at which a renewal or a copy was sent that has just been confirmed.
 func (s *Session) noteAnswerTo(sentAt clock.Instant) {
-	if s.core.now.Sub(sentAt) < s.duration/promptShare {
+	if s.core.now.Sub(sentAt)-s.core.distance() < s.duration/promptShare {
 		s.validity.bypass.vain = 0
 	}
 }

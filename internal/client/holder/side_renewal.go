@@ -38,7 +38,7 @@ func (c *Core) SideRenewalAnswered(secret wire.Secret, number uint64, response *
 func (s *Session) renewOnSideIfStuck(request *pb.RenewRequest) {
 	c, d := s.core, &s.validity.sideRenewal
 	if d.request = request; c.sendSideRenewal != nil && !d.timer.isSet() && c.mayHoldUpRenewals() {
-		c.set(&d.timer, c.now.Add(c.jitter(s.duration/firstSideRenewalShare)))
+		c.set(&d.timer, c.now.Add(c.jitter(max(s.duration/firstSideRenewalShare-c.distance()/2, s.duration/sideRenewalShare))))
 	}
 }
 

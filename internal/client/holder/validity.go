@@ -21,6 +21,8 @@ const (
 	longestRenewalRetry = time.Second
 	// A door that has failed passes on no notice of a grant or a recall, and only a renewal shows that to an idle client.
 	longestRenewalGap = 10 * time.Second
+	// A trip that takes longer than farthestTrip is slow for load, and not for distance.
+	farthestTrip = 400 * time.Millisecond
 	// Renewals that await a reply, and confirmations that await changes, are each kept up to this many.
 	keptRenewals = 8
 )
@@ -83,7 +85,7 @@ func (s *Session) renew() {
 	if c.reliesOnDatagrams() && !s.isBehindOwnTraffic() {
 		retry = s.duration / 3 // its copies are tries enough
 	} else if !s.isBehindOwnTraffic() {
-		retry = min(c.stretch(retry), s.duration/3)
+		retry = min(c.stretch(retry), s.renewalGap())
 	}
 	c.set(&v.renewal, c.now.Add(c.jitter(retry)))
 	late := !c.connected || len(v.unanswered) > 0
@@ -113,6 +115,20 @@ func (s *Session) renew() {
 	r.call.resendAfter = 0
 	v.unanswered = c.keepRenewal(v.unanswered, r)
 	s.renewOnSideIfStuck(request)
+}
+
+// distance returns how long the quickest answers take. A far client has used up much of a short lease by the time that
+// one comes, so it must do everything for that lease sooner. It is zero in a crowd, which must not add to its own load.
+func (c *Core) distance() time.Duration {
+	if c.overload.inCrowd {
+		return 0
+	}
+	return min(c.window.pacing.quickest[0], c.window.pacing.quickest[1], farthestTrip)
+}
+
+// renewalGap returns the usual time from one renewal to the next.
+func (s *Session) renewalGap() time.Duration {
+	return max(s.duration/3-s.core.distance()/2, s.duration/6)
 }
 
 // keepRenewal adds to a list that awaits replies. A full one keeps the oldest, which a slow service
@@ -157,7 +173,7 @@ func (s *Session) confirm(r renewal, u *pb.SessionUpdate) {
 		}
 		v.hold = hold
 		v.waiting = append(v.waiting, confirmation{version: u.GetVersion(), until: r.sentAt.Add(hold)})
-		next = c.onGrid(r.sentAt.Add(c.jitter(min(s.duration/3, hold/2, longestRenewalGap))), min(s.duration, 3*longestRenewalGap)/renewalSlots)
+		next = c.onGrid(r.sentAt.Add(c.jitter(min(s.renewalGap(), hold/2, longestRenewalGap))), min(s.duration, 3*longestRenewalGap)/renewalSlots)
 	}
 	// A later try may still be on its way, and then its timer stands. But after an outage that try
 	// is old too, so its reply brings the next one at once.
