@@ -14,6 +14,7 @@
 #define UNCAPPED_TICKS    4
 #define FROM_CONFIRMATION 5 /* the holder counts from when it heard, not from when it sent */
 #define STALE_MEASUREMENT 6 /* a tick is measured some time before it enters the log */
+#define LEFT_SINCE_TICK   7 /* the time left is counted from the last tick, and not from when the renewal came */
 
 #define T    48
 #define CAP  10
@@ -35,7 +36,7 @@ byte sinceTick;       /* on the leader's clock */
 byte measured;        /* a tick that has not entered the log yet */
 byte silence;         /* service time since the last renewal */
 
-hidden byte h, s;
+hidden byte h, s, used, lacks;
 
 active proctype world() {
 end:	do
@@ -49,6 +50,12 @@ end:	do
 	:: d_step { renewal != sent -> renewal = sent; sinceSent = 0 }
 	:: d_step { renewal != idle -> renewal = idle; sinceSent = 0 }
 	:: d_step { renewal == sent && leader && !ended -> renewal = logged; open = true; silence = 0 }
+	/* A renewal that is not logged is told the time left. To keep the model small, what that lacks of HOLD is counted as
+	 * already passed. That this leader is the latest, and so knows every tick, is what barrier.pml checks. */
+	:: d_step { renewal == sent && leader && open && !ended -> renewal = logged;
+		used = MIN(silence + (FLAW == LEFT_SINCE_TICK -> 0 : MIN(sinceTick, CAP)), WAIT);
+		lacks = HOLD - MIN((WAIT - used) * 3 / 5, HOLD);
+		sinceSent = MIN(sinceSent + lacks, HOLD) }
 	:: d_step { renewal == logged ->
 		left = (FLAW == FROM_CONFIRMATION -> HOLD : HOLD - sinceSent);
 		renewal = idle; sinceSent = 0;

@@ -39,6 +39,7 @@ type Lanes struct {
 
 	depth           depth         // bounds appendBytes
 	dealt, appended clock.Instant // when the last step of dealing, and the last append, entered the log
+	asked           clock.Instant // when Next was last called
 
 	// ShortestLease is at most that of any session, or 0 if there are none. Lead clears it.
 	ShortestLease time.Duration
@@ -107,6 +108,7 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 		return nil
 	}
 	var out [][]byte
+	l.asked = now
 	l.ticks.measure(now, &l.depth)
 	if !l.renewals.heldUp() { // no tick passes them, since it might end their sessions
 		out = l.ticks.take(out, now, l.ShortestLease, l.appendBytes)

@@ -23,6 +23,8 @@ type renewalLane struct {
 	proposed []renewalEntry          // and not yet applied, in the log's order
 	// These are the sizes of those that wait, as they came, and of those proposed.
 	waitingBytes, proposedBytes int
+	// added counts the entries, which are applied in that order.
+	added uint64
 }
 
 type renewalEntry struct {
@@ -50,6 +52,7 @@ func (l *renewalLane) add(data []byte) {
 		}
 	}
 	l.waiting, l.waitingBytes = append(l.waiting, e), l.waitingBytes+len(data)
+	l.added++
 }
 
 func (l *renewalLane) placeFor(r wire.CodedRenewal) (_ *place, isNew bool) {

@@ -28,6 +28,8 @@ type tickLane struct {
 	// proposed are the ticks that have not been measured, oldest first. So many of them have been applied.
 	proposed []tick
 	applied  int
+	// logged is the sum of all ticks of this term.
+	logged time.Duration
 }
 
 type tick struct {
@@ -54,13 +56,19 @@ func (l *tickLane) take(out [][]byte, now clock.Instant, shortestLease time.Dura
 		every = rareTickEvery
 	}
 	moved := min(now.Sub(l.last), wire.TickCap)
-	lead := moved
-	for _, t := range l.proposed {
-		lead += t.counts
-	}
+	lead := moved + l.unappliedTime()
 	if moved < every || len(l.proposed) > 0 && lead > min(shortestLease/leadShare, longestLead) {
 		return out
 	}
-	l.last, l.proposed = now, append(l.proposed, tick{now, moved, ahead})
+	l.last, l.logged, l.proposed = now, l.logged+moved, append(l.proposed, tick{now, moved, ahead})
 	return append(out, wire.TickEntry(moved))
+}
+
+func (l *tickLane) unapplied() []tick { return l.proposed[l.applied:] }
+
+func (l *tickLane) unappliedTime() (sum time.Duration) {
+	for _, t := range l.unapplied() {
+		sum += t.counts
+	}
+	return sum
 }

@@ -100,8 +100,14 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
 	l := &r.leader
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if term == l.lanes.Term() && term != 0 && !l.lanes.Add(e.Kind, entry) {
+	switch {
+	case term != l.lanes.Term() || term == 0:
+	case !l.lanes.Add(e.Kind, entry):
 		return fmt.Errorf("the leader has no room for an entry of kind %d", e.Kind)
+	case e.Kind == wire.KindRenewals:
+		if held, is := l.lanes.Held(r.cfg.Clock.Now()); is {
+			r.cfg.Clock.AfterFunc(held.Patience, func() { r.tellTimeLeft(term, entry, held) })
+		}
 	}
 	return nil
 }

@@ -241,7 +241,7 @@ func (m *Machine) openSession(key uint64, r *pb.OpenSessionRequest) (*pb.Respons
 }
 
 func (m *Machine) opened(s *session) *pb.Response {
-	resp := m.update(s, 0, m.holdMillis(s))
+	resp := m.update(s, 0, m.holdMillis(s, wire.TickCap))
 	if u := resp.GetUpdate(); u != nil { // only the leader makes one
 		u.Epoch = m.epochs.ID()
 	}
@@ -258,13 +258,18 @@ func (ss *sessionTable) takeSlot() sessionID {
 	return sessionID(len(ss.sessions) - 1)
 }
 
-func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Response, error) {
+func (m *Machine) findRenewer(key uint64, r *pb.RenewRequest) (*session, error) {
 	s, err := m.findSession(key, r.GetSession())
+	if err == nil && r.GetNumber() == 0 {
+		return nil, invalid("a session's renewals are numbered from 1")
+	}
+	return s, err
+}
+
+func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Response, error) {
+	s, err := m.findRenewer(key, r)
 	if err != nil {
 		return nil, err
-	}
-	if r.GetNumber() == 0 {
-		return nil, invalid("a session's renewals are numbered from 1")
 	}
 	if err := m.barIfAhead(s, r.GetHave(), r.GetHeard(), 0); err != nil {
 		return nil, err
@@ -292,7 +297,7 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 			m.extendRecalls(s)
 		}
 	}
-	return m.update(s, r.GetHave(), m.holdMillis(s)), nil
+	return m.update(s, r.GetHave(), m.holdMillis(s, wire.TickCap)), nil
 }
 
 // hears says whether a new renewal should count. A worker that can send but not receive is suspended

@@ -65,9 +65,10 @@ func (m *Machine) deadline(s *session) time.Duration {
 	return s.renewed + time.Duration(s.lease.Milliseconds()*(million+m.drift)) + wire.TickCap
 }
 
-// holdMillis returns how long the holder may count, from any moment before this entry, and still stop
-// before the deadline. That is T(1-ρ) just after a renewal, and less for a late or repeated one.
-func (m *Machine) holdMillis(s *session) uint32 {
-	realMillis := int64(max(m.deadline(s)-wire.TickCap-m.clock.now, 0)) / (million + m.drift)
+// holdMillis returns how long the holder may count from when it sent its request, and still stop before the deadline.
+// That is T(1-ρ) just after a renewal, and less for a late or repeated one. uncounted is the most that later ticks
+// can report of the time before the request was sent.
+func (m *Machine) holdMillis(s *session, uncounted time.Duration) uint32 {
+	realMillis := min(int64(max(m.deadline(s)-uncounted-m.clock.now, 0))/(million+m.drift), s.lease.Milliseconds())
 	return uint32(realMillis * (million - m.drift) / million)
 }
