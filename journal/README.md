@@ -43,6 +43,7 @@ The last column marks each entry whose design has been replaced since.
 | [leases-and-fencing](leases-and-fencing.md) | What other systems do about leases, fencing and failover, and what was taken from them | |
 | [service-time](service-time.md) | Counting leases in ticks of the log, the grace period, and sessions that hear no answers | |
 | [failover](failover.md) | Carrying leases over a failover, or granting them all again | |
+| [renewals-behind-large-appends](renewals-behind-large-appends.md) | A renewal that is held up is told its time left, and far clients renew sooner | |
 | [renewal-path](renewal-path.md) | A separate path for renewals, so that load costs no lease | |
 | [pool-dealing](pool-dealing.md) | Sharing a pool's shards among workers | |
 | [sick-workers](sick-workers.md) | A worker that crashes in a loop | |
