@@ -106,6 +106,10 @@ func aRecoveryEndsLeasesAndTellsReaders(w *world) {
 	w.await("the group goes on", func() bool { return slices.Contains(d.consumed(), "dock 2 second") })
 	d.do(command{Op: "stop"})
 	halfway.succeeds() // and does not wait for the stream to reach its old end
+
+	_, err = w.client.Admin().Trim(w.ctx, "dock", 3)
+	w.must(err)
+	w.driver(longLease, "DRIFTPROOF_ADDR="+proxied.addrs[0]).start(command{Op: "read", Shard: "dock", From: 3}).fails("wrong_cluster")
 }
 
 // The server begins again from its folder as it was founded, so it has the same id and nothing else in common.

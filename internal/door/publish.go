@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/driftproof/driftproof/internal/door/bundler"
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -60,6 +61,10 @@ type publisher struct {
 }
 
 func (c *conn) onPublish(id uint64, item []byte) {
+	if c.door.lacksEpoch(item) {
+		c.out.SendCall(wire.TypeReply, id, pb.Failure(inbox.ErrNoEpoch))
+		return
+	}
 	if c.publisher == nil {
 		c.publisher = &publisher{conn: c, calls: map[uint32]uint64{}}
 	}
@@ -68,6 +73,21 @@ func (c *conn) onPublish(id uint64, item []byte) {
 	if err := c.take(&c.door.publishIntakes, c.publisher, item); err != nil {
 		c.out.SendCall(wire.TypeReply, c.publisher.end(tag), pb.Failure(err))
 	}
+}
+
+// lacksEpoch reports whether the servers would fence a publish for naming no epoch. A client of 0.5.0 would send that again for ever.
+func (d *Door) lacksEpoch(item []byte) bool {
+	present := d.upstream.Epochs().ForPublishes()
+	if present == 1 {
+		return false
+	}
+	var a wire.Append
+	if _, _, _, err := wire.ParseTagged(item, &a); err != nil || !a.IsSave() {
+		return false
+	}
+	save, err := a.Save()
+	head, ok := inbox.ParseHead(save.Cursor)
+	return err == nil && ok && head.Epoch == 0 && head.Producer.IsStopped(0, present)
 }
 
 func (p *publisher) begin(id uint64) (tag uint32) {

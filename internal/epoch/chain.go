@@ -66,14 +66,23 @@ func (c Chain) Keeps(id, index uint64) bool {
 }
 
 // UnmarkedEnd returns the last index that a read with no mark may resume after. It reports false if there is no such bound.
-func (c Chain) UnmarkedEnd() (index uint64, bounded bool) {
+// restored says that the first epoch follows a restore.
+func (c Chain) UnmarkedEnd(restored bool) (index uint64, bounded bool) {
 	index = math.MaxUint64
 	for _, e := range c {
-		if e.GetNeedsMarks() {
+		if restored || IsRecovery(e) {
 			index, bounded = min(index, e.GetFork()), true
 		}
 	}
 	return index, bounded
+}
+
+// ForPublishes returns the short name by which a publish names the present epoch. It is 1 until a recovery at version 6 or later.
+func (c Chain) ForPublishes() uint32 {
+	if last := c.Last(); last.GetNeedsMarks() {
+		return max(uint32(last.GetId()), 2)
+	}
+	return 1
 }
 
 // RecoveredSince reports whether a recovery has come after an epoch. For one that the chain lacks, any recovery counts.
@@ -96,7 +105,6 @@ func (c Chain) With(e *pb.Epoch) Chain {
 		third := proto.CloneOf(c[2])
 		third.Fork, third.Term = min(third.GetFork(), c[1].GetFork()), min(third.GetTerm(), c[1].GetTerm())
 		third.Committed = min(third.GetCommitted(), c[1].GetCommitted())
-		third.NeedsMarks = third.GetNeedsMarks() || c[1].GetNeedsMarks()
 		c = slices.Replace(c, 1, 3, third)
 	}
 	return c

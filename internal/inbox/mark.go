@@ -71,6 +71,16 @@ func ParseMark(text string) (m Mark, _ error) {
 	return m, nil
 }
 
+// IsStopped reports whether a recovery has stopped a sender that began in an epoch. Several processes may number one source under a
+// name, and after a recovery that source may have other events. A sender that names no epoch may be from before any recovery.
+func (p Producer) IsStopped(began, present uint32) bool {
+	return p.Birth == 0 && began != present && (began != 0 || present > 1)
+}
+
+// ErrNoEpoch refuses a sender that IsStopped because it names no epoch.
+var ErrNoEpoch = conflict("the cluster has been recovered, and nothing shows that this producer was opened after that: open it again, with a client of 0.6.0 or later. " +
+	"Over HTTP or gRPC, send the `mark` that a call with no events and no number returns")
+
 // Skip moves a sender past those of its next events that the inbox has already, or says why it will never take them.
 //
 // The producer's first and latest event are compared by themselves. All are compared together when a sender that knows its
@@ -78,8 +88,9 @@ func ParseMark(text string) (m Mark, _ error) {
 func Skip(in *pb.Inbox, id Producer, at Mark, messages []wire.Message) (Mark, error) {
 	next := in.GetNext()
 	switch {
-	// Several processes may number one source under a name, and after a recovery that source may have other events.
-	case id.Birth == 0 && at.Epoch != 0 && at.Epoch != in.GetEpoch():
+	case id.IsStopped(at.Epoch, in.GetEpoch()) && at.Epoch == 0:
+		return at, ErrNoEpoch
+	case id.IsStopped(at.Epoch, in.GetEpoch()):
 		return at, conflict("the cluster has been recovered since this producer was opened: open it again, and go on from its number %d", next)
 	case at.Number > next:
 		return at, conflict("the inbox expects this producer's number %d, and not %d: send its events in order, with no gap", next, at.Number)

@@ -19,9 +19,8 @@ Such a read is refused if it starts past the stream's end at the fork. The mark 
 of the empty log, which means the same and which servers of 0.5.0 accept too, since its cursor goes back together with the inbox.
 
 The server cannot tell when a number was learnt, so the refusal never lapses. In a cluster that has been recovered or restored,
-even a read of what was just appended needs a mark, and the inbox readers of 0.5.0 stop until they are upgraded. So that an
-upgrade stops no running program, the rule holds only for a recovery or a restore at cluster version 6, whose epoch has a new
-flag.
+even a read of what was just appended needs a mark, and the inbox readers of 0.5.0 stop until they are upgraded. The rule
+holds from cluster version 6 on. At first it [left out earlier recoveries](read-with-no-mark-skips-after-a-recovery-at-version-5.md).
 
 ## Test
 

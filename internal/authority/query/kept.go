@@ -67,8 +67,8 @@ func (a Call) checkMark(req *pb.ReadRequest, mark *pb.LogMark, s stream) error {
 
 // checkUnmarked is checkMark for a reader that may be of any epoch.
 func (a Call) checkUnmarked(req *pb.ReadRequest, s stream) error {
-	fork, bounded := s.log.Epochs.UnmarkedEnd()
-	if !bounded || req.GetFrom() <= uint64(s.first) {
+	fork, bounded := s.log.UnmarkedEnd()
+	if !bounded || req.GetFrom() <= 1 || req.GetFrom() < uint64(s.first) { // the last is refused as trimmed
 		return nil
 	}
 	reused, err := a.nextAt(s, fork)

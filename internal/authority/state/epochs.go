@@ -63,7 +63,6 @@ func (m *Machine) beginEpoch(h *pb.History) {
 	if !epoch.IsRecovery(proposed.Last()) {
 		if len(m.epochs) == 0 && proposed.ID() != 0 {
 			m.epochs, m.out.Epoch = epoch.Chain{{Id: proposed.ID(), Fork: m.index - 1, Index: m.index, Term: m.term}}, true
-			m.epochs[0].NeedsMarks = m.has(markedReads) && m.floor != 0 // only a restored cluster has a floor
 			m.out.Sets = true
 			m.noteLeases()
 		}
@@ -74,7 +73,7 @@ func (m *Machine) beginEpoch(h *pb.History) {
 	for _, e := range proposed {
 		if epoch.IsRecovery(e) && !m.epochs.Has(e.GetId()) {
 			e = proto.CloneOf(e)
-			e.TokenFloor, e.NeedsMarks = uint64(m.recoveryFloor), m.has(markedReads)
+			e.TokenFloor, e.NeedsMarks = uint64(m.recoveryFloor), m.has(runningSums)
 			if m.halt != nil {
 				e.Fork, e.Committed = min(e.Fork, m.halt.GetFork()), min(e.Committed, m.halt.GetFork())
 			}

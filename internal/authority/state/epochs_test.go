@@ -179,9 +179,13 @@ func TestReadsNeedMarksAfterARecoveryOrARestore(t *testing.T) {
 			if r.must(&pb.History{Epochs: []*pb.Epoch{{Id: 1}}}); event == "recovery" {
 				r.recover(nil)
 			}
-			fork, bounded := r.m.Epochs().UnmarkedEnd()
+			fork, bounded := r.m.Log().UnmarkedEnd()
 			if bounded != (v == version.V6 && event != "founding") || bounded && fork != r.m.Epochs().Last().GetFork() {
 				t.Errorf("after a %s at version %d, the bound is %d, %v", event, v, fork, bounded)
+			}
+			r.must(&pb.ClusterVersion{Version: version.V6})
+			if fork, bounded = r.m.Log().UnmarkedEnd(); bounded != (event != "founding") || bounded && fork != r.m.Epochs().Last().GetFork() {
+				t.Errorf("after a %s at version %d and the upgrade, the bound is %d, %v", event, v, fork, bounded)
 			}
 		}
 	}

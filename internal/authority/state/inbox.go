@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"path"
 
-	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -107,7 +106,7 @@ func (m *Machine) judgePublish(p *pool, a *wire.Append) (s wire.Save, h inbox.He
 	switch {
 	case err != nil || !ok || a.Token != inbox.Token || h.Shape != p.inbox.shape || !s.HasParts() || !p.holds(0, &s):
 		return s, h, wire.Fenced
-	case h.Epoch != 0 && h.Epoch != m.publishEpoch():
+	case h.Epoch != 0 && h.Epoch != m.publishEpoch(), h.Producer.IsStopped(h.Epoch, m.publishEpoch()):
 		return s, h, wire.Fenced
 	case m.halt != nil: // which stops all other appends by ending their sessions
 		return s, h, wire.Fenced
@@ -134,13 +133,10 @@ func (m *Machine) judgePublish(p *pool, a *wire.Append) (s wire.Save, h inbox.He
 
 // publishEpoch changes with each recovery. It is 0 only while publishes may not name it.
 func (m *Machine) publishEpoch() uint32 {
-	switch last := m.epochs.Last(); {
-	case !m.has(runningSums):
+	if !m.has(runningSums) {
 		return 0
-	case epoch.IsRecovery(last):
-		return max(uint32(last.GetId()), 2)
 	}
-	return 1
+	return m.epochs.ForPublishes()
 }
 
 // publish decides a publish that is at a place in its bundle.

@@ -103,6 +103,24 @@ func TestAHaltedClusterStoresNoPublishUntilItRecovers(t *testing.T) {
 	}
 }
 
+func TestARecoveryFencesANamedProducerFromBeforeTheUpgrade(t *testing.T) {
+	r := newRig(t)
+	r.m.BeginAt(version.V5)
+	r.must(&pb.History{Epochs: []*pb.Epoch{{Id: 1}}})
+	r.must(&pb.PoolSpec{Name: "in", Shards: 1, Inbox: &pb.InboxSpec{}})
+	r.recover(nil)
+	opened, named, issued := r.findInbox(0, "in"), inbox.Producer{Sum: 1}, inbox.Producer{Birth: 1}
+	r.must(&pb.ClusterVersion{Version: version.V6})
+	if r.apply(bundleEntry(publishOf(opened, named, 1, 1))); r.out.Statuses[0] != wire.Stored {
+		t.Errorf("after the upgrade alone, the publish is %v", r.out.Statuses)
+	}
+	r.recover(nil)
+	r.apply(bundleEntry(publishOf(opened, named, 2, 1), publishOf(opened, issued, 1, 1)))
+	if r.out.Statuses[0] != wire.Fenced || r.out.Statuses[1] != wire.Stored {
+		t.Errorf("after the recovery, the publishes under a name and under an issued id are %v", r.out.Statuses)
+	}
+}
+
 func TestAnInboxForgetsTheProducerThatWasIdleForLongest(t *testing.T) {
 	r := newRig(t)
 	r.must(&pb.ClusterVersion{Version: version.V5})

@@ -13,10 +13,20 @@ type LogView struct {
 	Epochs  epoch.Chain
 	Index   uint64
 	lineage Lineage
+
+	marksReads, restored bool
 }
 
 // Log returns the present view.
-func (m *Machine) Log() LogView { return LogView{m.epochs, m.index, m.lineage} }
+func (m *Machine) Log() LogView {
+	return LogView{m.epochs, m.index, m.lineage, m.has(markedReads), m.floor != 0} // only a restored cluster has a floor
+}
+
+// UnmarkedEnd returns the last index that a read with no mark may resume after, if there is such a bound.
+func (l LogView) UnmarkedEnd() (index uint64, bounded bool) {
+	index, bounded = l.Epochs.UnmarkedEnd(l.restored)
+	return index, bounded && l.marksReads
+}
 
 // MarkAt names the log through an index that it has reached.
 func (l LogView) MarkAt(index uint64) *pb.LogMark {
