@@ -4,7 +4,7 @@ Each of these was once listed as a wrong result. For each there are two runs in 
 check can treat them differently, and the only choice is to allow both or refuse both. That much is proved here. Allowing both is a judgement, and each
 section says what refusing would cost. Where refusing was cheap, we [did](bugs/history-that-version-3-gave-up-returns.md) [refuse](bugs/new-share-beside-first-release-positions-leaves-gaps.md).
 
-A second reader agreed that the bundles and the source are unavoidable. A third tried the rest again. The lone founder is now refused except on loopback, and the argument about
+A second reader agreed that the bundles and the source are unavoidable. A third tried the rest again. The lone founder is now refused, and the argument about
 a server of version 3 [was wrong](bugs/history-of-version-3-passes-uncompared.md). The pipe is [now refused too](bugs/pipe-reader-that-dies-loses-what-it-had-taken.md), at the price of breaking what the manual of 0.5.0 allowed.
 
 ## A founder that is given only itself
@@ -12,8 +12,21 @@ a server of version 3 [was wrong](bugs/history-of-version-3-passes-uncompared.md
 In one run, an operator founds the cluster `test` with server 1 alone, and wants that. In the other, the operator types the same, but gives servers 2 and 3 a list of three.
 Until one of those dials it, server 1 has the same flags, files and messages in both, and that can take any time. It must confirm appends in the first run, so it does in the second.
 
-Beyond loopback [both are refused](founding-once.md#who-may-found). On loopback that would stop every script that founds a test cluster, and three servers on one machine are only a trial. A flag to confirm it would be one more input
-that can be wrong in the same way. An id from `init` has no such case, since it commits to the founders: a server that is given that id and other members is refused.
+So [both are refused](bugs/lone-founder-confirms-appends-alone.md), and the first operator adds `--alone`. The second has no reason to.
+An id from `init` has no such case, since it commits to the founders: a server that is given that id and other members is refused.
+
+## Machines that all go back whole
+
+In one run, all machines lose power at noon, and boot an hour later. In the other they run on, confirm appends, and at one o'clock boot from images of all their disks that were taken at noon. Every block of every
+disk, every clock and every message is then the same, unless some node was left out of the images. The cluster must go on in the first run, so it does in the second. The same holds for the servers of an
+earlier membership, which at noon were all that there were.
+
+| Another way | Why not |
+| --- | --- |
+| Demand a vouch after every reboot of all servers | No cluster would survive a power cut unaided, and each would end all leases |
+| Note each file's inode and time of birth, and distrust a copy | An image keeps both. Some file systems change them at a mount, where a power cut would then need a vouch |
+| Distrust a disk whose last write is long ago | An outage can be as long, and wall clocks may be wrong |
+| Sync the record before each confirmation | It goes back with the image all the same |
 
 ## Bundles whose verdicts are gone
 

@@ -29,7 +29,7 @@ func TestAnotherClusterTakesOneAddress(t *testing.T) {
 	}
 	other := s.with("DRIFTPROOF_ADDR=" + own.Servers[2].Door)
 	node := []string{"--cluster", "other", "--id", "1", "--dir", "other", "--member", "1=" + own.Servers[2].Peer + "," + own.Servers[2].Door}
-	s.ok(append([]string{"found"}, node...)...)
+	s.ok(append([]string{"found", "--alone"}, node...)...)
 	s.start(append([]string{"server", "--witness-dir", "witness"}, node...)...)
 	other.healthy()
 

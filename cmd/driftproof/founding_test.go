@@ -31,12 +31,12 @@ func TestOnlyTheServersThatInitWasGivenCanFoundItsCluster(t *testing.T) {
 }
 
 // Nothing here listens or dials.
-func TestBeyondLoopbackALoneFounderNeedsAnIDThatSaysSo(t *testing.T) {
+func TestALoneFounderMustSayThatItIsAlone(t *testing.T) {
 	s := newShell(t)
 	found := func(cluster string, id, members int) *command {
 		args := []string{"found", "--cluster", cluster, "--id", fmt.Sprint(id), "--dir", fmt.Sprint("data", id)}
 		for m := 1; m <= members; m++ {
-			args = append(args, "--member", fmt.Sprintf("%[1]d=db%[1]d.invalid:7450,db%[1]d.invalid:7400", m))
+			args = append(args, "--member", fmt.Sprintf("%[1]d=127.0.0.1:745%[1]d,127.0.0.1:740%[1]d", m))
 		}
 		return s.pipe("", args...)
 	}
@@ -72,7 +72,7 @@ func TestAClusterWithNoKeysRefusesAnyKey(t *testing.T) {
 func TestFoundingAgainLeavesTheFolderEmpty(t *testing.T) {
 	s := newShell(t)
 	addrs := freeAddrs(t, 2)
-	s = s.with("DRIFTPROOF_CLUSTER=test", "DRIFTPROOF_ID=1", "DRIFTPROOF_MEMBER=1="+addrs[1]+","+addrs[0], "DRIFTPROOF_ADDR="+addrs[0])
+	s = s.with("DRIFTPROOF_CLUSTER=test", "DRIFTPROOF_ID=1", "DRIFTPROOF_ALONE=true", "DRIFTPROOF_MEMBER=1="+addrs[1]+","+addrs[0], "DRIFTPROOF_ADDR="+addrs[0])
 	s.ok("found", "--dir", "data")
 	server := s.start("server", "--dir", "data", "--witness-dir", "witness")
 	s.healthy()
@@ -98,7 +98,7 @@ func TestFoundingAgainLeavesTheFolderEmpty(t *testing.T) {
 func TestAServerStartsWithoutARecordOnlyIfToldTo(t *testing.T) {
 	s := newShell(t)
 	addrs := freeAddrs(t, 2)
-	s = s.with("DRIFTPROOF_CLUSTER=test", "DRIFTPROOF_ID=1", "DRIFTPROOF_MEMBER=1="+addrs[1]+","+addrs[0], "DRIFTPROOF_ADDR="+addrs[0], "XDG_STATE_HOME="+os.DevNull)
+	s = s.with("DRIFTPROOF_CLUSTER=test", "DRIFTPROOF_ID=1", "DRIFTPROOF_ALONE=true", "DRIFTPROOF_MEMBER=1="+addrs[1]+","+addrs[0], "DRIFTPROOF_ADDR="+addrs[0], "XDG_STATE_HOME="+os.DevNull)
 	s.ok("found", "--dir", "data")
 	s.pipe("", "server", "--dir", "data", "--witness-dir", "witness").exits(1, "cannot keep the server's record")
 	s.start("server", "--dir", "data", "--witness-dir", "witness", "--no-record")

@@ -101,7 +101,7 @@ func TestBadInputHarmsNoServer(t *testing.T) {
 	s.pipe("", again...).exits(1, "in use")
 	s.equal(server.Stop(), nil)
 	s.pipe("", append(again, "--cluster", "other")...).exits(1, "belongs to server 1 of cluster "+c.ID)
-	s.pipe("", "found", "--dir", server.Dir, "--cluster", c.ID, "--id", "1", "--member", fmt.Sprintf("1=%s,%s", server.Peer, server.Door)).exits(1, "already")
+	s.pipe("", "found", "--alone", "--dir", server.Dir, "--cluster", c.ID, "--id", "1", "--member", fmt.Sprintf("1=%s,%s", server.Peer, server.Door)).exits(1, "already")
 	s.equal(server.Start(t.Context()), nil)
 	s.equal(s.ok("read", "s"), "before\n")
 }

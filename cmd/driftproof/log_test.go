@@ -43,7 +43,7 @@ func TestAServerDoesNotDependOnTheReaderOfItsLog(t *testing.T) {
 				t.Cleanup(c.Kill)
 				return c
 			}
-			s.ok("found")
+			s.ok("found", "--alone")
 			server := start()
 			s.healthy()
 			s.pipe("x\n", "append", "s").exits(0)

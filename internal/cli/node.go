@@ -15,7 +15,6 @@ import (
 	"syscall"
 
 	"github.com/driftproof/driftproof/internal/authority/replica"
-	"github.com/driftproof/driftproof/internal/client/dial"
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/server"
@@ -206,6 +205,7 @@ type foundCmd struct {
 	folderFlags
 	driftFlag
 	recordFlag
+	Alone        bool   `env:"DRIFTPROOF_ALONE" help:"The cluster really has only this server. An id from 'driftproof init' says so by itself."`
 	AdminKeyHash string `placeholder:"HEX" help:"The SHA-256 of the first admin key. Without one, the cluster lets every client in."`
 	// TLSCert only shows that a config file is for a secured cluster.
 	TLSCert string `name:"tls-cert" hidden:""`
@@ -217,7 +217,7 @@ func (foundCmd) Help() string {
 Examples:
 
     driftproof found --config /etc/driftproof/driftproof.toml
-    driftproof found --dir data --cluster test --id 1 --member 1=127.0.0.1:7450,127.0.0.1:7400`
+    driftproof found --alone --dir data --cluster test --id 1 --member 1=127.0.0.1:7450,127.0.0.1:7400`
 }
 
 func (c foundCmd) Run(a *app) error {
@@ -239,9 +239,9 @@ func (c foundCmd) Run(a *app) error {
 			"For a new cluster, choose a new id. To use this one again, and with it the old cluster's numbers and tokens, delete %s.\n", c.ID, c.Cluster, record)
 		return nil
 	}
-	if len(members) == 1 && !security.IsGenerated(c.Cluster) && !dial.NamesLoopback(members[0].GetPeerAddr()) {
+	if len(members) == 1 && !security.IsGenerated(c.Cluster) && !c.Alone {
 		return fmt.Errorf("a server that is founded alone could pass for a larger cluster of the id %s, and confirm its appends on one disk. "+
-			"If there are other founders, give each with --member. If not, use an id that says so: --cluster %s, or one from `driftproof init`", c.Cluster, security.NewClusterID(members))
+			"If there are other founders, give each with --member. If the cluster really has one server, add --alone, or use an id that says so: --cluster %s", c.Cluster, security.NewClusterID(members))
 	}
 	if err = server.Found(c.Dir, server.Founding{Cluster: c.Cluster, ID: c.ID, Members: members, Genesis: genesis}); err == nil {
 		a.out.printf("Founded server %d of cluster %s in %s.\n", c.ID, c.Cluster, c.Dir)

@@ -23,13 +23,14 @@ There is still only one history, since the others need to hear it before they vo
 the status and the log now say to keep that side's folders, and to add the others to it.
 
 That left the lone server confirming appends, on the premise that an id says nothing. [Since then](../founding-once.md), a generated id names its founders, so `found` refuses this. Under an id that a user
-chose, it is refused too, except on loopback. There the lone server listens for a second first, and stops leading once it meets another founder.
+chose, it is refused too, unless `--alone` says that the cluster has one server. Loopback was exempt at first, to spare test scripts. A server that was founded alone
+listens for a second first, and stops leading once it meets another founder.
 
 ## Cost
 
-A second at the first start of a cluster of one server, if a user chose its id.
+A cluster of one server whose id a user chose needs `found --alone`, and a second more at its first start.
 
 ## Test
 
 `TestRemedyKeepsTheFounderThatLedAlone` and `TestLoneFounderStopsLeadingOnceItMeetsAnother` in `internal/authority/consensus`, and
-`TestOnlyTheServersThatInitWasGivenCanFoundItsCluster` and `TestBeyondLoopbackALoneFounderNeedsAnIDThatSaysSo` in `cmd/driftproof`.
+`TestOnlyTheServersThatInitWasGivenCanFoundItsCluster` and `TestALoneFounderMustSayThatItIsAlone` in `cmd/driftproof`.

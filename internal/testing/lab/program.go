@@ -23,7 +23,7 @@ func (h *host) foundWithProgram(p *process, dir string) error {
 		return err
 	}
 	cmd := exec.Command(h.Program, args...)
-	cmd.Env = inheritedEnv()
+	cmd.Env = append(inheritedEnv(), "DRIFTPROOF_ALONE=true") // which only a cluster of one needs, and earlier releases ignore
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("founding %s with %s: %w: %s", p.name, h.Program, err, output)
 	}
