@@ -48,7 +48,7 @@ done
 
 three_losses=(TERMS=2 ENTRIES=2 LOSSES=3 LEAVES=0)
 expect safe epoch FLAW=NONE "${three_losses[@]}"
-for flaw in NO_EPOCH OWN_MARK NO_INHERIT ANY_TERM ANY_COMMIT KEEPS_TRUST STRANGER_SURE; do
+for flaw in NO_EPOCH OWN_MARK NO_INHERIT ANY_TERM ANY_COMMIT KEEPS_TRUST STRANGER_SURE LAPSES_SURE; do
   expect unsafe epoch FLAW=$flaw "${three_losses[@]}"
 done
 leaving=(TERMS=2 ENTRIES=2 LOSSES=2 LEAVES=2)

@@ -21,6 +21,7 @@
 #define LEAVES_WHOLE  8 /* a server leaves an epoch that it has not seen committed, and keeps that epoch's entries */
 #define LEAVES_CLEAN  9 /* it drops them, and takes no mark */
 #define OLD_MARK     10 /* it takes the marks that the epoch was begun with, which entering it again clears */
+#define LAPSES_SURE  11 /* a mark lapses by itself, and its server stays sure */
 
 #define N 3
 #define EPOCHS 4
@@ -89,7 +90,7 @@ inline replicate(s, f, learns) {
   term[f] = term[s]; leads[f] = false;
   if
   :: marks[f] && FLAW == KEEPS_TRUST -> marks[f] = 0
-  :: marks[f] && FLAW != KEEPS_TRUST -> sure[f] = false
+  :: marks[f] && FLAW != KEEPS_TRUST -> sure[f] = false; marks[f] = 0
   :: else
   fi;
   copy(s, f);
@@ -198,6 +199,7 @@ inline recover(s, a, b) {
   :: d_step { losses < LOSSES && size[s] > 1 -> goBack(s, 1) } \
   :: d_step { losses < LOSSES && size[s] > 2 -> goBack(s, 2) } \
   :: d_step { !sure[s] && vouches < LOSSES -> sure[s] = true; marks[s] = (FLAW == NO_EPOCH -> 0 : marks[s] | BIT(vouches)); vouches++ } \
+  :: d_step { marks[s] -> marks[s] = 0; sure[s] = sure[s] && FLAW == LAPSES_SURE } \
   :: d_step { !sure[s] && ANSWERS(a, s) && ANSWERS(b, s) && !LOST(a, s) && !LOST(b, s) -> recover(s, a, b) }
 
 active proctype cluster() {

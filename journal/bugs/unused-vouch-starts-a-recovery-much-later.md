@@ -18,8 +18,7 @@ The server took silence for the absence of a leader, and its mark lasts until it
 An unsure server takes a vouch only while it reaches a majority of the voters, and none of them has a leader that it cannot hear. A vouch
 that waits while its server has a leader lapses after 5 s. An operator must therefore start a majority before the first vouch.
 
-Marks themselves do not expire, since only the mark still forces an epoch once the disk is trusted. So a server that is rightly vouched for,
-and stays down from before the election until the next outage of all, can still begin a recovery then.
+That left a server that was rightly vouched for, and then stayed down until the next outage of all. [Its vouch now lapses too](vouch-of-an-absent-server-starts-a-later-recovery.md).
 
 ## Test
 

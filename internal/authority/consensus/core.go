@@ -102,6 +102,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	if c.out.Err != nil || m.From == 0 || m.From == c.id || m.From >= dummyID || m.To != c.id {
 		return
 	}
+	c.history.checkNeeded(c, now)
 	if c.founders.ignores(c, &m) || c.earlier.ignores(c, &m) || !c.history.admits(c, &m) || !c.incarnations.recognize(c, &m) {
 		return
 	}
@@ -110,6 +111,9 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	if m.Kind != KindHello {
 		p := c.peer(m.From)
 		p.heardAt, p.incarnation, p.unsure, p.unfit = c.time.age, m.Roster.Self, m.Nonce != 0, m.Unfit
+		if m.showsNoLeader() {
+			p.leaderlessAt = now
+		}
 		if c.churn.heard(&m, c.state.Term, c.time.age) {
 			c.logger.Warn("leaders keep falling silent and coming back: the servers or their network may be overloaded",
 				"tolerated", c.churn.tolerate(silenceLimit, c.time.age))
@@ -401,6 +405,8 @@ type peer struct {
 	// doors and gaveWayAt are as in health.Follower.
 	doors     int
 	gaveWayAt time.Duration
+	// leaderlessAt is when it last showed that it had no leader.
+	leaderlessAt clock.Instant
 	// arriving is how far the latest large append from it has come, and taken how far the latest to it has.
 	arriving, taken uint64
 	// campaignedWith is where its log ended when it last asked for a vote.

@@ -33,10 +33,10 @@ type extra struct {
 // and a server whose snapshot is damaged still knows whom to ask for another.
 func (w *writer) codedExtra(c *Core) string {
 	e := &w.extra
-	if !e.roster.equal(c.incarnations.Roster) || e.history != c.history.History || e.memberships.GetBase() != c.log.base.index || !slices.Equal(e.memberships.GetChanges(), c.log.memberships) {
+	if !e.roster.equal(c.incarnations.Roster) || e.history != c.history.durable || e.memberships.GetBase() != c.log.base.index || !slices.Equal(e.memberships.GetChanges(), c.log.memberships) {
 		e.roster, e.memberships = c.incarnations.Roster, &pb.Memberships{Changes: slices.Clone(c.log.memberships), Base: c.log.base.index}
 		b := e.roster.appendTo([]byte{extraVersion - 1})
-		if e.history = c.history.History; e.history != nil {
+		if e.history = c.history.durable; e.history != nil {
 			b = appendHistory(b, e.history)
 			b[0] = extraVersion
 		}

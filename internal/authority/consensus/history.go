@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // Raft takes entries with the same index and term to be equal, and the log with the later term to be the better one. After
@@ -17,7 +18,7 @@ import (
 //  1. A vouch marks its server, and any other that trusts its disk on that one's word.
 //  2. A leader that a marked vote has elected begins an epoch before it sends anything. The fork is the end of its log.
 //  3. A server that hears of a later epoch enters it, unless it has something that the epoch lacks.
-//  4. A marked server that hears a leader who did without its vouch becomes unsure again. The mark goes once it has caught up.
+//  4. A marked server that hears a leader who did without its vouch loses the mark, and is unsure again (mark.go).
 //  5. A server with no leader leaves an epoch that it does not know to be committed, if one that has gone on without it refuses it.
 //     It drops the epoch's entries, and is marked as by a new vouch.
 
@@ -25,6 +26,11 @@ import (
 type history struct {
 	// History is replaced and never changed. It is nil while there is no epoch and no vouch, as in a cluster of version 4.
 	*pb.History
+	// durable is that without the mark.
+	durable *pb.History
+	// unmarked is valid while there is a mark. markedAt is when that began, or when a vouch was last given.
+	unmarked unmarked
+	markedAt clock.Instant
 	// votes are the marks on this server's votes in the term votesIn.
 	votes   *pb.Recovery
 	votesIn uint64
@@ -44,22 +50,11 @@ func chainOf(h *pb.History) epoch.Chain { return h.GetEpochs() }
 func (h *history) chain() epoch.Chain { return h.GetEpochs() }
 
 func (h *history) set(chain epoch.Chain, begunWith, vouched *pb.Recovery) {
-	if h.History = nil; len(chain) > 0 || vouched != nil {
+	if h.durable = nil; len(chain) > 0 {
+		h.durable = &pb.History{Epochs: chain, BegunWith: begunWith}
+	}
+	if h.History = h.durable; vouched != nil {
 		h.History = &pb.History{Epochs: chain, BegunWith: begunWith, Vouched: vouched}
-	}
-}
-
-// mark is rule 1.
-func (h *history) mark(vouched *pb.Recovery) {
-	if vouched != nil {
-		h.set(h.chain(), h.GetBegunWith(), epoch.Merge(h.GetVouched(), vouched))
-	}
-}
-
-// unmark ends rule 4.
-func (h *history) unmark() {
-	if h.GetVouched() != nil {
-		h.set(h.chain(), h.GetBegunWith(), nil)
 	}
 }
 
@@ -131,9 +126,8 @@ func (h *history) admits(c *Core, m *Message) bool {
 		}
 		return false
 	}
-	if fromLeader && m.Term >= c.state.Term && h.GetVouched() != nil && !c.trust.doubting() { // rule 4
-		c.logger.Warn("the others have a leader without this server's vouch, so it catches up instead")
-		c.distrust("it was vouched for while the others went on")
+	if fromLeader && m.Term >= c.state.Term && h.GetVouched() != nil { // rule 4
+		h.lapse(c, "the others have a leader without it")
 	}
 	return true
 }
@@ -203,7 +197,7 @@ func (h *history) leave(c *Core) {
 		return
 	}
 	c.logger.Warn("leaving an epoch that another server has gone on without", "epoch", epoch.Name(own.ID()))
-	h.mark(epoch.Merge(h.BegunWith, &pb.Recovery{Vouches: []uint64{c.rand.Uint64()}}))
+	h.markDropped(c, epoch.Merge(h.BegunWith, &pb.Recovery{Vouches: []uint64{c.rand.Uint64()}}))
 	h.set(own[:shared:shared], h.beginningOf(c, own[:shared]), h.Vouched)
 	h.left, h.leftAt = own[shared].Id, c.time.age
 	c.forgetPeers()
@@ -237,9 +231,6 @@ func (h *history) applied(c *Core, chain epoch.Chain, halt string) {
 	}
 	if h.halt == "" {
 		h.haltedAt = c.time.age
-	}
-	if halt != "" && chain.ID() == h.chain().ID() && c.leader != 0 {
-		h.unmark() // the operator did not know of this loss
 	}
 	h.halt, h.haltedIn = halt, chain.ID()
 	h.tick(c)

@@ -141,7 +141,7 @@ func TestClusterRecoversUnaidedWhileAVouchedServerCatchesUp(t *testing.T) {
 	other.wipe()
 	s.cut = false
 	each(w.all(), (*server).start)
-	if w.settle(); len(w.epochs()) != 1 {
+	if w.settle(); len(w.epochs()) != 0 {
 		t.Errorf("the epochs are %v", w.epochs())
 	}
 }
@@ -206,7 +206,7 @@ func TestServerLeavesAnEpochThatTheOthersNeverHeardOf(t *testing.T) {
 				each(others, (*server).losePower, old, (*server).start, (*server).vouch)
 				clear(w.leaders)
 			} else {
-				each(others, (*server).start)
+				each(others, (*server).start, (*server).vouch) // the first vouch has ended with its process
 			}
 			if w.settle(); c.forgetful && w.epochs().Last().Term != begun.Term {
 				t.Fatalf("after %v come the epochs %v", begun, w.epochs())

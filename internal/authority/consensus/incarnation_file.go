@@ -21,18 +21,13 @@ const (
 	incarnationsHeader  = 9
 )
 
-const (
-	flagSuperseded = 1 << iota
-	flagVouched
-)
+// The next flag is taken: earlier releases set it after a vouch.
+const flagSuperseded = 1
 
 func (l incarnations) encode() []byte {
 	b := make([]byte, incarnationsHeader+1)
 	if l.superseded {
 		b[incarnationsHeader] |= flagSuperseded
-	}
-	if l.vouched {
-		b[incarnationsHeader] |= flagVouched
 	}
 	b = l.appendTo(b)
 	b[0] = incarnationsVersion
@@ -50,7 +45,7 @@ func parseIncarnations(b []byte) (l incarnations, ok bool) {
 		return l, false
 	}
 	r := varint.Reader{Rest: body[1:]}
-	l = incarnations{readRoster(&r), body[0]&flagSuperseded != 0, body[0]&flagVouched != 0}
+	l = incarnations{Roster: readRoster(&r), superseded: body[0]&flagSuperseded != 0}
 	return l, !r.Bad && l.Self != 0
 }
 

@@ -68,21 +68,3 @@ func TestKnownBugVersion3ElectsNoLeaderBesideAnEmptyLog(t *testing.T) {
 	}
 	knownbug.Expect(t, !elects(1), "two sound servers of three elect no leader")
 }
-
-// The vouch is needed when it is given. Its server goes down before an election, and two others return instead.
-func TestKnownBugVouchOfAnAbsentServerStartsALaterRecovery(t *testing.T) {
-	w := newWorld(t, 5, 34)
-	vouched := w.servers[1]
-	each(w.all(), (*server).kill)
-	each(w.all()[:2], (*server).losePower)
-	each(w.all()[:3], (*server).start)
-	vouched.vouch()
-	w.until("the vouch takes effect", vouched.core.sure)
-	vouched.kill()
-	each(w.all()[3:], (*server).start)
-	w.settle()
-	w.blackout()
-	each(w.all(), (*server).start)
-	w.settle()
-	knownbug.Expect(t, len(w.epochs()) > 0, "a power cut with five sound disks has begun a recovery")
-}

@@ -379,7 +379,7 @@ func (n *Node) Vouch(asked *pb.Recovery) error {
 		switch c := n.core; {
 		case c.sure() && c.Vouched() == nil || !c.writer.stuck(c) && !c.recovery.vouch.isLate(c):
 			err := c.Vouch(asked)
-			return c.sure() && (c.Vouched() == nil || c.history.History == c.writer.savedHistory), err
+			return c.sure(), err
 		case c.trust.pending || c.Vouched() != nil:
 			return false, cmp.Or(c.Vouch(asked), error(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the vouch takes effect later: %s", c.problem())))
 		default:

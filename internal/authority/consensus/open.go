@@ -164,7 +164,8 @@ func (c *Core) recover(l *wal.Log) error {
 		return err
 	}
 	changes := saved.memberships
-	c.writer.savedRoster, c.writer.savedHistory, c.history.History = saved.roster, saved.history, saved.history
+	c.writer.savedRoster, c.writer.savedHistory = saved.roster, saved.history
+	c.history.open(c, saved.history)
 	for _, m := range changes.Changes {
 		// If the log has since moved on to a snapshot, what it held before that may never have been committed.
 		if (m.Index > c.log.base.index || changes.Base == c.log.base.index) && m.Index <= last {

@@ -32,6 +32,7 @@ const (
 type recovery struct {
 	round   uint64
 	askedAt time.Duration
+	sentAt  time.Duration      // when the others were last asked for reports
 	reports map[uint64]Message // of this round
 	earlier map[uint64]bool    // who answered an earlier round
 	// named has all whom each report of this round names, voters or not.
@@ -72,6 +73,8 @@ func (s *recovery) tick(c *Core) {
 	case s.source != 0:
 		if c.time.since(s.askedAt) >= copyLimit && !c.snapshot.busy {
 			s.beginRound(c)
+		} else if c.time.since(s.sentAt) >= copyLimit { // or else a vouch for another server would lapse during a long copy
+			s.send(c)
 		}
 	case c.time.since(s.askedAt) < recoveryEvery:
 	case s.reports == nil, len(s.unheard(c)) == 0: // the last voter that it waited for may have been removed since
@@ -93,6 +96,11 @@ func (s *recovery) beginRound(c *Core) {
 // again, which tells them what they are waiting for.
 func (s *recovery) ask(c *Core) {
 	s.askedAt = c.time.age
+	s.send(c)
+}
+
+func (s *recovery) send(c *Core) {
+	s.sentAt = c.time.age
 	for _, m := range union(c.knownMembers(), s.expected(c, s.freshest(c))) {
 		if m.Id != c.id {
 			c.send(Message{Kind: KindRecovery, To: m.Id, Echo: c.nonce, Round: s.round, Reject: c.history.halted() != ""})
@@ -228,7 +236,7 @@ func (s *recovery) decide(c *Core) {
 		s.beginRound(c)
 	default:
 		for _, r := range reports { // a merge does not depend on the order
-			c.history.mark(r.History.GetVouched())
+			c.history.mark(c, r.History.GetVouched())
 		}
 		c.trust.begin(c, "nobody leads, every voter has answered, and none has a fresher log")
 	}

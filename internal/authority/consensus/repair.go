@@ -191,7 +191,7 @@ func (r *repair) tick(c *Core) {
 	if r.orphaned(c) && c.writer.idle(c) {
 		if last := c.log.last().index; r.shorten(c, d.First-1) {
 			c.logger.Warn("dropping damaged entries that were never committed", "first", d.First, "last", last)
-			c.history.mark(r.vouched)
+			c.history.markDropped(c, r.vouched)
 		}
 		return
 	}

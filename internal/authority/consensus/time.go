@@ -41,6 +41,7 @@ func (t *timekeeper) since(age time.Duration) time.Duration { return t.age - age
 // Tick tells the Core that some time has passed.
 func (c *Core) Tick(now clock.Instant) {
 	c.speed.read(now)
+	c.history.checkNeeded(c, now)
 	t := &c.time
 	passed := min(max(now.Sub(t.tickedAt), 0), maxTick)
 	t.tickedAt = now

@@ -49,8 +49,7 @@ func (t *trust) begin(c *Core, reason string) {
 }
 
 func (t *trust) finish(c *Core) {
-	*t, c.incarnations.superseded = trust{trusted: true}, false
-	c.incarnations.save(c)
+	*t = trust{trusted: true}
 	c.election.lostAt, c.election.attempts = c.time.age, 0
 	c.election.campaignAt = c.time.age + c.election.turn(c)
 }
@@ -85,7 +84,6 @@ func (c *Core) discount(m *Message) {
 // checkNonce is the follower's half of rule 2.
 func (t *trust) checkNonce(c *Core, heartbeat *Message) {
 	if t.doubting() && heartbeat.Echo == c.nonce && heartbeat.Index <= c.state.Commit && c.incarnations.entered(c) {
-		c.history.unmark()
 		t.begin(c, "the others committed an entry without this server, and it holds that entry")
 	}
 }

@@ -70,7 +70,7 @@ func (c *Core) Vouch(asked *pb.Recovery) error {
 		clear(v.damaged) // it may have been repaired
 	}
 	if v := &c.recovery.vouch; c.trust.doubting() {
-		v.asked = epoch.Restate(v.asked, asked)
+		v.asked, c.history.markedAt = epoch.Restate(v.asked, asked), c.time.tickedAt
 	}
 	if h := &c.history; h.GetVouched() != nil && !proto.Equal(h.GetVouched(), epoch.Restate(h.GetVouched(), asked)) {
 		h.set(h.chain(), h.GetBegunWith(), epoch.Restate(h.GetVouched(), asked))
@@ -105,7 +105,7 @@ func (v *vouch) tick(c *Core) {
 			s.beginCopy(c, v.fresher(c))
 		}
 	case !slices.ContainsFunc(s.unheard(c), func(id uint64) bool { _, reported := v.ends[id]; return !reported && c.present(id) }):
-		c.history.mark(v.asked)
+		c.history.mark(c, v.asked)
 		c.incarnations.enterByVouch(c)
 		c.trust.begin(c, "an operator vouched for it")
 	}

@@ -129,8 +129,8 @@ func (w *writer) start(c *Core) {
 	for {
 		next := &w.next
 		// A new commit index alone is not worth a write. It goes with the next.
-		next.save = len(next.entries) > 0 || next.trusts || next.reset != position{} || w.voteUnsynced(c) || c.state.Lost != w.saved.Lost ||
-			!slices.Equal(c.incarnations.Known, w.savedRoster.Known) || c.history.History != w.savedHistory
+		next.save = len(next.entries) > 0 || next.trusts || next.reset != position{} || w.voteUnsynced(c) || c.durableState().Lost != w.saved.Lost ||
+			!slices.Equal(c.incarnations.Known, w.savedRoster.Known) || c.history.durable != w.savedHistory
 		if next.save || next.forgets || next.install != nil || next.discard != nil || next.compact != 0 || len(next.repairs) > 0 || len(next.read) > 0 {
 			break
 		}
@@ -142,13 +142,13 @@ func (w *writer) start(c *Core) {
 		c.release(responses)
 	}
 	job := w.next
-	job.state, job.last = c.state, c.log.last().index
-	job.witnessed, job.inspect = c.trust.trusted || job.trusts, len(c.repair.damage) > 0
+	job.state, job.last = c.durableState(), c.log.last().index
+	job.witnessed, job.inspect = (c.trust.trusted || job.trusts) && c.history.GetVouched() == nil, len(c.repair.damage) > 0
 	if job.save && job.witnessed {
 		job.members = c.record.due(c)
 	}
 	job.alone = len(c.conf.Voters) == 1
-	job.state.Extra, job.roster, job.history = w.codedExtra(c), c.incarnations.Roster, c.history.History
+	job.state.Extra, job.roster, job.history = w.codedExtra(c), c.incarnations.Roster, c.history.durable
 	w.next, w.current, w.startedAt, w.retryAt = Write{}, &job, c.time.age, notDue
 	c.out.Write = &job
 }
@@ -192,6 +192,10 @@ func (c *Core) Written(job *Write, err error) {
 	c.release(job.responses) // these may stem from before the floor, and so still go out as unsure
 	if job.trusts {
 		c.trust.finish(c)
+	}
+	if c.incarnations.superseded && c.trust.trusted && job.save && job.witnessed {
+		c.incarnations.superseded = false
+		c.incarnations.save(c)
 	}
 }
 
