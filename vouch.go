@@ -18,7 +18,7 @@ type VouchOptions struct {
 	// KeepRetention keeps the retention rules. Otherwise they are removed, as they may have been in the lost part.
 	KeepRetention bool
 	// LongestLease is the longest lease that any worker may still believe in. No session is opened until it has run out.
-	// With nil it is the longest that the servers know of, and at least DefaultLease.
+	// With nil it is an hour if any server is down or has rebooted, and otherwise the longest that they know of. Reopen shortens it.
 	LongestLease *time.Duration
 	// Above is a token that every later one must exceed. It is needed only if the servers' clocks are behind.
 	Above Token

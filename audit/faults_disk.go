@@ -215,7 +215,8 @@ func (t *track) vouch(victims []*process) {
 	began := now()
 	err := retry(func() (refusals error) {
 		for _, p := range rest {
-			_, err := t.driftproof("member", "vouch", fmt.Sprint(p.id), "--accept-risk", "--keep-keys", "all", "--retention", "keep", "--no-discovery")
+			_, err := t.driftproof("member", "vouch", fmt.Sprint(p.id), "--accept-risk", "--keep-keys", "all", "--retention", "keep",
+				"--longest-lease", longestLease.String(), "--no-discovery")
 			refusals = errors.Join(refusals, err) // one that has become sure needs none
 		}
 		if s, err := t.status("--timeout=2s"); s.Leader == 0 {

@@ -13,7 +13,7 @@ import (
 
 // leaseFlag is for the commands after which workers may still believe in leases that the log does not have.
 type leaseFlag struct {
-	LongestLease *time.Duration `placeholder:"DURATION" help:"The longest lease that a worker may still believe in, or 0s if all workers are stopped. No session opens until it has run out. The default is the longest that is known, and at least 10s."`
+	LongestLease *time.Duration `env:"DRIFTPROOF_LONGEST_LEASE" placeholder:"DURATION" help:"The longest lease that a worker may still believe in, or 0s if all workers are stopped. No session opens until it has run out. The default is an hour, which no lease exceeds. If every server still has its witness, or the restore is for dev, it is the longest that is known."`
 }
 
 func (f leaseFlag) check() error {
@@ -36,12 +36,12 @@ const vouchRisk = `A server is unsure after its machine restarts, since its disk
 
 A vouch lets the cluster go on from the freshest log that is left. If that is old, confirmed events may be lost, and their numbers used again. Once enough servers can elect a leader, the cluster begins a new epoch, even if nothing was lost:
 
-  - Every lease ends, and no session opens until the longest has run out. Pools then rejoin by themselves.
+  - Every lease ends, and no session opens until the longest has run out. That may take an hour, unless you give --longest-lease. Pools then rejoin by themselves.
   - Every key but yours is revoked, as it may have been in the lost part. To keep your workers' keys, give --keep-keys.
   - The retention rules are removed for the same reason, unless you give --retention keep.`
 
 func (memberVouchCmd) Help() string {
-	return vouchRisk + "\n\nExample:\n\n    driftproof member vouch 2 --accept-risk --keep-keys all --retention keep"
+	return vouchRisk + "\n\nExample:\n\n    driftproof member vouch 2 --accept-risk --keep-keys all --retention keep --longest-lease 10s"
 }
 
 func (c memberVouchCmd) options() (driftproof.VouchOptions, error) {
@@ -74,6 +74,10 @@ func (c memberVouchCmd) Run(a *app) error {
 		return err
 	}
 	notef("if the cluster had no leader, its next one begins a new epoch, and `driftproof status` says what that still waits for")
+	if c.LongestLease == nil {
+		notef("without --longest-lease, a recovery opens no session for about an hour if any server is down or has rebooted. " +
+			"Once there is a leader, shorten that with `driftproof reopen --longest-lease DURATION`")
+	}
 	return nil
 }
 
@@ -82,7 +86,7 @@ type reopenCmd struct {
 }
 
 func (reopenCmd) Help() string {
-	return `After a vouch or a restore, the cluster opens no session until the longest lease that it has ever known has run out. This puts another length in that one's place, counted from when the wait began. If it is too short, two workers may both hold a shard, though only one can append.
+	return `After a vouch or a restore, the cluster opens no session until the longest lease that a worker may have has run out. This puts another length in that one's place, counted from when the wait began. If it is too short, two workers may both hold a shard, though only one can append.
 
 Example:
 

@@ -90,6 +90,22 @@ func (r *Replica) recalled() *pb.Recovery {
 	return epoch.Merge(remembered, r.epochs.witnessed)
 }
 
+// anyLease stands for the memory of a server that may have granted a lease which nobody remembers.
+var anyLease = &pb.Recovery{KnownLeaseMs: uint32(wire.MaxLease.Milliseconds())}
+
+// recalledForVouch also allows for what this server may have forgotten. Only the witness cannot have gone back, and a halt shows that all else has.
+func (r *Replica) recalledForVouch() *pb.Recovery {
+	forgetful := r.epochs.halt.unwitnessed.Load() && r.epochs.halt.unproven.Load()
+	_, _ = r.view(func(m *state.Machine) error {
+		forgetful = forgetful || m.Halted() != nil
+		return nil
+	})
+	if forgetful {
+		return epoch.Merge(r.recalled(), anyLease)
+	}
+	return r.recalled()
+}
+
 func (r *Replica) keepRemembered() {
 	for r.epochs.unsaved.Wait(r.ctx) {
 		remembered := r.epochs.remembered.Load()

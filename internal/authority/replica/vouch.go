@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // keyCheckTimeout is how long a vouch waits for another server to judge its key.
@@ -149,10 +150,12 @@ func (a asked) checkInTime(wanted *pb.Recovery) error {
 
 // recoveryFor returns what a vouch asks of the next epoch, given what the other servers remember.
 func (a asked) recoveryFor(options *pb.VouchOptions, others []keyCheck) *pb.Recovery {
-	r := epoch.Merge(a.recalled(), &pb.Recovery{KeepKeys: append(options.GetKeepKeys(), a.key), KeepAllKeys: options.GetKeepAllKeys(),
+	r := epoch.Merge(a.recalledForVouch(), &pb.Recovery{KeepKeys: append(options.GetKeepKeys(), a.key), KeepAllKeys: options.GetKeepAllKeys(),
 		KeepRetention: options.GetKeepRetention(), LongestLeaseMs: options.LongestLeaseMs, Above: options.GetAbove(), UnixMicro: uint64(backup.ClockToken(a.cfg.Clock.Wall()))})
 	for _, v := range others {
-		r = epoch.Merge(r, v.GetRemembered())
+		if r = epoch.Merge(r, v.GetRemembered()); !v.member.GetLearner() && v.GetNewestVersion() < version.V6 { // it is away, or its witness keeps no lease
+			r = epoch.Merge(r, anyLease)
+		}
 	}
 	return r
 }
@@ -178,7 +181,7 @@ func (a asked) keyVerdict(forProfile bool) *pb.KeyVerdict {
 	if err != nil {
 		v.Refusal = pb.Failure(err).GetError()
 	}
-	v.Index, v.Remembered, v.NewestVersion = index, a.recalled(), uint32(a.versions().Program.Newest)
+	v.Index, v.Remembered, v.NewestVersion = index, a.recalledForVouch(), uint32(a.versions().Program.Newest)
 	v.Vouched, v.Leader = a.node.Vouched(), a.raft.Load().Leader
 	return v
 }

@@ -78,7 +78,7 @@ func DescribeWait(wait time.Duration) string {
 	text := fmt.Sprintf("the cluster has been recovered or restored, and opens no session for another %v, until every earlier lease has run out",
 		(wait + time.Second - 1).Truncate(time.Second))
 	if wait > 2*usualLease {
-		text += ". If no worker has so long a lease, see `driftproof reopen --help`"
+		text += ". If no worker has so long a lease, shorten the wait with `driftproof reopen --longest-lease DURATION`"
 	}
 	return text
 }

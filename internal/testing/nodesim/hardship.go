@@ -171,7 +171,7 @@ func (w *world) bearNoTCP(d dice) {
 // acquire takes a shard in a session of its own.
 func (w *world) acquire(c *driftproof.Client, shard string, lease time.Duration) *driftproof.Lease {
 	ctx, began := context.Background(), w.ledger.now()
-	s, err := c.NewSession(ctx, driftproof.SessionConfig{Lease: lease})
+	s, err := w.newSession(c, driftproof.SessionConfig{Lease: lease})
 	w.must(err, "opening a session")
 	l, err := s.Acquire(ctx, shard)
 	w.must(err, "acquiring a free shard")

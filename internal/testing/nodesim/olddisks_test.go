@@ -164,7 +164,7 @@ func TestATokenThatWasGrantedTwiceSettlesNoAppendAsStored(t *testing.T) {
 		w.awaitStatus("vouch for a majority")
 		w.sleep(time.Second)
 		for _, n := range w.cluster.serversNow() {
-			w.must(w.vouch(n, keepAll), "a vouch")
+			w.must(w.vouch(n, w.knowingVouch()), "a vouch")
 		}
 		heal()
 		_, err = first.Flush(ctx)

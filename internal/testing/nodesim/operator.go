@@ -93,13 +93,25 @@ func (o operator) transfer() {
 // keepAll is for a vouch that loses no revoke and no change of a rule.
 var keepAll = driftproof.VouchOptions{KeepAllKeys: true, KeepRetention: true}
 
+// knowingVouch is keepAll from an operator who knows the workers' leases.
+func (w *world) knowingVouch() driftproof.VouchOptions {
+	o := keepAll
+	w.locked(func() { o.LongestLease = new(max(w.longestLease, w.setup.Lease)) })
+	return o
+}
+
+func (w *world) newSession(c *driftproof.Client, config driftproof.SessionConfig) (*driftproof.Session, error) {
+	w.locked(func() { w.longestLease = max(w.longestLease, config.Lease) })
+	return c.NewSession(context.Background(), config)
+}
+
 // vouch gives the operator's word for a disk, and only when it is true.
 func (o operator) vouch() {
 	n := pick(o.dice, o.w.cluster.serversNow()...)
 	if o.w.locked(func() { n.vouching = !n.isHarmed() }); n.vouching {
 		ctx, cancel := clock.WithTimeout(context.Background(), o.p, 2*time.Second)
 		defer cancel()
-		o.w.notef("%v: vouch for %v: %v", o.p.host, n, o.c.Admin().VouchWith(ctx, n.id, keepAll))
+		o.w.notef("%v: vouch for %v: %v", o.p.host, n, o.c.Admin().VouchWith(ctx, n.id, o.w.knowingVouch()))
 		o.w.locked(func() { n.vouching = false })
 	}
 }

@@ -287,7 +287,7 @@ func (w *world) appendToAll(d dice, c *driftproof.Client) {
 		w.must(w.appendSome(d, l), "appending with no fault")
 	}
 	granted := make(chan *driftproof.Lease, len(leasedShards))
-	s, err := c.NewSession(ctx, driftproof.SessionConfig{Lease: time.Minute, Hooks: driftproof.Hooks{Granted: func(l *driftproof.Lease) { granted <- l }}})
+	s, err := w.newSession(c, driftproof.SessionConfig{Lease: time.Minute, Hooks: driftproof.Hooks{Granted: func(l *driftproof.Lease) { granted <- l }}})
 	w.must(err, "opening the last session")
 	w.must(s.Join(ctx, pool), "joining the pool")
 	w.must(s.Queue(leasedShards[poolShards:]...), "queueing")

@@ -154,7 +154,7 @@ func (c *cluster) vouchIfAsked(ctx context.Context, client *driftproof.Client, s
 	ctx, cancel := clock.WithTimeout(ctx, c.w.observer, 2*time.Second)
 	defer cancel()
 	for _, n := range named {
-		c.w.notef("as the status asks, vouch for %v: %v", n, client.Admin().VouchWith(ctx, n.id, keepAll))
+		c.w.notef("as the status asks, vouch for %v: %v", n, client.Admin().VouchWith(ctx, n.id, c.w.knowingVouch()))
 	}
 }
 

@@ -33,7 +33,6 @@ func TestTheLatestOptionsOfEachVouchAreThoseOfTheRecovery(t *testing.T) {
 			w.assert(errors.Is(w.vouch(last, right), driftproof.ErrRefused), "a vouch with other options than %v has was taken", n)
 			err := w.vouch(n, right)
 			w.assert((err == nil) == (i == len(early)-1), "correcting the vouch for %v gave %v", n, err)
-			w.locked(func() { n.kill(false) })
 			w.sleep(time.Second)
 		}
 		w.must(w.vouch(last, right), "the last vouch")
@@ -59,21 +58,44 @@ func TestAServerThatIsCutOffTakesNoVouch(t *testing.T) {
 func TestARecoveryHeedsTheRecordOfAServerWithNoData(t *testing.T) {
 	tellWith(t, func(s *setup) { s.Servers, s.Gateways = 5, 0 }, func(w *world, _ dice) {
 		s := w.cluster.serversNow()
-		var start func()
-		w.locked(func() { start = w.powerOff(s[0], s[1]) })
+		stop := func(nodes []*node) {
+			for _, n := range nodes {
+				n.keptDown = true
+				n.kill(false)
+			}
+		}
+		w.locked(func() { stop(s[:2]) })
 		w.nextHolder(2*time.Minute, 1)
 		w.sleep(time.Second)
 		w.locked(func() {
-			start = all(start, w.powerOff(s[2], s[3]))
-			w.powerOff(s[4])
-			s[2].data, s[2].record, s[3].data = newDrive(s[2].dice), newDrive(s[2].dice), newDrive(s[3].dice)
+			stop(s[2:])
+			for _, n := range s[2:] {
+				n.data = newDrive(n.dice)
+			}
+			s[2].record = newDrive(s[2].dice) // so that none of the vouched servers knows the lease
+			_ = s[2].witness.Remove("recovery")
+			for _, n := range s {
+				n.keptDown = false
+			}
 		})
-		start()
 		w.sleep(time.Second)
 		for _, n := range s[:3] {
 			w.must(w.vouch(n, keepAll), "a vouch")
 		}
 		w.awaitStatus("opens no session for another 2m")
+	})
+}
+
+func TestARecoveryWaitsForALeaseThatNoServerRemembers(t *testing.T) {
+	tellWith(t, func(s *setup) { s.Servers, s.Gateways = 3, 0 }, func(w *world, _ dice) {
+		putBack, s := w.imageServers(true), w.cluster.serversNow()
+		w.nextHolder(10*time.Minute, 1)
+		w.locked(func() { w.powerOff(s[2]); putBack() })
+		w.sleep(time.Second)
+		for _, n := range s[:2] {
+			w.must(w.vouch(n, keepAll), "a vouch")
+		}
+		w.awaitStatus("opens no session for another 1h")
 	})
 }
 

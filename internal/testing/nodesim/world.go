@@ -182,6 +182,8 @@ type world struct {
 	repository     *repository // nil unless backups are taken during the faults
 	// historyChanged says that log entries or events have been lost on purpose.
 	historyChanged bool
+	// longestLease is that of any session which was not opened with the setup's.
+	longestLease time.Duration
 	// cancelled has the runs folders of sets whose removal was called off. An erasure may empty those of the servers.
 	cancelled []string
 	// slowCopies keep hosts from copying sets.
