@@ -7,7 +7,7 @@
  * finds out that its disk is old is the subject of unsure.pml. A vouch that drops a damaged end of the log is two of these
  * steps: the disk goes back, and then the server is vouched for.
  *
- * -DTERMS, -DENTRIES, -DLOSSES, -DLEAVES  bounds. There may be as many vouches as losses
+ * -DTERMS, -DENTRIES, -DLOSSES, -DLEAVES  bounds. There may be as many vouches as losses, and a mark that lapses counts as a loss
  * -DFLAW  NONE, or one of the rejected rules
  */
 #define NONE          0
@@ -199,7 +199,7 @@ inline recover(s, a, b) {
   :: d_step { losses < LOSSES && size[s] > 1 -> goBack(s, 1) } \
   :: d_step { losses < LOSSES && size[s] > 2 -> goBack(s, 2) } \
   :: d_step { !sure[s] && vouches < LOSSES -> sure[s] = true; marks[s] = (FLAW == NO_EPOCH -> 0 : marks[s] | BIT(vouches)); vouches++ } \
-  :: d_step { marks[s] -> marks[s] = 0; sure[s] = sure[s] && FLAW == LAPSES_SURE } \
+  :: d_step { losses < LOSSES && marks[s] -> losses++; marks[s] = 0; sure[s] = sure[s] && FLAW == LAPSES_SURE } \
   :: d_step { !sure[s] && ANSWERS(a, s) && ANSWERS(b, s) && !LOST(a, s) && !LOST(b, s) -> recover(s, a, b) }
 
 active proctype cluster() {
