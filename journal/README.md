@@ -76,6 +76,7 @@ The last column marks each entry whose design has been replaced since.
 | [epochs](epochs.md) | Naming each history, so that a recovery is a restore in place | |
 | [epochs-in-storage](epochs-in-storage.md) | Cutting the storage nodes' folders at the fork, and rolling trims forward | |
 | [witness-in-the-record](witness-in-the-record.md) | Noticing that all disks went back in a reboot | |
+| [lapsing-vouches](lapsing-vouches.md) | Ending a vouch that has led to no recovery | |
 | [epochs-for-readers](epochs-for-readers.md) | Marks, positions, settling and backups after a recovery | |
 | [epochs-for-doors](epochs-for-doors.md) | Which leader a door follows, and a gateway as a witness | |
 | [node-identity](node-identity.md) | Checking which server answered, and what a clone can do | |
