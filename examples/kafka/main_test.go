@@ -4,6 +4,8 @@ package main
 
 import (
 	"errors"
+	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -299,4 +301,39 @@ func TestAWorkerWhoseFetchesFailGivesUpItsBlock(t *testing.T) {
 	})
 	s.StartWorker()
 	s.AwaitLog("no fetch brings them", 1)
+}
+
+// crawlingListener sends one large answer of a broker over longer than a worker waits for a fetch that brings nothing.
+type crawlingListener struct{ net.Listener }
+
+type crawlingConn struct{ net.Conn }
+
+func (l crawlingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return crawlingConn{conn}, err
+}
+
+func (c crawlingConn) Write(answer []byte) (int, error) {
+	const perSecond = 2000
+	for part := range slices.Chunk(answer, perSecond) {
+		if _, err := c.Conn.Write(part); err != nil {
+			return 0, err
+		}
+		time.Sleep(time.Duration(len(part)/perSecond) * time.Second)
+	}
+	return len(answer), nil
+}
+
+func TestAFetchMayBeSlowWhileItsBytesArrive(t *testing.T) {
+	k := startKafkaAs(t, []kfake.Opt{kfake.ListenFn(func(network, addr string) (net.Listener, error) {
+		l, err := net.Listen(network, addr)
+		return crawlingListener{l}, err
+	})}, kgo.ProducerBatchCompression(kgo.NoCompression()))
+	s := sourcetest.NewStory(t, k.env(), func(_ int, parcel string, scan []byte) error {
+		padding := []kgo.RecordHeader{{Value: make([]byte, 36_000)}}
+		return k.producer.ProduceSync(t.Context(), &kgo.Record{Key: []byte(parcel), Value: scan, Headers: padding}).FirstErr()
+	})
+	s.Publish("a")
+	s.StartWorker()
+	s.AwaitStored("a")
 }

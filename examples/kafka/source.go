@@ -48,7 +48,7 @@ type partition struct {
 	epoch   int32
 	// uncommitted has the records that passAborted has fetched and not yet used.
 	uncommitted []*kgo.Record
-	emptyPolls  atomic.Int32 // since a batch last arrived, or none was due
+	emptyPolls  atomic.Int32 // since any of a batch last arrived, or none was due
 }
 
 // OnFetchBatchRead implements kgo.HookFetchBatchRead. An aborted batch is progress too, though no poll returns it.
@@ -170,6 +170,7 @@ func (p *partition) connect(level kgo.IsolationLevel, hooks ...kgo.Hook) (*kgo.C
 	oldest.SetMaxKeyVersion(kmsg.Fetch.Int16(), fetchByID)
 	return kgo.NewClient(kgo.SeedBrokers(strings.Split(os.Getenv("KAFKA_BROKERS"), ",")...),
 		kgo.FetchIsolationLevel(level), kgo.KeepControlRecords(), kgo.MinVersions(&oldest), kgo.WithHooks(append(hooks, p)...),
+		kgo.Dialer(p.dial), kgo.RequestTimeoutOverhead(15*time.Minute), // a fetch is judged by its progress instead
 		kgo.ConnIdleTimeout(15*time.Minute),         // the most that it allows, since closing one has the cursor checked again
 		kgo.ConsumeResetOffset(kgo.NoResetOffset())) // fail if Kafka no longer has the offset
 }
