@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -49,4 +50,17 @@ func (h *harness) awaitCopy() (copied *pb.RenewRequest) {
 func (h *harness) confirmCopy(r *pb.RenewRequest, hold time.Duration) {
 	update := &pb.SessionUpdate{Version: h.version, HoldMs: uint32(hold.Milliseconds())}
 	h.core.Datagram(7, r.Number, &pb.Response{Body: &pb.Response_Update{Update: update}})
+}
+
+func TestAnAnswerThatWasSlowBehindThePromptDoorBuysThatNoPatience(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	slow := h.send(l, 1)
+	h.pass(overdueAfter)
+	h.core.Probed(true)
+	h.pass(overdueAfter)
+	h.ack(wire.Stored, slow...)
+	h.send(l, 1)
+	h.pass(outageAfter)
+	h.want("the door counts as silent", h.core.Door() == DoorSilent)
 }

@@ -130,6 +130,7 @@ func (c *Core) probed(answer wire.Probed) {
 		}
 	}
 	if w.probing {
+		c.delay.probedAt, c.delay.probeTrip = w.probedAt, c.now.Sub(w.probedAt)
 		if w.arrivedUpTo = w.probedAt; !c.Rerouted() { // or else the end of a long pause would pass for an overload
 			c.delay.atLeast(c.now.Sub(w.probedAt), c.now)
 		}
@@ -260,7 +261,7 @@ func (c *Core) checkDoor() {
 	if !w.probing && reached(w.probedAt.Add(c.probeEvery(slack))) {
 		c.probe()
 	}
-	silentAt := max(w.probedAt, w.heardAt).Add(probeTimeout + slack)
+	silentAt := max(w.probedAt, w.heardAt).Add(probeTimeout + min(slack, 3*c.doorDelay()))
 	unreachableAt := max(w.overdueSince.Add(-c.overdueAfter()), w.heardAt).Add(outageAfter)
 	switch {
 	case w.probing && (reached(silentAt) || reached(unreachableAt) && c.host.Unreachable()):
@@ -290,7 +291,7 @@ func (c *Core) probeEvery(slack time.Duration) time.Duration {
 	return min(probeTimeout+slack, longestDelay)
 }
 
-func (c *Core) overdueAfter() time.Duration { return overdueAfter + c.delay.is }
+func (c *Core) overdueAfter() time.Duration { return overdueAfter + c.doorDelay() }
 
 // callOverdueAfter does not let a client get used to late renewals, or it would never probe a door that has slowed little by little.
 func (c *Core) callOverdueAfter(call *Call) time.Duration {

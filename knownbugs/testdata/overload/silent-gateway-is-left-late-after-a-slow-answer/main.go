@@ -1,7 +1,8 @@
-// A client's gateway is paused right after an answer that took 300 ms. In the control that answer is quick.
+// A gateway with 600 clients is paused right after an answer that took 300 ms. In the control that answer is quick.
 package main
 
 import (
+	"fmt"
 	"syscall"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 func main() {
 	startCluster(1)
+	each(600, 8, func(i int) { must(dial(driftproof.Config{Addrs: []string{door(4)}}).Acquire(bg, fmt.Sprint("idle/", i))) })
 	lease := must(dial(driftproof.Config{Addrs: []string{door(4)}}).Acquire(bg, "s"))
 	timed := func() time.Duration {
 		began := time.Now()
