@@ -19,9 +19,6 @@ type Want struct {
 	sent, cancelled bool
 }
 
-// maxPlaces bounds a session's places in one queue. Further wants join the queue as places become free.
-const maxPlaces = 128
-
 // A claim is a session's business with one name. The service grants a session's places in their order, so a change
 // that names the shard is not ambiguous.
 type claim struct {
@@ -88,7 +85,7 @@ func (s *Session) askNext(shard string) {
 		return
 	}
 	idle := func() bool { return len(cl.asked) == 0 && cl.lease == nil && cl.withdrawals == 0 }
-	for len(cl.behind) > 0 && (idle() || cl.behind[0].wait && len(cl.asked) < maxPlaces) {
+	for len(cl.behind) > 0 && (idle() || cl.behind[0].wait) {
 		w := cl.behind[0]
 		cl.asked, cl.behind = append(cl.asked, w), slices.DeleteFunc(cl.behind[1:], func(other *Want) bool {
 			if !other.wait {

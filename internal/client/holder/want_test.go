@@ -42,3 +42,13 @@ func TestWithdrawalsThatCrossAGrantTakeOnlyTheirOwnPlaces(t *testing.T) {
 	h.reply(take(h, (*pb.Request).GetRelease), 0, h.change(pb.Change_KIND_GRANTED, "a", 2))
 	h.want("the last place gets the next", h.count(Granted) == 1 && h.events[len(h.events)-1].Want == wants[3])
 }
+
+func TestEveryWaiterOfASessionTakesItsPlaceAtOnce(t *testing.T) {
+	const waiters = 1000
+	h := newHarness(t)
+	for range waiters {
+		h.session.Acquire("a", true, nil)
+	}
+	asked := len(take(h, (*pb.Request).GetAcquire).GetAcquire().GetShards())
+	h.want("the places that are asked for", asked == waiters, asked)
+}
