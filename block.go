@@ -14,12 +14,13 @@ func (c *Client) WorkBlocks(ctx context.Context, pool string, handler func(*Bloc
 	if handler == nil {
 		return c.Work(ctx, pool, nil)
 	}
-	return c.work(ctx, pool, (*holder.Session).JoinBlocks, func(l *Lease) error { return handler(&Block{lease: l, stopping: ctx.Done()}) })
+	return c.work(ctx, pool, (*holder.Session).JoinBlocks, func(l *Lease) error { return handler(&Block{lease: l, dealt: true, stopping: ctx.Done()}) })
 }
 
 // Block is one grant of adjacent shards of a pool, with one token and one cursor for them all.
 type Block struct {
 	lease        *Lease
+	dealt        bool
 	stopping     <-chan struct{} // is closed when its worker is told to stop, and is nil if it has none
 	readingInbox atomic.Bool
 }

@@ -166,7 +166,7 @@ func (r *inboxReader) take(ctx context.Context, e Event, handle func(Event) ([]I
 	if err != nil {
 		return err
 	}
-	if isClosed(r.block.stopping) { // the worker's context ends a moment before Draining does
+	if isClosed(r.block.stopping) || r.block.dealt && r.client.closing.Err() != nil { // these end a moment before Draining does
 		<-ctx.Done()
 	}
 	if ctx.Err() != nil { // a function that has swallowed the cancellation may have returned too little

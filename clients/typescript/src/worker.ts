@@ -39,6 +39,7 @@ export class Worker {
   readonly #delays = new Map<string, { token: number; ms: number; since: number }>();
   #stopping = false;
   #wake: (() => void) | undefined;
+  #drain: (() => void) | undefined;
 
   constructor(
     doors: Doors,
@@ -53,14 +54,22 @@ export class Worker {
     this.done = this.handedOn.finally(() => Promise.all(this.#running));
   }
 
+  /** Drains at once, so that no handler learns of the stop in another way first. */
   stop(): void {
+    if (this.#stopping) return;
     this.#stopping = true;
+    this.#drain?.();
     this.#wake?.();
   }
 
   async #run(doors: Doors, pool: string, takes: Takes): Promise<void> {
     let sessions: Session[] = [];
     let session: Session;
+    this.#drain = () => {
+      // It leaves before any release, so that no shard that is handed on comes back.
+      session.holdings.commands.open("leave", pool).takes = takes;
+      for (const grant of session.holdings.grants()) grant.drain();
+    };
     do {
       session = new Session(doors, this.#settings, (grant) => this.#start(grant));
       sessions = [...sessions.filter(({ finished }) => !finished), session];
@@ -73,10 +82,7 @@ export class Worker {
       this.#settings.logger.warn("driftproof: the session has ended, and its leases are lost", { pool });
     } while (!this.#stopping);
 
-    this.#stopping = true;
-    // It leaves before any release, so that no shard that is handed on comes back.
-    session.holdings.commands.open("leave", pool).takes = takes;
-    for (const grant of session.holdings.grants()) grant.drain();
+    this.stop();
     await shutDown(sessions, this.#settings.leaseMs, this.#awaitHandlers(session));
     if (session.error && session.error.code !== "closed" && session.error.code !== "lost") throw session.error;
   }

@@ -56,6 +56,7 @@ class Lease:
         self._loss: DriftproofError | None = None
         self._draining, self._done = asyncio.Event(), asyncio.Event()
         self._on_drain: list[Callable[[], None]] = []
+        self._told_to_stop: Callable[[], bool] = bool  # its worker, which hears of that no sooner than a handler
         self._flushes: deque[tuple[int, asyncio.Future[None]]] = deque()
         self._waiting: deque[asyncio.Future[None]] = deque()  # the calls that wait for room; the first has its turn
         self._appending: set[asyncio.Task[None]] = set()  # the appends among them, which outlive their callers
@@ -92,7 +93,7 @@ class Lease:
     @property
     def draining(self) -> bool:
         """Whether it is time to take no new work: after a recall, a stop, a release or a loss."""
-        return self._draining.is_set()
+        return self._draining.is_set() or self._told_to_stop()
 
     async def wait_draining(self) -> None:
         await self._draining.wait()
@@ -372,7 +373,7 @@ class Lease:
         pipeline.adopt(self._outbox)
 
     def _drain(self) -> None:
-        if not self.draining:
+        if not self._draining.is_set():
             self._draining.set()
             for interrupt in self._on_drain:
                 interrupt()

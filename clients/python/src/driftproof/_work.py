@@ -45,14 +45,16 @@ class Worker:
         # For each shard whose last handler here returned early: its token, the delay, and when it returned.
         self._delays: dict[str, tuple[int, float, float]] = {}
         self._sessions: list[Session] = []
+        self._stops = [self.stop]
 
     async def run(self, *stops: asyncio.Event) -> None:
+        self._stops += stops
         try:
             while True:
                 session = Session(self._doors, self._settings, self._start)
                 self._sessions = [*(s for s in self._sessions if not s.finished), session]
                 session.join(self._pool, self._takes)
-                await wait_for_either(session.ended, self.stop, *stops)
+                await wait_for_either(session.ended, *self._stops)
                 if not isinstance(session.error, SessionEndedError):
                     break
                 log.warning("the session in pool %r has ended, and its leases are lost", self._pool)
@@ -89,7 +91,11 @@ class Worker:
                 log.warning("the handler of %r has not returned within a lease time, so it is released", lease.shard)
                 lease._start_release()
 
+    def _told_to_stop(self) -> bool:
+        return any(map(asyncio.Event.is_set, self._stops))
+
     def _start(self, lease: Lease) -> None:
+        lease._told_to_stop = self._told_to_stop
         if self.stop.is_set():
             lease._start_release()
         else:

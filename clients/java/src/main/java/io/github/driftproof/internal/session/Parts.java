@@ -47,9 +47,9 @@ public final class Parts {
   public void stopWork() {
     closing = true;
     setup.unreported().beginClose();
-    // A handler may be waiting for a named lease.
-    named.stopAcquiring();
     List.copyOf(workers).forEach(Membership::stopForCaller);
+    // A handler may be waiting for a named lease. It must be draining by the time that fails.
+    named.stopAcquiring();
   }
 
   /**
