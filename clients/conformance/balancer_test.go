@@ -31,6 +31,21 @@ func aHungDoorBehindABalancerIsPassedOver(w *world) {
 	w.equal("it was quicker than the limit on a handshake", w.reconnectPast(hung.Addr().String()) < 10*time.Second, true)
 }
 
+// A client that has a second connection for events makes it at its first append.
+func aHungDoorThatHasOnlyTheAppendsIsLeft(w *world) {
+	doors := newNetwork(w.T, w.cluster.Servers())
+	balancer := newNetwork(w.T, doors.addrs[:1])
+	d := w.driver(longLease, "DRIFTPROOF_ADDR="+balancer.addrs[0])
+	d.acquire("dock")
+	balancer.moved.Store(&[]string{doors.addrs[1]})
+	d.append("dock", "", "a").succeeds()
+	balancer.moved.Store(nil)
+	doors.hold(everything, 1)
+	began := time.Now()
+	d.append("dock", "", "b").succeeds()
+	w.equal("it was quicker than a keepalive", time.Since(began) < 9*time.Second, true)
+}
+
 func aReplacedClusterIsNoticedWithOneAddressGone(w *world) {
 	d := w.driver(shortLease)
 	d.acquire("dock")

@@ -73,6 +73,17 @@ func anEventWhoseFunctionWasInterruptedIsHandledAgain(w *world) {
 	d.cursorIs(firstBlock, "1 b10bc22ca203cc53")
 }
 
+func anEventWhoseFunctionMetTheCloseIsHandledAgain(w *world) {
+	w.inbox("arrivals", "a", "locked")
+	_, err := w.client.Acquire(w.ctx, "lock")
+	w.must(err)
+	d := w.driver(longLease)
+	d.readInbox("arrivals")
+	w.await("the function waits", func() bool { return w.describe("lock").Waiters > 0 })
+	d.do(command{Op: "close"})
+	d.cursorIs(firstBlock, "1 b10bc22ca203cc53")
+}
+
 func anInboxReaderStopsJustBeforeARefusedItem(w *world) {
 	w.inbox("arrivals", "a", "b", "misplaced", "c")
 	d := w.driver(longLease)

@@ -16,6 +16,10 @@ func (d *goDriver) readInbox(b *driftproof.Block, c command) error {
 			d.say(reply{Stored: b.Name(), Seq: e.Seq})
 			<-b.Draining().Done()
 			return nil, nil
+		case text == "locked":
+			client, _ := d.client()
+			_, _ = client.Acquire(b.Draining(), "lock")
+			return nil, nil
 		case text == "misplaced":
 			return []driftproof.Item{{Shard: b.First() + b.Len()}}, nil
 		}

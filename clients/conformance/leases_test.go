@@ -274,3 +274,8 @@ func aFastClockKeepsItsLease(w *world) {
 	}
 	w.equal("the token", w.describe("dock").Token, token)
 }
+
+func anOddClockIsReported(w *world) {
+	w.driver(shortLease, "DRIVER_CLOCK_RATE=2").acquire("dock")
+	w.await("the service has noticed", func() bool { return w.metric(w.cluster.Leader(), "driftproof_odd_clocks") == "1" })
+}

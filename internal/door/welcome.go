@@ -134,3 +134,10 @@ func (d *Door) touch() (inTouch, late bool) {
 	inTouch, late = d.upstream.Touch()
 	return inTouch, late || inTouch && d.calledSlow.Load() && len(d.upstream.Blocked().Lasting(wire.LeftBehindBeats)) > 0
 }
+
+// TakesStandbys is what a Welcome says, for the clients that get none.
+func (d *Door) TakesStandbys() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.takesStandbys()
+}

@@ -11,14 +11,20 @@ Python, and 10 to 15 s in Java and TypeScript.
 
 ## Cause
 
-These clients probe only on the connection for renewals, so only its own keepalive ends the other. In Python that took gRPC's
-default of a minute.
+These clients probed only on the connection for renewals, and let its answer vouch for the others.
 
 ## Fix
 
-This is not fixed. With `grpc.http2.ping_timeout_ms`, Python waited 5.5 s in one run, but that option
-[cut slow links](python-read-never-ends-on-a-slow-link.md). All three clients need a probe on the late call's own connection.
+Each door names itself in its replies. If an answer is late and a client's connections lead to different doors, it probes those for events too, and looks for
+another door after 2.5 s. The waits are now about 3 s.
+
+On a slow link such a probe waits behind the events. So connections to the same door are not probed, and each failure doubles the time for the next ten minutes. An earlier
+attempt gave gRPC's pings a fixed 5 s, which [cut slow links](python-read-never-ends-on-a-slow-link.md).
+
+## Cost
+
+Replies have one more header. Behind a balancer, on a link that needs over 2.5 s for its backlog, that backlog may be sent a few times.
 
 ## Test
 
-None yet.
+`AHungDoorThatHasOnlyTheAppendsIsLeft` in clients/conformance.

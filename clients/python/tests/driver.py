@@ -75,6 +75,10 @@ class Driver:
         async def place(e: driftproof.Event) -> list[tuple[int, bytes]]:
             if e.data == b"flaky":
                 await self.fail_at_first(c)
+            if e.data == b"locked":
+                with contextlib.suppress(asyncio.CancelledError, driftproof.DriftproofError):
+                    await (await self.client()).acquire("lock")
+                return []
             if e.data == b"slow":
                 say(stored=block.name, seq=e.seq)
                 with contextlib.suppress(asyncio.CancelledError):

@@ -15,6 +15,8 @@ import { ErrorSchema, type ReadRequest, type ReadResponse } from "./gen/driftpro
 import { names } from "./names.js";
 import { onAbort, sharedController, unlessAborted } from "./waiting.js";
 
+const DOOR_HEADER = "driftproof-door";
+const FULL_HEADER = "driftproof-full";
 const LEAVE_HEADER = "driftproof-leave-ms";
 const LEADER_LATE_HEADER = "driftproof-leader-late";
 
@@ -41,9 +43,13 @@ export class Door {
   answers = 0;
   /** Is not 0 if its latest answer asked its clients to go elsewhere. */
   leaveWithinMs = 0;
+  /** Is "standbys" or "all" if the latest probe found no room for them. */
+  fullFor: unknown;
   readonly #directory: Directory;
   readonly #lookup: LookupFunction;
   readonly #connections = new Map<Traffic, Connection>();
+  /** Which door has last answered on each connection. */
+  readonly #reached = new Map<Connection | undefined, unknown>();
   readonly #left = sharedController();
   #outlasting = 0;
   #sharedUntil: number;
@@ -77,18 +83,19 @@ export class Door {
   /** Runs one call, and turns its failure into the service's refusal, or into NoAnswerError. */
   async ask<T>(request: Request<T>, { signal, traffic = "sessions", outlastMs }: RequestOptions): Promise<T> {
     signal?.throwIfAborted();
-    const { service } = this.#connection(traffic);
+    const connection = this.#connection(traffic);
     const call = new AbortController();
     const listeners = [signal, outlastMs ? undefined : this.left].map((end) => onAbort(end, () => call.abort()));
     if (outlastMs) this.#outlasting++;
     let reply: T;
     try {
-      reply = await request(service, {
+      reply = await request(connection.service, {
         ...(outlastMs && { timeoutMs: Math.ceil(outlastMs) }),
         headers: this.#directory.headers(),
         signal: call.signal,
         onHeader: (headers) => {
           this.#heard(headers.get(LEAVE_HEADER));
+          this.#reached.set(connection, headers.get(DOOR_HEADER) ?? "");
           const directory = this.#directory;
           if (headers.get(CLUSTER_HEADER) !== directory.cluster) return;
           directory.founding = headers.get(FOUNDING_HEADER) ?? directory.founding;
@@ -117,10 +124,20 @@ export class Door {
     this.#directory.noteOwn(this.addr);
   }
 
+  /** The traffic that a load balancer has given to another door than that of the sessions. */
+  splitOff(): Traffic[] {
+    const reached = (traffic: Traffic) => this.#reached.get(this.#connections.get(traffic));
+    return [...this.#connections.keys()].filter(
+      (traffic) => ![undefined, reached("sessions")].includes(reached(traffic)),
+    );
+  }
+
   /** The door answers this by itself, so it tells a door that has failed from a service that is slow. */
-  async probe(): Promise<Health> {
+  async probe(traffic: Traffic = "sessions"): Promise<Health> {
     try {
-      const headers = await unlessAborted(this.#connection("sessions").get("/readyz"), this.left);
+      const connection = this.#connection(traffic);
+      const headers = await unlessAborted(connection.get("/readyz"), this.left);
+      this.#reached.set(connection, headers[DOOR_HEADER] ?? "");
       const { cluster } = this.#directory;
       if (headers[CLUSTER_HEADER] !== cluster) {
         this.obstacle = `it is not a door of the cluster ${cluster}`;
@@ -128,6 +145,7 @@ export class Door {
         return headers[CLUSTER_HEADER] && this.#directory.addStranger(this.addr) ? "well" : "dead";
       }
       this.#heard(headers[LEAVE_HEADER]);
+      this.fullFor = headers[FULL_HEADER];
       return headers[":status"] === 200 && !headers[LEADER_LATE_HEADER] ? "well" : "leaderless";
     } catch (error) {
       this.obstacle = messageOf(error);

@@ -192,7 +192,7 @@ export class Pipeline {
 
     onAbort(options.signal, () => stop.abort());
     try {
-      for await (const reply of service.appendStream(requests(), { headers: options.headers ?? {}, signal })) {
+      for await (const reply of service.appendStream(requests(), { ...options, signal })) {
         door.answers++;
         this.path.worked();
         this.#answer(flights.shift() ?? [], reply);

@@ -4,6 +4,7 @@ import { names } from "./names.js";
 
 const FIRST_EJECTION_MS = 4000;
 const LONGEST_EJECTION_MS = 60_000;
+const FULL_FOR_MS = 300_000;
 // A door is far if its round trip is over twice the nearest one's, and this much more.
 const SAME_SITE_MS = 1;
 const LONGEST_TRIP_MS = 400;
@@ -45,6 +46,11 @@ export class Ranking {
     else if (now - h.ejectedTo >= LONGEST_EJECTION_MS) h.ejectionMs = FIRST_EJECTION_MS;
     else if (now >= h.ejectedTo) h.ejectionMs = Math.min(2 * h.ejectionMs, LONGEST_EJECTION_MS);
     h.ejectedTo = now + h.ejectionMs;
+  }
+
+  /** Puts a door that has no room last for minutes, since all of its other clients would keep asking too. */
+  noteFull(addr: string): void {
+    this.#of(addr).ejectedTo = performance.now() + FULL_FOR_MS;
   }
 
   /** Returns the client's own door and those that are not ejected, best first. */

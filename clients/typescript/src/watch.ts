@@ -24,9 +24,11 @@ const WARN_AFTER_MS = 5000;
 const LONGEST_SYN_GAP_MS = 4000;
 // After a move, clients spread their further handshakes over this time.
 const LEISURE_MS = 5000;
+// For so long, a cross-check that failed doubles the time for the next.
+const CROSS_CHECK_MEMORY_MS = 600_000;
 
-export type Kind = "renewals" | "sessions" | "appends" | `appends to set ${number}` | "reads";
-type Job = "examine" | "search" | "race" | "compare" | "take over" | "leave slow" | "move" | "standby";
+export type Kind = "renewals" | "sessions" | "appends" | `appends to set ${number}` | "reads" | "cross-check";
+type Job = "examine" | "search" | "race" | "compare" | "take over" | "leave slow" | "move" | "standby" | "cross-check";
 type Work = (stay: Stay, signal: AbortSignal) => Promise<void>;
 
 /** What is known of the present door. */
@@ -76,6 +78,7 @@ export class Watch {
   #standby: Door | undefined;
   #slownessMs = 0;
   #slowAt = 0;
+  #failedCrossCheck = { limitMs: 0, at: 0 };
   #closed = false;
 
   constructor(directory: Directory) {
@@ -240,6 +243,7 @@ export class Watch {
       if (stay.health === "well") {
         stay.wins = 0;
         stay.stop("compare");
+        if (stay.overdue > 0 && stay.door.splitOff().length > 0) this.#start(stay, "cross-check", this.#crossCheck);
       }
       // An election is sat out.
       stay.cutOff = leaderlessAt !== undefined && performance.now() - leaderlessAt >= LEAST_PATIENCE_MS;
@@ -266,6 +270,19 @@ export class Watch {
     const health = await probe;
     if (health !== "dead") this.#noteDelay(began);
     return health;
+  }
+
+  /** Probes the connections that lead to other doors. On a slow link that waits behind their events. */
+  async #crossCheck({ door }: Stay): Promise<void> {
+    const last = this.#failedCrossCheck;
+    const doubledMs = performance.now() - last.at < CROSS_CHECK_MEMORY_MS ? 2 * last.limitMs : 0;
+    const limitMs = Math.max(STUCK_AFTER_MS + LEAST_PATIENCE_MS, doubledMs);
+    const probes = Promise.all(door.splitOff().map((traffic) => door.probe(traffic)));
+    if (!(await within(limitMs, probes))) {
+      this.#failedCrossCheck = { limitMs, at: performance.now() };
+      this.stuck(door, "cross-check");
+    }
+    if (!(await probes).includes("dead")) this.succeeded(door, "cross-check");
   }
 
   /** Returns how long the standby takes to pass a probe, which is for ever if it fails. */
@@ -373,12 +390,13 @@ export class Watch {
   #discard(door: Door): void {
     if (door === this.#stay.door) return;
     this.#ranking.eject(door.addr);
+    if (door.fullFor) this.#ranking.noteFull(door.addr);
     door.leave();
     if (door === this.#standby) this.#standby = undefined;
   }
 
   /** Makes a door the standby if it answers, and says whether it is fit to be moved to by choice. */
-  async #makeStandby(addr: string, signal: AbortSignal): Promise<boolean> {
+  async #makeStandby(addr: string, signal: AbortSignal, moving = false): Promise<boolean> {
     signal.throwIfAborted();
     const kept = this.#standby?.addr === addr ? this.#standby : undefined;
     const door = kept ?? new Door(addr, this.#directory, true);
@@ -386,7 +404,7 @@ export class Watch {
     const health = await greet(door);
     stopListening();
     signal.throwIfAborted();
-    if (health === "dead") {
+    if (health === "dead" || door.fullFor === "all" || (door.fullFor && !moving)) {
       this.#discard(door);
       return false;
     }
@@ -411,7 +429,7 @@ export class Watch {
     const slow = door.leaveWithinMs > 0;
     const best = this.#ranking.tiers(door.addr).find(({ addr }) => !slow || addr !== door.addr);
     if (!best || best.addr === door.addr || best.tier >= Tier.unlisted || jobs.has("search")) return;
-    if (!(await this.#makeStandby(best.addr, signal)) || !this.#standby || signal.aborted) return;
+    if (!(await this.#makeStandby(best.addr, signal, true)) || !this.#standby || signal.aborted) return;
     if (slow) this.#ranking.eject(door.addr, true);
     this.adopt(this.#standby);
   }

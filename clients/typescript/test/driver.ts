@@ -104,6 +104,10 @@ async function readInbox(block: Block, c: Command): Promise<void> {
     await block.readInbox(c.shard, async ({ seq, data }) => {
       const text = data.toString();
       if (text === "flaky" && ++calls <= (c.fail ?? 0)) throw new Error("this function is meant to fail");
+      if (text === "locked") {
+        await (await connect()).acquire("lock").catch(() => {});
+        return [];
+      }
       if (text !== "slow") return { shard: block.first + (text === "misplaced" ? block.length : 0), data };
       say({ stored: block.name, seq });
       await block.untilDraining();

@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 
@@ -18,11 +19,15 @@ const ClusterHeader = "Driftproof-Cluster"
 // FoundingHeader is the same for the cluster's first epoch, which tells it from one that was founded again under its id.
 const FoundingHeader = "Driftproof-Founding"
 
+// DoorHeader tells a client behind a load balancer whether two of its connections lead to the same door.
+const DoorHeader = "Driftproof-Door"
+
 // onlyFor refuses a request that is meant for another cluster, before its key or its body is looked at.
 func onlyFor(cluster string, d *door.Door, next http.Handler) http.Handler {
-	refusals := connect.NewErrorWriter()
+	refusals, self := connect.NewErrorWriter(), strconv.FormatUint(rand.Uint64(), 16)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(ClusterHeader, cluster)
+		w.Header().Set(DoorHeader, self)
 		if err := checkCluster(cluster, r); err != nil {
 			w.Header().Set("Connection", "close") // a load balancer may pick another door next time
 			_ = refusals.Write(w, r, connectError(err))

@@ -19,6 +19,7 @@ from .v1 import driftproof_pb2 as pb
 
 SERVICE = "/driftproof.v1.Driftproof/"
 _HEALTH_CHECK, _SERVING = "/grpc.health.v1.Health/Check", b"\x08\x01"
+_DOOR_HEADER = "driftproof-door"
 # Field 2047, which no message has, with 9 KiB. That fills at least one packet, even where frames are jumbo.
 _WIDE_PROBE = b"\xfa\x7f\x80\x48" + bytes(9 << 10)
 _OPTIONS = [
@@ -81,10 +82,12 @@ class Door:
         self.answers = 0
         self.leave_within = 0.0  # seconds, if its latest answer asked its clients to go elsewhere
         self._leader_is_late = False
+        self.full_for = ""  # "standbys" or "all", if its latest answer said that it has no room for them
         self.left = asyncio.Event()
         self._directory, self._closing = directory, closing
         self._calls: dict[Any, bool] = {}  # those under way, and whether each may finish after the door is left
         self._channels: dict[bool, Any] = {}  # by whether it is for events
+        self._reached: dict[Any, str] = {}  # which door has last answered on each channel
         self._shared_until = math.inf if standby else -math.inf
 
     def separate_after(self, seconds: float) -> None:
@@ -116,17 +119,24 @@ class Door:
         finally:
             self._forget(call)
         self.answers += 1
+        self._reached[channel] = headers.get(_DOOR_HEADER, "")
         self.leave_within = int(headers.get("driftproof-leave-ms", 0)) / 1000
         self._leader_is_late = "driftproof-leader-late" in headers
+        self.full_for = headers.get("driftproof-full", "")
         self._directory.note_own(self.addr)
         if headers.get("driftproof-cluster") == self._directory.cluster:
             self._directory.founding = headers.get("driftproof-founding", self._directory.founding)
         return reply
 
-    async def probe(self) -> Health:
+    @property
+    def is_split(self) -> bool:
+        """Whether a load balancer has given its connections to different doors."""
+        return len(set(self._reached.values())) > 1
+
+    async def probe(self, bulk: bool = False) -> Health:
         """The door answers this by itself, so it tells a door that has failed from a service that is slow."""
         try:
-            serving = await self.ask(_HEALTH_CHECK, b"") == _SERVING
+            serving = await self.ask(_HEALTH_CHECK, b"", bulk=bulk) == _SERVING
         except NoAnswerError:
             return Health.DEAD
         except DriftproofError:
@@ -144,7 +154,7 @@ class Door:
         call = channel.stream_stream(SERVICE + "AppendStream")(metadata=self._directory.metadata)
         self._calls[call] = False
         try:
-            yield AppendStream(self, call)
+            yield AppendStream(self, call, channel)
         finally:
             self._forget(call)
 
@@ -221,6 +231,10 @@ class Stream:
 
 
 class AppendStream(Stream):
+    def __init__(self, door: Door, call: Any, channel: Any) -> None:
+        super().__init__(door, call)
+        self._channel, self._answered = channel, False
+
     async def send(self, request: pb.AppendManyRequest) -> None:
         with contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):  # receive says why
             await self._call.write(request.SerializeToString())
@@ -228,4 +242,7 @@ class AppendStream(Stream):
     async def receive(self) -> pb.AppendManyResponse:
         data = await self.read()
         self._door.answers += 1
+        if not self._answered:
+            self._answered = True
+            self._door._reached[self._channel] = dict(tuple(await self._call.initial_metadata())).get(_DOOR_HEADER, "")
         return pb.AppendManyResponse.FromString(data)

@@ -14,6 +14,7 @@ from ._directory import Directory
 from ._tasks import now
 
 _FIRST_EJECTION, _LONGEST_EJECTION = 4.0, 60.0
+_FULL_FOR = 300.0
 _SAME_SITE = 0.001  # a door is far if its round trip is over twice the nearest one's, and this much more
 _LONGEST_TRIP = 0.4
 _GATEWAYS_IN_A_ROUND = 3
@@ -50,6 +51,10 @@ class Ranking:
         elif now() >= h.ejected_to:
             h.ejection = min(2 * h.ejection, _LONGEST_EJECTION)
         h.ejected_to = now() + h.ejection
+
+    def note_full(self, addr: str) -> None:
+        """Put a door that has no room last for minutes, since all of its other clients would keep asking too."""
+        self._history[addr].ejected_to = now() + _FULL_FOR
 
     def tiers(self, own: str = "") -> dict[str, Tier]:
         """Return the client's own door and those that are not ejected, best first."""

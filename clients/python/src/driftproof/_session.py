@@ -88,6 +88,7 @@ class Session:
         self._pipelines: dict[int, Pipeline] = {}
         self._recalls = Recalls(settings.lease)
         self._have = self._heard = 0
+        self._began = self.term.sending().at
         self._called = False  # the roll, since the latest renewal was sent
         self._claims: dict[str, _Claim] = {}
         self._may_acquire = True
@@ -203,6 +204,7 @@ class Session:
                 watch.stuck(door, "Renew")
 
         sent, timer = self.term.sending(), asyncio.get_running_loop().call_later(lease / 4 + watch.patience, complain)
+        request.clock_ms = max(round((sent.at - self._began) * 1000), 0)
         try:
             update = pb.SessionUpdate.FromString(await self._doors.ask(door, "Renew", request, outlast=lease))
         except NoAnswerError:

@@ -29,6 +29,7 @@ _LONGEST_ROUND_PAUSE, _LONGEST_LEADER_PAUSE = 1.0, 4.0
 _WARN_AFTER = 5.0
 _LONGEST_SYN_GAP = 4.0  # within the limit on a handshake, TCP repeats its first packet at least this often
 _LEISURE = 5.0  # after a move, clients spread their further handshakes over this time
+_CROSS_CHECK_MEMORY = 600.0  # for so long, one that failed doubles the time for the next
 
 
 class Watch:
@@ -38,6 +39,7 @@ class Watch:
         self._tasks, self._closing, self._closed = Tasks(), Tasks(), False
         self._changed, self._failure = Signal(), Signal()
         self._slowness = self._slow_at = 0.0
+        self._failed_cross_check = 0.0, -math.inf  # the time that the latest had, and when that ran out
         self._door: Door | None = None
         self._standby: Door | None = None
         self._running: dict[str, asyncio.Task[None]] = {}  # at most one of each kind, until the door is left
@@ -161,6 +163,8 @@ class Watch:
             if health is Health.WELL:
                 self._wins = 0
                 self._stop("compare")
+                if self._overdue and door.is_split:
+                    self._start("cross-check", self._cross_check, door)
             # An election is sat out.
             self._cut_off = leaderless_at is not None and now() - leaderless_at >= _LEAST_PATIENCE
             self._health, self._silent, self._unexplained = health, False, False
@@ -189,6 +193,22 @@ class Watch:
         if probe.result() is not Health.DEAD:
             self._note_delay(now() - began)
         return probe.result()
+
+    async def _cross_check(self, door: Door) -> None:
+        """Probe the connection for events, which leads to another door. On a slow link that waits behind the events."""
+        last, failed_at = self._failed_cross_check
+        limit = max(_STUCK_AFTER + _LEAST_PATIENCE, 2 * last if now() - failed_at < _CROSS_CHECK_MEMORY else 0)
+
+        def give_up() -> None:
+            self._failed_cross_check = limit, now()
+            self.stuck(door, "cross-check")
+
+        timer = asyncio.get_running_loop().call_later(limit, give_up)
+        try:
+            if await door.probe(bulk=True) is not Health.DEAD:
+                self.succeeded(door, "cross-check")
+        finally:
+            timer.cancel()
 
     async def _time_standby(self) -> float:
         """Return how long the standby takes to pass a probe, which is for ever if it fails."""
@@ -309,11 +329,13 @@ class Watch:
     def _discard(self, door: Door) -> None:
         if door is not self._door:
             self._ranking.eject(door.addr)
+            if door.full_for:
+                self._ranking.note_full(door.addr)
             door.leave()
         if door is self._standby:
             self._standby = None
 
-    async def _make_standby(self, addr: str) -> bool:
+    async def _make_standby(self, addr: str, moving: bool = False) -> bool:
         """Make a door the standby if it answers, and say whether it is fit to be moved to by choice."""
         door = self._standby if self._standby and self._standby.addr == addr else self.open(addr, standby=True)
         try:
@@ -322,7 +344,7 @@ class Watch:
             if door not in (self._standby, self._door):
                 door.leave()
             raise
-        if health is Health.DEAD:
+        if health is Health.DEAD or door.full_for == "all" or (door.full_for and not moving):
             self._discard(door)
             return False
         if self._standby and self._standby is not door:
@@ -354,7 +376,7 @@ class Watch:
         if door.leave_within:
             tiers.pop(door.addr, None)
         best = next((addr for addr, tier in tiers.items() if not tier.unlisted), door.addr)
-        if best != door.addr and "search" not in self._running and await self._make_standby(best):
+        if best != door.addr and "search" not in self._running and await self._make_standby(best, moving=True):
             assert self._standby
             if door.leave_within:
                 self._ranking.eject(door.addr, for_long=True)

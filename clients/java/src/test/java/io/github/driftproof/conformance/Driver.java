@@ -122,7 +122,8 @@ public final class Driver {
       case "work_blocks" ->
           await(client().workBlocks(command.pool, block -> work.count(block, command)));
       case "read_inbox" ->
-          await(client().workBlocks(command.pool, block -> work.readInbox(block, command)));
+          await(
+              client().workBlocks(command.pool, block -> work.readInbox(client(), block, command)));
       case "copy_source" -> Work.copySource(lease, command.messages());
       case "consume" ->
           await(client().consume(command.pool, share -> work.consume(share, command)));

@@ -2,6 +2,7 @@ package io.github.driftproof.conformance;
 
 import io.github.driftproof.AppendException;
 import io.github.driftproof.Block;
+import io.github.driftproof.Client;
 import io.github.driftproof.Cursor;
 import io.github.driftproof.DriftproofException;
 import io.github.driftproof.ErrorCode;
@@ -82,20 +83,26 @@ final class Work {
     block.awaitDraining();
   }
 
-  void readInbox(Block block, Command command) throws InterruptedException {
+  void readInbox(Client client, Block block, Command command) throws InterruptedException {
     try {
-      block.readInbox(command.shard, event -> place(block, event, command));
+      block.readInbox(command.shard, event -> place(client, block, event, command));
     } catch (DriftproofException failure) {
       Driver.say(Map.of("stored", block.name(), "message", failure.getMessage()));
       throw failure;
     } catch (IllegalStateException meant) {
-      readInbox(block, command);
+      readInbox(client, block, command);
     }
   }
 
-  private List<Item> place(Block block, Event event, Command command) {
+  private List<Item> place(Client client, Block block, Event event, Command command) {
     if (event.text().equals("flaky")) {
       failAtFirst(command);
+    } else if (event.text().equals("locked")) {
+      try {
+        client.acquire("lock");
+      } catch (InterruptedException | DriftproofException failure) {
+        return List.of();
+      }
     } else if (event.text().equals("slow")) {
       Driver.say(Map.of("stored", block.name(), "seq", event.seq()));
       block.whenDraining().join();

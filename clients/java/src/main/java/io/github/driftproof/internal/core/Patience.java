@@ -11,9 +11,14 @@ public final class Patience {
   /** Only quicker answers wear the slowness down, and never time alone. */
   private static final double HALF_LIFE = 2;
 
+  /** For so long, a cross-check that failed doubles the time for the next. */
+  private static final double CROSS_CHECK_MEMORY = 600;
+
   private final double lease;
   private double slowness;
   private double notedAt;
+  private double failedLimit;
+  private double failedAt;
 
   public Patience(double lease) {
     this.lease = lease;
@@ -39,6 +44,16 @@ public final class Patience {
   /** Returns the time after which silence is worth a handshake. */
   public double beforeDial() {
     return Math.min(Math.min(LEAST + 3 * slowness, MOST), lease / 4);
+  }
+
+  /** Returns the time for a probe that may wait behind events. */
+  public double forCrossCheck(double least, double now) {
+    return Math.max(least, now - failedAt < CROSS_CHECK_MEMORY ? 2 * failedLimit : 0);
+  }
+
+  public void crossCheckFailed(double limit, double now) {
+    failedLimit = limit;
+    failedAt = now;
   }
 
   public boolean answersAreSlow() {

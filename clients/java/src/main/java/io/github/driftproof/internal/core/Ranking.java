@@ -19,6 +19,7 @@ public final class Ranking {
 
   private static final double FIRST_EJECTION = 4;
   private static final double LONGEST_EJECTION = 60;
+  private static final double FULL_FOR = 300;
   private static final int GATEWAYS_IN_A_ROUND = 3;
 
   /** A door and what speaks against it, with the weightiest reason first. */
@@ -63,6 +64,14 @@ public final class Ranking {
       history.ejection = Math.min(2 * history.ejection, LONGEST_EJECTION);
     }
     history.ejectedTo = now + history.ejection;
+  }
+
+  /**
+   * Puts a door that has no room last for minutes, since all of its other clients would keep asking
+   * too.
+   */
+  public void noteFull(String addr, double now) {
+    of(addr).ejectedTo = now + FULL_FOR;
   }
 
   /** Returns the client's own door and those that are not ejected, best first. */

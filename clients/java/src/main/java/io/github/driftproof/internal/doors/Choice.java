@@ -114,6 +114,7 @@ final class Choice {
     watch.standby.make(
         scope,
         best,
+        true,
         fit -> {
           if (fit) {
             if (door.leaveWithin() > 0) {
@@ -149,6 +150,7 @@ final class Choice {
     watch.standby.make(
         keeping,
         asGood ? present : best.addr(),
+        false,
         fit -> {
           if (mayTryAnother && watch.standby.door() == null) {
             keepStandby(false);

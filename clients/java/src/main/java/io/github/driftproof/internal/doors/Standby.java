@@ -30,6 +30,9 @@ final class Standby {
   void discard(Door failed) {
     if (!watch.isAt(failed)) {
       watch.ranking.eject(failed.addr(), false, Loop.now());
+      if (failed.isFull(false)) {
+        watch.ranking.noteFull(failed.addr(), Loop.now());
+      }
       failed.leave();
     }
     forget(failed);
@@ -59,7 +62,7 @@ final class Standby {
   /**
    * Makes a door the standby if it answers, and says whether it is fit to be moved to by choice.
    */
-  void make(Scope scope, String addr, Consumer<Boolean> then) {
+  void make(Scope scope, String addr, boolean moving, Consumer<Boolean> then) {
     Door next =
         door != null && door.addr().equals(addr) ? door : new Door(watch.network, addr, true);
     Scope greeting = scope.child();
@@ -73,12 +76,15 @@ final class Standby {
         greeting,
         next,
         health -> {
-          if (health == Health.DEAD) {
+          if (health == Health.DEAD || next.isFull(moving)) {
             discard(next);
           } else {
             replaceBy(next);
           }
-          greeting.finish(() -> then.accept(health == Health.WELL && next.leaveWithin() == 0));
+          greeting.finish(
+              () ->
+                  then.accept(
+                      health == Health.WELL && !next.isFull(moving) && next.leaveWithin() == 0));
         });
   }
 

@@ -47,6 +47,7 @@ public final class Visit {
   private double leaderlessSince;
   private int standbyWins;
   private boolean comparing;
+  private boolean crossChecking;
   private boolean awaitsStandby;
   private Scope search;
 
@@ -222,6 +223,9 @@ public final class Visit {
       fallBack();
     } else {
       standbyWins = 0;
+      if (overdueCalls > 0 && door.isSplit() && !crossChecking) {
+        crossCheck();
+      }
       if (health == Health.LEADERLESS) {
         // The outage explains what has failed so far.
         failing.clear();
@@ -234,6 +238,33 @@ public final class Visit {
     silent = false;
     failedSinceProbe = false;
     reconsider();
+  }
+
+  /**
+   * Probes the connection for events, which leads to another door. On a slow link that waits behind
+   * the events.
+   */
+  private void crossCheck() {
+    final String kind = "cross-check";
+    crossChecking = true;
+    double limit = patience.forCrossCheck(STUCK_AFTER + Patience.LEAST, Loop.now());
+    Scope checking = scope.child();
+    checking.after(
+        limit,
+        () -> {
+          patience.crossCheckFailed(limit, Loop.now());
+          stuck(kind);
+        });
+    door.probe(
+        checking,
+        true,
+        found -> {
+          checking.cancel();
+          crossChecking = false;
+          if (found != Health.DEAD) {
+            succeeded(kind);
+          }
+        });
   }
 
   /** Compares the standby with a door that has just said that it has no leader. */

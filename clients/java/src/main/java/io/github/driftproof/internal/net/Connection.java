@@ -57,6 +57,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean pinged;
   private int streams;
   private String failure;
+  private volatile String reached;
 
   private Connection(Loop loop, String addr) {
     this.loop = loop;
@@ -111,6 +112,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   boolean isSpent() {
     return goingAway
         || (failure != null && (greeted || Loop.now() - dialledAt >= HANDSHAKE_SECONDS));
+  }
+
+  /** Says which door has answered on it, or returns null if none has. Any thread may call this. */
+  String reached() {
+    return reached;
   }
 
   private void connect(List<InetAddress> ips, SSLEngine engine) {
@@ -216,7 +222,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
               streams--;
               closeIfDrained();
             });
-    exchange.begin(stream);
+    exchange.begin(stream, door -> reached = door);
   }
 
   private void closeIfDrained() {

@@ -17,7 +17,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -54,14 +56,15 @@ public final class Door {
   /** The calls under way, and whether each may finish after the door is left. */
   private final Map<Exchange, Boolean> calls = new HashMap<>();
 
-  /** These are keyed by whether they carry events. Only the loop's thread uses them. */
-  private final Map<Boolean, Connection> connections = new HashMap<>();
+  /** These are keyed by whether they carry events. Only the loop's thread changes them. */
+  private final Map<Boolean, Connection> connections = new ConcurrentHashMap<>();
 
   private double sharedUntil;
   private boolean left;
   private long answers;
   private double leaveWithin;
   private boolean leaderIsLate;
+  private String fullFor = "";
   private String obstacle = "it has not answered";
 
   public Door(Network network, String addr, boolean standby) {
@@ -91,6 +94,24 @@ public final class Door {
    */
   public double leaveWithin() {
     return leaveWithin;
+  }
+
+  /** Says whether a load balancer has given its connections to different doors. */
+  public boolean isSplit() {
+    return connections.values().stream()
+            .map(Connection::reached)
+            .filter(Objects::nonNull)
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  /**
+   * Says whether it had no room for a standby at its latest probe, or for a client that is moving
+   * to it.
+   */
+  public boolean isFull(boolean moving) {
+    return moving ? fullFor.equals("all") : !fullFor.isEmpty();
   }
 
   public boolean isLeft() {
@@ -131,6 +152,11 @@ public final class Door {
    * slow.
    */
   public void probe(Scope scope, Consumer<Health> then) {
+    probe(scope, false, then);
+  }
+
+  /** Does the same on either connection. */
+  public void probe(Scope scope, boolean bulk, Consumer<Health> then) {
     Consumer<byte[]> answered =
         reply ->
             then.accept(
@@ -138,7 +164,7 @@ public final class Door {
     // After a refusal no door is better, and the program's own calls report it.
     Consumer<RuntimeException> failed =
         failure -> then.accept(failure instanceof NoAnswer ? Health.DEAD : Health.WELL);
-    new Call(scope, HEALTH_CHECK, false, false, false, answered, failed)
+    new Call(scope, HEALTH_CHECK, bulk, false, false, answered, failed)
         .sendLast(Done.getDefaultInstance());
   }
 
@@ -215,6 +241,7 @@ public final class Door {
     leaveWithin =
         leaveMs != null && leaveMs.matches("\\d{1,10}") ? Long.parseLong(leaveMs) / 1e3 : 0;
     leaderIsLate = headers.containsKey("driftproof-leader-late");
+    fullFor = headers.getOrDefault("driftproof-full", "");
     directory.noteOwn(addr);
     if (isOurs(headers)) {
       directory.noteFounding(headers.getOrDefault("driftproof-founding", directory.founding()));

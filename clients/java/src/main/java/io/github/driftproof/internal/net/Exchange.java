@@ -29,6 +29,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   private final List<Runnable> early = new ArrayList<>();
   private Channel stream;
   private boolean over;
+  private Consumer<String> reached;
 
   /**
    * Takes what to do with each message, and with the reply's headers and the likely cause at the
@@ -47,7 +48,9 @@ final class Exchange extends ChannelInboundHandlerAdapter {
     return over;
   }
 
-  void begin(Channel opened) {
+  /** Takes its stream, and what to do with the name of the door that answers. */
+  void begin(Channel opened, Consumer<String> reachedDoor) {
+    reached = reachedDoor;
     stream = opened;
     if (over) {
       stream.close();
@@ -106,6 +109,7 @@ final class Exchange extends ChannelInboundHandlerAdapter {
         more.headers()
             .forEach(
                 header -> headers.put(header.getKey().toString(), header.getValue().toString()));
+        reached.accept(headers.getOrDefault("driftproof-door", ""));
         if (!"200".equals(headers.get(":status"))) {
           end("the answer has the HTTP status " + headers.get(":status"));
         } else if (more.isEndStream()) {

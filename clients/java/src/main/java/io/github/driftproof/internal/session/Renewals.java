@@ -71,11 +71,13 @@ final class Renewals {
 
   private void send(Visit visit, long number, Runnable then) {
     session.setup.identity().note(session.id, number);
+    Term.Sending sending = session.term.sending();
     RenewRequest request =
         RenewRequest.newBuilder()
             .setSession(session.id)
             .setNumber(number)
             .setHeard(heard)
+            .setClockMs(Math.max((sending.at() - session.began) / 1_000_000, 0))
             .setHave(session.holdings.version())
             .setFlushing(session.holdings.isFlushing())
             .build();
@@ -89,7 +91,6 @@ final class Renewals {
         });
     // By then its answer could extend nothing.
     attempt.after(lease, attempt::cancel);
-    Term.Sending sending = session.term.sending();
     session.doors.ask(
         attempt,
         visit,

@@ -33,6 +33,9 @@ public final class Session {
   final Claims claims = new Claims(this);
   final Settling settling;
 
+  /** When it was made, by the clock that times its leases. */
+  final long began;
+
   /** This is signalled at each renewal, and when a lease that waits for it begins to drain. */
   final Wakeup renewed;
 
@@ -52,6 +55,7 @@ public final class Session {
     scope = setup.loop().root().child(this::failed);
     renewals = new Renewals(this);
     term = new Term(setup.clock(), renewals::renewSoon);
+    began = setup.clock().getAsLong();
     holdings = new Holdings(this, dealt);
     settling = new Settling(doors);
     renewed = setup.loop().lock().newWakeup();

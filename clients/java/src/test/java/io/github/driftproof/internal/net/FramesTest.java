@@ -34,7 +34,7 @@ class FramesTest {
   void noRequestFollowsOneThatCouldNotBeCoded() {
     var exchange = new Exchange(new DefaultHttp2Headers(), reply -> {}, (headers, why) -> {});
     var stream = new EmbeddedChannel();
-    exchange.begin(stream);
+    exchange.begin(stream, door -> {});
     stream.releaseOutbound();
     exchange.send(
         () -> {
