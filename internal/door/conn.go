@@ -52,6 +52,7 @@ type conn struct {
 	unanswered atomic.Int32  // requests
 	hasRoom    atomic.Bool   // in Door.frameRoom
 	founding   atomic.Uint64 // that the client expects, or 0
+	placeOf    atomic.Uint64 // the key for which it counts in Door.places, or 0
 	load       load
 
 	welcomed    bool                     // guarded by Door.mu
@@ -172,8 +173,9 @@ func (c *conn) handshake() error {
 		return err
 	}
 	c.frames.Limit, c.frames.Admit, c.frames.Unasked = maxClientFrame, c.awaitRoom, sampleBytes
-	if c.isStandby = hello.GetStandby(); c.isStandby && !d.admitStandby(c) {
-		return pb.DoorFull(d.cfg.Addr, d.maxConns)
+	c.isStandby = hello.GetStandby()
+	if err := d.admitKeyed(c); err != nil {
+		return err
 	}
 	d.greet(c)
 	return nil
@@ -222,7 +224,9 @@ func (c *conn) onRequest(body []byte) error {
 		return err
 	}
 	if c.isStandby {
-		c.activate()
+		if err := c.activate(); err != nil {
+			return err
+		}
 	}
 	from := caller{conn: c.raw, call: id}
 	if wire.IsWithdrawal(body) {

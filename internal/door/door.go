@@ -102,6 +102,7 @@ type Door struct {
 	overflow  []*conn   // those of conns that came while the door was full, oldest first
 	keyless   list.List // those of the others that have shown no key, oldest first
 	standbys  list.List // those that their clients have yet to use, likewise
+	places    keyPlaces
 	welcome   *pb.Welcome
 	slowDoors []string
 	slowFor   time.Duration // how long this door has been among them
@@ -115,7 +116,7 @@ type Door struct {
 // Start links a door to the servers. Call Serve to take clients.
 func Start(cfg Config) *Door {
 	d := &Door{cfg: cfg, conns: map[*conn]struct{}{}, maxConns: connectionLimit()}
-	d.paths.byTicket = map[datagram.Ticket]*path{}
+	d.paths.byTicket, d.places.byKey = map[datagram.Ticket]*path{}, map[uint64]int{}
 	d.frameRoom.all = semaphore.NewWeighted(maxArriving)
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	if cfg.TLS != nil {
@@ -214,6 +215,7 @@ func (d *Door) onSecond(now int64) {
 	defer d.mu.Unlock()
 	for c := range d.conns {
 		c.dropIfStalled(now)
+		d.freeIfRevoked(c)
 		c.load.update()
 	}
 	d.load.taken.Add(d.bundler.Taken()) // which includes HTTP and gRPC

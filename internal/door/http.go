@@ -2,7 +2,7 @@ package door
 
 import (
 	"net"
-	"sync"
+	"sync/atomic"
 )
 
 // isHTTP tells the two protocols of a door's port apart. HTTP/1 and HTTP/2 both begin with a word
@@ -14,7 +14,7 @@ type httpConn struct {
 	net.Conn
 	read  []byte
 	of    *conn
-	keyed sync.Once
+	keyed atomic.Bool
 }
 
 // NetConn returns the connection beneath.

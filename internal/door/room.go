@@ -63,6 +63,7 @@ func (d *Door) forget(c *conn) {
 	delete(d.conns, c)
 	d.unlistStandby(c)
 	d.unlistKeyless(c)
+	d.leavePlace(c)
 	d.bundler.SetConnections(d.inUse())
 	if c.full != nil {
 		d.overflow = slices.DeleteFunc(d.overflow, func(other *conn) bool { return other == c })
@@ -82,18 +83,6 @@ func (c *conn) asHTTP(read []byte) *httpConn {
 	defer c.door.mu.Unlock()
 	c.givesWayAt = 0 // a key comes with its first request, or never
 	return &httpConn{Conn: c.stream, read: read, of: c}
-}
-
-// ShowedKey lets the connection of an HTTP request keep its place. ctx comes from WithConn.
-func ShowedKey(ctx context.Context) {
-	if c := httpConnOf(ctx); c != nil {
-		c.keyed.Do(func() {
-			d := c.of.door
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			d.unlistKeyless(c.of)
-		})
-	}
 }
 
 // Full returns the refusal for an HTTP request whose connection came while the door was full, or nil.

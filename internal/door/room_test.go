@@ -93,7 +93,7 @@ func TestConnectionsThatShowNoKeyGiveWayAtAFullDoor(t *testing.T) {
 	r.door.serveHTTP = func(c net.Conn) {
 		first := make([]byte, 1)
 		if must(c.Read(first)); first[0] == 'P' {
-			ShowedKey(WithConn(t.Context(), c))
+			_ = ShowedKey(WithConn(t.Context(), c), nil)
 		}
 		served <- struct{}{}
 		_, _ = io.Copy(c, c)

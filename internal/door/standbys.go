@@ -1,5 +1,7 @@
 package door
 
+import "github.com/driftproof/driftproof/internal/pb"
+
 // A client's standby connection is idle until its own door fails. Standbys count toward no share of the door, and never
 // keep out a client that has no other connection.
 
@@ -9,25 +11,30 @@ func (d *Door) inUse() int { return len(d.conns) - d.standbys.Len() }
 // takesStandbys leaves the last quarter of the door's places alone, so that standbys do not push each other out. d.mu is held.
 func (d *Door) takesStandbys() bool { return len(d.conns) <= d.maxConns*3/4 }
 
-func (d *Door) admitStandby(c *conn) bool {
+// admitKeyed follows a hello with a good key.
+func (d *Door) admitKeyed(c *conn) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if !c.isStandby {
+		return d.takePlace(c, c.key)
+	}
 	if _, admitted := d.conns[c]; !admitted || !d.takesStandbys() {
-		return false
+		return pb.DoorFull(d.cfg.Addr, d.maxConns)
 	}
 	c.standby = d.standbys.PushBack(c)
 	d.bundler.SetConnections(d.inUse())
-	return true
+	return nil
 }
 
 // activate follows a standby's first request.
-func (c *conn) activate() {
+func (c *conn) activate() error {
 	d := c.door
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	c.isStandby = false
 	d.unlistStandby(c)
 	d.bundler.SetConnections(d.inUse())
+	return d.takePlace(c, c.key)
 }
 
 func (d *Door) evictStandby() bool {

@@ -9,20 +9,25 @@ import (
 	"github.com/driftproof/driftproof/internal/pb/pbconnect"
 )
 
-// unlessFull serves a connection that came while the door was full for one request, and only if the
-// node's life or a lease may depend on it.
 func unlessFull(next http.Handler) http.Handler {
-	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if full := door.Full(r.Context()); full != nil {
-			w.Header().Set("Connection", "close")
-			switch r.URL.Path {
-			case "/livez", "/readyz", healthCheckPath, "/metrics", pbconnect.DriftproofRenewProcedure:
-			default:
-				_ = refusals.Write(w, r, connectError(full))
-				return
-			}
+		if !turnAway(w, r, door.Full(r.Context())) {
+			next.ServeHTTP(w, r)
 		}
-		next.ServeHTTP(w, r)
 	})
+}
+
+// turnAway reports whether it has refused the request. If full says that the connection has no place, it is served for
+// one request, and only if the node's life or a lease may depend on it.
+func turnAway(w http.ResponseWriter, r *http.Request, full error) bool {
+	if full == nil {
+		return false
+	}
+	w.Header().Set("Connection", "close")
+	switch r.URL.Path {
+	case "/livez", "/readyz", healthCheckPath, "/metrics", pbconnect.DriftproofRenewProcedure:
+		return false
+	}
+	_ = connect.NewErrorWriter().Write(w, r, connectError(full))
+	return true
 }

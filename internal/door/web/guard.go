@@ -63,7 +63,9 @@ func authenticated(authenticate func(context.Context, string) (*pb.Key, error), 
 			_ = refusals.Write(w, r, connectError(err))
 			return
 		}
-		door.ShowedKey(r.Context())
+		if turnAway(w, r, door.ShowedKey(r.Context(), key)) {
+			return
+		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), keyInContext{}, key)))
 	})
 }
