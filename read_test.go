@@ -54,3 +54,23 @@ func TestAFollowFromATimeToComeStartsThere(t *testing.T) {
 		t.Fatalf("got %v", got)
 	}
 }
+
+func TestAFollowFromNowAsksForNoEarlierEvent(t *testing.T) {
+	for e, err := range readPages("s", ReadOptions{FromNow: true, Follow: true}, func(r *pb.ReadRequest) (*pb.ReadResponse, error) {
+		switch {
+		case r.From < 8:
+			return nil, io.ErrUnexpectedEOF // they are in an archive that is down
+		case r.From == 8:
+			return &pb.ReadResponse{Events: []*pb.Event{{Seq: 8}}, Next: 9, End: 9}, nil
+		case r.WaitMs > 0:
+			return nil, io.ErrNoProgress
+		}
+		return &pb.ReadResponse{Next: r.From, End: 8}, nil
+	}) {
+		if err != nil || e.Seq != 8 {
+			t.Fatalf("got event %d, %v", e.Seq, err)
+		}
+		return
+	}
+	t.Fatal("the read ended")
+}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/epoch"
 )
 
 type readCmd struct {
@@ -47,7 +46,7 @@ func (c readCmd) Run(a *app) error {
 		return misuse(errors.New("--mark needs --from, with the number after that of the mark's event"))
 	}
 	if c.Last != nil {
-		options.Last = int(*c.Last)
+		options.Last, options.FromNow = int(*c.Last), *c.Last == 0
 	}
 	if c.Since != "" {
 		var err error
@@ -56,16 +55,6 @@ func (c readCmd) Run(a *app) error {
 		}
 	}
 	err := a.withClient(func(client *driftproof.Client) error {
-		if c.Last != nil && *c.Last == 0 { // the client's options have no way to say "from the end"
-			if err := each(a, false, func(ctx context.Context) iter.Seq2[driftproof.Event, error] {
-				return client.Read(ctx, c.Shard, driftproof.ReadOptions{Last: 1, Stale: c.Stale})
-			}, func(last driftproof.Event) error {
-				options.From, options.Mark = last.Seq+1, epoch.FirstMark
-				return nil
-			}); err != nil {
-				return err
-			}
-		}
 		printer := eventPrinter{out: a.out, format: c.format}
 		err := each(a, c.Follow, func(ctx context.Context) iter.Seq2[driftproof.Event, error] {
 			return client.Read(ctx, c.Shard, options)
