@@ -48,37 +48,43 @@ func (c publishCmd) Run(a *app) error {
 		}
 		first := producer.Next()
 		end, err := c.publishLines(a, producer)
-		switch {
-		case err == nil:
-			return c.report(a, client, producer, first)
-		case errors.Is(err, driftproof.ErrConflict):
-			return fmt.Errorf("%w\nIf a recovery has lost lines, give the same input again with --producer %q --from %d", err, producer.ID(), first)
-		case errors.Is(err, driftproof.ErrForgotten):
-			return fmt.Errorf("%w\nLines published: the first %d, and maybe some more", err, end-first)
-		}
-		return fmt.Errorf("%w\nLines published: at least the first %d. To go on, give the same input again with --producer %q --from %d", err, end-first, producer.ID(), first)
+		return c.report(a, client, producer, first, end, err)
 	})
 }
 
-// report counts no line as published that was neither stored nor compared with a stored one.
-func (c publishCmd) report(a *app, client *driftproof.Client, producer *driftproof.Producer, first uint64) error {
-	end, uncompared := producer.Next(), producer.Uncompared()
-	if uncompared == 0 {
+// report counts only the lines that the inbox still has, and that this run has stored or compared.
+func (c publishCmd) report(a *app, client *driftproof.Client, producer *driftproof.Producer, first, end uint64, failure error) error {
+	ctx, cancel := clock.WithTimeout(context.Background(), a.clock, a.connection.Timeout) // also after an interrupt
+	defer cancel()
+	latest, err := client.NewProducer(ctx, c.Inbox, driftproof.ProducerOptions{ID: producer.ID(), Resume: true})
+	again, uncompared := fmt.Sprintf("give the same input again with --producer %q --from %d", producer.ID(), first), producer.Uncompared()
+	switch {
+	case errors.Is(err, driftproof.ErrInvalid), errors.Is(err, driftproof.ErrNotFound):
+		return fmt.Errorf("%w\nA recovery has lost all the lines, or the inbox was deleted. Give the same input again, as in its first run", err)
+	case err == nil && latest.Next() < end:
+		return fmt.Errorf("a recovery has lost this producer's lines from %d on, or the inbox was deleted: %s", latest.Next(), again)
+	case errors.Is(failure, driftproof.ErrConflict):
+		return fmt.Errorf("%w\nIf a recovery has lost lines, %s", failure, again)
+	case errors.Is(failure, driftproof.ErrForgotten):
+		return fmt.Errorf("%w\nLines published: the first %d, and maybe some more", failure, end-first)
+	case failure != nil && uncompared > 0:
+		return fmt.Errorf("%w\n%s: %d. To go on, %s", failure, leftOut, uncompared, again)
+	case failure != nil:
+		return fmt.Errorf("%w\nLines published: at least the first %d. To go on, %s", failure, end-first, again)
+	case uncompared == 0: // all were confirmed, so an outage since then changes nothing
 		a.out.printf("Lines published: %d\n", end-first)
-		return nil
+	case err != nil:
+		return a.explain(ctx, err)
+	case latest.Next() > end:
+		return fmt.Errorf("the input ends at line %d, but %q has already published %d lines, so they cannot be compared: if this is another input, give it a new --producer",
+			end-1, producer.ID(), latest.Next()-1)
+	default:
+		a.out.printf("Lines published: %d\n%s: %d\n", end-first-uncompared, leftOut, uncompared)
 	}
-	return a.within(func(ctx context.Context) error {
-		latest, err := client.NewProducer(ctx, c.Inbox, driftproof.ProducerOptions{ID: producer.ID(), Resume: true})
-		if err != nil {
-			return err
-		} else if latest.Next() > end {
-			return fmt.Errorf("the input ends at line %d, but %q has already published %d lines, so they cannot be compared: if this is another input, give it a new --producer",
-				end-1, producer.ID(), latest.Next()-1)
-		}
-		a.out.printf("Lines published: %d\nLines left out without a comparison, since the inbox has their numbers: %d\n", end-first-uncompared, uncompared)
-		return nil
-	})
+	return nil
 }
+
+const leftOut = "Lines left out without a comparison, since the inbox has their numbers"
 
 // publishLines waits for the outcome of all that it sent, and returns one past the last number that is stored.
 func (c publishCmd) publishLines(a *app, producer *driftproof.Producer) (uint64, error) {

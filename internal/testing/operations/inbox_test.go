@@ -2,7 +2,10 @@ package operations
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -80,5 +83,38 @@ func TestPublishCountsOnlyLinesThatAreStoredOrCompared(t *testing.T) {
 		if out, err := cmd.CombinedOutput(); (err != nil) != run.fails || !strings.Contains(string(out), run.want) {
 			t.Errorf("%+v gave %v: %s", run, err, out)
 		}
+	}
+}
+
+func TestAPublishThatStopsEarlyCountsNoUncomparedLine(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1})
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	whole, other := c.command("publish", "in", "--producer", "log"), c.command("publish", "in", "--producer", "log")
+	whole.Stdin, other.Stdin = strings.NewReader("header\na\nb\nc\nd\n"), strings.NewReader("header\nx\ny\nhal")
+	succeeds(t, whole)
+	fails(t, other, "the inbox has their numbers: 2")
+}
+
+func TestAPublishWhoseInputEndsAfterARecoveryCountsNoLostLine(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{})
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	goBack := c.image()
+	c.post("Publish", `{"inbox": "in", "events": [""], "producer": "earlier", "number": 1}`) // so that an issued id is lost too
+	commands := []*exec.Cmd{c.command("publish", "in"), c.command("publish", "in", "--producer", "log")}
+	var inputs []io.WriteCloser
+	for _, cmd := range commands {
+		input, err := cmd.StdinPipe()
+		cmd.Stderr, inputs = new(strings.Builder), append(inputs, input)
+		check(t, errors.Join(err, cmd.Start()))
+		t.Cleanup(func() { _ = cmd.Process.Kill() })
+		_, _ = io.WriteString(input, "x\n")
+	}
+	eventually(t, func() error { return contains(succeeds(t, c.command("read", "in/0")), "x\nx") })
+	goBack(c.Servers...)
+	c.vouch("--longest-lease", "0s")
+	for i, cmd := range commands {
+		_ = errors.Join(inputs[i].Close(), cmd.Wait())
+		check(t, contains(fmt.Sprint(cmd.Stderr), "recovery has lost"))
 	}
 }
