@@ -82,9 +82,9 @@ type certCmd struct {
 }
 
 func (certCmd) Help() string {
-	return `All but revoke change the files in the folder that 'driftproof init' made. Copy them to the nodes afterward: a node reads them within seconds, with no restart.
+	return `All but revoke change the files in the folder that 'driftproof init' made. Copy node.pem, node.key and ca.pem to the nodes afterward: a node reads them within seconds, with no restart.
 
-To replace the CA, copy the files to all nodes after each of these, and ca.pem to all clients after the first:
+To replace the CA, copy those files to all nodes after each of these, and ca.pem to all clients after the first:
 
     driftproof cert new-ca harborline
     driftproof cert renew harborline
@@ -103,7 +103,7 @@ func (c certRenewCmd) Run(a *app) error {
 	}
 	now := a.clock.Wall() // all certificates must end together, or those that outlast the others refuse them
 	return c.update(a, func(dir string) error { return ca.Renew(dir, now, time.Duration(c.Lifetime)) },
-		"Copy each folder to its node.")
+		"Copy node.pem, node.key and ca.pem from each folder to its node. Leave out the config file, which would replace the node's own settings.")
 }
 
 type certRevokeCmd struct {

@@ -34,7 +34,7 @@ func (clusterFlags) BeforeResolve(parsed *kong.Context) error {
 		return err
 	}
 	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-		if slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+		if !flag.Tag.Has("fileWins") && slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
 			return nil, nil
 		}
 		return values[configKey(flag)], nil

@@ -168,3 +168,12 @@ func TestAnEnrolledNodeKnowsEveryServer(t *testing.T) {
 		}
 	}
 }
+
+func TestAServiceManagersFolderForTheRecordIsOnlyADefault(t *testing.T) {
+	t.Setenv("DRIFTPROOF_RECORD_DIR", "/system")
+	for config, want := range map[string]string{"": "/system", "record_dir = '/second-disk'": "/second-disk"} {
+		if c, err := parseServer(t, baseConfig+config); err != nil || c.RecordDir != want {
+			t.Errorf("%q gives %q, %v", config, c.RecordDir, err)
+		}
+	}
+}

@@ -29,9 +29,10 @@ func stateDir(name string) string {
 	return filepath.Join(dir, "driftproof", name)
 }
 
-// recordFlag says where a server records its members.
+// recordFlag says where a server records its members. The config file wins over the variable, with which a service
+// manager gives its default.
 type recordFlag struct {
-	RecordDir string `file:"" env:"DRIFTPROOF_RECORD_DIR" placeholder:"DIR" help:"A lasting folder on another disk than --dir, where the server records its members and how far its log has come. The default is under ~/.local/state/driftproof."`
+	RecordDir string `file:"" fileWins:"" env:"DRIFTPROOF_RECORD_DIR" placeholder:"DIR" help:"A lasting folder on another disk than --dir, where the server records its members and how far its log has come. The default is under ~/.local/state/driftproof."`
 }
 
 var errNoHome = errors.New("the user has no home")
