@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +42,29 @@ func TestAllCertificatesEndTogether(t *testing.T) {
 		}
 		if len(ends) != 1 {
 			t.Errorf("after %s they end at %v", args[0], ends)
+		}
+	}
+}
+
+func TestTheAdviceAfterARenewalLeavesOutTheConfigFile(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "h")
+	printed, err := os.Create(dir + ".out")
+	for _, step := range []struct {
+		args []string
+		out  *os.File
+	}{{[]string{"init", dir, "--server", "a"}, os.Stderr}, {[]string{"cert", "renew", dir}, printed}} {
+		a := &app{ctx: t.Context(), clock: clock.System{}, out: newOutput(step.out)}
+		parsed, parseErr := newParser(new(commands)).Parse(step.args)
+		err = errors.Join(err, parseErr, parsed.Run(a), a.out.Flush())
+	}
+	advice, readErr := os.ReadFile(printed.Name())
+	files, listErr := os.ReadDir(filepath.Join(dir, "server-1"))
+	if err = errors.Join(err, readErr, listErr, printed.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for _, f := range files {
+		if strings.Contains(string(advice), f.Name()) == (filepath.Ext(f.Name()) == ".toml") {
+			t.Errorf("the advice is wrong about %s: %s", f.Name(), advice)
 		}
 	}
 }
