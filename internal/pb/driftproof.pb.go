@@ -258,6 +258,8 @@ const (
 	Change_KIND_WITHDRAWN Change_Kind = 6
 	// Someone takes the worker for dead. Renew at once, or the session ends. It names no shard.
 	Change_KIND_ROLL_CALL Change_Kind = 7
+	// The pool has been retired: release its shards and leave it. error is what a join would now get.
+	Change_KIND_RETIRED Change_Kind = 8
 )
 
 // Enum value maps for Change_Kind.
@@ -271,6 +273,7 @@ var (
 		5: "KIND_REFUSED",
 		6: "KIND_WITHDRAWN",
 		7: "KIND_ROLL_CALL",
+		8: "KIND_RETIRED",
 	}
 	Change_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -281,6 +284,7 @@ var (
 		"KIND_REFUSED":     5,
 		"KIND_WITHDRAWN":   6,
 		"KIND_ROLL_CALL":   7,
+		"KIND_RETIRED":     8,
 	}
 )
 
@@ -6705,7 +6709,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0eChangesRequest\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x12\n" +
 	"\x04have\x18\x02 \x01(\x04R\x04have\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xac\x04\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xbe\x04\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.driftproof.v1.Change.KindR\x04kind\x12\x14\n" +
@@ -6724,7 +6728,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"extendable\x18\f \x01(\bR\n" +
 	"extendable\x12\x10\n" +
 	"\x03set\x18\r \x01(\rR\x03set\x12\x12\n" +
-	"\x04slot\x18\x1e \x01(\rR\x04slot\"\x9c\x01\n" +
+	"\x04slot\x18\x1e \x01(\rR\x04slot\"\xae\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_GRANTED\x10\x01\x12\x11\n" +
@@ -6733,7 +6737,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\tKIND_BUSY\x10\x04\x12\x10\n" +
 	"\fKIND_REFUSED\x10\x05\x12\x12\n" +
 	"\x0eKIND_WITHDRAWN\x10\x06\x12\x12\n" +
-	"\x0eKIND_ROLL_CALL\x10\a\"\xe2\x01\n" +
+	"\x0eKIND_ROLL_CALL\x10\a\x12\x10\n" +
+	"\fKIND_RETIRED\x10\b\"\xe2\x01\n" +
 	"\rSessionUpdate\x120\n" +
 	"\asession\x18\x01 \x01(\v2\x16.driftproof.v1.SessionR\asession\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
