@@ -102,7 +102,9 @@ var rules = [causes]struct {
 	Broken: {"it cannot go on leading",
 		func(l Leader, f Follower) bool { return l.Broken && f.Match > l.Synced }, 0, 0},
 	CutOff: {"it cannot serve a storage set or a door that another server reaches", // doors need the time to try new connections
-		func(l Leader, f Follower) bool { return f.KeepsUp && f.Space <= Roomy && f.reachBeside(l) > 0 }, lasting, shortRest},
+		func(l Leader, f Follower) bool { // a large entry may be all that fills its link, and the next leader would start that again
+			return !l.Carrying && f.KeepsUp && f.Space <= Roomy && f.reachBeside(l) > 0
+		}, lasting, shortRest},
 	NoSpace: {"it is short of disk space, and other servers are not",
 		func(l Leader, f Follower) bool { return l.Space == Full && f.Space == Roomy && f.KeepsUp }, time.Second, 0},
 	Slow: {"it is much slower than its peers",
@@ -194,7 +196,7 @@ func (j *Judge) review(l Leader, others []Follower, now time.Duration) {
 	} else if now-j.lateAt >= lasting {
 		j.rests[Slow].Unproven = 0
 	}
-	if slices.ContainsFunc(others, func(f Follower) bool { return f.Fit && f.Doors > l.Doors }) {
+	if len(l.Stops) > 0 || slices.ContainsFunc(others, func(f Follower) bool { return f.Fit && f.Doors > l.Doors }) {
 		j.cutOffAt = now
 	} else if now-j.cutOffAt >= 2*lasting { // a new leader takes seconds to find out what it cannot serve
 		j.rests[CutOff].Unproven = 0
@@ -224,7 +226,7 @@ func wouldServe(c Cause, l Leader, others []Follower, better int) bool {
 
 func (j *Judge) rested(c Cause, l Leader, voters int, now time.Duration) bool {
 	triesOver := j.tries.overFor(shortRest, now) >= 0
-	if c == CutOff && len(l.Stops) > 0 {
+	if c == CutOff && !subset(l.Stops, []wire.SetID{0}) { // set 0 takes appends and reads all the same
 		return triesOver // a whole set must not wait because moves for one door's sake were in vain
 	}
 	if r := &j.rests[c]; r.inVain(voters) {

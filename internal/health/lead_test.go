@@ -44,6 +44,7 @@ func TestTheLeadGoesOnlyToABetterServer(t *testing.T) {
 		"one serves more doors":       {Leader{Place: Place{Doors: 3}}, wellPlaced(Place{Doors: 4}, Place{Doors: 5, Rank: 1}), CutOff, 3},
 		"more doors, but fewer sets":  {Leader{Place: Place{Doors: 3}}, wellPlaced(Place{Doors: 4, Lacks: []wire.SetID{1}}, Place{Doors: 3}), None, 0},
 		"the best zone lacks a door":  {Leader{Place: Place{Doors: 4, Rank: 1}}, wellPlaced(Place{Doors: 3}, third), None, 0},
+		"an entry fills its link":     {Leader{Place: Place{Doors: 3}, Carrying: true}, wellPlaced(Place{Doors: 4}, Place{Doors: 4}), None, 0},
 		"one has room":                {Leader{Place: full}, wellPlaced(tight, roomy), NoSpace, 3},
 		"most are full":               {Leader{Place: full}, wellPlaced(full, roomy), None, 0},
 		"the best zone":               {Leader{Place: third}, wellPlaced(second, Place{}), Misplaced, 3},

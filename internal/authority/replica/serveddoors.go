@@ -12,19 +12,22 @@ const servedBeats = 15
 
 // service says when a door's link last worked in both directions. Only its reader writes it.
 type service struct {
-	began int64 // a beat, like until
-	deaf  bool  // the door's last probe said that it does not hear this server
-	until atomic.Int64
+	began int64 // a beat, like the others
+	// deafUntil is set while the door says that it does not hear this server. If that lasted longer, it would hang up.
+	deafUntil int64
+	until     atomic.Int64
 }
 
 func (s *service) noteProbe(p wire.LinkProbe, now int64) {
-	s.deaf = p.LastTrip == 0
+	if s.deafUntil = 0; p.LastTrip == 0 {
+		s.deafUntil = now + silentBeats
+	}
 	s.noteArrival(now)
 }
 
 // noteArrival ignores a link's first beats. One that loses large packets may be made again and again, and stick at its first bundle.
 func (s *service) noteArrival(now int64) {
-	if !s.deaf && now-s.began > quietBeats {
+	if now >= s.deafUntil && now-s.began > quietBeats {
 		s.until.Store(now + servedBeats)
 	}
 }
