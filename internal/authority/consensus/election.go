@@ -29,8 +29,8 @@ const (
 
 // election times the campaigns of a server that does not lead.
 //
-// Raft avoids split votes by long random timeouts. Here the voters instead campaign in order of
-// id, and if two do overlap, the one with the staler log or the higher id gives way. That order can fail,
+// Raft avoids split votes by long random timeouts. Here the voters instead campaign in order of their
+// zones and ids, and if two do overlap, the one with the staler log or the later turn gives way. That order can fail,
 // since voters may disagree about it, so each election after a failed one adds a random wait.
 type election struct {
 	heardAt time.Duration // from the leader
@@ -141,13 +141,23 @@ func (e *election) timeout() time.Duration {
 func (e *election) turn(c *Core) time.Duration {
 	var ahead time.Duration
 	for _, m := range c.members.GetMembers() {
-		theirs, ours := c.handover.places[m.Id].Rank, c.handover.places[c.id].Rank
-		first := theirs < ours || theirs == ours && (m.Id < c.id || c.speed.rating.Far)
+		first := c.comesFirst(m.Id) || c.speed.rating.Far && c.handover.places[m.Id].Rank == c.handover.places[c.id].Rank
 		if !m.Learner && m.Id != c.id && m.Id != e.lastLeader && (first || c.unfit() || c.speed.rating.Slow) {
 			ahead++
 		}
 	}
 	return ahead * stagger
+}
+
+// comesFirst reports whether another server is in a better zone than this one, or has a lower id in one that is as good.
+func (c *Core) comesFirst(id uint64) bool {
+	theirs, ours := c.handover.places[id].Rank, c.handover.places[c.id].Rank
+	return theirs < ours || theirs == ours && id < c.id
+}
+
+// isPreferredTo reports whether this server could lead well, and is in a better zone than another.
+func (c *Core) isPreferredTo(id uint64) bool {
+	return c.handover.places[c.id].Rank < c.handover.places[id].Rank && c.mayCampaign() && !c.unfit() && !c.speed.rating.Slow
 }
 
 func (c *Core) mayCampaign() bool {
@@ -185,15 +195,18 @@ func (e *election) fromCandidate(c *Core, m *Message) {
 		e.early, e.earlyAt = new(*m), c.time.age
 		return
 	}
-	c.step(m.toRaft())
-	theirs, ours := m.position(), c.log.last()
+	theirs, ours, yielding := m.position(), c.log.last(), c.time.since(e.lostAt) < yieldFor
+	preferred := yielding && theirs == ours && e.attempts == 0 && c.isPreferredTo(m.From)
+	if !preferred {
+		c.step(m.toRaft())
+	}
 	switch {
-	case c.time.since(e.lostAt) >= yieldFor:
-	case ours.fresherThan(theirs):
+	case !yielding:
+	case ours.fresherThan(theirs), preferred:
 		if c.role == raft.StateFollower && e.attempts == 0 {
 			e.campaign(c) // the other cannot win, so there is no turn to wait for
 		}
-	case c.role != raft.StatePreCandidate || theirs != ours || m.From < c.id:
+	case c.role != raft.StatePreCandidate || theirs != ours || c.comesFirst(m.From):
 		e.yielded = true
 		e.await(c)
 	}

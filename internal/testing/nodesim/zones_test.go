@@ -64,27 +64,72 @@ func (w *world) blackOut(zone int) (restore func()) {
 	return func() { keepDown(false) }
 }
 
+// homes is a cluster whose leader has moved to the first of two preferred zones.
+type homes struct {
+	w                   *world
+	admin               driftproof.Admin
+	home, second, third *node
+	term                uint64
+}
+
+func (w *world) preferOtherZones() *homes {
+	first, ctx := w.leader(), context.Background()
+	others := slices.DeleteFunc(w.cluster.serversNow()[:zones], func(n *node) bool { return n.zone == first.zone })
+	h := &homes{w, w.cluster.connectTo(first).Admin(), others[0], others[1], first, w.cluster.status.Term}
+	w.assert(errors.Is(h.admin.PreferZones(ctx, "mistyped"), driftproof.ErrNotFound), "a zone with no server was taken")
+	w.must(h.admin.PreferZones(ctx, h.home.zoneName(), h.second.zoneName()), "preferring")
+	h.movesOnceTo(h.home, 6*time.Second)
+	return h
+}
+
+func (h *homes) movesTo(n *node, within time.Duration) {
+	h.w.sleep(within)
+	s, err := h.admin.Status(context.Background())
+	h.w.assert(err == nil && s.Leader != 0 && s.Members[s.Leader-1].Zone == n.zoneName() && len(s.Slow) == 0, "zone %s does not lead: %+v, %v", n.zoneName(), s, err)
+	h.term = s.Term
+}
+
+func (h *homes) movesOnceTo(n *node, within time.Duration) {
+	before := h.term
+	h.movesTo(n, within)
+	h.w.assert(h.term == before+1, "the move to zone %s took %d elections", n.zoneName(), h.term-before)
+}
+
+func (h *homes) serversIn(zone int) []*host {
+	return hostsOf(slices.DeleteFunc(h.w.cluster.serversNow(), func(n *node) bool { return n.zone != zone }))
+}
+
 func TestTheLeadGoesHomeAndReturnsThere(t *testing.T) {
 	tellInZones(t, 80*time.Millisecond, func(w *world, _ dice) {
-		first, ctx := w.leader(), context.Background()
-		others := slices.DeleteFunc(w.cluster.serversNow()[:zones], func(n *node) bool { return n.zone == first.zone })
-		home, second, admin := others[0], others[1], w.cluster.connectTo(first).Admin()
-		w.assert(errors.Is(admin.PreferZones(ctx, "mistyped"), driftproof.ErrNotFound), "a zone with no server was taken")
-		term := w.cluster.status.Term
-		movesTo := func(n *node, within time.Duration, elections uint64) {
-			w.sleep(within)
-			s, err := admin.Status(ctx)
-			w.assert(err == nil && s.Leader != 0 && s.Members[s.Leader-1].Zone == n.zoneName() && s.Term <= term+elections && len(s.Slow) == 0,
-				"zone %s does not lead by term %d: %+v, %v", n.zoneName(), term+elections, s, err)
-			term = s.Term
-		}
-		w.must(admin.PreferZones(ctx, home.zoneName(), second.zoneName()), "preferring")
-		movesTo(home, 6*time.Second, 1)
-		restore := w.blackOut(home.zone)
-		movesTo(second, 10*time.Second, 2) // a server elsewhere may have the longest log
+		// A power cut loses what is on its way. That must arrive first, or a longer log could decide the election.
+		const onItsWay = 50 * time.Millisecond
+		h := w.preferOtherZones()
+		dying := h.serversIn(h.home.zone)
+		w.locked(func() {
+			for _, server := range dying {
+				server.process.pauses++
+			}
+		})
+		w.sleep(onItsWay)
+		restore := w.blackOut(h.home.zone)
+		h.movesOnceTo(h.second, 3*time.Second-onItsWay)
 		restore()
 		w.leader()
-		movesTo(home, 20*time.Second, 1)
+		h.movesOnceTo(h.home, 15*time.Second)
+	})
+}
+
+func TestTheLeadGoesOnToTheSecondZoneIfTheThirdHasTheLongestLog(t *testing.T) {
+	tellInZones(t, 80*time.Millisecond, func(w *world, _ dice) {
+		h := w.preferOtherZones()
+		w.sleep(8 * time.Second) // the documented pause between two moves
+		for _, server := range h.serversIn(h.home.zone) {
+			w.sever(server, h.serversIn(h.second.zone)...)
+		}
+		w.must(h.admin.PutPool(context.Background(), driftproof.Pool{Name: pool, Shards: 1}), "committing an entry")
+		w.blackOut(h.home.zone)
+		h.movesTo(h.third, 3*time.Second) // whose two servers may split the vote
+		h.movesOnceTo(h.second, 3*time.Second)
 	})
 }
 
