@@ -34,8 +34,12 @@ returns "drained" while it holds bytes back, and has the poller call again. We d
 ## The read-back
 
 At first the distances stayed while the lab read every server's copy. At 60 ms, after a zone had lost power, that had not ended after 100 s for a million events. With the distances
-ended first, as the faults are, 315,000 events took 5 s, where they had taken over 30. The report's figures are fixed by then. We did not find out whether the far servers' pages were slow or a returned server
-was still catching up. Either is a weakness of the product that a run of driftlab now does not show.
+ended first, as the faults are, 315,000 events took 5 s, where they had taken over 30. The report's figures are fixed by then. We guessed that the far servers' pages were slow, or that a returned server
+was still catching up.
+
+Both guesses were wrong, and the distances now stay. We timed each step for 1,050,000 events at 60 ms, after a zone's power cut, on four busy cores. The five feeds took 38 to 45 s,
+whether their server was near, far or had just returned. The lab then sampled 310 streams one after another, each with two calls that pass a barrier. That took 47 s at the near servers,
+and longer at the far ones. It now samples 16 at a time.
 
 ## What distance breaks in the simulation
 

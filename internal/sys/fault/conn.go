@@ -68,7 +68,7 @@ func (inj *Injector) Dial(ctx context.Context, d socket.Dialer, addr string, far
 	if err != nil || inj == nil {
 		return c, err
 	}
-	sleep(2 * inj.distanceTo(addr).delay())   // TCP's handshake
+	sleep(2 * inj.distanceTo(addr).oneWay)    // TCP's handshake
 	return inj.Conn(socket.Wrap(c), far), nil // the caller cannot wrap it through the injector
 }
 
@@ -102,7 +102,7 @@ func (c *conn) path(f *flow) (n Network, cut bool) {
 
 func (c *conn) calm(f *flow) bool {
 	n, cut := c.path(f)
-	return !cut && n.Delay == 0 && (f == &c.in || c.distance.delay() == 0)
+	return !cut && n.Delay == 0 && (f == &c.in || c.distance.oneWay == 0)
 }
 
 func (c *conn) isClosed() bool {
@@ -254,7 +254,7 @@ func (c *conn) Write(p []byte) (int, error) {
 func (c *conn) send(data []byte, end error) {
 	f := &c.out
 	c.distance.count(len(data))
-	if f.put(data, end, c.inj.net().Delay+c.distance.delay()); !f.pumping && len(f.queue) > 0 {
+	if f.put(data, end, c.inj.net().Delay+c.distance.oneWay); !f.pumping && len(f.queue) > 0 {
 		f.setPumping(true)
 		at(f.queue[0].due, c.whenDue)
 	}

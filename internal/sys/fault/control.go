@@ -44,7 +44,7 @@ const (
 // links is a second mapped file, beside the control file. The programs of earlier releases take the same switches and
 // know nothing of this file, so one driftlab can strike them too.
 type links struct {
-	opened, near  atomic.Bool
+	opened        atomic.Bool
 	crossed       atomic.Uint64 // bytes
 	loss, reorder atomic.Uint64 // the bits of a float64
 	mtu, rebind   atomic.Int64
@@ -163,9 +163,6 @@ func (c *Control) SetUDP(u UDP) {
 	c.links.mtu.Store(int64(u.MTU))
 	c.links.rebind.Store(int64(u.RebindEvery))
 }
-
-// EndDistance has the process send to other zones with no delay from now on.
-func (c *Control) EndDistance() { c.links.near.Store(true) }
 
 // KnowsZones reports whether a program that heeds Options.Zone has opened the file.
 func (c *Control) KnowsZones() bool { return c.links.opened.Load() }

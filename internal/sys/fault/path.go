@@ -102,7 +102,7 @@ func (c *datagrams) fate(n int, out bool) (delay time.Duration, passes bool) {
 		return 0, false
 	}
 	c.distance.count(n)
-	if delay = network.Delay + c.distance.delay(); rand.Float64() < udp.Reorder {
+	if delay = network.Delay + c.distance.oneWay; rand.Float64() < udp.Reorder {
 		delay += ReorderBy
 	}
 	return delay, true

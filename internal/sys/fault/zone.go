@@ -54,14 +54,6 @@ func (inj *Injector) distanceTo(remote string) distance {
 	return distance{1 << zone, z.RoundTrip / 2, inj.links}
 }
 
-// delay is what a packet takes one way.
-func (d distance) delay() time.Duration {
-	if d.links == nil || d.links.near.Load() {
-		return 0
-	}
-	return d.oneWay
-}
-
 // count notes that n bytes have travelled the distance.
 func (d distance) count(n int) {
 	if d.links != nil {

@@ -103,14 +103,9 @@ func (h *host) injectFaults(ctx context.Context, watch func(func(context.Context
 	return s
 }
 
-// lift waits for the faults that are being undone, and then undoes the rest and the distances, so that every copy can be read.
+// lift waits for the faults that are being undone, and then undoes the rest, so that every copy can be read.
 func (s *scheduler) lift(ctx context.Context) {
 	s.running.Wait()
-	for _, p := range s.own(nodeRoles...) {
-		if p.injector != nil {
-			p.injector.EndDistance()
-		}
-	}
 	for _, p := range s.own(serverRole, storageRole) {
 		for _, o := range slices.Clone(p.faults) {
 			if ctx.Err() != nil {

@@ -33,6 +33,8 @@ const (
 
 	// Streams are also read one by one, which takes another path through a storage node than the feed.
 	sampledStreams, sampledEvents = 300, 500
+	// Each takes four round trips at a far server.
+	sampledAtOnce = 16
 )
 
 // readBack is what the servers hold. Making it takes no records.
@@ -329,53 +331,62 @@ func (s *server) sample(ctx context.Context, c *driftproof.Client, v *violations
 		picks = append(picks, slices.Repeat([]scenario.Pick{scenario.PickHot}, 10)...)
 	}
 	random := rand.New(rand.NewPCG(s.in.Scenario.Seed, 0))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(sampledAtOnce)
 	for _, pick := range picks {
-		shard := s.source.Pick(pick, random.Float64(), 0)
-		stream := s.sum.streams.stream(shard)
-		if s.in.Slice.Of > 0 && len(stream) == 0 {
-			continue // it may be in another slice
-		}
-		info, err := c.Describe(ctx, source.Name(shard))
-		if err != nil {
+		shard, offset := s.source.Pick(pick, random.Float64(), 0), random.Uint64()
+		group.Go(func() error { return s.sampleStream(ctx, c, v, shard, offset) })
+	}
+	return group.Wait()
+}
+
+func (s *server) sampleStream(ctx context.Context, c *driftproof.Client, v *violations, shard uint32, offset uint64) error {
+	stream := s.sum.streams.stream(shard)
+	if s.in.Slice.Of > 0 && len(stream) == 0 {
+		return nil // it may be in another slice
+	}
+	info, err := c.Describe(ctx, source.Name(shard))
+	if err != nil {
+		return err
+	}
+	at, ok := s.source.Resume(shard, info.Cursor)
+	if s.in.Scenario.Fleet.Partitions == 0 && (!ok || at.N+1 != stream.end()) || uint64(info.Next) != stream.end() {
+		v.add("cursor: %s holds %d events of %v, but gives the next number %d and the cursor %x",
+			s.server, stream.end()-1, name(shard), info.Next, info.Cursor)
+	}
+	first := uint64(1)
+	if s.in.Scenario.Expires() {
+		first = uint64(info.First)
+	} else if s.mayLack != nil {
+		first = max(s.mayLack[shard], 1)
+	}
+	if uint64(info.First) > first {
+		s.violations.add("promise 1: %s has deleted the events of %v below number %d, and nobody trimmed beyond %d", s.server, name(shard), info.First, first)
+		return nil
+	}
+	next := first + offset%max(stream.end()-first, 1)
+	until := min(next+sampledEvents, stream.end())
+	for e, err := range c.Read(ctx, source.Name(shard), driftproof.ReadOptions{From: driftproof.Seq(next)}) {
+		if _, trimmed := errors.AsType[*driftproof.TrimmedError](err); trimmed && s.in.Scenario.Expires() {
+			until = next
+			break
+		} else if err != nil {
 			return err
 		}
-		at, ok := s.source.Resume(shard, info.Cursor)
-		if s.in.Scenario.Fleet.Partitions == 0 && (!ok || at.N+1 != stream.end()) || uint64(info.Next) != stream.end() {
-			v.add("cursor: %s holds %d events of %v, but gives the next number %d and the cursor %x",
-				s.server, stream.end()-1, name(shard), info.Next, info.Cursor)
+		if uint64(e.Seq) != next || uint64(e.Token) != stream.tokenAt(next) {
+			s.violations.add("promise 2: a read of %v from %s gave number %d with token %d, where its feed gave number %d with token %d",
+				name(shard), s.server, e.Seq, e.Token, next, stream.tokenAt(next))
 		}
-		first := uint64(1)
-		if s.in.Scenario.Expires() {
-			first = uint64(info.First)
-		} else if s.mayLack != nil {
-			first = max(s.mayLack[shard], 1)
+		s.reading.Lock()
+		s.shares[0].checkBytes(shard, &e)
+		s.reading.Unlock()
+		if next++; next >= until {
+			break
 		}
-		if uint64(info.First) > first {
-			s.violations.add("promise 1: %s has deleted the events of %v below number %d, and nobody trimmed beyond %d", s.server, name(shard), info.First, first)
-			continue
-		}
-		next := first + random.Uint64N(max(stream.end()-first, 1))
-		until := min(next+sampledEvents, stream.end())
-		for e, err := range c.Read(ctx, source.Name(shard), driftproof.ReadOptions{From: driftproof.Seq(next)}) {
-			if _, trimmed := errors.AsType[*driftproof.TrimmedError](err); trimmed && s.in.Scenario.Expires() {
-				until = next
-				break
-			} else if err != nil {
-				return err
-			}
-			if uint64(e.Seq) != next || uint64(e.Token) != stream.tokenAt(next) {
-				s.violations.add("promise 2: a read of %v from %s gave number %d with token %d, where its feed gave number %d with token %d",
-					name(shard), s.server, e.Seq, e.Token, next, stream.tokenAt(next))
-			}
-			s.shares[0].checkBytes(shard, &e)
-			if next++; next >= until {
-				break
-			}
-		}
-		if next < until {
-			s.violations.add("promise 1: a read of %v from %s ended before number %d, which its feed gave", name(shard), s.server, next)
-		}
-		s.progress()
 	}
+	if next < until {
+		s.violations.add("promise 1: a read of %v from %s ended before number %d, which its feed gave", name(shard), s.server, next)
+	}
+	s.progress()
 	return nil
 }
