@@ -17,9 +17,10 @@ and showed only with whole nodes, in the tests of `server`. Those took ten minut
 | Question | Choice | The other option, and why not |
 | --- | --- | --- |
 | Which packages? | Those with goroutines: the doors, the network, the client, the replica and the storage node. Two tests of `server` add whole nodes | All of them. The pure ones take longest, and have the least to find |
-| What fails the stage? | Only a report of the detector, or code that does not build | Any failed test. The same tests have passed at full speed a stage earlier, and one that waits a minute for something can miss it at a tenth of the speed |
+| What fails the stage? | Only a report of the detector, a package that does not end in ten minutes, or code that does not build | Any failed test. The same tests have passed at full speed a stage earlier, and one that waits a minute for something can miss it at a tenth of the speed |
 | How are reports found? | In files, through `GORACE=log_path` | By the tests' exit codes, which miss a race in a node that a test runs as a child process and then kills |
 
 The tests that crash a storage node at every step are left out. The three took over a minute each, and run the same code as the others.
 
-On 11 cores that other work overloaded several times over, the stage took five minutes, and `storage` reached its limit of three. A package that does so has been checked only that far.
+On 11 cores that other work overloaded several times over, the stage took five minutes, and `storage` reached its limit of three. Such a package then passed, and so would one that hung.
+The limit is now ten minutes, and reaching it fails the stage.
