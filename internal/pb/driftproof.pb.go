@@ -381,7 +381,7 @@ const (
 	ChangeSetsRequest_ACTION_REMOVE ChangeSetsRequest_Action = 5
 	// Find the events that are gone from every disk of their set, in all sets, and change nothing.
 	ChangeSetsRequest_ACTION_FIND_LOSS ChangeSetsRequest_Action = 6
-	// Give those events up, and trim each of their streams through its last lost one.
+	// Give those events up, which leaves a gap in each of their streams.
 	ChangeSetsRequest_ACTION_ACCEPT_LOSS ChangeSetsRequest_Action = 7
 	// End the replacement or removal that is under way in `set`, which keeps the nodes that it had.
 	ChangeSetsRequest_ACTION_CANCEL ChangeSetsRequest_Action = 8

@@ -1,0 +1,47 @@
+package operations
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
+)
+
+// Such a pipe has the same bytes as that of a printf with no line feed.
+func TestKnownBugHalfALineAtTheStartOfAPipeIsStored(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Servers: 1})
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	publish := c.command("publish", "in")
+	publish.Stdin = strings.NewReader("parcel 17\nparc")
+	_ = publish.Run() // a fix would make it fail
+	knownbug.Expect(t, strings.HasSuffix(succeeds(t, c.command("read", "in/0")), "\nparc\n"), "publish stores the half line of a writer that was killed")
+}
+
+func TestKnownBugAKilledResizeLeavesItsGroupPaused(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Servers: 1})
+	succeeds(t, c.command("group", "create", "g", "--shares", "1"))
+	client, holding, release := c.client(), make(chan struct{}, 8), make(chan struct{})
+	go func() {
+		_ = client.Consume(t.Context(), "g", func(*driftproof.Share) error { holding <- struct{}{}; <-release; return nil })
+	}()
+	<-holding
+	paused := func() error {
+		if pool, err := client.Admin().Pool(deadline(t), "g"); pool.State != driftproof.PoolPaused {
+			return fmt.Errorf("the group is %v: %w", pool.State, err)
+		}
+		return nil
+	}
+	resize := c.command("group", "resize", "g", "--shares", "2")
+	check(t, resize.Start())
+	eventually(t, paused)
+	_ = errors.Join(resize.Process.Kill(), resize.Wait())
+	close(release)
+	succeeds(t, c.command("group", "resize", "g", "--shares", "2"))
+	knownbug.Expect(t, paused() == nil, "a group stays paused after its resize was killed and run again")
+}
