@@ -12,7 +12,11 @@ import (
 // A door may hear the leader and confirm renewals, and yet get no bundle stored on some set. It times that, and tells the
 // leader, which alone can see whether other doors do better.
 
-const beatsPerSecond = int(time.Second / wire.Beat)
+const (
+	beatsPerSecond = int(time.Second / wire.Beat)
+	// After cutOffBeats, the leader's polls have shown whether a silent set is silent to all.
+	cutOffBeats = int(sets.ReportTimeout/wire.Beat) + 2
+)
 
 // blockage times a queue's lack of progress. It needs the pipeline's lock.
 type blockage struct {
@@ -83,7 +87,12 @@ func (q *queue) blockedFor(l *layout) int {
 	if arriving || q.pipeline.Waiting() == 0 && q.bundler.cfg.Upstream.Carrying() {
 		q.noteMoving()
 	}
-	return q.blockage.onBeat(q.pipeline.Stored(), q.pipeline.Waiting() > 0 && !arriving, unanswered, reaches(arriving))
+	connected := reaches(arriving)
+	beats := q.blockage.onBeat(q.pipeline.Stored(), q.pipeline.Waiting() > 0 && !arriving, unanswered, connected)
+	if !connected && beats >= cutOffBeats {
+		return beats + wire.BlockedBeats // that time is allowed for slow disks, which answer probes
+	}
+	return beats
 }
 
 func (s *Bundler) measureBlockage(beat int64) {

@@ -32,10 +32,12 @@ const (
 	// LinkTimeout is the time between two looks at a connection. It is given up when it has owed an answer, and shown no progress, at both.
 	LinkTimeout = 2 * time.Second
 
-	// An idle link is probed after probeBeats, and one that has owed an answer for quietBeats does not count.
-	probeBeats, quietBeats = 10, 10
+	// A link is probed once nothing has arrived for idleBeats, or for lateBeats while a receipt is owed.
+	idleBeats, lateBeats = 10, 2
+	// If nothing arrives for silentBeats after that, the link does not count. After deadBeats it is made again.
+	silentBeats, deadBeats = 8, 30
 	// A probe is an empty bundle for a set that cannot exist. A node of any release refuses that at once, and uses no disk for it.
-	probeSet wire.SetID = math.MaxUint32
+	probeSet = math.MaxUint32
 
 	firstRedial, lastRedial = 10 * time.Millisecond, 250 * time.Millisecond
 )
@@ -56,11 +58,14 @@ type Link struct {
 	out      atomic.Pointer[wire.Outbox] // nil while there is no connection
 	conn     atomic.Pointer[net.Conn]
 	progress Progress
-	used     atomic.Bool // the node has answered a bundle since the last Recheck
+	used     atomic.Bool   // the node has answered a bundle since the last Recheck
+	probed   atomic.Uint64 // counts the answers to probes
 
-	// These belong to the caller of OnBeat: the signs of life so far, and the beats since the last in which an answer was owed, or none was.
-	signs        uint64
-	silent, idle int
+	// These belong to the caller of OnBeat.
+	watched *wire.Outbox
+	signs   uint64 // of life, so far
+	quiet   int    // beats since the last sign, or since the probe that followed it
+	probing bool
 }
 
 // NewLink starts to connect.
@@ -127,10 +132,12 @@ func (l *Link) use(conn net.Conn, clk clock.Clock, node uint64, events LinkEvent
 			if name, body, err = wire.ParseBundleName(body); err != nil {
 				return
 			}
-			if l.progress.Answered.Add(1); t == TypeRefusal && name == (wire.BundleName{}) {
-				break // of a probe
+			if t == TypeRefusal && name == (wire.BundleName{}) {
+				l.probed.Add(1)
+				break
 			}
-			if l.used.Store(true); t == TypeRefusal {
+			l.used.Store(true)
+			if l.progress.Answered.Add(1); t == TypeRefusal {
 				if events.Refused != nil {
 					events.Refused(name, errors.New(strings.ToValidUTF8(string(body), "?")))
 				}
@@ -162,28 +169,41 @@ func (l *Link) Send(set wire.SetID, name wire.BundleName, body []byte) bool {
 // Connected reports whether there is a connection. It may lead nowhere: see Silent.
 func (l *Link) Connected() bool { return l.out.Load() != nil }
 
-// OnBeat times the connection's silence, and probes it if it is idle. It must be called once in each wire.Beat.
+// OnBeat probes the connection if nothing arrives on it, and closes it if the probe gets no answer either. So a dead connection
+// can be told from a slow disk. It must be called once in each wire.Beat.
 func (l *Link) OnBeat() {
-	answered := l.progress.Answered.Load()
-	if signs := answered + l.progress.Arriving.Load(); signs != l.signs {
-		l.signs, l.silent, l.idle = signs, 0, 0
-	} else if l.progress.Sent.Load() > answered {
-		l.silent++
-	} else if l.silent, l.idle = 0, l.idle+1; l.idle >= probeBeats {
-		l.Send(probeSet, wire.BundleName{}, nil)
+	out, answered := l.out.Load(), l.progress.Answered.Load()
+	signs := answered + l.progress.Arriving.Load() + l.probed.Load()
+	if l.quiet++; signs != l.signs || out != l.watched {
+		l.signs, l.watched, l.quiet, l.probing = signs, out, 0, false
+	}
+	owed := l.progress.Sent.Load() > answered
+	switch {
+	case out == nil:
+	case l.probing && l.quiet == deadBeats:
+		l.hangUp()
+	case !l.probing && (l.quiet >= idleBeats || l.quiet >= lateBeats && owed):
+		l.quiet, l.probing = 0, true
+		out.Send(TypeStore, func(b []byte) []byte { return wire.BundleName{}.AppendTo(wire.AppendID(b, probeSet)) })
 	}
 }
 
-// Silent reports whether the node has long owed an answer. Only the caller of OnBeat may ask.
-func (l *Link) Silent() bool { return l.silent >= quietBeats }
+// Silent reports whether the node has long left a probe unanswered. Only the caller of OnBeat may ask.
+func (l *Link) Silent() bool { return l.probing && l.quiet >= silentBeats }
+
+func (l *Link) hangUp() {
+	if conn := l.conn.Load(); conn != nil {
+		go (*conn).Close() // closing TLS may block
+	}
+}
 
 // Arrivals returns a number that rises while the node says that a large bundle is reaching it.
 func (l *Link) Arrivals() uint64 { return l.progress.Arriving.Load() }
 
 // Recheck makes the connection afresh, unless the node has answered a bundle on it since the last call.
 func (l *Link) Recheck() {
-	if conn := l.conn.Load(); !l.used.Swap(false) && conn != nil {
-		go (*conn).Close() // closing TLS may block
+	if !l.used.Swap(false) {
+		l.hangUp()
 	}
 }
 

@@ -353,3 +353,16 @@ func TestASetDoesNotCountAsStoppedOnceItsRoundTripGrows(t *testing.T) {
 		}
 	})
 }
+
+func TestADoorThatIsCutFromAQuietSetIsSoonLeft(t *testing.T) {
+	tellOfLinks(t, func(w *world, d dice) {
+		set, h := w.withASet(d), w.nextHolder(time.Minute, 1)
+		w.sleep(2 * time.Second)
+		w.store(d, h.Lease)
+		w.cutBothWays(w.theGateway().host, set)
+		began := w.now()
+		w.store(d, h.Lease)
+		// The leader calls the door slow after 1.4 s, and its clients spread their moves over a second.
+		w.assert(w.now()-began < 3*time.Second, "an append through the gateway took %v", w.now()-began)
+	})
+}
