@@ -104,7 +104,7 @@ func (l *link) onBeat() {
 		l.renewals.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	}
 	probe := wire.LinkProbe{SentAt: int64(u.cfg.Clock.Now()), Load: u.load.Load()}
-	if l.alive() {
+	if l.bundlesSilent.Load() <= quietBeats {
 		probe.LastTrip = time.Duration(l.lastTrip.Load())
 	}
 	blocked := u.Blocked().Less(u.cfg.Net.Distance(l.id))
