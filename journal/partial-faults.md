@@ -24,6 +24,9 @@ is therefore a trial, and has the rest that all servers share. Once such moves h
 doubles up to ten minutes. A move for a set waits only for the leader's own pause between tries, as before, so that a bad door
 cannot hold up a set. Among the better followers, one that has failed as the leader comes last.
 
+The rule does not apply while a large entry is on its way. A first version lacked that, and at 1 Mbit/s it handed over because the
+entry crowded out the doors' probes.
+
 ## Other ways
 
 | Way | Why not |

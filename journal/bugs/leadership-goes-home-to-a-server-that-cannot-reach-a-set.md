@@ -15,8 +15,8 @@ An idle connection to a storage node counted as sound.
 
 ## Fix
 
-A door probes each such connection after a second of idleness, and does not count one that has owed an answer for a second. The
-probe is an empty bundle for a set that cannot exist, which a node of any release refuses without using its disk.
+A door probes each such connection after a second of idleness, and does not count one that leaves the probe unanswered for 0.8 s.
+The probe is an empty bundle for a set that cannot exist, which a node of any release refuses without using its disk.
 
 ## Cost
 
