@@ -9,7 +9,7 @@ Every grant after a deletion or a recovery has a higher token than any before it
 | --- | --- |
 | Some shards get events with no grant of their own. An inbox's partitions always have the token 1, and a block's streams were mapped to their block | `neverGranted` in `state/settle.go` answers that such a token stored nothing there. A token that is too new to be of an earlier shard is refused as invalid |
 | The key was checked against the id's present name, and a denial failed the whole request | For a token that may be of an earlier shard, any key learns that it ended and stored nothing. Any other answer is withheld, and fails the request only once no other lease is left in it |
-| A deletion forgets the set in which an adopted stream had been | If a stream with saves has no record of a token from before its first event, all sets are asked |
+| A deletion forgets the set in which an adopted stream had been | If a stream has no record of a token from before its first event or from before a deletion, all sets are asked |
 
 ## Options that were not taken
 
@@ -23,4 +23,4 @@ Every grant after a deletion or a recovery has a higher token than any before it
 
 No format or message changed. A key can learn that an old token of a shard outside its prefix stored nothing, though not that shard's name.
 A block can no longer be settled by the id of one of its streams, which no client did and the manual never offered. A set that has stopped can
-delay the settling of a stream in another set, but only for an old token from before that stream's first event.
+delay the settling of a stream in another set, but only for an old token from before that stream's first event or from before a deletion.

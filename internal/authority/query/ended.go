@@ -2,6 +2,8 @@ package query
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -15,14 +17,13 @@ func (a Call) endOf(ctx context.Context, o olderToken) (wire.Range, error) {
 		return before.Range, err
 	}
 	stored, err := a.endWithNoRange(ctx, o.stream, o.token, before.Range)
-	if err == nil && max(before.End, stored.End) <= 1 && len(o.otherSets) > 0 { // the stream had no event yet
-		other, err := a.lastEnded(ctx, stream{id: o.stream.id, sources: o.otherSets}, o.token)
-		if err != nil || other.Token == o.token {
-			return other.Range, err
-		}
-	}
 	// Only its range tells of a save that came after a token's last event.
-	if err == nil && before.NextMayBeLost() && o.savedAt >= max(before.End, stored.End, 1) {
+	mayHaveSaved := err == nil && o.savedAt >= max(before.End, stored.End, 1)
+	elsewhere := len(o.otherSets) > 0 && (o.beforeDeletion || err == nil && max(before.End, stored.End) <= 1)
+	if elsewhere && (mayHaveSaved || errors.Is(err, errEndUnknown)) {
+		o.stream.sources, o.otherSets = slices.Concat(o.stream.sources, o.otherSets), nil
+		return a.endOf(ctx, o)
+	} else if mayHaveSaved && before.NextMayBeLost() {
 		return wire.Range{}, errEndUnknown
 	}
 	return stored, err

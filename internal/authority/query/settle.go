@@ -21,10 +21,12 @@ type olderToken struct {
 	stream     stream
 	token      wire.Token
 	savedAt    wire.Seq // the stream's next number at its last save
-	otherSets  []Source // those besides the stream's own that may have the record of a token with only saves
+	otherSets  []Source // those besides the stream's own that may have its record
 	denied     error    // why the key may not learn what the shard that now has the id has stored
 	twice      bool     // another session may have had the token too
 	settlement *pb.Settlement
+	// Without beforeDeletion, otherSets matter only if the stream had no event yet.
+	beforeDeletion bool
 }
 
 // Settle tells what became of some leases. A storage set that does not answer holds up only its own: they count
@@ -62,7 +64,7 @@ func (a Call) Settle(req *pb.SettleRequest) (*pb.Response, error) {
 			switch ended, end, older := m.Settle(id, token); {
 			case older:
 				o := olderToken{stream: streamOf(m, id), token: token, savedAt: m.LastSavedAt(id), denied: denied, twice: twice, settlement: settlements[i]}
-				if o.savedAt != 0 && m.MayHaveLeftAPool(id) {
+				if o.beforeDeletion = m.PrecedesADeletion(token); m.MayHaveLeftAPool(id) && (o.savedAt != 0 || o.beforeDeletion) {
 					own := m.Holders(id)
 					o.otherSets = slices.DeleteFunc(AllSources(m), func(s Source) bool { return slices.Contains(own, s.Set) })
 				}

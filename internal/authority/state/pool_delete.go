@@ -188,7 +188,11 @@ func (m *Machine) checkUnused(extents []extent) error {
 func (m *Machine) giveBack(e extent) {
 	if e.adopted != 0 {
 		for i := range e.count {
-			if id := e.id + wire.ShardID(i); m.shard(id).strikes == everywhere {
+			id := e.id + wire.ShardID(i)
+			if sh := m.shard(id); sh.last > 0 && len(m.Holders(id)) > 1 { // see PrecedesADeletion
+				m.deletedToken = max(m.deletedToken, sh.token)
+			}
+			if m.shard(id).strikes == everywhere {
 				e.pool.setStrikes(m.editShard(id), 0)
 			}
 		}

@@ -63,10 +63,13 @@ func (m *Machine) CheckGrant(id wire.ShardID, token wire.Token) error {
 }
 
 // MayHaveLeftAPool reports whether a stream may once have been adopted by a pool that was then deleted. Nothing says
-// in which set it was meanwhile. It stored no event there, but its tokens may have saved cursors.
+// in which set it was meanwhile. It stored no event there, but that set has the records of the tokens that were replaced then.
 func (ps *poolTable) MayHaveLeftAPool(id wire.ShardID) bool {
 	return ps.extentOf(id) == nil || ps.adopted(id)
 }
+
+// PrecedesADeletion narrows MayHaveLeftAPool for a token whose stream had events: it can have left a pool only if this holds.
+func (ps *poolTable) PrecedesADeletion(token wire.Token) bool { return token <= ps.deletedToken }
 
 // LatestRange returns the numbers that a shard's latest token has stored so far.
 func (m *Machine) LatestRange(id wire.ShardID) wire.Range {
