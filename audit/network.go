@@ -3,23 +3,16 @@
 package main
 
 import (
-	"fmt"
 	"io"
 	"net"
-	"os"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // network stands between all processes, as a proxy in front of each port. A cut holds bytes back, so what
 // was on its way arrives late when the cut heals.
 type network struct {
-	// callers returns the name of each running process, by its id.
-	callers func() map[int]string
+	callers
 
 	mu        sync.Mutex
 	changed   *sync.Cond
@@ -36,8 +29,8 @@ type route struct{ from, to string }
 // stranger names a caller that the run did not start itself: the commands that the cli worker runs.
 const stranger = "cli"
 
-func newNetwork(callers func() map[int]string) *network {
-	n := &network{callers: callers, cuts: map[route]int{}, delays: map[string]time.Duration{}, links: map[net.Conn]route{}}
+func newNetwork(running func() map[int]string) *network {
+	n := &network{callers: callers{running: running}, cuts: map[route]int{}, delays: map[string]time.Duration{}, links: map[net.Conn]route{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -141,49 +134,6 @@ func (n *network) close() {
 	for _, listener := range n.listeners {
 		listener.Close()
 	}
-}
-
-// caller finds which of the run's own children opened a connection, since TLS hides that.
-func (n *network) caller(from, to net.Addr) string {
-	for pid, name := range n.callers() {
-		if hasSocket(pid, from, to) {
-			return name
-		}
-	}
-	return stranger
-}
-
-// hasSocket says whether a child holds a socket with these two ends.
-func hasSocket(pid int, from, to net.Addr) bool {
-	process, err := unix.PidfdOpen(pid, 0)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(process)
-	dir := fmt.Sprintf("/proc/%d/fd/", pid)
-	files, _ := os.ReadDir(dir)
-	for _, file := range files {
-		if link, _ := os.Readlink(dir + file.Name()); !strings.HasPrefix(link, "socket:") {
-			continue
-		}
-		number, _ := strconv.Atoi(file.Name())
-		fd, err := unix.PidfdGetfd(process, number, 0)
-		if err != nil {
-			continue
-		}
-		local, _ := unix.Getsockname(fd)
-		remote, _ := unix.Getpeername(fd)
-		unix.Close(fd)
-		if sameAddr(local, from) && sameAddr(remote, to) {
-			return true
-		}
-	}
-	return false
-}
-
-func sameAddr(socket unix.Sockaddr, addr net.Addr) bool {
-	ip, ok := socket.(*unix.SockaddrInet4)
-	return ok && (&net.TCPAddr{IP: ip.Addr[:], Port: ip.Port}).String() == addr.String()
 }
 
 // knows says whether a connection has been traced to the named process.
