@@ -73,7 +73,7 @@ whose ordinary blocks had all moved twice, so that it could give up none to make
 | A quarter of the newcomers are the last to get such blocks, so that some can make room for a shard of 1.47 | 0 of 32 | 1.47 | 0 to 380 |
 | A pool with weights never recalls such a block for a difference of under a quarter of a share | 0 of 24 | | None for a third time |
 
-The count of twice-moved blocks is a sample of 32, since an exact one would be another index to keep and to rebuild. With 50 workers, one shard in 10,000 still moved a third time in 2 of 20 seeds.
+The count of twice-moved blocks is a sample of 32, since an exact one would be another index to keep and to rebuild. With 50 workers, one shard in 10,000 still moved a third time in 2 of 20 seeds, [for another reason](bugs/deploy-moves-a-shard-a-third-time.md).
 In driftlab's `balance-deploy` the busiest had 1.50 times the mean from 30 s on, which is that one shard and its noise, and none of 200,000 moved a third time. A deploy with long pauses is rebalanced between its steps, and was not measured.
 
 "Has moved twice" is the top bit of the shard's time of grant, so it takes no memory.

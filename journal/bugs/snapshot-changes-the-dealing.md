@@ -21,7 +21,7 @@ We also ran all tests of `balance` with six seeds and a new snapshot every 0.7 s
 
 ## Cost
 
-A second heap during a deploy. As before, one shard of 10,000 moves three times in 2 seeds of 20.
+A second heap during a deploy.
 
 ## Test
 

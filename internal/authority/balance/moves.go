@@ -61,6 +61,7 @@ func (f *fleet) moveHeavy() {
 					if to.fixed() == 0 && 2*to.Ordinary+1 < b.holder.Ordinary {
 						best = b
 					}
+				case b.MovedTwice && w.burden <= max(level, w.blocks[0].part)+clearlyOff*level: // not worth a third move
 				case w.burden <= overLevel*level && to.worker.burden+filling > level/2:
 				case to.fixed()+b.part > w.burden-leastGain*level:
 				case best == nil || math.Abs(w.burden-b.part-level) < math.Abs(w.burden-best.part-level) || best == w.blocks[0]:

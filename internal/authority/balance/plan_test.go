@@ -20,9 +20,13 @@ var (
 	full  = flag.Bool("full", false, "use the 200 workers and 200,000 shards of scenarios/balance-*.toml")
 )
 
-// withSkew runs a test on a fleet that has had Harborline's skew for 30 s.
-func withSkew(t *testing.T, test func(r *rig, workers, hot int)) {
+// withSkew runs a test on a fleet that has had Harborline's skew for 30 s. Seeds that have failed before are tried too.
+func withSkew(t *testing.T, test func(r *rig, workers, hot int), failedBefore ...uint64) {
+	tried := slices.DeleteFunc(failedBefore, func(seed uint64) bool { return seed < *seeds })
 	for seed := range *seeds {
+		tried = append(tried, seed)
+	}
+	for _, seed := range tried {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			workers, shards, picks := 50, 10_000, picksPerSpan/4
@@ -116,7 +120,7 @@ func TestARollingDeployMovesAShardAtMostTwice(t *testing.T) {
 		}
 		r.requireStill(time.Minute)
 		r.requireEven(workers)
-	})
+	}, 12, 15)
 }
 
 func TestAServerThatLoadsASnapshotDuringADeployDealsAsTheOthersDo(t *testing.T) {

@@ -60,6 +60,8 @@ type BlockSurvey struct {
 	Holder uint32
 	// Movable says that nothing speaks against handing it on. If it has Moved in the present turnover, it should go only to a Newcomer.
 	Movable, Moved bool
+	// MovedTwice says that it came to its holder by at least its second move of a turnover, which may be over.
+	MovedTwice bool
 }
 
 // troubleLasts is how long a block stays with a holder that it came to after it had failed. It might be sent back otherwise.
@@ -71,7 +73,7 @@ func (m *Machine) surveyBlock(p *pool, block uint32) BlockSurvey {
 		b.Part, b.Weight = k.part, k.weight
 	}
 	if sh := m.shard(id); sh.phase.kept() && !sh.byName() {
-		b.Holder, b.Moved = uint32(sh.holder), m.moves(p, id) > 0
+		b.Holder, b.Moved, b.MovedTwice = uint32(sh.holder), m.moves(p, id) > 0, sh.granted&movedTwice != 0
 		b.Movable = sh.phase == held && m.moves(p, id) < 2 && (sh.strikes == 0 || m.heldFor(sh) > troubleLasts)
 	}
 	return b
