@@ -38,8 +38,8 @@ would avoid the three pages too, but would slow a feed that catches up from a bu
 
 **Seed 5100143 read a gap** in 7 runs of 40. The simulated operator had given up on accepting a loss, and so missed the answer that lists the gaps. It now waits, and 40 of 40 passed.
 
-**Four seeds at 80 ms suspend a lease of 1 s,** all with sockets of 64 KiB: 4300072, 4300083, 5300187 and 5300245. They still do. The first two failed in 16 runs of 16, and in 4 of 16 with wide sockets between
-the servers. So most of it is the known issue that a renewal waits for the appends in the log. With all sockets wide, 2 of 18 failed, and the one that we read came just after a handover of the leadership. The rest is not explained.
+**Four seeds at 80 ms suspend a lease of 1 s,** all with sockets of 64 KiB: 4300072, 4300083, 5300187 and 5300245. The first two failed in 16 runs of 16, and in 4 of 16 with wide sockets between
+the servers. So most of it is the known issue that a renewal waits for the appends in the log. With all sockets wide, 2 of 18 failed, and the one that we read came just after a handover of the leadership. The rest was [traced later](renewals-behind-large-appends.md).
 
 **The roll call** is now in the simulation, with real identity files, which a crash unlocks. In 179 such runs it broke nothing. One of them, seed 345, fell behind with
 merging windows of 4 KiB in pairs, at 20 ms a sync. Merges were still going on, and 16 more runs of that seed passed, half of them with takeovers. We did not find out more.

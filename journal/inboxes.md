@@ -78,7 +78,7 @@ stream under its own numbers. This needs no fence: a paused holder that wakes se
 
 ## What the tests found
 
-- **Still open:** seed 2256 of the simulation fails in about half of its runs, because the cluster stays degraded with some 280 runs waiting to be merged. It has windows of 4 KiB, merges two runs at a time, and
+- **[Fixed later](bugs/burst-keeps-later-runs-from-merging.md):** seed 2256 of the simulation failed in about half of its runs, because the cluster stays degraded with some 280 runs waiting to be merged. It has windows of 4 KiB, merges two runs at a time, and
   syncs in 20 ms. It passed 4 of 4 runs without the producers, and failed 3 of 4 without subjects. So the producers' extra log entries seem to be more than such a node can merge. No event was lost or repeated
   before the run stopped. The five fixed seeds with the nearest setups passed all of 86 runs.
 - `pool shrink` took an inbox, and would have left its subjects without partitions.

@@ -75,7 +75,7 @@ flood links of 0.8 MB/s a socket with appends of up to 3 MB, under leases of 1 o
 
 - **A consumer's confirmations waited behind its own pages.** [That is fixed.](bugs/renewals-wait-behind-own-pages.md)
 - **A commit took 760 ms,** with 1.4 MB ahead of it in the log. Renewals pass the appends that wait, but not those that are already logged. Starting with a shallower log for short
-  leases changed nothing, with 3 of 32 runs failing either way, since one append is that large. This remains, and only a second log would end it.
+  leases changed nothing, with 3 of 32 runs failing either way, since one append is that large. We thought that only a second log would end it, but [an early answer does](renewals-behind-large-appends.md).
 
 ## Three zones
 

@@ -163,8 +163,8 @@ Most of these came once in 20,000 to 100,000 runs, and several passed hundreds o
 
 ## What still fails
 
-**Seeds 4300072, 4300083, 5300187 and 5300245 suspend a lease of 1 s,** with 80 ms between zones. **Seed 345 fell behind with merging** in one run of 17.
-Neither is wholly explained. [The check of release 0.5.0](checking-a-release.md#the-simulation) has what we know. The two failures below are fixed.
+**Seeds 4300072, 4300083, 5300187 and 5300245 suspended a lease of 1 s,** with 80 ms between zones. They were [traced later](renewals-behind-large-appends.md). **Seed 345 fell behind with merging** in one run of 17.
+That is not explained. [The check of release 0.5.0](checking-a-release.md#the-simulation) has what we know. The two failures below are fixed.
 
 **Seed 131500484 failed about one replay in three,** until readers [gave up their turns while they wait for the disk](bugs/a-read-of-the-disk-holds-the-readers-turn.md).
 Our first guess, that pages had been sized down to one event, was wrong: they held 951 and 3,527.

@@ -31,6 +31,11 @@ func publishOf(to *pb.Inbox, from inbox.Producer, number, count uint64) (a wire.
 }
 
 func TestNoNumberOfAProducerIsStoredTwiceOrSkipped(t *testing.T) {
+	t.Run("at version 5", func(t *testing.T) { publishAtRandom(t, false) })
+	t.Run("across the upgrade", func(t *testing.T) { publishAtRandom(t, true) })
+}
+
+func publishAtRandom(t *testing.T, upgrades bool) {
 	h := newHistory(t, 1)
 	h.must(&pb.ClusterVersion{Version: version.V5})
 	type sender struct {
@@ -65,10 +70,10 @@ func TestNoNumberOfAProducerIsStoredTwiceOrSkipped(t *testing.T) {
 		case status == wire.Stored:
 			s.next, events = s.next+count, events+count
 		}
-		switch step {
-		case 1000:
+		switch {
+		case step == 1000 && upgrades:
 			h.add(wire.CommandsEntry(wire.KindCommands, 0, request(&pb.ClusterVersion{Version: version.V6})))
-		case 1500:
+		case step == 1500:
 			h.twin = reload(t, snapshotOf(h.m))
 		}
 	}
