@@ -37,7 +37,7 @@ func run(config driftproof.Config) error {
 
 	return client.WorkBlocks(ctx, "scans", func(b *driftproof.Block) error {
 		log.Printf("partition %d: token %d resumes from %q", b.Index(), b.Token(), b.Cursor())
-		return copyPartition(b)
+		return copyPartition(client, b)
 	})
 }
 

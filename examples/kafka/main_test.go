@@ -337,3 +337,11 @@ func TestAFetchMayBeSlowWhileItsBytesArrive(t *testing.T) {
 	s.StartWorker()
 	s.AwaitStored("a")
 }
+
+func TestAPartitionWithNoBlockIsReported(t *testing.T) {
+	k := startKafka(t)
+	s := sourcetest.NewStory(t, k.env(), k.publish)
+	sourcetest.Check(t, k.publish(3, "parcel", []byte("a")))
+	s.StartWorker()
+	s.AwaitLog("no worker reads the topic's partition 3", 1)
+}

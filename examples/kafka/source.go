@@ -41,6 +41,7 @@ var (
 
 // partition is one grant's reading of a partition. There is no consumer group: Driftproof deals the partitions and keeps the offsets.
 type partition struct {
+	client *driftproof.Client
 	block  *driftproof.Block
 	source *driftproof.Source[driftproof.Item]
 	// The cursor was checked against this topic, in this leader epoch or a later one.
@@ -65,8 +66,8 @@ func (b *breaks) OnBrokerDisconnect(kgo.BrokerMetadata, net.Conn) { b.seen.Store
 // copyPartition stores a partition's committed records from the block's cursor on, until the block is draining.
 // A new leader, or a broker that has restarted, may have given stored offsets to other records, which the client does not always
 // notice. So the cursor is then checked again.
-func copyPartition(b *driftproof.Block) error {
-	for p := (&partition{block: b}); ; {
+func copyPartition(client *driftproof.Client, b *driftproof.Block) error {
+	for p := (&partition{client: client, block: b}); ; {
 		if err := p.resume(); !errors.Is(err, errUnchecked) {
 			return err
 		}
@@ -92,7 +93,14 @@ func (p *partition) resume() error {
 	}
 	p.topicID, p.epoch = info.History, max(p.epoch, epoch)
 	p.consume(kafka)
-	for {
+	for checks := time.Tick(patience); ; {
+		select {
+		case <-checks:
+			if err := p.checkAllAreRead(kafka); err != nil {
+				return err
+			}
+		default:
+		}
 		records, err := p.poll(kafka)
 		if err != nil {
 			return err
@@ -211,7 +219,7 @@ func (p *partition) checkQuiet(kafka *kgo.Client) error {
 	}
 	ctx, cancel := context.WithTimeout(p.block.Draining(), patience)
 	defer cancel()
-	switch stable, err := p.listOffset(ctx, kafka, latest, committed); { // an open transaction rightly holds a reader up
+	switch stable, err := listOffset(ctx, kafka, p.block.Index(), latest, committed); { // an open transaction rightly holds a reader up
 	case err != nil:
 		return err
 	case stable <= p.source.Next():
@@ -220,6 +228,40 @@ func (p *partition) checkQuiet(kafka *kgo.Client) error {
 		return errNoRecords
 	}
 	return nil
+}
+
+// checkAllAreRead fails if a partition has records and no block. One block is enough to report that.
+func (p *partition) checkAllAreRead(kafka *kgo.Client) error {
+	if p.block.Index() != 0 {
+		return nil
+	}
+	pool, err := p.client.Admin().Pool(p.block.Draining(), "scans")
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(p.block.Draining(), patience)
+	defer cancel()
+	found, err := findTopic(ctx, kafka)
+	for extra := pool.Partitions; extra < len(found.Partitions) && err == nil; extra++ {
+		var end uint64
+		if end, err = listOffset(ctx, kafka, extra, latest, uncommitted); end > 0 {
+			return fmt.Errorf("no worker reads the topic's partition %d, since the pool has only %d: grow the pool", extra, pool.Partitions)
+		}
+	}
+	return err
+}
+
+func findTopic(ctx context.Context, kafka *kgo.Client) (kmsg.MetadataResponseTopic, error) {
+	request := kmsg.NewPtrMetadataRequest()
+	request.Topics = []kmsg.MetadataRequestTopic{{Topic: kmsg.StringPtr(topic)}}
+	metadata, err := request.RequestWith(ctx, kafka)
+	if err == nil {
+		err = kerr.ErrorForCode(metadata.Topics[0].ErrorCode)
+	}
+	if err != nil {
+		return kmsg.MetadataResponseTopic{}, fmt.Errorf("asking Kafka about the topic: %w", err)
+	}
+	return metadata.Topics[0], nil
 }
 
 // checkVersion says clearly why a broker is too old. The client also refuses to fetch from any such broker.
@@ -240,32 +282,27 @@ func (p *partition) checkVersion(kafka *kgo.Client) error {
 func (p *partition) describe(kafka *kgo.Client) (info driftproof.SourceInfo, epoch int32, err error) {
 	ctx, cancel := context.WithTimeout(p.block.Draining(), patience)
 	defer cancel()
-	request := kmsg.NewPtrMetadataRequest()
-	request.Topics = []kmsg.MetadataRequestTopic{{Topic: kmsg.StringPtr(topic)}}
-	metadata, err := request.RequestWith(ctx, kafka)
-	if err == nil {
-		err = kerr.ErrorForCode(metadata.Topics[0].ErrorCode)
-	}
+	found, err := findTopic(ctx, kafka)
 	if err != nil {
-		return info, 0, fmt.Errorf("asking Kafka about the topic: %w", err)
+		return info, 0, err
 	}
-	for _, each := range metadata.Topics[0].Partitions {
+	for _, each := range found.Partitions {
 		if int(each.Partition) == p.block.Index() {
 			epoch = each.LeaderEpoch
 		}
 	}
-	info.History = string(metadata.Topics[0].TopicID[:])
-	if info.First, err = p.listOffset(ctx, kafka, earliest, uncommitted); err == nil {
-		info.End, err = p.listOffset(ctx, kafka, latest, uncommitted)
+	info.History = string(found.TopicID[:])
+	if info.First, err = listOffset(ctx, kafka, p.block.Index(), earliest, uncommitted); err == nil {
+		info.End, err = listOffset(ctx, kafka, p.block.Index(), latest, uncommitted)
 	}
 	return info, epoch, err
 }
 
-func (p *partition) listOffset(ctx context.Context, kafka *kgo.Client, which int64, isolation int8) (uint64, error) {
+func listOffset(ctx context.Context, kafka *kgo.Client, partition int, which int64, isolation int8) (uint64, error) {
 	request := kmsg.NewPtrListOffsetsRequest()
 	request.IsolationLevel = isolation
 	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{
-		{Partition: int32(p.block.Index()), Timestamp: which, CurrentLeaderEpoch: -1},
+		{Partition: int32(partition), Timestamp: which, CurrentLeaderEpoch: -1},
 	}}}
 	response, err := request.RequestWith(ctx, kafka)
 	if err == nil {
