@@ -46,6 +46,8 @@ type State struct {
 	// These say that a connection leaves a probe unanswered.
 	ActiveSilent, StandbySilent bool
 	Need                        Need
+	// MissesLeader says that the active door answers, and has no leader or a late one.
+	MissesLeader bool
 	// Late says that answers take seconds.
 	Late bool
 	// Expiring is the lease time of a session that is about to run out or is suspended, or 0.
@@ -262,7 +264,11 @@ func (p *planner) backoffLeft(jitter time.Duration, now clock.Instant) time.Dura
 func (p *planner) newRound(s State, now clock.Instant) []string {
 	at, beside := p.addrOf(s.Active), p.addrOf(s.Standby)
 	var first, servers, others, own []string
-	for _, addr := range p.inOrder(p.rank(s.Active, s.Standby, now)) {
+	addrs := p.inOrder(p.rank(s.Active, s.Standby, now))
+	if s.MissesLeader && p.rounds == 0 {
+		p.zoneLast(addrs, at)
+	}
+	for _, addr := range addrs {
 		switch {
 		case p.greeting[addr] > 0 && p.names(addr): // a paused door answers when it wakes, and a busy one needs no more work
 		case addr == at || addr == beside:

@@ -12,9 +12,23 @@ func (f *Finder) AcrossZones(addrs []string) {
 	defer f.mu.Unlock()
 	turns, taken := map[string]int{}, map[string]int{}
 	for _, addr := range addrs {
-		zone := f.plan.zones[cmp.Or(f.plan.history[addr].name, addr)]
+		zone := f.plan.zoneOf(addr)
 		turns[addr] = taken[zone]
 		taken[zone]++
 	}
 	slices.SortStableFunc(addrs, func(a, b string) int { return cmp.Compare(turns[a], turns[b]) })
 }
+
+// ZoneLast moves the doors in the zone of one that misses the leader to the end, since they are likely to miss it too.
+func (f *Finder) ZoneLast(addrs []string, cutOff string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.plan.zoneLast(addrs, cutOff)
+}
+
+func (d *directory) zoneLast(addrs []string, cutOff string) {
+	beside := func(addr string) tier { return when(d.zoneOf(addr) == d.zoneOf(cutOff), 1) }
+	slices.SortStableFunc(addrs, func(a, b string) int { return cmp.Compare(beside(a), beside(b)) })
+}
+
+func (d *directory) zoneOf(addr string) string { return d.zones[cmp.Or(d.history[addr].name, addr)] }

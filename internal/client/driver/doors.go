@@ -85,7 +85,7 @@ func (d *Driver) plan() {
 		return
 	}
 	step := d.cfg.Finder.Plan(dial.State{Active: d.connection.conn, Standby: o.standby, Need: o.need, Late: d.Core.AnswersAreLate(), Expiring: d.Core.Expiring(),
-		ActiveSilent: d.Core.Door() == holder.DoorSilent, StandbySilent: d.Core.StandbyIsSilent()})
+		ActiveSilent: d.Core.Door() == holder.DoorSilent, StandbySilent: d.Core.StandbyIsSilent(), MissesLeader: d.Core.DoorMissesLeader()})
 	if o.onTrial = step.Promote; step.Promote {
 		d.Core.TryStandby()
 		step.Wait = trialTimeout

@@ -39,7 +39,9 @@ func (h pathHost) OpenPath(own bool, try int) {
 			servers, gateways = slices.DeleteFunc(servers, left), slices.DeleteFunc(gateways, left)
 			first, second := min(len(gateways), 1), min(len(servers), 1) // gateways fail in groups
 			p.doors = slices.Concat(gateways[:first], servers[:second], gateways[first:], servers[second:])
-			h.cfg.Finder.AcrossZones(p.doors)
+			if h.cfg.Finder.AcrossZones(p.doors); h.Core.DoorMissesLeader() {
+				h.cfg.Finder.ZoneLast(p.doors, addr)
+			}
 		}
 		if len(p.doors) == 0 {
 			return

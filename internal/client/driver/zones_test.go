@@ -20,3 +20,15 @@ func TestDatagramsTryEachZoneBeforeASecondDoorOfAny(t *testing.T) {
 		c.want(took <= 3*time.Second, "an append took %v, which is more than a crowd's four tries", took)
 	})
 }
+
+func TestTheZoneOfADoorThatMissesTheLeaderIsTriedLast(t *testing.T) {
+	repeat(t, 10, 6, 1, func(c *cluster) {
+		c.config.Zone, c.spread = "here", time.Hour
+		here := c.gateways[:3]
+		c.change(func(d *door) { d.zone = "here" }, here...)
+		c.startWithDatagrams()
+		c.set(cutOff, here...)
+		took := c.append()
+		c.want(took <= 600*time.Millisecond, "an append took %v, which is more than a crowd's first try", took)
+	})
+}

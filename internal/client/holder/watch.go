@@ -78,6 +78,9 @@ type watch struct {
 // Door says how the active door is doing.
 func (c *Core) Door() Door { return c.watch.verdict }
 
+// DoorMissesLeader reports whether the active door answers, and has no leader or a late one.
+func (c *Core) DoorMissesLeader() bool { return c.connected && c.watch.unsound > 0 }
+
 // doorHasFailed is enough to ask for a path elsewhere. That costs little, and a door whose own leader is late opens none.
 func (c *Core) doorHasFailed() bool {
 	return !c.connected || c.Door() != DoorWell || c.watch.unsound > 1
