@@ -36,5 +36,10 @@ func readUntilClosed(conn net.Conn, take func([]byte), failed func()) {
 
 // isAboutOneDatagram reports whether an error is the network's word that a datagram did not arrive. The socket still works.
 func isAboutOneDatagram(err error) bool {
-	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
+	switch errno, _ := errors.AsType[syscall.Errno](err); errno {
+	case syscall.ECONNREFUSED, syscall.EHOSTUNREACH, syscall.ENETUNREACH, syscall.EHOSTDOWN, syscall.EMSGSIZE, syscall.EACCES, syscall.ENOPROTOOPT, syscall.EPROTO:
+		return true
+	default:
+		return false
+	}
 }
