@@ -129,6 +129,10 @@ class Door:
         return reply
 
     @property
+    def carries_events(self) -> bool:
+        return True in self._channels
+
+    @property
     def is_split(self) -> bool:
         """Whether a load balancer has given its connections to different doors."""
         return len(set(self._reached.values())) > 1
