@@ -20,7 +20,7 @@ type Hooks struct {
 	// Lost says that the service has ended the lease; its Err says why. The results of the
 	// appends that were still unanswered follow.
 	Lost func(*Lease)
-	// Refused says that a shard given to Queue will not be granted.
+	// Refused says that a shard given to Queue will not be granted. It gets a pool's name if that has been retired: then call Leave.
 	Refused func(shard string, err error)
 	// Appended is called once for each append that was given a number, in the order of its lease.
 	Appended func(Result)

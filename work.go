@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/client/holder"
@@ -31,7 +32,8 @@ const (
 // and must release those itself. When ctx ends or the client
 // shuts down, it leaves the pool, drains every lease, waits for the handlers, hands the shards on
 // and returns nil. A shard whose handler has not returned after one lease time is handed on without it. If the cluster is out of reach for a whole lease then, it gives up with
-// ErrUnavailable, after two leases at most. So it does if the cluster stores none of its appends for a lease and for 10 s. It also returns an error if there is no such pool or the key is refused.
+// ErrUnavailable, after two leases at most. So it does if the cluster stores none of its appends for a lease and for 10 s. It also returns an error if there is no such pool or the key is refused,
+// and stops with ErrNotFound when the pool is retired.
 func (c *Client) Work(ctx context.Context, pool string, handler func(*Lease) error) error {
 	return c.work(ctx, pool, (*holder.Session).Join, handler)
 }
@@ -59,6 +61,11 @@ func (c *Client) work(ctx context.Context, pool string, join joinFunc, handler f
 	w := &worker{client: c, caller: ctx, pool: pool, join: join, handler: handler, backOff: map[string]backOff{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var retirement atomic.Pointer[error]
+	w.retired = func(_ string, why error) {
+		retirement.Store(&why)
+		cancel()
+	}
 	defer context.AfterFunc(c.closing, cancel)()
 
 	running, stopped := context.WithCancel(context.Background())
@@ -80,6 +87,9 @@ func (c *Client) work(ctx context.Context, pool string, join joinFunc, handler f
 	if w.gaveUp {
 		return errGaveUp
 	}
+	if why := retirement.Load(); why != nil {
+		return *why
+	}
 	return err
 }
 
@@ -90,6 +100,7 @@ type worker struct {
 	join     joinFunc
 	handler  func(*Lease) error
 	handlers sync.WaitGroup
+	retired  func(pool string, why error)
 
 	// The client's lock guards these.
 	sessions []*Session // the newest last, after those that ended with appends unanswered
@@ -116,7 +127,7 @@ func (b backOff) left(now clock.Instant) time.Duration {
 
 // serve works through one session. It returns nil if it was told to stop, and did so cleanly.
 func (w *worker) serve(ctx context.Context) error {
-	s, err := w.client.NewSession(ctx, SessionConfig{dealt: w.start})
+	s, err := w.client.NewSession(ctx, SessionConfig{dealt: w.start, Hooks: Hooks{Refused: w.retired}})
 	if err != nil {
 		if ctx.Err() != nil || errors.Is(err, ErrClosed) {
 			return nil

@@ -64,6 +64,15 @@ func aShortSuspensionDoesNotCutAStopShort(w *world) {
 	w.equal("held after the stop", w.describe("scans/0").Held, false)
 }
 
+func aRetiredPoolTurnsItsWorkersAway(w *world) {
+	w.pool(1, 1)
+	working := w.driver(longLease).start(command{Op: "work", Pool: "scans"})
+	w.await("it has the shard", func() bool { return w.describe("scans/0").Held })
+	w.must(w.client.Admin().RetirePool(w.ctx, "scans"))
+	working.fails("not_found")
+	w.must(w.client.Admin().DeletePool(w.ctx, "scans"))
+}
+
 func aStuckHandlerGivesUpItsShard(w *world) {
 	w.pool(1, 1)
 	stuck, next := w.driver(shortLease), w.driver(longLease)

@@ -64,6 +64,7 @@ var rules = []struct {
 	{"WorkStoresEachItemOnceThroughFaults", driftprooftest.Options{}, workStoresEachItemOnceThroughFaults},
 	{"AShortSuspensionDoesNotCutAStopShort", single, aShortSuspensionDoesNotCutAStopShort},
 	{"AStuckHandlerGivesUpItsShard", single, aStuckHandlerGivesUpItsShard},
+	{"ARetiredPoolTurnsItsWorkersAway", single, aRetiredPoolTurnsItsWorkersAway},
 	{"AWorkerThatFailsSlowlyLosesItsShards", single, aWorkerThatFailsSlowlyLosesItsShards},
 	{"AWorkerWithOnlyUDPIsDealtNothing", single, aWorkerWithOnlyUDPIsDealtNothing},
 	{"AWorkerWhoseLargePacketsAreLostGivesWay", single, aWorkerWhoseLargePacketsAreLostGivesWay},

@@ -14,8 +14,15 @@ Only a new join looked at the pool's state.
 
 ## Fix
 
-There is none yet. One attempt ended each membership, and gave its session the refusal that a new worker gets. That passed in the state machine, but a real worker still waited. The Go and Python clients take a refusal that names no shard for the answer to their oldest command. So it was dropped, or could have failed an unrelated command, and the attempt was undone. A fix needs a new kind of change that all four clients understand.
+From version 6, each member gets a change of a new kind. All four clients then hand their shards on, and return the error that a new worker gets. The service does not end
+the membership itself, since a client of 0.5.0 would not notice, and would be dealt nothing after `pool resume`.
+
+An earlier attempt sent an ordinary refusal. Clients take one that names no shard for the answer to their oldest command, so it was dropped.
+
+## Cost
+
+A new kind of change, in the protocol and in snapshots of version 6. A retirement looks at every session once. Workers of 0.5.0 still wait.
 
 ## Test
 
-The expected failure `TestKnownBugARetiredPoolKeepsItsWorkers` in `internal/authority/state`.
+`TestARetiredPoolTellsItsWorkers` in internal/authority/state, and `ARetiredPoolTurnsItsWorkersAway` in clients/conformance.

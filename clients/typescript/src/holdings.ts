@@ -27,6 +27,8 @@ export class Holdings implements Holder {
   readonly #grants = new Map<string, Grant>();
   readonly #claims = new Map<string, Claim>();
   #claimed = false;
+  /** Is called when its pool has been retired. */
+  onRetired: ((why: DriftproofError) => void) | undefined;
   /** Why it takes no new leases. */
   #refusal: DriftproofError | undefined;
 
@@ -131,6 +133,9 @@ export class Holdings implements Holder {
       case Change_Kind.REVOKED:
         if (grant) this.#finish(grant, grant.releaseQueued ? undefined : REVOKED);
         grant?.noteRevoked();
+        break;
+      case Change_Kind.RETIRED:
+        this.onRetired?.(fromService(change.error));
         break;
       case Change_Kind.BUSY:
         this.#deny(change.shard, new DriftproofError("busy", `the shard ${JSON.stringify(change.shard)} is held`));

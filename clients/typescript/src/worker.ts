@@ -65,6 +65,7 @@ export class Worker {
   async #run(doors: Doors, pool: string, takes: Takes): Promise<void> {
     let sessions: Session[] = [];
     let session: Session;
+    let retirement: DriftproofError | undefined;
     this.#drain = () => {
       // It leaves before any release, so that no shard that is handed on comes back.
       session.holdings.commands.open("leave", pool).takes = takes;
@@ -73,6 +74,10 @@ export class Worker {
     do {
       session = new Session(doors, this.#settings, (grant) => this.#start(grant));
       sessions = [...sessions.filter(({ finished }) => !finished), session];
+      session.holdings.onRetired = (why) => {
+        retirement = why;
+        this.stop();
+      };
       session.holdings.commands.open("join", pool).takes = takes;
       await new Promise<void>((wake) => {
         this.#wake = wake;
@@ -85,6 +90,7 @@ export class Worker {
     this.stop();
     await shutDown(sessions, this.#settings.leaseMs, this.#awaitHandlers(session));
     if (session.error && session.error.code !== "closed" && session.error.code !== "lost") throw session.error;
+    if (retirement) throw retirement;
   }
 
   /** A handler that is stuck gives up its shard after a lease time, as it would after a recall. */

@@ -114,7 +114,7 @@ func (p *pool) checkJoin(r *pb.JoinPoolRequest) error {
 	case r.GetLeave():
 		return nil
 	case p.dealt().state == pb.PoolState_POOL_STATE_RETIRED:
-		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "the pool %q is retired: resume it first", p.name)
+		return p.errRetired()
 	case p.group != nil || r.GetConsumer():
 		return p.checkConsumer(r)
 	case r.GetBlocks() == (p.inner != nil):

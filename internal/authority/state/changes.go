@@ -30,7 +30,7 @@ type change struct {
 	token   wire.Token
 	next    wire.Seq
 	cursor  string
-	refusal *refusal // set exactly for KIND_REFUSED
+	refusal *refusal // set exactly for KIND_REFUSED and KIND_RETIRED
 }
 
 func (c change) namesShard() bool { return c.refusal == nil && c.kind != pb.Change_KIND_ROLL_CALL }

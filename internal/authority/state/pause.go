@@ -40,6 +40,9 @@ func (m *Machine) setPoolState(key uint64, r *pb.SetPoolStateRequest, apply bool
 		if dealt.active() {
 			dealt.toRecall = uint32(dealt.blocksOf(int(dealt.size)))
 		}
+		if r.GetState() == pb.PoolState_POOL_STATE_RETIRED && dealt.state != r.GetState() && m.has(toldRetirements) {
+			m.dismissMembers(p)
+		}
 		if dealt.state = r.GetState(); dealt.active() {
 			dealt.toRecall = 0
 			m.dismissWaiters(dealt)
@@ -51,6 +54,23 @@ func (m *Machine) setPoolState(key uint64, r *pb.SetPoolStateRequest, apply bool
 func (m *Machine) changesState(key uint64, r *pb.SetPoolStateRequest) bool {
 	p, err := m.findPool(key, pb.Role_ROLE_ADMIN, r.GetName())
 	return err == nil && p.dealt().state != r.GetState()
+}
+
+func (p *pool) errRetired() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_NOT_FOUND, "the pool %q is retired: resume it first", p.name)
+}
+
+// dismissMembers asks them to leave. One that does not understand that stays, so that it is dealt to again if the pool is resumed.
+func (m *Machine) dismissMembers(p *pool) {
+	why := p.errRetired()
+	for _, s := range m.sessions {
+		if s == nil || s.ended {
+			continue
+		}
+		if h := s.holdingIn(p.dealt()); h != nil && h.member {
+			m.record(s, change{kind: pb.Change_KIND_RETIRED, refusal: &refusal{pool: p.name, code: why.GetCode(), message: why.GetMessage()}})
+		}
+	}
 }
 
 // dismissWaiters refuses the acquires that wait for shards of a pool that now deals them.

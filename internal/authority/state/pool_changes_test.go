@@ -6,7 +6,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -86,11 +85,18 @@ func TestAPoolBecomesEvenThoughAWorkerKeepsRestarting(t *testing.T) {
 	f.requireEven()
 }
 
-func TestKnownBugARetiredPoolKeepsItsWorkers(t *testing.T) {
+func TestARetiredPoolTellsItsWorkers(t *testing.T) {
 	f := newestFleet(t, &pb.PoolSpec{Shards: 4})
 	f.join(2, 0)
 	f.until(f.allHeld)
 	f.must(&pb.SetPoolStateRequest{Name: "p", State: pb.PoolState_POOL_STATE_RETIRED})
-	f.run(fleetLease)
-	knownbug.Expect(t, f.m.pools[0].members > 0, "a retired pool keeps the workers that had joined it")
+	told := 0
+	for _, s := range reload(t, snapshotOf(f.m)).sessions {
+		if s != nil && s.log.changes[len(s.log.changes)-1].kind == pb.Change_KIND_RETIRED {
+			told++
+		}
+	}
+	if told != 2 {
+		t.Errorf("%d of 2 workers were told", told)
+	}
 }

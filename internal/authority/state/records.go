@@ -286,9 +286,9 @@ func appendChange(b []byte, c *change) []byte {
 }
 
 func (m *Machine) readChange(d *decoder) change {
-	kind := pb.Change_Kind(d.upTo(uint64(pb.Change_KIND_ROLL_CALL)))
+	kind := pb.Change_Kind(d.upTo(uint64(pb.Change_KIND_RETIRED)))
 	switch kind {
-	case pb.Change_KIND_REFUSED:
+	case pb.Change_KIND_REFUSED, pb.Change_KIND_RETIRED:
 		return change{kind: kind, refusal: &refusal{code: pb.Code(d.below(1 << 16)), shard: d.text(large), pool: d.text(large), message: d.text(large)}}
 	case pb.Change_KIND_ROLL_CALL:
 		return change{kind: kind}

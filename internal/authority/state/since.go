@@ -23,6 +23,7 @@ const (
 	spreadDeals     applyRule = version.V5 // a member is dealt blocks that lie apart
 	turnovers       applyRule = version.V5 // a block that has moved lately goes to a member that has joined lately
 	promptRetries   applyRule = version.V6 // a seek, or a skip of trims, ends the delay of a shard that has been failing
+	toldRetirements applyRule = version.V6 // the members of a pool are told when it is retired
 	shortTurnovers  applyRule = version.V6 // a turnover lasts no longer than a deploy, where departures kept it going for an hour
 	ownSplits       applyRule = version.V6 // a new group is split by a pool that it reads, where any pool counted
 	undoneAdoptions applyRule = version.V6 // events from before an adoption do not keep the pool from being deleted

@@ -86,6 +86,8 @@ func (s *Session) apply(change *pb.Change) {
 		s.withdrawn(change.Shard)
 	case pb.Change_KIND_ROLL_CALL:
 		s.renew()
+	case pb.Change_KIND_RETIRED:
+		s.refuse(&Want{Shard: change.Pool}, change.Error)
 	case pb.Change_KIND_REFUSED:
 		if change.Shard == "" && len(s.commands) > 0 {
 			s.commands[0].refusal = change.Error

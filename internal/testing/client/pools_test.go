@@ -24,7 +24,14 @@ func TestAPoolIsPausedResumedAndRetired(t *testing.T) {
 		awaitPool(ctx, t, c, "p", fmt.Sprint(n, " shards are held"), func(p driftproof.PoolInfo) bool { return p.Held == n && p.State == state })
 	}
 	check(t, c.Admin().PutPool(ctx, driftproof.Pool{Name: "p", Shards: 4, Block: 2}))
-	inBackground(ctx, t, func(ctx context.Context) error { return c.Work(ctx, "p", holdUntilDrained) })
+	turnedAway := make(chan struct{})
+	inBackground(ctx, t, func(ctx context.Context) error {
+		defer close(turnedAway)
+		if err := c.Work(ctx, "p", holdUntilDrained); !errors.Is(err, driftproof.ErrNotFound) {
+			return errors.Join(errors.New("the worker was not turned away"), err)
+		}
+		return nil
+	})
 	held(4, driftproof.PoolActive)
 	_, err := c.Acquire(ctx, "p/1")
 	wantError(t, err, driftproof.ErrInvalid)
@@ -40,6 +47,7 @@ func TestAPoolIsPausedResumedAndRetired(t *testing.T) {
 
 	check(t, c.Admin().RetirePool(ctx, "p"))
 	held(0, driftproof.PoolRetired)
+	<-turnedAway
 	wantError(t, c.Work(ctx, "p", holdUntilDrained), driftproof.ErrNotFound)
 	wantStream(ctx, t, c, "p/1", driftproof.ReadOptions{}, events(1, 1))
 }

@@ -82,6 +82,7 @@ class Session:
         self.slice = Slice()
         self.leases: dict[tuple[int, int], Lease] = {}
         self.ended = asyncio.Event()
+        self.on_retired: Callable[[DriftproofError], None] = lambda _: None  # its pool has been
         self.error: DriftproofError | None = None  # why it ended
         self._doors, self._settings, self._dealt = doors, settings, dealt
         self._id = pb.Session()
@@ -260,6 +261,8 @@ class Session:
             case pb.Change.KIND_ROLL_CALL:
                 self._called = True
                 self.term.renew_now.fire()
+            case pb.Change.KIND_RETIRED:
+                self.on_retired(exception_for(change.error))
             case pb.Change.KIND_BUSY:
                 self._deny(change.shard, BusyError(f"the shard {change.shard!r} is held"))
             case pb.Change.KIND_REFUSED if change.shard:

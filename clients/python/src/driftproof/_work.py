@@ -7,7 +7,7 @@ import signal
 from collections.abc import Awaitable, Callable
 
 from ._doors import Doors
-from ._errors import AppendError, ClosedError, LostError, SessionEndedError
+from ._errors import AppendError, ClosedError, DriftproofError, LostError, SessionEndedError
 from ._forks import spare_forked_children
 from ._lease import Lease
 from ._session import Session, SessionSettings, Takes, giving_up_if_stalled
@@ -46,6 +46,7 @@ class Worker:
         self._delays: dict[str, tuple[int, float, float]] = {}
         self._sessions: list[Session] = []
         self._stops = [self.stop]
+        self._retirement: DriftproofError | None = None
 
     async def run(self, *stops: asyncio.Event) -> None:
         self._stops += stops
@@ -53,6 +54,7 @@ class Worker:
             while True:
                 session = Session(self._doors, self._settings, self._start)
                 self._sessions = [*(s for s in self._sessions if not s.finished), session]
+                session.on_retired = self._retire
                 session.join(self._pool, self._takes)
                 await wait_for_either(session.ended, *self._stops)
                 if not isinstance(session.error, SessionEndedError):
@@ -69,6 +71,8 @@ class Worker:
             await self._handlers.wait()
             if session.error and not isinstance(session.error, ClosedError | SessionEndedError):
                 raise session.error
+            if self._retirement:
+                raise self._retirement
         finally:
             self._handlers.cancel()
             for each in self._sessions:
@@ -76,6 +80,10 @@ class Worker:
                     failure = LostError("the worker was cancelled before all of its appends were stored")
                     self._settings.unreported.note(Report(), failure)
                 each.abort(LostError("the worker was cancelled"))
+
+    def _retire(self, why: DriftproofError) -> None:
+        self._retirement = why
+        self.stop.set()
 
     def excuse_caller(self) -> None:
         """Stop waiting for the running task, if it is a handler's, since it is about to wait for the worker."""

@@ -114,6 +114,7 @@ final class Holdings {
         }
       }
       case KIND_ROLL_CALL -> session.renewals.answerRollCall();
+      case KIND_RETIRED -> session.onRetired.accept(Errors.from(change.getError()));
       default -> {}
     }
   }

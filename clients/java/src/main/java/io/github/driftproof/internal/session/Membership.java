@@ -21,6 +21,7 @@ public final class Membership {
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private Session session;
   private boolean stopping;
+  private RuntimeException retirement;
 
   public Membership(Setup setup, JoinPoolRequest join, Handlers handlers) {
     this.setup = setup;
@@ -46,6 +47,11 @@ public final class Membership {
                 handlers.start(grant);
               }
             });
+    session.onRetired =
+        why -> {
+          retirement = why;
+          stop();
+        };
     session.commands.changePool(join);
     session.ended.await(
         scope,
@@ -98,6 +104,9 @@ public final class Membership {
     if (session.error.code() != ErrorCode.CLOSED
         && !(session.error instanceof Errors.SessionEnded)) {
       throw session.error;
+    }
+    if (retirement != null) {
+      throw retirement;
     }
     scope.finish(() -> ended.complete(null));
   }

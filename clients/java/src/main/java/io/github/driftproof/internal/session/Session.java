@@ -40,6 +40,10 @@ public final class Session {
   final Wakeup renewed;
 
   final Signal ended = new Signal();
+
+  /** This is called when its pool has been retired. */
+  Consumer<DriftproofException> onRetired = why -> {};
+
   io.github.driftproof.v1.Session id = io.github.driftproof.v1.Session.getDefaultInstance();
 
   /** Why it has ended, or null. */
