@@ -51,3 +51,20 @@ func TestAnAgeLimitThatFallsInASilentArchiveHoldsUpNoOther(t *testing.T) {
 		t.Errorf("the event was kept for %v", kept)
 	}
 }
+
+func TestABackupLeavesANodeWhoseArchiveIsSilent(t *testing.T) {
+	folder := archive.Folder{FS: disk.Dir(t.TempDir())}
+	c := startHistoryCluster(t, folder)
+	c.archiveRuns(1, c.holders)
+	bucket := &silencing{Bucket: folder}
+	bucket.silent.Store(true)
+	c.stop(c.layout.Servers[0]) // which takes the backup
+	c.options.Bucket = bucket
+	c.start(c.layout.Servers[0])
+	c.check(c.write(1))
+	began := time.Now()
+	c.addBackup(newBucket(t, t.TempDir()))
+	if took := time.Since(began); took > 45*time.Second { // a read of the archive is tried for a minute
+		t.Errorf("the backup took %v", took)
+	}
+}

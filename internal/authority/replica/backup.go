@@ -19,6 +19,7 @@ import (
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -31,6 +32,10 @@ const cutTimeout = 30 * time.Second
 // A node that cannot seal, or is still copying, must leave time for the others. So each gets only exportPatience to begin,
 // and they are all asked up to exportRounds times.
 const exportPatience, exportRounds = 5 * time.Second, 8
+
+// A node that falls silent for this long inside a run, as when its archive hangs, gives way to the next. That begins the run again,
+// so it happens only once for each of the set's other nodes.
+const exportSilence = 15 * time.Second
 
 // turnTimeout bounds the wait for another backup to end. Its caller may have dropped it just now, to ask for a later cut.
 const turnTimeout = 3 * time.Second
@@ -283,6 +288,7 @@ func (r *Replica) startExport(ctx context.Context, src query.Source, after uint6
 	}
 	r.tasks.Go(func() {
 		defer close(e.done)
+		spare := len(sets.Nodes(src.State)) - 1
 		for round, late := 0, true; late && round < exportRounds && (round == 0 || e.err != nil && ctx.Err() == nil); round++ {
 			late = false
 			e.err = r.controller.Nodes.Ask(ctx, src, false, func(h storage.History) error {
@@ -290,12 +296,22 @@ func (r *Replica) startExport(ctx context.Context, src query.Source, after uint6
 				defer giveUp()
 				patience := r.cfg.Clock.AfterFunc(exportPatience, giveUp)
 				defer patience.Stop()
+				begun := false
 				err := h.Export(asking, storage.Tip{Index: after, Overlaps: incremental}, src.At, first, func(write func(io.Writer) (run.Info, error)) error {
 					patience.Stop()
-					return add(write)
+					if begun = true; spare <= 0 {
+						return add(write)
+					}
+					return add(func(w io.Writer) (run.Info, error) {
+						patience.Reset(exportSilence)
+						defer patience.Stop()
+						return write(resetting{w, patience})
+					})
 				})
 				if err != nil && asking.Err() != nil && ctx.Err() == nil {
-					late = true
+					if late = true; begun {
+						spare--
+					}
 					return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "its nodes do not have all its runs yet")
 				}
 				return err
@@ -303,6 +319,18 @@ func (r *Replica) startExport(ctx context.Context, src query.Source, after uint6
 		}
 	})
 	return e
+}
+
+// resetting has a timer count only the time between writes, since a write waits for the backup's caller.
+type resetting struct {
+	dst   io.Writer
+	timer clock.Timer
+}
+
+func (r resetting) Write(b []byte) (int, error) {
+	r.timer.Stop()
+	defer r.timer.Reset(exportSilence)
+	return r.dst.Write(b)
 }
 
 func (e *export) awaitReady(ctx context.Context) error {
