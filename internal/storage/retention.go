@@ -2,9 +2,11 @@ package storage
 
 import (
 	"context"
+	"io"
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -52,7 +54,8 @@ func (s *set) expire(ctx context.Context, through uint64, rules Retention) (err 
 		s.problems.noteBacklog(expiring, s.cfg.Clock, true)
 		defer s.problems.noteBacklog(expiring, s.cfg.Clock, false)
 	}
-	pass := expiry{set: s, Retention: rules, ctx: ctx, through: through}
+	pass := expiry{set: s, Retention: rules, ctx: ctx, through: through,
+		archiveAnswers: sync.OnceValue(func() error { return s.node.archive.CheckNotSilent(ctx) })}
 	for _, age := range slices.Sorted(maps.Keys(byAge)) {
 		if err == nil {
 			err = pass.run(age, byAge[age])
@@ -72,6 +75,8 @@ type expiry struct {
 	ctx context.Context
 	// through is as far as the caller's log goes. What a run holds beyond it may be of entries that the log has lost.
 	through uint64
+	// archiveAnswers is asked before the first read of an object. The trims of newer runs are committed only when the pass ends.
+	archiveAnswers func() error
 	// age is the limit, or zero in a pass by size. Events through the time `to` are past it, and those through `from` were before.
 	age      time.Duration
 	from, to int64
@@ -166,6 +171,9 @@ func (e *expiry) walk(ss *sources) error {
 	// Both must read the same file. In a rewritten one, the bytes that the first has counted may be gone.
 	var ahead, behind run.Cursor
 	if c, ok := source.Spans.(runCursor); ok {
+		if ss.list[last].run.Archived {
+			c.blocks = askingFirst{c.blocks, e.archiveAnswers}
+		}
 		ahead, behind = c.handle.SeekStreams(nil, e.pending), c.handle.SeekStreams(c.blocks, e.pending)
 	} else {
 		ahead, behind = ss.list[last].sorted.Seek(0, 0), ss.list[last].sorted.Seek(0, 0)
@@ -200,6 +208,19 @@ func (e *expiry) walk(ss *sources) error {
 		return ahead.Err()
 	}
 	return e.ctx.Err()
+}
+
+// askingFirst reads only if a check passes.
+type askingFirst struct {
+	src   io.ReaderAt
+	check func() error
+}
+
+func (a askingFirst) ReadAt(b []byte, offset int64) (int, error) {
+	if err := a.check(); err != nil {
+		return 0, err
+	}
+	return a.src.ReadAt(b, offset)
 }
 
 func (e *expiry) dropDone() {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -62,6 +63,9 @@ func OpenBucket(location, cluster string) (Bucket, error) {
 
 // Archive adds timeouts, retries and a small cache to a bucket. It is safe for concurrent use.
 type Archive struct {
+	// ListingLag is the longest time.Duration for which a caller has seen listings lack an object.
+	ListingLag atomic.Int64
+
 	bucket Bucket
 	clock  clock.Clock
 	chunks *lru.Cache[chunk, []byte]
@@ -78,7 +82,7 @@ func New(b Bucket, c clock.Clock) *Archive {
 	if f, ok := b.(Folder); ok {
 		b = &detached{Folder: f, clock: c}
 	}
-	return &Archive{b, c, chunks}
+	return &Archive{bucket: b, clock: c, chunks: chunks}
 }
 
 // call makes a request until it succeeds, up to so many times. One that hangs gets only the quick tries.

@@ -58,18 +58,23 @@ func (p place) findOpen(ctx context.Context) error {
 	return p.checkOpen(names)
 }
 
-// A store may list a new object late. A node waits this long for that, with pauses that double.
+// A store may list a new object late. A node waits this long for that, with pauses that double. If that was not enough,
+// it waits twice as long the next time, but only while the archive has not left the place.
 const longestListingLag, firstRelistPause, lastRelistPause = 2 * time.Minute, 20 * time.Millisecond, 2 * time.Second
 
 // listWith returns a listing that has an object which was just written. It waits for that, unless the object does not exist:
 // its name may be random, so the next round could only begin again with another.
 func (p place) listWith(ctx context.Context, c clock.Clock, written string) ([]string, error) {
 	var waited time.Duration
+	patience := 2 * time.Duration(p.ListingLag.Load())
 	for pause := firstRelistPause; ; waited, pause = waited+pause, min(2*pause, lastRelistPause) {
 		names, err := p.List(ctx)
 		if err != nil || slices.Contains(names, written) {
 			return names, err
-		} else if waited >= longestListingLag || errors.Is(p.Find(ctx, written), fs.ErrNotExist) {
+		} else if errors.Is(p.Find(ctx, written), fs.ErrNotExist) {
+			return nil, errNotListed(written)
+		} else if waited >= longestListingLag && (waited >= patience || p.checkOpen(names) != nil) {
+			p.ListingLag.Store(int64(waited))
 			return nil, errNotListed(written)
 		} else if err := clock.Sleep(ctx, c, pause); err != nil {
 			return nil, err

@@ -9,7 +9,6 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // An address may have folders of the cluster that the log does not name: an operator's copy, or the place of a move that the log has lost.
@@ -148,16 +147,14 @@ func (p *Places) CheckOutOfReach(ctx context.Context, left, current *pb.ArchiveP
 		return err
 	}
 	from, err := p.open(left)
-	if err != nil {
-		return nil //nolint:nilerr // it is out of reach
+	if err != nil || p.isSilent(ctx, from, leftPatience) {
+		return ctx.Err() // it is out of reach
 	}
-	asking, cancel := clock.WithTimeout(ctx, p.cfg.Clock, leftPatience)
-	defer cancel()
-	names, _ := from.List(asking) // or else it is out of reach
+	names, _ := from.List(ctx) // or else it is out of reach
 	missing := lacking(committed, moved)
 	for _, name := range names {
 		if info, _, _ := parseAnyObject(name); checkNotNeeded(name, missing) != nil && !slices.Contains(moved, name) {
-			if _, err := run.Open(info, from.Reader(asking, name, info.Bytes, oneStream)); err == nil {
+			if _, err := run.Open(info, from.Reader(ctx, name, info.Bytes, oneStream)); err == nil {
 				return fmt.Errorf("%q still answers, and has %s, which has not been moved: wait for the move, or if that object is damaged, run `driftproof set accept-loss`", left.GetAddress(), name)
 			}
 		}

@@ -27,3 +27,37 @@ func TestTheWaitForAClaimThatCannotBeReadEnds(t *testing.T) {
 		}
 	})
 }
+
+// lagging is a bucket that lists the object "note" only from some time on.
+type lagging struct {
+	archive.Bucket
+	claim []string
+	from  time.Time
+}
+
+func (*lagging) Get(context.Context, string, []byte, int64) error { return nil }
+
+func (l *lagging) List(context.Context) ([]string, error) {
+	if time.Now().Before(l.from) {
+		return l.claim, nil
+	}
+	return append([]string{"note"}, l.claim...), nil
+}
+
+func TestTheWaitForALateListingGrowsWhileThePlaceIsOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bucket := &lagging{claim: []string{claimName(nil), openName(nil)}}
+		at := place{Archive: archive.New(bucket, clock.System{})}
+		listed := func() bool {
+			bucket.from = time.Now().Add(5 * time.Minute)
+			_, err := at.listWith(t.Context(), clock.System{}, "note")
+			return err == nil
+		}
+		if tries := []bool{listed(), listed(), listed(), listed()}; !tries[2] || !tries[3] {
+			t.Errorf("the tries gave %v", tries)
+		}
+		if bucket.claim = bucket.claim[:1]; listed() {
+			t.Error("it waited as long for a place that is closed")
+		}
+	})
+}

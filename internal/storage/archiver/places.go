@@ -225,13 +225,26 @@ const leftPatience = 3 * time.Second
 // withoutSilent returns a context in which no request waits for such a place. The archive may be moving because it hangs.
 func (p *Places) withoutSilent(ctx context.Context) context.Context {
 	for _, at := range sets.LeftPlaces(p.Known()) {
-		asking, cancel := clock.WithTimeout(ctx, p.cfg.Clock, leftPatience)
-		if left, err := p.open(at); err == nil && left.Find(asking, claimName(at)) != nil && asking.Err() != nil {
+		if left, err := p.open(at); err == nil && p.isSilent(ctx, left, leftPatience) {
 			ctx = left.LeaveOut(ctx, fmt.Errorf("the archive's old address %q does not answer", at.GetAddress()))
 		}
-		cancel()
 	}
 	return ctx
+}
+
+// isSilent reports whether a place leaves the smallest of requests unanswered for some time.
+func (p *Places) isSilent(ctx context.Context, at place, patience time.Duration) bool {
+	asking, cancel := clock.WithTimeout(ctx, p.cfg.Clock, patience)
+	defer cancel()
+	return at.Find(asking, claimName(at.ArchivePlace)) != nil && asking.Err() != nil
+}
+
+// CheckNotSilent fails within seconds if the archive gives no answer. A read takes a minute to find that out.
+func (p *Places) CheckNotSilent(ctx context.Context) error {
+	if at, err := p.current(); err == nil && p.isSilent(ctx, at, 2*leftPatience) {
+		return errors.New("the archive does not answer")
+	}
+	return nil
 }
 
 // object reads an object wherever it now is.

@@ -1,0 +1,65 @@
+package storage
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/storage/archiver"
+	"github.com/driftproof/driftproof/internal/sys/clock"
+)
+
+func TestASweepBySizeDoesNotWaitForASilentArchive(t *testing.T) {
+	t.Parallel()
+	bucket := &troubled{Bucket: archive.Folder{FS: newMem(9)}}
+	n := setWith(t, newHistory(1, 40), bucket)[0]
+	must(t, n.tryArchive(new(record), true))
+	n.node.archive.Forget()
+	bucket.before.Store(new(func(ctx context.Context, _, _ string) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	err := n.node.Set(0).Expire(ctx, n.latest(), Retention{Streams: 40, First: n.history.first, Limit: func(wire.ShardID) Limit { return Limit{Bytes: 100} },
+		Trim: func(wire.ShardID, wire.Seq) error { return nil }})
+	if err == nil || ctx.Err() != nil {
+		t.Errorf("the sweep gave %v", err)
+	}
+}
+
+// slowLister is a bucket whose listings take a while once it is told so.
+type slowLister struct {
+	archive.Bucket
+	slow atomic.Bool
+}
+
+func (b *slowLister) List(ctx context.Context) ([]string, error) {
+	if b.slow.Load() {
+		if err := clock.Sleep(ctx, clock.System{}, 4*time.Second); err != nil {
+			return nil, err
+		}
+	}
+	return b.Bucket.List(ctx)
+}
+
+func TestAPlaceWithALongListingIsNotOutOfReach(t *testing.T) {
+	t.Parallel()
+	at := shares{"a": newMem(8), "b": newMem(9)}
+	old := &slowLister{Bucket: archive.Folder{FS: at["a"], Dir: "c"}}
+	n := setAt(t, newHistory(1, 40), new(record), func(address string, folder uint32) (archive.Bucket, error) {
+		if address == "a" {
+			return old, nil
+		}
+		return at.open(address, folder)
+	}, "a")[0]
+	n.moveTo("b")
+	old.slow.Store(true)
+	if n.node.archive.CheckOutOfReach(t.Context(), sets.LeftPlaces(n.places)[0], sets.CurrentPlace(n.places), archiver.CommittedObjects(0, n.archived)) == nil {
+		t.Error("it could be forgotten with its objects")
+	}
+}
