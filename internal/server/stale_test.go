@@ -160,6 +160,26 @@ func (c *historyCluster) awaitNotedMerges() {
 }
 
 func TestAServerThatIsFarBehindAnswersStaleReadsAfterTheStorageNodesRestart(t *testing.T) {
+	readStaleAfterARestart(t, func(*historyCluster, map[string][]byte) {})
+}
+
+// The nodes stop before they have noted a merge and an election.
+func TestStaleReadsOutlastARestartJustAfterAMerge(t *testing.T) {
+	readStaleAfterARestart(t, func(c *historyCluster, noted map[string][]byte) {
+		for _, n := range c.layout.Storage {
+			name := filepath.Join(n.Dir, c.setDir, "sealed")
+			noted[name], _ = os.ReadFile(name)
+		}
+		for _, n := range c.layout.Servers[:2] {
+			c.until("it leads", func() bool { return c.client.Admin().TransferLeadership(c.ctx, n.ID) == nil })
+		}
+		c.check(c.write(500))
+		c.awaitNotedMerges()
+	})
+}
+
+// readStaleAfterARestart lets meanwhile choose files that the nodes restart with.
+func readStaleAfterARestart(t *testing.T, meanwhile func(*historyCluster, map[string][]byte)) {
 	c := startHistoryCluster(t, nil)
 	c.useStorageNodes()
 	c.check(c.write(110))
@@ -172,8 +192,13 @@ func TestAServerThatIsFarBehindAnswersStaleReadsAfterTheStorageNodesRestart(t *t
 	c.stop(behind)
 	c.check(c.write(500))
 	c.awaitNotedMerges()
+	files := map[string][]byte{}
+	meanwhile(c, files)
 	c.stop(c.layout.Servers[0])
 	c.stop(c.layout.Servers[1])
+	for name, data := range files {
+		c.check(os.WriteFile(name, data, 0o600))
+	}
 	c.restartStorage()
 	c.start(behind)
 	for i := range historyStreams {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"maps"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
@@ -30,7 +32,9 @@ type sealedEnd struct {
 // runsAhead is what a node knows of its runs beyond a borrowed ledger.
 type runsAhead struct {
 	atStart sealedEnd
-	changed wake.Bell
+	// mergedInto is the end of the run that had taken atStart's in by then, or zero.
+	mergedInto run.Cut
+	changed    wake.Bell
 	// lenderIsBehind says that the log of the latest lender was a beginning of the followed one. It needs the set's lock.
 	lenderIsBehind bool
 }
@@ -40,10 +44,22 @@ func (a *runsAhead) open(files *smallFiles) {
 	_, _ = binary.Decode(files.checked(sealedFile), binary.LittleEndian, &a.atStart) // or else it stays zero
 }
 
+// findMerged follows the opening of the runs. A merge may have come before the file was next saved.
+func (s *set) findMerged() {
+	end := s.ahead.atStart
+	if r, ok := s.catalog.Runs().Next(end.Index); ok && r.After < end.Index && s.partsMeetAt(r, At{end.Index, end.Digest}) {
+		s.ahead.mergedInto = run.Cut{Index: r.Through, Digest: r.Digest}
+	}
+}
+
 // noteLender follows each update. A lender whose log has had a later leader may have parted from the followed one before atStart.
 func (a *runsAhead) noteLender(u *pb.LedgerUpdate, followed *pb.LedgerLoan) {
 	isLenders := func(e *pb.EarlierLineage) bool { return e.GetLineage() == u.GetLineage() }
-	a.lenderIsBehind = u.GetLoan() != nil && a.atStart.Lineage != 0 && a.atStart.Lineage == followed.GetLineage() &&
+	hasEnd := func(e *pb.EarlierLineage) bool {
+		return e.GetLineage() == a.atStart.Lineage && a.atStart.Index < e.GetBefore()
+	}
+	a.lenderIsBehind = u.GetLoan() != nil && a.atStart.Lineage != 0 &&
+		(a.atStart.Lineage == followed.GetLineage() || slices.ContainsFunc(followed.GetEarlier(), hasEnd)) &&
 		(u.GetLineage() == followed.GetLineage() || slices.ContainsFunc(followed.GetEarlier(), isLenders))
 }
 
@@ -54,7 +70,8 @@ func (s *set) layoutAhead() *layout {
 		return nil
 	}
 	chain.Cuts = maps.Clone(chain.Cuts)
-	chain.Cuts[end.Index] = end.Digest
+	trusted := cmp.Or(s.ahead.mergedInto, run.Cut{Index: end.Index, Digest: end.Digest})
+	chain.Cuts[trusted.Index] = trusted.Digest
 	runs, refuted := chain.Judge(s.catalog.Runs())
 	if len(refuted) > 0 || runs.Reach(catalog.Origin) < end.Index {
 		return nil
@@ -67,13 +84,13 @@ func (l *layout) serve(ctx context.Context, read func(*layout) error) error {
 	return orElsewhere(ctx, read(l))
 }
 
-// sealedEnd returns zero unless the node follows a leader, and has a sealed run.
+// sealedEnd returns zero unless the node follows a leader whose lineage it has saved, and has a sealed run.
 func (s *set) sealedEnd() sealedEnd {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l, followed := s.layout.Load(), s.follower.seen.Load()
 	for _, r := range slices.Backward(l.runs) {
-		if r.Through <= l.chain.Sealed && followed != nil && !s.borrowed {
+		if r.Through <= l.chain.Sealed && followed != nil && followed.GetLineage() == s.follower.savedLineage.Load() && !s.borrowed {
 			return sealedEnd{followed.GetLineage(), r.Through, r.Digest}
 		}
 	}

@@ -33,6 +33,8 @@ type follower struct {
 	// seen is nil if nothing is known. Its Known is the latest verdict with a bundle.
 	seen    atomic.Pointer[pb.LedgerLoan]
 	changed wake.Bell
+	// savedLineage is that in followedFile.
+	savedLineage atomic.Uint32
 	// stopped is errParted or errBehind while the set serves nothing and gives no receipts.
 	stopped atomic.Pointer[error]
 }
@@ -46,6 +48,7 @@ func (f *follower) open(files *smallFiles) {
 	if l := new(pb.LedgerLoan); wire.ParseMessage(files.checked(followedFile), l) == nil && l.GetLineage() != 0 &&
 		(len(f.epochs) == 0 || l.GetEpoch() == f.epochs.ID()) { // or else it is from before the last cut
 		f.seen.Store(l)
+		f.savedLineage.Store(l.GetLineage())
 	}
 }
 
@@ -171,12 +174,14 @@ func (s *set) keepFollowed() {
 				return false
 			}
 			saved = seen
+			f.savedLineage.Store(seen.GetLineage())
+			s.ahead.changed.Ring()
 		}
 		return true
 	}
 	defer save()
 	for f.changed.Wait(s.ctx) {
-		if s.ahead.changed.Ring(); !save() {
+		if !save() {
 			f.changed.Ring()
 		}
 		_ = clock.Sleep(s.ctx, s.cfg.Clock, saveFollowedEvery)

@@ -96,6 +96,7 @@ func (n *Node) openSet(id wire.SetID) (_ *set, err error) {
 	if s.catalog, err = catalog.Open(s.fs, logger); err != nil {
 		return nil, fmt.Errorf("set %d: %w", id, err)
 	}
+	s.findMerged()
 	s.archiver = newArchiver(s, marker)
 	s.repairer = newRepairer(s)
 	var began clock.Instant
