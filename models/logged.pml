@@ -3,7 +3,7 @@
  *
  * Raft keeps the committed entries in one order, so a log is a range of indexes. Any server may send what it has, which
  * covers changes of leader. A snapshot has no events, so a server that began from one copies them from its peers, in its
- * own time. The servers that are not yet voters are learners.
+ * own time. A server may learn of a seal from its peers before its log has it. The servers that are not yet voters are learners.
  *
  * There are two checks, of each entry that is committed and not sealed. A majority of the voters has its events, less the
  * disks that were emptied. And no server that has them ever drops them.

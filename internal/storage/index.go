@@ -129,6 +129,9 @@ func (s *set) keepFetched(v *pb.Verdict, name wire.BundleName, body []byte, stor
 	if own, err := s.loadLocal(v, new([]byte)); err == nil && !bytes.Equal(own, body) {
 		stored(nil)
 		return own
+	} else if left := s.leftToPeers.Load(); left != 0 && v.GetIndex() <= left { // it would take the room that the Raft log has given up
+		stored(nil)
+		return body
 	}
 	s.log.Append(name, wire.BundleSum(body), body, stored)
 	return body

@@ -120,7 +120,7 @@ func (s *set) listNow(req *pb.ListRuns) *pb.RunList {
 		list.Files = append(list.Files, r.File())
 	}
 	s.mu.Lock()
-	list.Able, list.Short = s.able(s.cfg.Clock.Now()), s.short.Load()
+	list.Able, list.Short, list.Sealed = s.able(s.cfg.Clock.Now()), s.short.Load(), s.chain.Sealed
 	for _, c := range s.claims {
 		if c.merging {
 			list.Merging = append(list.Merging, c.Through)
@@ -147,7 +147,7 @@ func (s *set) ask(ctx context.Context, peer *pb.Member, req *pb.ListRuns) (view 
 	if err != nil {
 		return view, nil, fmt.Errorf("node %d: %v", peer.GetId(), err) //nolint:errorlint // a peer's refusal is a problem here
 	}
-	view = plan.Peer{ID: peer.GetId(), Able: list.GetAble(), Short: list.GetShort(), After: req.GetAfter(), Sorting: list.GetSorting(),
+	view = plan.Peer{ID: peer.GetId(), Able: list.GetAble(), Short: list.GetShort(), After: req.GetAfter(), Sorting: list.GetSorting(), Sealed: list.GetSealed(),
 		Apart: s.cfg.Net.IsElsewhere(list.GetZone())}
 	for _, file := range list.GetFiles() {
 		r, ok := catalog.ParseFile(file)

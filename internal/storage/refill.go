@@ -32,7 +32,7 @@ func (s *set) unsynced() (through uint64, lacking []*pb.Verdict) {
 				if through = min(through, v.GetIndex()-1); v.GetIndex() > visible || len(lacking) == 4*fetchAhead {
 					break
 				}
-				if v.GetIndex() > l.chain.Sealed {
+				if v.GetIndex() > max(l.chain.Sealed, s.leftToPeers.Load()) {
 					lacking = append(lacking, v)
 				}
 			}
@@ -67,7 +67,8 @@ func (s *set) completeThrough() (complete, held uint64) {
 func (s *set) refill() {
 	var before []*pb.Verdict
 	clock.Every(s.ctx, s.cfg.Clock, 2*fetchRetry, func() {
-		if s.problems.any(logging) { // only a write shows that the disk takes writes again
+		// Only a write shows that the disk takes writes again, or how slow it is. A server is timed by its Raft log.
+		if s.problems.any(logging) || s.cfg.RaftLog == nil && s.node.speed.doubtful.Swap(false) {
 			s.log.Append(wire.BundleName{Count: uint64(s.cfg.Clock.Now())}, wire.BundleSum(nil), nil, func(error) {})
 		}
 		_, lacking := s.unsynced()

@@ -19,7 +19,8 @@ func (n *Node) onDisk(ctx context.Context, call func() error) error {
 	timed := func() error {
 		began := n.cfg.Clock.Now()
 		err := call()
-		if n.cfg.Clock.Now().Sub(began) >= slowRead {
+		if took := n.cfg.Clock.Now().Sub(began); took >= slowRead {
+			n.speed.doubtful.CompareAndSwap(false, took >= doubtfulAfter)
 			n.slowReads.Store(slowReadsKept)
 		} else if n.slowReads.Load() > 0 {
 			n.slowReads.Add(-1)

@@ -11,11 +11,15 @@ import (
 // A write says something of the disk's speed for this long.
 const writeCountsFor = time.Second
 
+// A read or a write that takes this long has the node go on timing its disk with writes of its own, until one is quicker.
+// A set that takes no appends has no other writes, and reads come and go with the node's turn.
+const doubtfulAfter = 100 * time.Millisecond
+
 // speed has what a server needs to compare a node with its peers, and what that has found.
 // A slow node takes its turn at all work last, and its peers do not wait for it.
 type speed struct {
 	wroteAt, writeTook atomic.Int64
-	slow               atomic.Bool
+	slow, doubtful     atomic.Bool
 }
 
 // noteWrite follows the sync of a write to a bundle log.
@@ -24,6 +28,7 @@ func (n *Node) noteWrite(began clock.Instant) {
 	n.Writes.Observe(now.Sub(began), 1)
 	n.speed.writeTook.Store(int64(now.Sub(began)))
 	n.speed.wroteAt.Store(int64(now))
+	n.speed.doubtful.Store(now.Sub(began) >= doubtfulAfter)
 }
 
 func (s *speed) report(to *pb.NodeReport, now clock.Instant) {

@@ -52,6 +52,8 @@ type work struct {
 	copyingBytes   atomic.Int64
 	// anyShort says that this node or a peer is short.
 	anyShort atomic.Bool
+	// leftToPeers is the highest result of LeaveToPeers.
+	leftToPeers atomic.Uint64
 }
 
 // rest says when a task ended, and how.
@@ -175,7 +177,7 @@ func nodesOf(state *pb.SetState) (members, joining []uint64) {
 func (s *set) view(now clock.Instant, short bool) *plan.View {
 	v := &plan.View{Chain: s.chain, Self: s.cfg.ID, Spared: s.spared(s.state), SealedWindows: s.state.GetSealedWindows(),
 		Runs: s.catalog.Runs(), Peers: s.watcher.peerViews(now), Wrong: s.wrong, Checked: s.checked, Short: short, Cores: s.cfg.Cores}
-	v.Starved = s.starved.Load()
+	v.Starved = s.starved.Load() || s.leftToPeers.Load() > s.chain.Sealed
 	v.Current = v.Current && s.node.current(s.chain.Known)
 	v.Members, v.Joining = nodesOf(s.state)
 	for _, w := range s.windows[:len(s.windows)-1] {

@@ -18,7 +18,7 @@ import (
 
 // NeededAfter implements consensus.App. The first bound keeps confirmed events safe, and the second keeps them readable here.
 func (a app) NeededAfter() uint64 {
-	return min(a.logNeededAfter.Load(), a.storage.RaftLogNeededAfter())
+	return max(min(a.logNeededAfter.Load(), a.storage.RaftLogNeededAfter()), a.space.sealedElsewhere.Load())
 }
 
 // strandedEvery is how often a leader looks for damaged entries that only a seal can free.

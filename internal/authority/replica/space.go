@@ -29,6 +29,10 @@ type space struct {
 	appended atomic.Int64 // bytes of appends in the log since the last snapshot
 	stored   int          // the apply goroutine's count toward recheckBytes
 	freeLog  atomic.Bool  // a snapshot is wanted before it is due
+	// sealedElsewhere is how far the peers have sealed set 0, while a full disk keeps this server's log from learning that. Otherwise it is 0.
+	sealedElsewhere atomic.Uint64
+	// outrun says that this has happened since the disk last had its reserve.
+	outrun atomic.Bool
 }
 
 func (s *space) noteAppends(logged, weight int) {
@@ -41,7 +45,12 @@ func (s *space) noteAppends(logged, weight int) {
 
 func (r *Replica) diskFull() bool { return r.free.Load() < monitor.Reserve }
 
+// lacking returns the bytes for which the log gives up the segments that it keeps to go on in. A log that the others have outrun
+// gives them up for any gain, since it needs free space for snapshots to be cut at all.
 func (r *Replica) lacking() int64 {
+	if r.space.outrun.Load() {
+		return 1
+	}
 	return monitor.Reserve - int64(min(r.free.Load(), monitor.Reserve))
 }
 
@@ -50,7 +59,9 @@ func (r *Replica) watchSpace() {
 		for {
 			select {
 			case <-r.space.recheck:
-				r.checkDisk()
+				if r.checkDisk(); r.diskFull() { // a follower that catches up can fill its disk within freeEvery
+					r.cutLogIfWorthIt()
+				}
 			case <-r.ctx.Done():
 				return
 			}
@@ -67,6 +78,17 @@ func (r *Replica) watchSpace() {
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, freeEvery, r.logCutter()) })
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, strandedEvery, r.strandedSealer()) })
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, beat, r.cutEarly) })
+	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, freeEvery, r.askForSeals) })
+}
+
+// askForSeals goes by the peers only while the server is sure and follows a leader, so that its log is a beginning of theirs.
+func (r *Replica) askForSeals() {
+	var through uint64
+	if s := r.raft.Load(); r.diskFull() && s.Sure && s.Leader != 0 && !s.Leading && r.node.Status().StuckFor > 0 {
+		through = r.storage.LeaveToPeers()
+	}
+	r.space.sealedElsewhere.Store(through)
+	r.space.outrun.Store(through != 0 || r.space.outrun.Load() && r.diskFull())
 }
 
 func (r *Replica) cutEarly() {
@@ -102,8 +124,14 @@ func (r *Replica) logCutter() func() {
 		if quiet++; r.space.appended.Load() != last {
 			last, quiet = r.space.appended.Load(), 0
 		}
-		if last >= max(worthFreeing, r.snapshots.size.Load()) && (quiet >= quietRounds || r.diskFull()) {
-			r.space.freeLog.Store(true)
+		if quiet >= quietRounds || r.diskFull() {
+			r.cutLogIfWorthIt()
 		}
+	}
+}
+
+func (r *Replica) cutLogIfWorthIt() {
+	if r.space.appended.Load() >= max(worthFreeing, r.snapshots.size.Load()) {
+		r.space.freeLog.Store(true)
 	}
 }

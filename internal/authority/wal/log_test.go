@@ -255,6 +255,41 @@ func TestAFullDiskCanBeRetried(t *testing.T) {
 	wantLog(t, open(t, mem, tiny), append(want, more...))
 }
 
+func TestAWriteThatDoesNotFitStillRecordsACompaction(t *testing.T) {
+	mem := newDisk(1)
+	l := open(t, mem, tiny)
+	want := fill(t, l, 300)
+	check(t, errors.Join(l.Maintain(), saveSnapshot(l, 290, want[289].Term)))
+	l.Compact(290)
+	mem.SetFull(true)
+	if err := l.Save(State{Term: 10}, entries(301, 400, 10)); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	before := len(mem.Files())
+	if check(t, l.ReleaseSpace()); len(mem.Files()) > before/2 {
+		t.Errorf("of %d files, these are left: %v", before, mem.Files())
+	}
+	mem.Crash()
+	wantLog(t, open(t, mem, tiny), want[290:])
+}
+
+func TestTheLogLeavesASegmentThatCannotGrowForOneThatIsPrepared(t *testing.T) {
+	mem := newDisk(1)
+	l := open(t, mem, tiny)
+	want := entries(1, 3, 1)
+	check(t, l.Save(State{Term: 1}, want[:1]))
+	for _, _, next := l.following(); next == nil; _, _, next = l.following() {
+		l.used = l.active.size // so that the next one is due
+		check(t, l.Maintain())
+	}
+	check(t, l.active.file.Truncate(sectorOffset(l.tail+2))) // as a failed write leaves it
+	mem.SetFull(true)
+	want[1].Data = make([]byte, 3*disk.SectorSize)
+	check(t, l.Save(State{Term: 1}, want[1:2]))
+	mem.Crash()
+	wantLog(t, open(t, mem, tiny), want[:2])
+}
+
 func TestTheLogGoesOnInDroppedSegmentsWhenTheDiskIsFull(t *testing.T) {
 	mem := newDisk(1)
 	l := open(t, mem, tiny)

@@ -83,7 +83,7 @@ func (l *Log) rollPast(old uint32) error {
 		if err := l.Err(); err != nil {
 			return err
 		}
-		if err := l.roll(); err != nil {
+		if err := l.roll(false); err != nil {
 			return err
 		}
 		if err := l.write(l.summary(), nil, func(place) {}); err != nil {

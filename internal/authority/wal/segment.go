@@ -175,7 +175,9 @@ func (l *Log) ReleaseSpace() error {
 	}
 	err := l.dropObsolete()
 	slices.SortStableFunc(l.free, func(a, b freeSegment) int { return cmp.Compare(b.size, a.size) })
-	for ; len(l.free) > freeWhenFull && err == nil; l.free = l.free[:len(l.free)-1] {
+	_, size, _ := l.following()
+	needless := func() bool { return len(l.free) > freeWhenFull || l.free[len(l.free)-1].size < size } // a short one is never used again
+	for ; len(l.free) > 0 && needless() && err == nil; l.free = l.free[:len(l.free)-1] {
 		err = l.fs.Remove(l.free[len(l.free)-1].name)
 	}
 	return err

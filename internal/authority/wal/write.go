@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -23,7 +24,7 @@ func (l *Log) Save(state State, entries []Entry) error {
 		}
 		s.terms = s.terms.with(e.Index, e.Term)
 	}
-	return l.commit(s, entries, func(p place) {
+	err := l.commit(s, entries, func(p place) {
 		for _, e := range entries {
 			p = p.next(e.Type, len(e.Data))
 			if e.Index > l.terms.base { // Compact may have run during the sync
@@ -32,6 +33,11 @@ func (l *Log) Save(state State, entries []Entry) error {
 			}
 		}
 	})
+	// Segments are freed only once a write has recorded their compaction. That alone may fit where these entries do not.
+	if errors.Is(err, syscall.ENOSPC) && s.terms.base > l.syncedBase {
+		return cmp.Or(l.commit(l.summary(), nil, func(place) {}), err)
+	}
+	return err
 }
 
 // Reset drops all entries, and lets the log go on after a snapshot that is already installed.
@@ -105,16 +111,27 @@ func (l *Log) commit(s summary, entries []Entry, publish func(place)) error {
 	}
 	seal := 2 * sectorsFor(len(l.header))
 	if l.active == nil || l.tail > 0 && sectorOffset(l.tail+count+seal) > l.active.size {
-		if err := l.roll(); err != nil {
+		if err := l.roll(false); err != nil {
 			return err
 		}
+	}
+	err := l.write(s, entries, publish)
+	if !errors.Is(err, syscall.ENOSPC) || l.tail == 0 {
+		return err
+	}
+	// This segment was never prepared, and cannot grow. The next one may have its blocks already.
+	if _, _, next := l.following(); next == nil {
+		return err
+	} else if err := l.roll(true); err != nil {
+		return err
 	}
 	return l.write(s, entries, publish)
 }
 
 // roll moves on to the next segment. It first says so in the old one, so that the loss of the
-// newest segment does not pass for a log that ends early.
-func (l *Log) roll() error {
+// newest segment does not pass for a log that ends early. After a failed write it frees the blocks which that took, since they
+// may be all the room that there is.
+func (l *Log) roll(afterFailure bool) error {
 	l.naming.Lock()
 	defer l.naming.Unlock()
 	id, size, next := l.following()
@@ -133,6 +150,8 @@ func (l *Log) roll() error {
 		s.sealed = true
 		if err := l.write(s, nil, func(place) {}); err != nil {
 			return err
+		} else if afterFailure {
+			_ = l.active.file.Truncate(sectorOffset(l.tail)) // or else they stay taken
 		}
 	}
 	l.mu.Lock()

@@ -75,6 +75,8 @@ type Peer struct {
 	// Runs are those that it trusts, of the ones that end above After.
 	After uint64
 	Runs  catalog.Runs
+	// Sealed is how far its ledger is sealed. An earlier release does not say.
+	Sealed uint64
 	// Sorting has the cuts of the windows that it is sorting.
 	Sorting []uint64
 	// Apart says that it is in another zone.

@@ -20,13 +20,26 @@ func (p *planner) leavesToPeers(w Window) bool {
 	})
 }
 
+// SealedElsewhere returns the index through which enough other members to make a majority have sealed runs, or 0.
+func (v *View) SealedElsewhere() (through uint64) {
+	reach := func(p Peer) uint64 { return min(p.Sealed, p.Runs.Reach(p.After)) }
+	for _, one := range v.Peers {
+		if v.isMajority(func(id uint64) bool {
+			return slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.ID == id && reach(p) >= reach(one) })
+		}) {
+			through = max(through, reach(one))
+		}
+	}
+	return through
+}
+
 // isMajority reports whether enough other members to make a majority by themselves pass a test.
-func (p *planner) isMajority(passes func(id uint64) bool) bool {
+func (v *View) isMajority(passes func(id uint64) bool) bool {
 	count := 0
-	for _, id := range p.Members {
-		if id != p.Self && passes(id) {
+	for _, id := range v.Members {
+		if id != v.Self && passes(id) {
 			count++
 		}
 	}
-	return count > len(p.Members)/2
+	return count > len(v.Members)/2
 }

@@ -1,0 +1,25 @@
+package storage
+
+// A follower whose log has filled its disk cannot take the entry that seals a window, and so would keep that window's entries
+// for ever. Its peers tell it of the seal instead. See journal/bugs/follower-whose-log-fills-its-disk-stays-stuck.md.
+
+// LeaveToPeers returns the index through which a majority of set 0 has sealed runs, or 0 if the node's own ledger says as much.
+// The node fetches no more bundles through there, and copies the runs once it has room.
+// The caller must know that its log is a beginning of the peers'.
+func (n *Node) LeaveToPeers() uint64 {
+	s, err := n.serving(0)
+	if err != nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.state == nil {
+		return 0
+	}
+	through := s.view(s.cfg.Clock.Now(), true).SealedElsewhere()
+	if through <= s.chain.Sealed {
+		return 0
+	}
+	s.leftToPeers.Store(max(s.leftToPeers.Load(), through))
+	return through
+}
