@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one trial, such as leads/silent-bucket-delays-size-rules, in namespaces of its own.
+# Runs one trial, such as leads/all-disks-and-records-go-back, in namespaces of its own.
 # It exits 1 if the bug shows, 0 if it does not, and 2 if the set-up failed. With --vet it only checks the trial's Go code.
 set -u
 cd "$(dirname "$0")/.." || exit 2
