@@ -66,18 +66,17 @@ func (c Chain) Keeps(id, index uint64) bool {
 }
 
 // UnmarkedEnd returns the last index that a read with no mark may resume after. It reports false if there is no such bound.
-// restored says that the first epoch follows a restore.
-func (c Chain) UnmarkedEnd(restored bool) (index uint64, bounded bool) {
+func (c Chain) UnmarkedEnd() (index uint64, bounded bool) {
 	index = math.MaxUint64
 	for _, e := range c {
-		if restored || IsRecovery(e) {
+		if IsRecovery(e) {
 			index, bounded = min(index, e.GetFork()), true
 		}
 	}
 	return index, bounded
 }
 
-// ForPublishes returns the short name by which a publish names the present epoch. It is 1 until a recovery at version 6 or later.
+// ForPublishes returns the short name by which a publish names the present epoch. It is 1 until a recovery or a restore at version 6 or later.
 func (c Chain) ForPublishes() uint32 {
 	if last := c.Last(); last.GetNeedsMarks() {
 		return max(uint32(last.GetId()), 2)

@@ -78,7 +78,7 @@ func (p Producer) IsStopped(began, present uint32) bool {
 }
 
 // ErrNoEpoch refuses a sender that IsStopped because it names no epoch.
-var ErrNoEpoch = conflict("the cluster has been recovered, and nothing shows that this producer was opened after that: open it again, with a client of 0.6.0 or later. " +
+var ErrNoEpoch = conflict("the cluster has been recovered or restored, and nothing shows that this producer was opened after that: open it again, with a client of 0.6.0 or later. " +
 	"Over HTTP or gRPC, send the `mark` that a call with no events and no number returns")
 
 // Skip moves a sender past those of its next events that the inbox has already, or says why it will never take them.
@@ -91,7 +91,7 @@ func Skip(in *pb.Inbox, id Producer, at Mark, messages []wire.Message) (Mark, er
 	case id.IsStopped(at.Epoch, in.GetEpoch()) && at.Epoch == 0:
 		return at, ErrNoEpoch
 	case id.IsStopped(at.Epoch, in.GetEpoch()):
-		return at, conflict("the cluster has been recovered since this producer was opened: open it again, and go on from its number %d", next)
+		return at, conflict("the cluster has been recovered or restored since this producer was opened: open it again, and go on from its number %d", next)
 	case at.Number > next:
 		return at, conflict("the inbox expects this producer's number %d, and not %d: send its events in order, with no gap", next, at.Number)
 	}

@@ -19,8 +19,8 @@ const markedAncestors = 8
 
 // epochBook says which history the state is of.
 type epochBook struct {
-	epochs epoch.Chain
-	halt   *pb.Halt // nil unless the log is known to lack a commit
+	epochs, restoredEpochs epoch.Chain
+	halt                   *pb.Halt // nil unless the log is known to lack a commit
 }
 
 // Epochs stays valid without the machine's lock.
@@ -63,6 +63,7 @@ func (m *Machine) beginEpoch(h *pb.History) {
 	if !epoch.IsRecovery(proposed.Last()) {
 		if len(m.epochs) == 0 && proposed.ID() != 0 {
 			m.epochs, m.out.Epoch = epoch.Chain{{Id: proposed.ID(), Fork: m.index - 1, Index: m.index, Term: m.term}}, true
+			m.epochs[0].NeedsMarks = m.has(runningSums) && m.floor != 0 // only a restored cluster has a floor
 			m.out.Sets = true
 			m.noteLeases()
 		}
@@ -115,7 +116,7 @@ func (l Lineage) agreesThrough(other *pb.LogMark, end uint64) uint64 {
 }
 
 func (m *Machine) appendEpochs(b []byte) []byte {
-	b = appendBytes(b, wire.AppendMessage(nil, &pb.History{Epochs: m.epochs}))
+	b = appendChain(b, m.epochs)
 	b = varint.Append(b, uint64(m.longestLease), uint64(m.closedAt), uint64(m.opensAt), uint64(one(m.halt != nil)))
 	if m.halt != nil {
 		b = appendBytes(b, wire.AppendMessage(nil, m.halt))
@@ -123,10 +124,18 @@ func (m *Machine) appendEpochs(b []byte) []byte {
 	return b
 }
 
-func (m *Machine) readEpochs(d *decoder) {
+func appendChain(b []byte, c epoch.Chain) []byte {
+	return appendBytes(b, wire.AppendMessage(nil, &pb.History{Epochs: c}))
+}
+
+func readChain(d *decoder) epoch.Chain {
 	var h pb.History
 	d.require(wire.ParseMessage(d.bytes(math.MaxInt32), &h) == nil && len(h.Epochs) <= epoch.MaxChain, "the epochs are malformed")
-	m.epochs, m.longestLease, m.closedAt, m.opensAt = h.Epochs, time.Duration(d.upTo(uint64(wire.MaxLease))), d.duration(), d.duration()
+	return h.Epochs
+}
+
+func (m *Machine) readEpochs(d *decoder) {
+	m.epochs, m.longestLease, m.closedAt, m.opensAt = readChain(d), time.Duration(d.upTo(uint64(wire.MaxLease))), d.duration(), d.duration()
 	if d.bool() {
 		m.halt = new(pb.Halt)
 		d.require(wire.ParseMessage(d.bytes(math.MaxInt32), m.halt) == nil, "the halt is malformed")

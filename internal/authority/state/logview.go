@@ -13,20 +13,21 @@ type LogView struct {
 	Epochs  epoch.Chain
 	Index   uint64
 	lineage Lineage
-
-	marksReads, restored bool
+	// unmarked has the epochs whose forks bound a read with no mark.
+	unmarked epoch.Chain
 }
 
 // Log returns the present view.
 func (m *Machine) Log() LogView {
-	return LogView{m.epochs, m.index, m.lineage, m.has(markedReads), m.floor != 0} // only a restored cluster has a floor
+	l := LogView{Epochs: m.epochs, Index: m.index, lineage: m.lineage}
+	if m.has(markedReads) {
+		l.unmarked = m.allEpochs()
+	}
+	return l
 }
 
 // UnmarkedEnd returns the last index that a read with no mark may resume after, if there is such a bound.
-func (l LogView) UnmarkedEnd() (index uint64, bounded bool) {
-	index, bounded = l.Epochs.UnmarkedEnd(l.restored)
-	return index, bounded && l.marksReads
-}
+func (l LogView) UnmarkedEnd() (index uint64, bounded bool) { return l.unmarked.UnmarkedEnd() }
 
 // MarkAt names the log through an index that it has reached.
 func (l LogView) MarkAt(index uint64) *pb.LogMark {
@@ -83,13 +84,14 @@ func followsHalt(e *pb.Epoch) bool {
 
 // MayBeGrantedTwice reports whether a token is of an epoch that ended in a halt. What it has stored may then be another session's.
 func (m *Machine) MayBeGrantedTwice(token wire.Token) bool {
-	i := slices.IndexFunc(m.epochs, func(e *pb.Epoch) bool { return uint64(token) <= e.GetTokenFloor() })
-	return i >= 0 && followsHalt(m.epochs[i])
+	epochs := m.allEpochs()
+	i := slices.IndexFunc(epochs, func(e *pb.Epoch) bool { return uint64(token) <= e.GetTokenFloor() })
+	return i >= 0 && followsHalt(epochs[i])
 }
 
-// LostGrant reports whether a recovery has lost a grant of some epoch, although its shard's id or its token may have been used again.
+// LostGrant reports whether a recovery or a restore has lost a grant of some epoch, although its shard's id or its token may have been used again.
 func (m *Machine) LostGrant(of uint64, id wire.ShardID, token wire.Token) bool {
-	later, known := m.epochs.Since(of)
+	later, known := m.allEpochs().Since(of)
 	first := slices.IndexFunc(later, epoch.IsRecovery)
 	return !known || first >= 0 && (int(id) >= m.shardCount || uint64(token) > later[first].GetTokenFloor())
 }

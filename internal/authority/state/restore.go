@@ -38,9 +38,9 @@ func (m *Machine) Restored(floor wire.Token) error {
 		return fmt.Errorf("a token floor of %d leaves no room for tokens below 2^53", floor)
 	}
 	m.placement = nil
+	m.restoreEpochs(floor)
 	m.floor, m.archive, m.places, m.out = floor, nil, nil, &Outcome{Quiet: true}
 	m.restoreSets()
-	m.epochBook = epochBook{}
 	m.endSessions()
 	m.reindex()
 	m.finishEntry()

@@ -19,6 +19,7 @@ var sections = []struct {
 	{version.V5, (*Machine).appendResizes, (*Machine).readResizes},
 	{version.V5, (*Machine).appendStreamCounts, (*Machine).readStreamCounts},
 	{version.V6, (*Machine).appendRunningSums, (*Machine).readRunningSums},
+	{version.V6, (*Machine).appendRestoredEpochs, (*Machine).readRestoredEpochs},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

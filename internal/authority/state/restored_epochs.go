@@ -1,0 +1,40 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
+
+// A restored cluster begins a chain of epochs of its own, so that no node or mark of the old one passes. But clients bring numbers and
+// tokens along. For those, the state keeps the earlier clusters' epochs, in which each restore counts as a recovery.
+
+func restoreAt(fork uint64, floor wire.Token) *pb.Epoch {
+	return &pb.Epoch{Id: uint64(floor), Fork: fork, TokenFloor: uint64(floor), Vouches: []uint64{uint64(floor)}}
+}
+
+// allEpochs returns the cluster's own epochs after those of the clusters that it was restored from.
+func (m *Machine) allEpochs() epoch.Chain {
+	switch {
+	case len(m.restoredEpochs) > 0:
+		return slices.Concat(m.restoredEpochs, m.epochs)
+	case m.floor != 0 && len(m.epochs) > 0: // an earlier release has restored it, and kept none
+		return slices.Concat(epoch.Chain{restoreAt(m.epochs[0].GetFork(), m.floor)}, m.epochs)
+	}
+	return m.epochs
+}
+
+// restoreEpochs must come before the floor is raised.
+func (m *Machine) restoreEpochs(floor wire.Token) {
+	var kept epoch.Chain
+	for _, e := range m.allEpochs() {
+		kept = kept.With(e)
+	}
+	m.epochBook = epochBook{restoredEpochs: kept.With(restoreAt(m.index, floor))}
+}
+
+func (m *Machine) appendRestoredEpochs(b []byte) []byte { return appendChain(b, m.restoredEpochs) }
+
+func (m *Machine) readRestoredEpochs(d *decoder) { m.restoredEpochs = readChain(d) }
