@@ -129,7 +129,7 @@ func (c *Controller) nextUpdate(m *state.Machine, index, node uint64, set wire.S
 		u.State = stateToTell(m, index, set, listed)
 		u.State.Spared = spared
 	}
-	if u.Epoch, u.Lineage = epoch, m.Lineage().Sum(index); u.Lineage != sent.lineage {
+	if u.Epoch, u.Lineage = epoch, m.Lineage().Sum(index); u.Lineage != sent.lineage || listed && !sent.listed { // a node keeps none for a set that it is not in
 		u.Earlier = m.Lineage().Earlier()
 	}
 	if listed || sent.listed {

@@ -57,3 +57,16 @@ func TestALeaderThatWakesSendsNoOldLedgerUnderALaterTerm(t *testing.T) {
 		t.Errorf("the node was sent ledgers in the terms %v, and not %v", host.terms, want)
 	}
 }
+
+// Without those sums, a recovery cannot tell where the node's log parts from its own, and sets all its runs aside.
+func TestANodeThatJoinsASetIsToldTheEarlierLineages(t *testing.T) {
+	m, member := logWithLeaders(t, 2, 3), &pb.SetMember{Id: 7, PeerAddr: "host:7"}
+	index, steps := m.Mark().GetIndex()+1, sets.Decide(m.Sets(), []*pb.SetMember{member}, nil)
+	if err := m.Apply(index, wire.CommandsEntry(wire.KindCommands, 0, &pb.Request{Body: &pb.Request_SetSteps{SetSteps: steps}}), new(state.Outcome)); err != nil {
+		t.Fatal(err)
+	}
+	c, whileUnlisted := New(t.Context(), Config{ID: 1}, &fixedServer{machine: m}), sentLedger{lineage: m.Lineage().Sum(index)}
+	if u := c.nextUpdate(m, index, member.GetId(), 0, &whileUnlisted, true); len(u.GetEarlier()) == 0 {
+		t.Errorf("its first update as a member is %v", u)
+	}
+}

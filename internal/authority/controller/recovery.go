@@ -109,6 +109,9 @@ func (c *Controller) visit(ctx context.Context, s *RaftView, m *pb.SetMember) *p
 	defer remote.Close()
 	n := &Node{Host: remote, id: m.GetId()}
 	report, due, _ := c.askReport(ctx, n)
+	if report != nil { // its own list may be from a lost history, and bar nodes that need its events
+		c.cfg.Net.TellBars(ctx, &pb.Member{Id: m.GetId(), PeerAddr: m.GetPeerAddr()})
+	}
 	c.recoverSets(ctx, s, n, due)
 	return report
 }

@@ -3,6 +3,7 @@ package nodesim
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net/url"
 	"testing"
@@ -82,6 +83,42 @@ func TestAStorageNodeLearnsThatTheLastBarWasLiftedWhileItWasDown(t *testing.T) {
 		w.keepDown(true, wanted)
 		w.sleep(6 * time.Second)
 		w.assertBarred(wanted, false)
+	})
+}
+
+// The second set's nodes have barred the first's, and are no longer listed.
+func TestASetGetsItsEventsBackAfterARecoveryHasLostItsRemoval(t *testing.T) {
+	tellWithTLS(t, func(w *world, d dice) {
+		ctx, c := context.Background(), w.cluster.connectTo(w.leader())
+		o := operator{w: w, p: w.observer, c: c, dice: d}
+		o.addSet(3)
+		o.drain(0)
+		l := w.acquire(c, probeShard, time.Second)
+		w.store(d, l)
+		w.must(errors.Join(l.Release(ctx), c.Admin().Erase(ctx)), "sealing the events")
+		w.sleep(time.Second)
+		putBack := w.imageServers(false)
+		o.addSet(3)
+		o.drain(1)
+		w.must(c.Admin().RemoveSetInto(ctx, 1, 2), "removing the first set")
+		w.sleep(7 * time.Second)
+		var start func()
+		w.locked(func() {
+			start = w.powerOff(w.cluster.nodesThat(func(n *node) bool { return n.set == w.cluster.sets[1] })...)
+			for _, n := range w.cluster.nodesThat(func(n *node) bool { return n.set == w.cluster.sets[0] }) {
+				n.kill(true)
+				n.data = newDrive(n.dice)
+			}
+			putBack()
+		})
+		w.sleep(time.Second)
+		for _, n := range w.cluster.serversNow() {
+			w.must(w.vouch(n, w.knowingVouch()), "a vouch")
+		}
+		start()
+		w.sleep(3 * time.Second)
+		loss, err := c.Admin().FindLoss(ctx)
+		w.assert(err == nil && len(loss.Lost)+len(loss.Trimmed) == 0, "the search found the loss %+v: %v", loss, err)
 	})
 }
 
