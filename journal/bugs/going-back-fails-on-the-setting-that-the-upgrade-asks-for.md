@@ -16,6 +16,10 @@ A release refuses settings that it does not know, and the steps did not mention 
 
 The steps name the settings to remove. The released program cannot be changed.
 
+## Cost
+
+None.
+
 ## Test
 
-There is none in the project, since it would need the program of 0.4.0, and only the manual has changed.
+`TestRollingUpgrade` in `internal/testing/operations` compares the settings of this program and of the earlier release, and fails unless the steps name each new one.

@@ -17,6 +17,10 @@ Only the vouched server checked the releases, and an old one has no such check.
 With cluster version 6, a node of 0.4.0 can no longer be a peer of this program, so no door can reach one. Servers of 0.5.0 honour the
 options. The check of releases in the vouch was therefore deleted, and none was added to the door.
 
+## Cost
+
+None.
+
 ## Test
 
-It has no test of its own. The handshake's refusal of a program with no common version covers it.
+Two cases of `TestHandshakesPassOnTheVersionAndStopAnOutdatedNode` in `internal/net/transport` show that neither a gateway nor a server of this program reaches a server of 0.4.0.

@@ -32,6 +32,10 @@ func TestHandshakesPassOnTheVersionAndStopAnOutdatedNode(t *testing.T) {
 		"both have old data, or none":   {from: end{c, 3, 3, false}, to: end{c, 3, 3, false}},
 		"the earlier release is empty":  {from: end{b, 3, 4, false}, to: end{c, 4, 4, false}},
 		"a gateway is not believed":     {from: end{b, 4, 4, false}, to: end{a, 3, 3, false}, gateway: true, refusal: "run release B"},
+
+		// A server of 0.4.0 would take a vouch from any door, and ignore its options.
+		"no gateway reaches a server of 0.4.0": {from: end{version.This(), 3, 4, false}, to: end{b, 4, 4, false}, gateway: true, refusal: "cannot run beside the earlier release"},
+		"no server reaches one":                {from: end{version.This(), 4, 4, false}, to: end{b, 4, 4, false}, refusal: "cannot run beside the earlier release"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			from, to := version.NewTracker(test.from.program, test.from.knows, nil), version.NewTracker(test.to.program, test.to.knows, nil)

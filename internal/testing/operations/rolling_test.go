@@ -19,13 +19,39 @@ import (
 	"github.com/driftproof/driftproof/internal/local"
 )
 
-// upgradeSteps returns the two blocks of commands in the manual's section on upgrades: for each node, and at the end.
-func upgradeSteps(t *testing.T) (eachNode, atEnd []string) {
+func upgradeSection(t *testing.T) string {
 	page, err := os.ReadFile("../../../docs/deploying.md")
 	check(t, err)
 	_, section, _ := strings.Cut(string(page), "\n## Upgrades\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	blocks := regexp.MustCompile("(?s)```sh\n(.*?)\n```").FindAllStringSubmatch(section, -1)
+	return section
+}
+
+// checkStepsNameNewSettings requires that of each setting which would keep a node from going back. A config file's keys are these commands' flags.
+func checkStepsNameNewSettings(t *testing.T, earlier, next string) {
+	settings := func(program string) (keys []string) {
+		for _, command := range []string{"found", "server", "storage", "gateway"} {
+			help := succeeds(t, exec.Command(program, command, "--help"))
+			for _, flag := range regexp.MustCompile(`(?m)^ +--([a-z-]+)`).FindAllStringSubmatch(help, -1) {
+				keys = append(keys, strings.ReplaceAll(flag[1], "-", "_"))
+			}
+		}
+		return keys
+	}
+	known, section := settings(earlier), upgradeSection(t)
+	if !slices.Contains(known, "record_dir") {
+		t.Fatalf("the earlier release's settings are %v", known)
+	}
+	for _, key := range settings(next) {
+		if !slices.Contains(known, key) && !strings.Contains(section, "`"+key+"`") {
+			t.Errorf("the steps for going back do not name the setting %s", key)
+		}
+	}
+}
+
+// upgradeSteps returns the two blocks of commands in the manual's section on upgrades: for each node, and at the end.
+func upgradeSteps(t *testing.T) (eachNode, atEnd []string) {
+	blocks := regexp.MustCompile("(?s)```sh\n(.*?)\n```").FindAllStringSubmatch(upgradeSection(t), -1)
 	if len(blocks) != 2 {
 		t.Fatalf("the section has %d blocks of commands", len(blocks))
 	}
@@ -193,6 +219,7 @@ func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
 	earlier, next := buildEarlierRelease(t), buildNextRelease(t)
 	eachNode, atEnd := upgradeSteps(t)
+	checkStepsNameNewSettings(t, earlier, next)
 	r := &rollout{earlier: earlier, next: next, archive: filepath.Join(t.TempDir(), "archive")}
 	check(t, os.Mkdir(r.archive, 0o700))
 	r.cluster = startWithProgram(t, earlier, local.Config{Servers: 3, StorageSets: 1, Gateways: 2, Secure: true}, "--archive", r.archive, "--archive-after", "1s")
