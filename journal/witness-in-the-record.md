@@ -30,7 +30,7 @@ go back too, or if all machines lose power within about 100 ms of the image.
 
 ## When the records go back too
 
-Then only other nodes know. A leader that started without its witness asks for 3 s, and for up to a minute until most nodes of one set have answered. Until then
+Then only other nodes know. A leader that started without its witness asks for 3 s, and for up to a minute until most nodes of one set have answered, and no listed node is silent. Until then
 it logs nothing, answers no read, sends no ledger, and does not present itself to the doors. A file beside the witness keeps that duty across a restart.
 
 A gateway takes up to 2 s to give up a dial and begin the next. The wait cannot be endless, since

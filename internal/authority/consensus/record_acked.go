@@ -16,7 +16,10 @@ import (
 const (
 	ackedName      = "acknowledged"
 	syncAckedEvery = 100 * time.Millisecond
+	ackedHungAfter = 5 * time.Second
 )
+
+var errAckedHung = errors.New("the disk does not finish a write")
 
 // ackedFile is that copy. One goroutine may write it while another syncs it.
 type ackedFile struct {
@@ -97,9 +100,17 @@ func (n *Node) syncAcked(struct{}) {
 // keepTrying repeats work on the record until it succeeds or the node stops. The status shows the failure meanwhile.
 func (n *Node) keepTrying(work func() error) bool {
 	for failed := false; ; failed = true {
+		ended := false // it needs n.mu
+		watch := n.config.Clock.AfterFunc(ackedHungAfter, func() {
+			n.run(func(clock.Instant) {
+				if !ended {
+					n.core.record.ackedFailure = errAckedHung
+				}
+			})
+		})
 		err := work()
-		if err != nil || failed {
-			n.run(func(clock.Instant) { n.core.record.ackedFailure = err })
+		if hung := !watch.Stop(); hung || err != nil || failed {
+			n.run(func(clock.Instant) { n.core.record.ackedFailure, ended = err, true })
 		}
 		if err == nil || clock.Sleep(n.ctx, n.config.Clock, syncAckedEvery) != nil {
 			return err == nil

@@ -102,7 +102,7 @@ func (r *Replica) hasAsked(term uint64) bool {
 	case !h.unwitnessed.Load(), epoch.IsRecovery(latest) && latest.GetTerm() == term:
 		return r.controller.HeardAll() || h.inquiry.inTerm > briefInquiry
 	}
-	return h.inquiry.inTerm > briefInquiry && (r.controller.HeardASet(term) || h.inquiry.inAll > r.cfg.Limits.Inquiry)
+	return h.inquiry.inTerm > briefInquiry && (r.controller.HeardASet(term) && r.controller.HeardAll() || h.inquiry.inAll > r.cfg.Limits.Inquiry)
 }
 
 // awaitProof gives out what was held back.
@@ -126,7 +126,7 @@ func (r *Replica) describeInquiry() []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("the leader has started without its witness, and serves nothing until the other nodes have said what they know to be committed: "+
-		"that takes %v, or up to %v while no storage set has a majority that answers", briefInquiry, r.cfg.Limits.Inquiry)}
+		"that takes %v, or up to %v while a storage node is silent, or no set has a majority that answers", briefInquiry, r.cfg.Limits.Inquiry)}
 }
 
 // readBarrier is barrier for a client's question. A majority is not enough for that while the log may have gone back.

@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
@@ -56,18 +57,21 @@ func writeRemembered(folder disk.FS, r *pb.Recovery) error {
 }
 
 // loadRemembered must come before the first entry is applied.
-func (r *Replica) loadRemembered() {
+func (r *Replica) loadRemembered() error {
 	r.epochs.witnessed, _ = readRemembered(r.cfg.Witness) // or else it is as after a reboot
 	defer r.epochs.unsaved.Ring()
 	if r.cfg.Record == nil {
-		return
+		return nil
 	}
 	remembered, err := readRemembered(r.cfg.Record)
-	if err != nil {
+	if err != nil && !errors.Is(err, wire.ErrGarbled) && r.epochs.witnessed == nil { // the server would soon write over the only copy
+		return fmt.Errorf("the record of tokens and leases cannot be read: %w: start the server again once it can", err)
+	} else if err != nil {
 		r.cfg.Logger.Warn("cannot read the record of tokens and leases, so a vouch must rely on the other servers' records", "err", err)
-		return
+		return nil
 	}
 	r.epochs.remembered.Store(remembered)
+	return nil
 }
 
 // remember follows each apply, and needs r.mu. An old state lowers nothing, but a later recovery has the last word on leases.

@@ -130,7 +130,10 @@ func Start(cfg Config) (*Replica, error) {
 	r.snapshots.every = cfg.Limits.SnapshotBytes
 	r.passes = loadPassSecrets(cfg.FS, cfg.Logger)
 	r.space.recheck, r.epochs.unsaved = wake.NewBell(), wake.NewBell()
-	r.loadRemembered()
+	if err := r.loadRemembered(); err != nil {
+		r.fail(err)
+		return nil, err
+	}
 	r.epochs.halt.proven = make(chan struct{})
 	r.epochs.halt.unproven.Store(true)
 

@@ -78,6 +78,17 @@ func TestOnlyTheRecordsKnowThatAllDisksWentBack(t *testing.T) {
 	})
 }
 
+func TestTheStatusNamesARecordThatHangs(t *testing.T) {
+	tell(t, func(w *world, _ dice) {
+		n := w.leader()
+		w.locked(func() { n.record.syncDelay = 8 * time.Second })
+		w.must(w.putPool("new"), "making a pool")
+		w.awaitStatus("cannot write its record")
+		w.locked(func() { n.record.syncDelay = 0 })
+		w.leader()
+	})
+}
+
 func TestOnlyAGatewayThatDialsLateKnowsThatAllDisksWentBack(t *testing.T) {
 	tell(t, func(w *world, _ dice) {
 		putBack := w.imageServers(true)
@@ -97,6 +108,25 @@ func TestOnlyASetThatTheOldDisksLackKnowsThatTheyWentBack(t *testing.T) {
 		w.withAnIdleSet(d)
 		w.locked(func() { w.powerOff(w.gateway()); putBack() })
 		w.expectNoCommit()
+		w.awaitStatus(halted)
+	})
+}
+
+func TestOnlyANodeThatIsSlowToAnswerKnowsThatAllDisksWentBack(t *testing.T) {
+	tell(t, func(w *world, d dice) {
+		nodes := w.withAnIdleSet(d)
+		var start func()
+		w.locked(func() { w.powerOff(w.gateway()); start = w.powerOff(nodes[1:]...) })
+		w.sleep(time.Second)
+		putBack := w.imageServers(true)
+		w.must(w.putPool("lost"), "making a pool")
+		w.sleep(2 * time.Second)
+		heal := w.mute(nodes[0].host)
+		w.locked(putBack)
+		start()
+		w.expectNoCommit()
+		w.sleep(15 * time.Second)
+		heal()
 		w.awaitStatus(halted)
 	})
 }
