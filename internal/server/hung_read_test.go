@@ -6,14 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"path"
-	"runtime"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
@@ -54,8 +51,9 @@ func (f hangingRun) ReadAt(b []byte, offset int64) (int, error) {
 }
 
 // startWithHang has the first disk that reads a run hang, until the caller closes over.
-func startWithHang(t *testing.T) (*historyCluster, *hang) {
+func startWithHang(t *testing.T, cores int) (*historyCluster, *hang) {
 	c, h := startHistoryCluster(t, nil), &hang{over: make(chan struct{})}
+	c.limits.Cores = cores
 	c.check(c.write(200))
 	c.until("some events are in runs", func() bool { return c.sealedEvents() > 400 })
 	c.diskOf = func(n *local.Node) disk.FS { return hangingDisk{disk.Dir(n.Dir), h, n} }
@@ -66,7 +64,7 @@ func startWithHang(t *testing.T) (*historyCluster, *hang) {
 }
 
 func TestAVerificationEndsThoughAServersDiskHangs(t *testing.T) {
-	c, h := startWithHang(t)
+	c, h := startWithHang(t, 0)
 	defer close(h.over)
 	ctx, cancel := context.WithTimeout(c.ctx, 40*time.Second)
 	defer cancel()
@@ -76,20 +74,15 @@ func TestAVerificationEndsThoughAServersDiskHangs(t *testing.T) {
 }
 
 func TestAReadThatHangsOnOneServersDiskIsAnsweredByAnother(t *testing.T) {
-	c, h := startWithHang(t)
+	c, h := startWithHang(t, 0)
 	defer close(h.over)
 	c.readOnce(h)
 }
 
-func TestReadsThatHangWithAllOfAServersTurnsAreAnsweredByAnother(t *testing.T) {
-	c, h := startWithHang(t)
+func TestAReadThatHangsWithAServersOnlyTurnIsAnsweredByAnother(t *testing.T) {
+	c, h := startWithHang(t, 2)
 	defer close(h.over)
-	h.victim.Store(c.layout.Servers[0])
-	var reads sync.WaitGroup
-	for range 3 * query.TurnsAtOnce(runtime.GOMAXPROCS(0)) {
-		reads.Go(func() { c.readOnce(h) })
-	}
-	reads.Wait()
+	c.readOnce(h)
 }
 
 // readOnce reads a stream at the first server's door. Unlike the Go client, it asks only once.

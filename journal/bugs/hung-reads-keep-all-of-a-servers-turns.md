@@ -22,4 +22,4 @@ While its disk hangs, a server may give readers more than half of its cores.
 
 ## Test
 
-`TestReadsThatHangWithAllOfAServersTurnsAreAnsweredByAnother` in `internal/server`, and `TestARenewalReplacesATurnThatHangsAndAddsNoSlot` in `internal/sys/turns`.
+`TestAReadThatHangsWithAServersOnlyTurnIsAnsweredByAnother` in `internal/server`, and `TestARenewalReplacesATurnThatHangsAndAddsNoSlot` in `internal/sys/turns`.

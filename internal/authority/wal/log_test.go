@@ -260,10 +260,12 @@ func TestAWriteThatDoesNotFitStillRecordsACompaction(t *testing.T) {
 	l := open(t, mem, tiny)
 	want := fill(t, l, 300)
 	check(t, errors.Join(l.Maintain(), saveSnapshot(l, 290, want[289].Term)))
-	l.Compact(290)
 	mem.SetFull(true)
-	if err := l.Save(State{Term: 10}, entries(301, 400, 10)); !errors.Is(err, syscall.ENOSPC) {
-		t.Fatal(err)
+	for _, through := range []uint64{0, 290} {
+		l.Compact(through)
+		if err := l.Save(State{Term: 10}, entries(301, 400, 10)); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatal(err)
+		}
 	}
 	before := len(mem.Files())
 	if check(t, l.ReleaseSpace()); len(mem.Files()) > before/2 {
@@ -275,7 +277,7 @@ func TestAWriteThatDoesNotFitStillRecordsACompaction(t *testing.T) {
 
 func TestTheLogLeavesASegmentThatCannotGrowForOneThatIsPrepared(t *testing.T) {
 	mem := newDisk(1)
-	l := open(t, mem, tiny)
+	l := open(t, mem, Options{MinSegment: 16 << 10, MaxSegment: 16 << 10})
 	want := entries(1, 3, 1)
 	check(t, l.Save(State{Term: 1}, want[:1]))
 	for _, _, next := l.following(); next == nil; _, _, next = l.following() {
