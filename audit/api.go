@@ -57,6 +57,7 @@ type reply struct {
 	// sent is when the request that this answers left. A refusal has a text and a Driftproof-Code.
 	sent          int64
 	refusal, code string
+	Mark          string
 }
 
 func newAPI(t *Target, protocol string) api {

@@ -221,8 +221,8 @@ func (r *readerCmd) readCLI(shard string) error {
 func (r *readerCmd) readAPI(shard, protocol string) error {
 	e := entry{Kind: kindRead, Pass: r.rec.newID(), Began: now(), Shard: shard, Seq: 1, Complete: true, Note: protocol}
 	api := newAPI(&r.Target, protocol)
-	for from := uint64(1); ; {
-		page := api.call("Read", object{"shard": shard, "from": from, "limit": 500})
+	for from, mark := uint64(1), ""; ; {
+		page := api.call("Read", object{"shard": shard, "from": from, "mark": mark, "limit": 500})
 		if page.refusal != "" {
 			return errors.New(page.refusal)
 		}
@@ -233,6 +233,6 @@ func (r *readerCmd) readAPI(shard, protocol string) error {
 		for _, event := range page.Events {
 			e.Spans = extend(e.Spans, event.Seq, event.Token, event.Data)
 		}
-		from = page.Next
+		from, mark = page.Next, page.Mark
 	}
 }
