@@ -122,7 +122,7 @@ their texts without running them. Those that are not listed only follow an inter
 | The simulation lets a recovery stop a named producer (ebf00981) | Any vouch excused that conflict, even the routine ones that have no effect | A leader must have begun an epoch (643791ea). After that, a producer that was opened later is still excused too |
 | The simulation's operator takes away the bundles that a refusal names | It never asked whether that node had left the set, so a wrong refusal would have passed | Naming a member fails the run (b147a9f7) |
 
-### Narrower, and left so
+### Narrower, and left to [the sixth check](#a-sixth-check)
 
 | Change | What it has lost |
 | --- | --- |
@@ -149,3 +149,18 @@ their texts without running them. Those that are not listed only follow an inter
 | The simulation names an outage key, some servers start with no record, and restores give or shorten their wait | As strict. They state settings that were defaults |
 | `TestRollingUpgrade` and the tests of earlier data | As strict. They move up one version, and the latter keep every earlier one |
 | `TestNothingIsPushedWhileADoorMayBeOfTheEarlierRelease` | It went with the code for version 4 |
+
+## A sixth check
+
+A second reader took the four narrowed tests of the fifth check, and the five that had been eased before release 0.5.0.
+
+| Test | Now |
+| --- | --- |
+| Runs of two formats | `TestRunsOfTheEarlierFormatAreMergedWithNewOnes` rewrites a node's runs in format 2. It has the old test's demands, and also demands the merge |
+| `TestNoNumberOfAProducerIsStoredTwiceOrSkipped` | It runs once as it did, at version 5, and once across the upgrade |
+| The simulation's reads with the mark `any` | Two give no mark again, and may be refused only where the manual says so. The third starts past a fork, where a read with no mark is now refused by design |
+| `TestStuckCallersHold…` | It states the manual's figures, and no longer follows the constants. It does not demand 64 MiB again, since [pages are counted for longer](bugs/burst-of-http-reads-takes-a-doors-memory.md) than they were |
+| The distances in driftlab's read-back (da2314ce) | Restored. [The lab itself had been slow](zones-in-the-lab.md#the-read-back) |
+| Seeds with a distance (b3d1e8aa) | The fixed set has 18 more seeds, at 2, 30 and 80 ms. The first 120 are unchanged |
+| `TestTheLeadGoesHomeAndReturnsThere` (5eb91419) | It has its 3 s, its 15 s and its one election again, and [showed a fault](bugs/far-zones-elect-by-id-and-not-by-preference.md). It first lets the logs become equal, since Raft cannot elect a server with a shorter one. A new test bounds that case |
+| The race stage (7ed3f669) | A package that does not end fails it |

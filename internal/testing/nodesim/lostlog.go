@@ -129,6 +129,7 @@ func (w *world) vouchForAll(c *driftproof.Client) {
 // the operator vouches. It must then go on from the old log, and never serve an event of the history that it gave up.
 func (w *world) loseLogs(d dice) {
 	w.notef("the servers' logs go back")
+	forkedBefore := w.inbox.recovered.Load()
 	w.locked(func() {
 		w.historyChanged = true
 		for _, n := range w.cluster.nodesThat(func(n *node) bool { return n.id != 0 }) {
@@ -143,7 +144,7 @@ func (w *world) loseLogs(d dice) {
 	})
 	w.within("the cluster to go on from its old log", func() { w.acceptUnconfirmed(d) })
 	w.within("the cluster to serve what its old log has", func() {
-		w.checkRestored(saved{was: w.oldLogs.was}, 0)
+		w.checkRestored(saved{was: w.oldLogs.was}, 0, forkedBefore)
 	})
 	// The new history must pass the old one's end, where its runs could be mistaken for this one's.
 	w.checkGoesOn(d)

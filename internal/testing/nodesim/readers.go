@@ -23,6 +23,10 @@ func (w *world) read(ctx context.Context, who string, c *driftproof.Client, shar
 				w.failf("%s was told that %s starts at %d, so nothing that it wanted is gone", who, shard, trimmed.First)
 			}
 			return
+		} else if errors.Is(err, driftproof.ErrWrongCluster) && next == 0 && o.From > 1 && o.Mark == "" && w.inbox.recovered.Load() {
+			o.Mark = "any" // the ledger's numbers are those of the present history
+			w.read(ctx, who, c, shard, o, each)
+			return
 		} else if !w.expect(ctx, err, who+" "+shard) {
 			return
 		}
@@ -96,7 +100,7 @@ func (w *world) browse() {
 				}
 			})
 		default:
-			w.read(ctx, who, c, shard, pick(d, driftproof.ReadOptions{}, driftproof.ReadOptions{From: from, Mark: "any"}, driftproof.ReadOptions{Stale: true},
+			w.read(ctx, who, c, shard, pick(d, driftproof.ReadOptions{}, driftproof.ReadOptions{From: from}, driftproof.ReadOptions{Stale: true},
 				driftproof.ReadOptions{Last: 1 + d.IntN(5)}, driftproof.ReadOptions{Since: epoch.Add(d.upTo(w.now()))}), nil)
 		}
 		cancel()

@@ -125,6 +125,7 @@ func (r *restoring) fetch(n *node) {
 // restore ends the cluster, and makes a new one from a backup. It does so twice, with the backups in any order.
 func (w *world) restore(d dice) {
 	var highest token
+	forkedBefore := w.inbox.recovered.Load()
 	for _, s := range w.ledger.streams {
 		for _, grant := range s.grants {
 			highest = max(highest, token(grant.Token))
@@ -150,7 +151,7 @@ func (w *world) restore(d dice) {
 		}
 		b.State.RevokeKeysExcept(nil)
 		w.cluster = w.found(fmt.Sprintf("restored%c", 'A'+round), pick(d, 1, 3), 0, b)
-		w.within("the restored cluster to serve", func() { highest = w.checkRestored(from, highest) })
+		w.within("the restored cluster to serve", func() { highest = w.checkRestored(from, highest, forkedBefore) })
 		highest = max(highest, w.checkGoesOn(d))
 	}
 }
@@ -210,8 +211,8 @@ func (w *world) checkGoesOn(d dice) token {
 	return lease.Token()
 }
 
-// checkRestored returns the highest token that it was granted.
-func (w *world) checkRestored(from saved, old token) (highest token) {
+// checkRestored returns the highest token that it was granted. forkedBefore says that the history has an earlier recovery.
+func (w *world) checkRestored(from saved, old token, forkedBefore bool) (highest token) {
 	ctx, l := context.Background(), w.ledger
 	c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
 	defer c.Close()
@@ -249,7 +250,12 @@ func (w *world) checkRestored(from saved, old token) (highest token) {
 		highest = max(highest, lease.Token())
 		first, err := lease.Append([]byte("new"), []byte("new"))
 		w.must(err, "appending to a restored shard")
-		for e, err := range c.Read(ctx, shard, driftproof.ReadOptions{From: first, Mark: "any"}) {
+		atFork := driftproof.ReadOptions{From: first}
+		info, err := c.Describe(ctx, shard)
+		if w.must(err, "describing a restored shard"); forkedBefore || info.First == first && first > 1 {
+			atFork.Mark = "any" // the manual says that these are refused with no mark
+		}
+		for e, err := range c.Read(ctx, shard, atFork) {
 			if w.must(err, "reading a new event"); string(e.Data) != "new" {
 				w.failf("a new event of the restored %s reads back as %.40q", shard, e.Data)
 			}

@@ -1,6 +1,7 @@
 package nodesim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -30,9 +31,18 @@ var (
 // seedVar makes the test program play one seed and exit.
 const seedVar = "DRIFTPROOF_NODESIM_SEED"
 
+// zonedSeeds end the fixed set, and have a round trip between their zones even without the flag.
+var zonedSeeds = func() map[uint64]time.Duration {
+	seeds := map[uint64]time.Duration{}
+	for i := range uint64(18) {
+		seeds[121+i] = []time.Duration{2, 30, 80}[i%3] * time.Millisecond
+	}
+	return seeds
+}()
+
 func TestSeeds(t *testing.T) {
 	if seed, isChild := childSeed(t); isChild {
-		report(t, Run(seed, *roundTrip, t.TempDir(), os.Stdout)) // the story goes out as it happens, so that a panic leaves it whole
+		report(t, Run(seed, cmp.Or(*roundTrip, zonedSeeds[seed]), t.TempDir(), os.Stdout)) // the story goes out as it happens, so that a panic leaves it whole
 		return
 	}
 	count := *seedCount
@@ -43,7 +53,7 @@ func TestSeeds(t *testing.T) {
 	case testing.Short():
 		count = 20
 	default:
-		count = 120
+		count = 120 + uint64(len(zonedSeeds))
 	}
 	var started, passed, failed atomic.Int64
 	var players sync.WaitGroup
