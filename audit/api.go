@@ -46,6 +46,7 @@ type reply struct {
 		Version, Token, Next uint64 `json:",string"`
 	}
 	Seq, Next   uint64 `json:",string"`
+	Mark        string
 	Settlements []struct {
 		Ended bool
 		End   uint64 `json:",string"`
@@ -57,7 +58,6 @@ type reply struct {
 	// sent is when the request that this answers left. A refusal has a text and a Driftproof-Code.
 	sent          int64
 	refusal, code string
-	Mark          string
 }
 
 func newAPI(t *Target, protocol string) api {

@@ -57,9 +57,9 @@ So if the inbox is made again with more of them, their events wait unread, with 
 
 ## The last repeat
 
-The checks ran again on the product of e48fa161, side by side and beside another load. The runs on disks and on epochs held. **The run on zones broke promise 8 once, and that is not fixed.**
+The checks ran again on the product of e48fa161, side by side and beside another load. The runs on disks and on epochs held. **The run on zones broke promise 8 once.**
 A Go client without UDP lost a lease of 3 s, 2.7 s after its zone lost only its link to the leader's. That cut came 1.7 s after another had healed. The client's lease of 10 s survived, and every answer was right.
-We did not trace it. It fits the known wait of about 2 s after such a cut, whose row now says so, though that row's trial shows only the wait.
+It was [traced and fixed later](bugs/client-without-udp-loses-a-short-lease-in-a-cut-off-zone.md).
 
 The rolling upgrade's check also failed once, by its own fault. A killed worker may have stored one more event in a shard than it heard of, and a reused variable had disabled that allowance. Two shards had such an event, with the right bytes.
 

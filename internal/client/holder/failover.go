@@ -34,6 +34,7 @@ func (c *Core) StandbyConnected(probe func(), took time.Duration) {
 	c.failover = failover{probe: probe, restUntil: c.now.Add(min(took, probeTimeout)), carryingAt: c.failover.carryingAt}
 	if c.watch.verdict == DoorCutOff {
 		c.probeStandby()
+		c.probe() // its earlier answers cannot be compared with this standby's, and the next probe may be a long way off
 	}
 	if c.watch.overdue {
 		c.watchBy(c.now)

@@ -1,0 +1,28 @@
+package holder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
+
+func TestANewStandbyTakesOverAtOnceFromADoorThatIsCutOff(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	h.want("cut off", h.passAnswering(2*time.Second, false) == DoorCutOff)
+	for before := h.probes; h.probes == before; { // so that the next probe is as far off as it can be
+		h.pass(time.Millisecond)
+	}
+	h.core.Probed(false)
+	h.core.StandbyConnected(func() {}, time.Millisecond)
+	for began := h.boot; !h.core.ShouldFailOver(); h.pass(time.Millisecond) {
+		if h.boot.Sub(began) > 2*recheckAfter {
+			t.Fatal("the client is still at the door that is cut off")
+		}
+		if h.core.watch.probing {
+			h.core.Probed(false)
+		}
+		h.core.StandbyProbed(wire.Probed{HasLeader: true})
+	}
+}
