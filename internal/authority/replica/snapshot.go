@@ -101,6 +101,10 @@ func (r *Replica) countLogged(e consensus.Entry, out *state.Outcome) {
 	if len(out.Statuses) > 0 {
 		r.space.noteAppends(len(e.Data), out.Weight)
 	}
+	// Renewals go on below the reserve, and a follower that catches up can fill its disk within freeEvery.
+	if r.diskFull() {
+		r.cutLogIfWorthIt(r.snapshots.logged)
+	}
 }
 
 // maybeSnapshot starts a snapshot at e, the last entry applied, if one is due.

@@ -59,9 +59,7 @@ func (r *Replica) watchSpace() {
 		for {
 			select {
 			case <-r.space.recheck:
-				if r.checkDisk(); r.diskFull() { // a follower that catches up can fill its disk within freeEvery
-					r.cutLogIfWorthIt()
-				}
+				r.checkDisk()
 			case <-r.ctx.Done():
 				return
 			}
@@ -125,13 +123,13 @@ func (r *Replica) logCutter() func() {
 			last, quiet = r.space.appended.Load(), 0
 		}
 		if quiet >= quietRounds || r.diskFull() {
-			r.cutLogIfWorthIt()
+			r.cutLogIfWorthIt(last)
 		}
 	}
 }
 
-func (r *Replica) cutLogIfWorthIt() {
-	if r.space.appended.Load() >= max(worthFreeing, r.snapshots.size.Load()) {
+func (r *Replica) cutLogIfWorthIt(bytes int64) {
+	if bytes >= max(worthFreeing, r.snapshots.size.Load()) {
 		r.space.freeLog.Store(true)
 	}
 }

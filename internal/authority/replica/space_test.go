@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/authority/consensus"
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/storage/monitor"
 	"github.com/driftproof/driftproof/internal/sys/disk"
@@ -68,5 +70,18 @@ func TestEventsThatCompressWellDoNotStopAppendsOnADiskWithLittleRoom(t *testing.
 			store(1) // since a pause would cut the window
 			return r.stored().Events >= uint64(before)+24
 		})
+	}
+}
+
+func TestEntriesWithNoAppendsHaveTheLogCutOnAFullDisk(t *testing.T) {
+	for free, want := range map[uint64]bool{monitor.Reserve: false, monitor.Reserve - 1: true} {
+		r := new(Replica)
+		r.free.Store(free)
+		for range worthFreeing / entryCost {
+			r.countLogged(consensus.Entry{Data: []byte("a renewal")}, new(state.Outcome))
+		}
+		if r.space.freeLog.Load() != want {
+			t.Errorf("with %d bytes free, it wants a snapshot: %v", free, !want)
+		}
 	}
 }
