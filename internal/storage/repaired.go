@@ -59,6 +59,10 @@ func (r repairedSet) Fetch(ctx context.Context, peer *pb.Member, in catalog.Run,
 	return r.s.node.blobs.Fetch(ctx, peer, runBlob(r.s.id, r.s.demand(), in), in.Bytes, dst)
 }
 
+func (r repairedSet) OpenAsItIs(ctx context.Context, from *pb.Member, in catalog.Run) io.ReaderAt {
+	return r.s.node.blobs.ReaderAt(ctx, from, runBlob(r.s.id, 0, in))
+}
+
 func (r repairedSet) Claim(runs catalog.Runs) *repair.Claim {
 	c := r.s.claimToErase(runs)
 	if c == nil {

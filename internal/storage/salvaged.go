@@ -158,6 +158,14 @@ func (v salvagedSet) LoadLocal(verdict *pb.Verdict, buf *[]byte) ([]byte, error)
 	return v.s.loadLocal(verdict, buf)
 }
 
+func (v salvagedSet) HeldBy(ctx context.Context, from *pb.Member, verdicts []*pb.Verdict) ([]*pb.Verdict, error) {
+	node := Dial(v.s.cfg.Net, v.s.cfg.Clock, &pb.SetMember{Id: from.GetId(), PeerAddr: from.GetPeerAddr()})
+	defer node.Close()
+	held := map[uint64]bool{}
+	err := node.SurveyBundles(ctx, v.s.id, verdicts, func(h salvage.Holding) { held[h.Through] = true })
+	return slices.DeleteFunc(slices.Clone(verdicts), func(verdict *pb.Verdict) bool { return !held[verdict.GetIndex()] }), err
+}
+
 func (v salvagedSet) CopyBundle(ctx context.Context, from *pb.Member, verdict *pb.Verdict) error {
 	stored := make(chan error, 1)
 	if _, err := v.s.fetchBundleFrom(ctx, []*pb.Member{from}, verdict, func(err error) { stored <- err }); err != nil {

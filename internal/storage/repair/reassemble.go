@@ -35,7 +35,7 @@ func (rp *Repairer) CanReassemble(ctx context.Context, r catalog.Run) bool {
 }
 
 // reassemble replaces a damaged run. It needs no copy of the events that first says are trimmed.
-func (rp *Repairer) reassemble(ctx context.Context, r catalog.Run, first FirstKept) error {
+func (rp *Repairer) reassemble(ctx context.Context, r catalog.Run, first FirstKept) (err error) {
 	if !rp.CanReassemble(ctx, r) {
 		return errors.New("it is not sealed, or its index is damaged")
 	}
@@ -49,6 +49,9 @@ func (rp *Repairer) reassemble(ctx context.Context, r catalog.Run, first FirstKe
 	}
 	peers := rp.PeerEvents(ctx, r)
 	defer peers.Close()
+	if peers.Spares, err = rp.formerSpares(ctx, r); err != nil {
+		return err
+	}
 	behind := func(own run.Cursor) run.Cursor { return &fallbackCursor{Cursor: own, peers: peers, first: first} }
 	// This is tried over and over, so nothing is written until it is known to work.
 	if err := rp.Set.Scan(ctx, r, behind, func(spans run.Cursor) error {

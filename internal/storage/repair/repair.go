@@ -53,6 +53,8 @@ type Set interface {
 	// Download copies a peer's run if vet passes it, and Fetch copies its bytes unchecked.
 	Download(ctx context.Context, peer *pb.Member, r catalog.Run, vet func(*catalog.Draft) error) (*catalog.Draft, error)
 	Fetch(ctx context.Context, peer *pb.Member, r catalog.Run, dst io.Writer) error
+	// OpenAsItIs reads a former node's run, though it may be damaged or hold erased events.
+	OpenAsItIs(context.Context, *pb.Member, catalog.Run) io.ReaderAt
 	// Dial returns a way to read a peer's sealed events.
 	Dial(peer *pb.Member) Peer
 
@@ -109,6 +111,8 @@ type Repairer struct {
 	reassembledAt map[run.Info]uint64
 	// searched has the peers whose runs TakeStandIns has seen.
 	searched []uint64
+	// former has a formerNode for each id that UseFormer has been given.
+	former sync.Map
 
 	mu       sync.Mutex
 	suspects map[catalog.Run]bool // the runs that failed to read

@@ -14,7 +14,7 @@ import (
 // An object's name changes whenever it is rewritten or merged. So if the archive or the log has gone back, the events of an object that
 // is lost may lie there under another name. See journal/searching-before-a-loss.md.
 
-// Spares reads a run's events from the archive's other objects. It is quickest if the spans come in order.
+// Spares reads a run's events from the archive's other objects, and from former nodes. It is quickest if the spans come in order.
 type Spares []*spare
 
 type spare struct {
@@ -28,8 +28,13 @@ type spare struct {
 	last  run.Span
 }
 
-// Spares opens the other objects that overlap an archived run. It fails if it cannot search the archive. The caller closes the result.
-func (rp *Repairer) Spares(ctx context.Context, r catalog.Run) (spares Spares, _ error) {
+// Spares opens the former nodes' parts of a run, and if it is archived the other objects that overlap it. It fails if it cannot
+// search those places. The caller closes the result.
+func (rp *Repairer) Spares(ctx context.Context, r catalog.Run) (Spares, error) {
+	spares, err := rp.formerSpares(ctx, r)
+	if err != nil || !r.Archived {
+		return spares, err
+	}
 	h, err := rp.Catalog.Hold(r)
 	if err != nil {
 		return nil, err

@@ -51,10 +51,8 @@ func (s *Node) rewriteWithGaps(ctx context.Context, r catalog.Run, lost Holding)
 	}
 	peers := s.Repairer.PeerEvents(ctx, r)
 	defer peers.Close()
-	if r.Archived {
-		if peers.Spares, err = s.Repairer.Spares(ctx, r); err != nil {
-			return err
-		}
+	if peers.Spares, err = s.Repairer.Spares(ctx, r); err != nil {
+		return err
 	}
 	err = s.Set.Rewrite(ctx, r, nil, func(own run.Cursor) run.Cursor { return &givingUp{Cursor: own, peers: peers, lost: lost} })
 	if err == nil {

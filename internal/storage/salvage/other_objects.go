@@ -15,7 +15,7 @@ import (
 // The archive is searched by extent, and not by name. A node that has a lost object's index looks for each of its events in the
 // other objects. One that has none copies those whole.
 
-// surveySpares yields those events of a lost or damaged object that the archive has under another name. They count like a damaged copy's.
+// surveySpares yields those events of a lost or damaged run that its Spares have. They count like a damaged copy's.
 func (s *Node) surveySpares(ctx context.Context, r catalog.Run, yield func(Holding)) error {
 	spares, err := s.Repairer.Spares(ctx, r)
 	if err != nil || len(spares) == 0 {

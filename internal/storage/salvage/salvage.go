@@ -53,6 +53,8 @@ type Set interface {
 	Holds(*pb.Verdict) bool
 	LoadLocal(_ *pb.Verdict, buf *[]byte) ([]byte, error)
 	Loader(context.Context) window.Loader
+	// HeldBy returns those of some verdicts whose bundles another node has.
+	HeldBy(context.Context, *pb.Member, []*pb.Verdict) ([]*pb.Verdict, error)
 	// CopyBundle returns once a verdict's bundle has come from another node, and is synced.
 	CopyBundle(context.Context, *pb.Member, *pb.Verdict) error
 	// LoadFrom reads it at any of some other nodes.

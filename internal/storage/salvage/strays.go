@@ -46,19 +46,50 @@ func (s *Node) TakeCopies(ctx context.Context, from *pb.Member) (took bool, _ er
 		return false, err
 	}
 	s.former.Store(from.GetId(), from)
-	took, err = s.takeRuns(ctx, outsider{theirs,
+	node := outsider{theirs,
 		func(r catalog.Run, dst io.Writer) error { return s.Set.FetchAsItIs(ctx, from, r, dst) },
 		func(r catalog.Run, why string) error {
 			return pb.Errorf(pb.Code_CODE_REFUSED, "its run %s %s. To give that up, stop the node and move the file out of its folder", r.File(), why)
-		}})
-	l := s.Set.Layout()
-	for _, v := range l.verdicts(l.State.GetSealed(), math.MaxUint64) {
-		// The node has just answered, so a failure says that it lacks the bundle too. The next survey asks again.
-		if _, inRun := l.Runs.Next(v.GetIndex() - 1); !inRun && !s.Set.Holds(v) && s.Set.CopyBundle(ctx, from, v) == nil {
-			took = true
-		}
+		}}
+	runs, ofRuns := s.takeRuns(ctx, node)
+	parts, ofParts := s.useParts(ctx, from, node)
+	bundles, ofBundles := s.takeBundles(ctx, from)
+	return runs || parts || bundles, cmp.Or(ofRuns, ofParts, ofBundles, ctx.Err())
+}
+
+// useParts has a former node's runs serve as spares wherever this node still cannot read its own.
+func (s *Node) useParts(ctx context.Context, from *pb.Member, node outsider) (news bool, _ error) {
+	own := s.Catalog.Runs()
+	parts := slices.DeleteFunc(slices.Clone(node.runs), func(r catalog.Run) bool {
+		return r.Archived || r.Events == 0 || !slices.ContainsFunc(own.Overlap(r.After, r.Through), func(o catalog.Run) bool { return o.Extent != r.Extent && s.isUnread(ctx, o) })
+	})
+	news, err := s.Repairer.UseFormer(ctx, from, parts)
+	if failed, ok := errors.AsType[*run.Error](err); ok && archiver.IsDamage(err) {
+		return false, node.refusal(catalog.Run{Info: failed.Run}, unusable)
 	}
-	return took, cmp.Or(err, ctx.Err())
+	return news, err
+}
+
+const unusable = "is damaged in a way that keeps it from being used"
+
+// takeBundles copies the unsealed bundles that this node lacks. It first asks which the other has, so that no failure passes for their absence.
+func (s *Node) takeBundles(ctx context.Context, from *pb.Member) (took bool, _ error) {
+	l := s.Set.Layout()
+	lacking := slices.DeleteFunc(l.verdicts(l.State.GetSealed(), math.MaxUint64), func(v *pb.Verdict) bool {
+		_, inRun := l.Runs.Next(v.GetIndex() - 1)
+		return inRun || s.Set.Holds(v)
+	})
+	held, failure := s.Set.HeldBy(ctx, from, lacking)
+	for _, v := range held {
+		err := s.Set.CopyBundle(ctx, from, v)
+		took, failure = took || err == nil, cmp.Or(failure, err)
+	}
+	return took, failure
+}
+
+// isUnread looks for a run's object now, since nothing may have read that on this node since it was lost.
+func (s *Node) isUnread(ctx context.Context, r catalog.Run) bool {
+	return s.Repairer.Suspects(r) || r.Archived && (s.Archiver.Failure(r) != nil || s.Archiver.Reach(ctx, r) != nil)
 }
 
 // loaderWithFormer turns to those nodes for a sealed window's bundle that no member has, and then says so in used.
@@ -79,7 +110,7 @@ func (s *Node) loaderWithFormer(ctx context.Context, used *atomic.Bool) window.L
 
 // takeRuns goes on after a failure, since the next stretch may be sound.
 func (s *Node) takeRuns(ctx context.Context, from outsider) (took bool, failure error) {
-	for _, wanted := range s.wanted(from.runs) {
+	for _, wanted := range s.wanted(ctx, from.runs) {
 		some, err := s.takeStretch(ctx, from, from.runs.Overlap(wanted.After, wanted.Through))
 		took, failure = took || some, cmp.Or(failure, err)
 	}
@@ -103,7 +134,7 @@ func (s *Node) takeStretch(ctx context.Context, from outsider, parts catalog.Run
 		case r.Archived || r.Events == 0 || draft != nil && s.hasSameBytes(draft):
 			return false, nil
 		case draft == nil || !s.mayTakeDamaged(ctx, draft):
-			return false, from.refusal(r, "is damaged in a way that keeps it from being used")
+			return false, from.refusal(r, unusable)
 		default:
 			damaged = append(damaged, r)
 		}
@@ -148,7 +179,7 @@ func (s *Node) mayTakeDamaged(ctx context.Context, d *catalog.Draft) bool {
 }
 
 // wanted returns the stretches to copy: the other's runs that fill a hole, and own unreadable ones that it has whole.
-func (s *Node) wanted(theirs catalog.Runs) (wanted catalog.Runs) {
+func (s *Node) wanted(ctx context.Context, theirs catalog.Runs) (wanted catalog.Runs) {
 	own := s.Catalog.Runs()
 	for _, r := range theirs {
 		if own.Reach(r.After) < r.Through && !slices.ContainsFunc(own.Overlap(r.After, r.Through), func(o catalog.Run) bool { return !r.Covers(o.Extent) }) {
@@ -156,8 +187,7 @@ func (s *Node) wanted(theirs catalog.Runs) (wanted catalog.Runs) {
 		}
 	}
 	for _, r := range own {
-		unread := s.Repairer.Suspects(r) || r.Archived && s.Archiver.Failure(r) != nil
-		if unread && theirs.Reach(r.After) >= r.Through && !slices.ContainsFunc(theirs.Overlap(r.After, r.Through), func(o catalog.Run) bool { return o.Archived && o.Events > 0 }) {
+		if theirs.Reach(r.After) >= r.Through && !slices.ContainsFunc(theirs.Overlap(r.After, r.Through), func(o catalog.Run) bool { return o.Archived && o.Events > 0 }) && s.isUnread(ctx, r) {
 			wanted = append(wanted, r)
 		}
 	}

@@ -149,7 +149,7 @@ func (s *Node) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, arch
 	} else if stale, err := s.isStale(ctx, r, h.Object, archived); stale || err != nil {
 		return err
 	}
-	if r.Archived && h.Object != ObjectFound {
+	if r.Archived && h.Object != ObjectFound || !r.Archived && s.Repairer.Suspects(r) {
 		if err := s.surveySpares(ctx, r, yield); err != nil {
 			return err
 		}
