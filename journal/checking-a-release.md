@@ -27,6 +27,8 @@ About 1,060 runs from new seeds, with 0, 30 and 80 ms between zones, had five fa
 **Seed 580 at 80 ms made "no progress"** in 5 runs of 7. We took it for a stall, but counting each socket's bytes showed steady work. A socket of 64 KiB
 carries 1.6 MB/s there, and one step reads about 24 MB twice through a gateway. The count also showed waste: a feed of 24 MB moved 40.
 **The longer bound of 14e32c9d is taken out again,** since it is less strict than the one that it replaced. So seed 580 can still fail at 80 ms.
+It did in 2 of 6 runs of release 0.6.0. A trace of each page showed no pause: the streams took 43 s, and the feed then came at the socket's 1.6 MB/s, with two pages fetched twice.
+Only a faster feed would fit into the bound. Seed 4300072 has missed the bound of the same step once.
 
 | Change | Effect |
 | --- | --- |

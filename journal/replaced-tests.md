@@ -163,4 +163,5 @@ A second reader took the four narrowed tests of the fifth check, and the five th
 | The distances in driftlab's read-back (da2314ce) | Restored. [The lab itself had been slow](zones-in-the-lab.md#the-read-back) |
 | Seeds with a distance (b3d1e8aa) | The fixed set has 18 more seeds, at 2, 30 and 80 ms. The first 120 are unchanged |
 | `TestTheLeadGoesHomeAndReturnsThere` (5eb91419) | It has its 3 s, its 15 s and its one election again, and [showed a fault](bugs/far-zones-elect-by-id-and-not-by-preference.md). It first lets the logs become equal, since Raft cannot elect a server with a shorter one. A new test bounds that case |
+| The trial of the readers' cores (4396b837) | Restored unchanged, with its known issue. Five runs on busy cores gave 33 to 42%, so the one run with 87% is still not explained |
 | The race stage (7ed3f669) | A package that does not end fails it |
