@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/driftproof/driftproof/internal/door/bundler"
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -78,7 +79,7 @@ func (c *conn) onPublish(id uint64, item []byte) {
 // lacksEpoch reports whether the servers would fence a publish for naming no epoch. A client of 0.5.0 would send that again for ever.
 func (d *Door) lacksEpoch(item []byte) bool {
 	present := d.upstream.Epochs().ForPublishes()
-	if present == 1 {
+	if present&epoch.Strict == 0 {
 		return false
 	}
 	var a wire.Append

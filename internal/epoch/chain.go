@@ -76,10 +76,16 @@ func (c Chain) UnmarkedEnd() (index uint64, bounded bool) {
 	return index, bounded
 }
 
-// ForPublishes returns the short name by which a publish names the present epoch. It is 1 until a recovery or a restore at version 6 or later.
+// Strict is set in a result of ForPublishes if the epoch follows a recovery or a restore at version 6 or later, when producers could know their epoch.
+const Strict = 1 << 31
+
+// ForPublishes returns the short name by which a publish names the present epoch. It is 1 until any recovery, or a restore at version 6.
 func (c Chain) ForPublishes() uint32 {
-	if last := c.Last(); last.GetNeedsMarks() {
-		return max(uint32(last.GetId()), 2)
+	switch last := c.Last(); {
+	case last.GetNeedsMarks():
+		return uint32(last.GetId()) | Strict
+	case IsRecovery(last):
+		return max(uint32(last.GetId())&^Strict, 2)
 	}
 	return 1
 }

@@ -3,6 +3,7 @@ package inbox
 import (
 	"fmt"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -74,7 +75,7 @@ func ParseMark(text string) (m Mark, _ error) {
 // IsStopped reports whether a recovery has stopped a sender that began in an epoch. Several processes may number one source under a
 // name, and after a recovery that source may have other events. A sender that names no epoch may be from before any recovery.
 func (p Producer) IsStopped(began, present uint32) bool {
-	return p.Birth == 0 && began != present && (began != 0 || present > 1)
+	return p.Birth == 0 && began != present && (began != 0 || present&epoch.Strict != 0)
 }
 
 // ErrNoEpoch refuses a sender that IsStopped because it names no epoch.

@@ -119,6 +119,11 @@ func TestARecoveryFencesANamedProducerFromBeforeTheUpgrade(t *testing.T) {
 	if r.apply(bundleEntry(publishOf(opened, named, 1, 1))); r.out.Statuses[0] != wire.Stored {
 		t.Errorf("after the upgrade alone, the publish is %v", r.out.Statuses)
 	}
+	marked := r.findInbox(0, "in")
+	marked.Epoch = 1 // as in a history that had the upgrade before that recovery
+	if r.apply(bundleEntry(publishOf(marked, named, 2, 1))); r.out.Statuses[0] != wire.Fenced {
+		t.Errorf("a publish of the lost history is %v", r.out.Statuses)
+	}
 	r.recover(nil)
 	r.apply(bundleEntry(publishOf(opened, named, 2, 1), publishOf(opened, issued, 1, 1)))
 	if r.out.Statuses[0] != wire.Fenced || r.out.Statuses[1] != wire.Stored {

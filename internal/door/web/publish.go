@@ -138,7 +138,7 @@ func (s publisher) publishAs(ctx context.Context, name string, from numbered, me
 		return at, 0, err
 	}
 	// Apply takes a publish with no epoch at any version, so only a look-up shows that the cluster has been upgraded.
-	if found.GetEpoch() == 0 || at.Epoch != 0 && at.Epoch != found.GetEpoch() {
+	if found.GetEpoch() == 0 || at.Epoch != 0 && at.Epoch != found.GetEpoch() || id.IsStopped(at.Epoch, found.GetEpoch()) {
 		found = nil
 	}
 	for pause := time.Duration(0); ; pause = max(2*pause, firstPublishPause) {

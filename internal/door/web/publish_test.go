@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -23,7 +24,7 @@ type forgetfulInbox struct {
 
 func (f *forgetfulInbox) Call(_ context.Context, _ *pb.Key, r *pb.Request) (*pb.Response, error) {
 	id, err := inbox.ParseID(r.GetFindInbox().GetProducer())
-	if err == nil && id.Birth <= f.forgotten {
+	if err == nil && id.Birth != 0 && id.Birth <= f.forgotten {
 		return nil, pb.Errorf(pb.Code_CODE_FORGOTTEN, "forgotten")
 	}
 	return &pb.Response{Body: &pb.Response_Inbox{Inbox: &pb.Inbox{Birth: f.forgotten + 1, Next: f.stored[id] + 1, Epoch: f.epoch}}}, nil
@@ -36,7 +37,7 @@ func (f *forgetfulInbox) Publish(_ context.Context, _ *pb.Key, item []byte) (wir
 	}
 	save, err := a.Save()
 	head, _ := inbox.ParseHead(save.Cursor)
-	if head.Producer.Birth <= f.forgotten {
+	if birth := head.Producer.Birth; birth != 0 && birth <= f.forgotten {
 		return wire.Fenced, err
 	}
 	f.stored[head.Producer]++
@@ -78,6 +79,17 @@ func TestAPublishAfterAnUpgradeNamesItsEpoch(t *testing.T) {
 		resp, err := door.publish(t.Context(), &pb.PublishRequest{Inbox: "in", Producer: inbox.IssueID(1, uint64(in.epoch)), Number: 1, Events: [][]byte{nil}})
 		if mark, _ := inbox.ParseMark(resp.GetMark()); err != nil || mark.Epoch != in.epoch {
 			t.Fatalf("a publish in epoch %d returned the mark %q and %v", in.epoch, resp.GetMark(), err)
+		}
+	}
+}
+
+func TestADoorLendsItsEpochToNoNamedProducer(t *testing.T) {
+	in := &forgetfulInbox{stored: map[inbox.Producer]uint64{}, epoch: 7 | epoch.Strict}
+	door := publisher{in, clock.System{}, new(inboxCache)}
+	for try := range 2 { // the second finds the inbox in the cache
+		_, err := door.publish(t.Context(), &pb.PublishRequest{Inbox: "in", Producer: "outbox", Number: 1, Events: [][]byte{nil}})
+		if pb.CodeOf(err) != pb.Code_CODE_CONFLICT {
+			t.Errorf("try %d with no mark gave %v", try, err)
 		}
 	}
 }
