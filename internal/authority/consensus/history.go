@@ -219,7 +219,8 @@ func (c *Core) forgetPeers() {
 	c.writer.dropReplies(c.id)
 	c.incarnations.Known = nil
 	c.recovery.restart()
-	c.repair.lacking, c.repair.vouched = map[uint64]bool{}, nil
+	clear(c.repair.lacking)
+	clear(c.repair.marks)
 }
 
 // applied takes the state's epochs. Only in this way does a server learn of a cluster's first.

@@ -87,5 +87,5 @@ func (h *history) checkNeeded(c *Core, now clock.Instant) {
 
 // showsNoLeader reports whether only a server with no leader sends such a message.
 func (m *Message) showsNoLeader() bool {
-	return m.Kind == KindRecovery || m.Kind == KindPreVote || m.Kind == KindPreVoteReply && !m.Reject
+	return m.Kind == KindRecovery || m.Kind == KindPreVote || m.Kind == KindPreVoteReply && !m.Reject || m.Kind == KindWant && m.Reject
 }

@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/pb"
 )
 
 // absences are the ways in which a server misses an election. Each returns what brings it back.
@@ -81,4 +84,75 @@ func TestAVouchLastsWhileAMajorityWaitsForTheNext(t *testing.T) {
 	w.run(30 * time.Second)
 	w.servers[2].vouch()
 	w.settle()
+}
+
+// stopAtAnOpenEntry kills the servers once all have synced an entry that none has saved as committed, and returns its index.
+func (w *world) stopAtAnOpenEntry(servers []*server) uint64 {
+	each(servers, func(s *server) { s.delay = 20 * ms })
+	w.run(200 * ms)
+	last := w.leader().core.writer.synced + 1
+	w.until("they have such an entry", func() bool {
+		return !slices.ContainsFunc(servers, func(s *server) bool { return s.core.writer.synced < last || s.core.writer.saved.Commit >= last })
+	})
+	each(servers, (*server).kill)
+	return last
+}
+
+func TestAVouchLastsBesideADamagedServer(t *testing.T) {
+	w := newWorld(t, 3, 7)
+	left := []*server{w.leader(), w.followers()[0]}
+	last := w.stopAtAnOpenEntry(w.all())
+	each(left, func(s *server) { s.damageEntry(last) }, (*server).start)
+	w.expectNoLeader(3 * time.Second)
+	for _, s := range left {
+		w.giveUpHistory(min(w.committed, s.core.repair.damage[0].First-1))
+	}
+	left[0].vouch()
+	w.expectNoLeader(12 * time.Second)
+	if left[0].core.Vouched() == nil {
+		t.Error("the vouch has lapsed")
+	}
+}
+
+func TestADamagedServerKeepsNoOptionThatWasCorrected(t *testing.T) {
+	w := newWorld(t, 3, 7)
+	damaged, emptied, behind := w.leader(), w.followers()[0], w.followers()[1]
+	behind.kill()
+	last := w.stopAtAnOpenEntry([]*server{damaged, emptied})
+	damaged.damageEntry(last)
+	emptied.wipe()
+	each([]*server{damaged, emptied}, (*server).start)
+	w.run(time.Second)
+	w.giveUpHistory(min(w.committed, damaged.core.repair.damage[0].First-1))
+	for _, keep := range []bool{true, false} {
+		w.must(emptied.core.Vouch(&pb.Recovery{KeepRetention: keep}))
+		w.run(3 * time.Second)
+	}
+	w.route = func(_ *server, m *Message) *server { // so that no election comes first
+		if m.Kind == KindPreVote {
+			return nil
+		}
+		return w.servers[m.To]
+	}
+	behind.start()
+	w.until("the damaged entries are dropped", func() bool { return damaged.core.Vouched() != nil })
+	if damaged.core.Vouched().GetKeepRetention() {
+		t.Error("the first vouch's option lives on")
+	}
+}
+
+func TestAWitnessOfTheEarlierReleaseProvesNoMemory(t *testing.T) {
+	for _, earlier := range []bool{false, true} {
+		w := newWorld(t, 1, 8)
+		s := w.servers[1]
+		s.kill()
+		if s.wipe(); earlier {
+			old, _, err := openWitness(s.witness)
+			w.must(err)
+			w.must(old.write(make([]byte, epochLineSize), epochLineAt))
+		}
+		if s.start(); Unwitnessed(s.witness) != earlier {
+			t.Errorf("with the earlier release's witness: %v, the server counts as unwitnessed: %v", earlier, !earlier)
+		}
+	}
 }

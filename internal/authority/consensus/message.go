@@ -55,7 +55,7 @@ const (
 	// With Reject set it is no report: the sender leads, and the receiver is not a member.
 	// With no Echo it was not asked for, and only says that entry Commit, of term Hint, is committed.
 	KindReport
-	// KindWant asks for the entries after Index, up to Hint.
+	// KindWant asks for the entries after Index, up to Hint. Reject says that the sender repairs its log, and has no leader.
 	KindWant
 	// KindSupply answers with the same Echo, Round and Index, and is otherwise like KindAppend.
 	// Hint is the term of the sender's entry after Index, if it has one, readable or not. With Reject,

@@ -129,7 +129,7 @@ func newCore(cfg CoreConfig) *Core {
 		peers:    map[uint64]*peer{},
 		time:     timekeeper{tickedAt: -1 << 62, pulsedAt: -1 << 62},
 		writer:   writer{stuckAt: never},
-		repair:   repair{lacking: map[uint64]bool{}, alsoDamaged: map[uint64]bool{}},
+		repair:   repair{lacking: map[uint64]bool{}, alsoDamaged: map[uint64]bool{}, marks: map[uint64]*pb.Recovery{}},
 		recovery: newRecovery(),
 	}
 }

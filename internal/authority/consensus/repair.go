@@ -33,8 +33,8 @@ type repair struct {
 	lacking map[uint64]bool
 	// alsoDamaged holds those that have said that their copy of it is damaged too. The value is true for one that knows it to be committed.
 	alsoDamaged map[uint64]bool
-	// vouched is what their word rests on, or nil.
-	vouched *pb.Recovery
+	// marks has those on which the latest words in lacking rest.
+	marks map[uint64]*pb.Recovery
 	// stranded is a damaged entry behind the snapshot that the application needs, and that a peer's log begins after, or zero.
 	stranded uint64
 	// kept is the entry before those to be dropped, or nil. It is read first, since it may be damaged too.
@@ -181,7 +181,14 @@ func (r *repair) tick(c *Core) {
 	if c.leader != 0 {
 		clear(r.lacking)
 		clear(r.alsoDamaged)
-		r.vouched = nil
+		clear(r.marks)
+	}
+	var vouched *pb.Recovery
+	for id, mark := range r.marks { // a merge does not depend on the order
+		if mark != nil && c.time.since(c.peer(id).heardAt) >= markLapses {
+			r.lacking[id], r.marks[id] = true, nil
+		}
+		vouched = epoch.Merge(vouched, r.marks[id])
 	}
 	r.abstains = r.abstains && r.blocksApply(c) // a new snapshot may cover the damage
 	d, ok := r.next(c)
@@ -191,7 +198,7 @@ func (r *repair) tick(c *Core) {
 	if r.orphaned(c) && c.writer.idle(c) {
 		if last := c.log.last().index; r.shorten(c, d.First-1) {
 			c.logger.Warn("dropping damaged entries that were never committed", "first", d.First, "last", last)
-			c.history.markDropped(c, r.vouched)
+			c.history.markDropped(c, vouched)
 		}
 		return
 	}
@@ -202,7 +209,7 @@ func (r *repair) tick(c *Core) {
 	if d.Snapshot {
 		c.snapshot.startFetch(c, r.asked, c.log.base.index)
 	} else {
-		c.send(Message{Kind: KindWant, To: r.asked, Index: d.First - 1, Hint: d.Last, Echo: c.nonce})
+		c.send(Message{Kind: KindWant, To: r.asked, Index: d.First - 1, Hint: d.Last, Echo: c.nonce, Reject: c.leader == 0})
 	}
 }
 
@@ -264,6 +271,6 @@ func (r *repair) takeSupply(c *Core, m *Message) {
 	case same:
 		r.alsoDamaged[m.From] = m.Commit > m.Index
 	default:
-		r.lacking[m.From], r.vouched = m.Lost, epoch.Merge(r.vouched, m.History.GetVouched())
+		r.lacking[m.From], r.marks[m.From] = m.Lost, m.History.GetVouched()
 	}
 }

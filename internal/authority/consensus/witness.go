@@ -236,6 +236,11 @@ func (w *witness) checkDisk(c *Core, record *witnessRecord, log *wal.Log) (doubt
 		}
 		return doubt, errors.Join(err, w.forget())
 	}
+	if !record.epoch.known { // an earlier release has written it, and kept no lease or token beside it
+		if err := w.noteUnwitnessed(); err != nil {
+			return doubt, err
+		}
+	}
 	c.trust.lastAcked = record.last
 	if lead := w.lead(); lead.term != 0 && lead.term == record.last.term {
 		c.trust.lastAcked = lead
