@@ -217,7 +217,7 @@ func (r *Replica) reachCut(marks []uint64) {
 	}
 	totals := r.machine.Stats()
 	t.manifest = backup.Manifest{Cluster: r.cfg.Cluster, Index: r.index, Time: r.cfg.Clock.Wall().UTC(), Shards: totals.Shards, Events: totals.Events,
-		Sets: r.machine.SetCount(), Erasure: r.machine.ErasureAsked(), RestoredErasure: r.machine.RestoredErasure(), FanIn: r.storage.FanIn()}
+		Sets: r.machine.SetCount(), Erasure: r.machine.MayHaveErasedAt(), RestoredErasure: r.machine.RestoredErasure(), FanIn: r.storage.FanIn()}
 	if t.at = r.machine.Log().MarkAt(r.index); t.at.GetEpoch() != 0 {
 		t.manifest.Mark = epoch.FormatMark(t.at)
 	}

@@ -97,3 +97,6 @@ func (ts *setTable) ErasureOf(set wire.SetID) *pb.ErasureState {
 	}
 	return ts.erasure
 }
+
+// MayHaveErasedAt is ErasureAsked for backups. A recovery counts too, since it may have lost an erasure that had ended.
+func (m *Machine) MayHaveErasedAt() uint64 { return max(m.ErasureAsked(), m.recovery.GetIndex()) }

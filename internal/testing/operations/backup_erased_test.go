@@ -62,6 +62,28 @@ func TestErasedEventsOfAnUnfinishedBackupAreMarkedUntilTheyAreGone(t *testing.T)
 	}
 }
 
+func TestAPruneRemovesEventsWhoseErasureARecoveryHasLost(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{})
+	secret, folder := putNoise(t, c.client(), "secret", 1, 4<<10), disk.NewMem(rand.New(rand.NewPCG(1, 1)))
+	putNoise(t, c.client(), "kept", 10, 4<<10)
+	c.mustAdd(inMemory(folder), false)
+	succeeds(t, c.command("trim", "secret", "--all"))
+	goBack := c.image()
+	succeeds(t, c.command("erase"))
+	goBack(c.Servers...)
+	c.vouch("--longest-lease", "0s")
+	c.healthy()
+	c.mustAdd(inMemory(folder), false)
+	if _, marked := erasedIn(t, folder, secret); !marked {
+		t.Error("no backup is marked")
+	}
+	mustPrune(t, inMemory(folder), 1)
+	if held, marked := erasedIn(t, folder, secret); held || marked {
+		t.Errorf("after the prune, the event is held: %v, and a backup is marked: %v", held, marked)
+	}
+}
+
 func TestASlowPruneBringsNoErasedEventBack(t *testing.T) {
 	c := startSets(t, local.Config{Servers: 1})
 	secret := putNoise(t, c.client(), "secret", 1, 1<<10)
