@@ -26,6 +26,7 @@ type bars struct {
 	*Replica
 	// listedAt has the last beat at which each node was a member or in a set. Every server keeps it, since any may lead next.
 	listedAt map[uint64]int64
+	recorded *recordedBars
 	told     []uint64
 	toldAt   int64
 	// generation is that of the bars in force. newSecretAt is when to give the secret of passes that generation, or 0.
@@ -38,7 +39,7 @@ type bars struct {
 
 // keepBars applies the bars that the server knows of, before it admits anyone, and then keeps them up to date.
 func (r *Replica) keepBars() {
-	b := &bars{Replica: r, listedAt: map[uint64]int64{}, toldAt: -tellBarsBeats}
+	b := &bars{Replica: r, listedAt: map[uint64]int64{}, toldAt: -tellBarsBeats, recorded: r.keepRecordedBars()}
 	b.update()
 	if b.newSecretAt = 0; b.generation != 0 { // nobody has been admitted yet
 		b.replaceSecret()
@@ -73,12 +74,13 @@ func (b *bars) update() {
 			b.listedAt[id] = now
 		}
 	}
+	isListed := func(id uint64) bool { return listed[id] != nil }
+	leavers = append(leavers, b.recorded.update(barred, isListed)...)
 	leads := s.Leading && b.leader.appliedTerm.Load() >= s.Term
 	if leads {
 		b.decide(listed, barred, leavers, now)
 	}
 	// A node that this server lists is admitted in any case: a recovery may have lost its removal.
-	isListed := func(id uint64) bool { return listed[id] != nil }
 	if slices.ContainsFunc(barred, isListed) {
 		barred, generation = slices.DeleteFunc(barred, isListed), b.generation
 	}

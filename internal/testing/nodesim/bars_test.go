@@ -109,6 +109,9 @@ func TestASetGetsItsEventsBackAfterARecoveryHasLostItsRemoval(t *testing.T) {
 				n.kill(true)
 				n.data = newDrive(n.dice)
 			}
+			for _, n := range w.cluster.nodesThat(func(n *node) bool { return n.id != 0 }) {
+				n.data.sound = false // as in loseLogs, since its latest runs are of the lost history
+			}
 			putBack()
 		})
 		w.sleep(time.Second)
@@ -119,6 +122,21 @@ func TestASetGetsItsEventsBackAfterARecoveryHasLostItsRemoval(t *testing.T) {
 		w.sleep(3 * time.Second)
 		loss, err := c.Admin().FindLoss(ctx)
 		w.assert(err == nil && len(loss.Lost)+len(loss.Trimmed) == 0, "the search found the loss %+v: %v", loss, err)
+	})
+}
+
+func TestARecoveryAdmitsNoRevokedCertificateAgain(t *testing.T) {
+	tellWithTLS(t, func(w *world, _ dice) {
+		c, stranger, putBack := w.cluster.connectTo(w.leader()), w.cluster.storageMachine(new(set)), w.imageServers(false)
+		w.must(c.Admin().RevokeCertificate(context.Background(), certificateOf(c, stranger.id)), "barring a certificate")
+		w.sleep(time.Second)
+		w.locked(putBack)
+		w.sleep(time.Second)
+		for _, n := range w.cluster.serversNow() {
+			w.must(w.vouch(n, w.knowingVouch()), "a vouch")
+		}
+		w.sleep(time.Second)
+		w.assertBarred(stranger, true)
 	})
 }
 
