@@ -24,7 +24,7 @@ A restore for `dev` still goes by the backup, since a rehearsal would otherwise 
 
 ## Cost
 
-Most recoveries open no session for 66 minutes, unless the operator gives `--longest-lease` or runs `reopen`. The hour then counts as the cluster's longest lease, until a vouch gives another.
+Most recoveries open no session for 66 minutes, unless the operator gives `--longest-lease` or runs `reopen`. The hour then counts as the cluster's longest lease, until `reopen` or a vouch gives another.
 The operators of the simulation and of the audit now give the flag.
 
 ## Test

@@ -68,6 +68,9 @@ func (m *Machine) reopen(key uint64, r *pb.Reopen) error {
 		return pb.Errorf(pb.Code_CODE_REFUSED, "the cluster is not waiting for leases to run out")
 	}
 	if m.waitFor(lease); m.has(reopenedLeases) {
+		if m.longestLease == wire.MaxLease { // it stood for a lease that nobody knew
+			m.longestLease = 0
+		}
 		m.longestLease = max(m.longestLease, lease)
 	}
 	return nil

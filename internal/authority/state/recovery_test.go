@@ -17,3 +17,29 @@ func TestASecondRecoveryKeepsTheWaitThatReopenLengthened(t *testing.T) {
 		t.Errorf("sessions open in %v", r.m.OpensIn())
 	}
 }
+
+func TestTheWaitForAnUnknownLeaseLastsUntilReopenEndsIt(t *testing.T) {
+	r := newRigWithEpoch(t)
+	r.restore(1000)
+	r.m.AwaitAnyLease()
+	if r.recover(nil); r.m.OpensIn() < time.Hour {
+		t.Errorf("a recovery has cut a restore's wait to %v", r.m.OpensIn())
+	}
+	if r.must(&pb.Reopen{LongestLeaseMs: 10_000}); r.m.LongestLease() != 10*time.Second {
+		t.Errorf("the longest lease is still %v", r.m.LongestLease())
+	}
+}
+
+func TestATrimFromBeforeARecoveryIsNotToBeSentAgain(t *testing.T) {
+	r := newRigWithEpoch(t)
+	r.must(&pb.ClusterVersion{Version: version.V6})
+	r.must(&pb.PoolSpec{Name: "p", Shards: 1})
+	pending := r.stamped(&pb.TrimRequest{Shard: "p/0", Before: 1})
+	r.recover(nil)
+	if code := r.do(pending)[0].GetError().GetCode(); code != pb.Code_CODE_REFUSED {
+		t.Errorf("the answer is %v", code)
+	}
+	if failure := r.do(r.stamped(pending.GetTrim()))[0].GetError(); failure != nil {
+		t.Errorf("a new trim gave %v", failure)
+	}
+}

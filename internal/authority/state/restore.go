@@ -116,7 +116,7 @@ func (m *Machine) RestoreTrim(id wire.ShardID, before wire.Seq) { m.trim(id, bef
 func (m *Machine) RestoreGap() { m.lastGap = m.index }
 
 // AwaitAnyLease makes the wait of AwaitLeases cover the leases that were opened after the backup, however long.
-func (m *Machine) AwaitAnyLease() { m.waitFor(wire.MaxLease) }
+func (m *Machine) AwaitAnyLease() { m.AwaitLeases(wire.MaxLease, nil) }
 
 // RestoreErasure records the log index of the latest erasure before the backup.
 func (ts *setTable) RestoreErasure(index uint64) { ts.restoredErasure = index }

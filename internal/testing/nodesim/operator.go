@@ -2,8 +2,10 @@ package nodesim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +50,9 @@ func (o operator) try(what string, command func(context.Context) error, allowed 
 	err := command(ctx)
 	o.w.notef("%v: %s: %v", o.p.host, what, err)
 	o.tempt()
+	if errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), "recovered since this command was given") {
+		return false // as after a timeout
+	}
 	return o.w.expect(ctx, err, what, allowed...)
 }
 
