@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/epoch"
 )
 
 type readCmd struct {
@@ -48,6 +49,9 @@ func (c readCmd) Run(a *app) error {
 	if c.Last != nil {
 		options.Last, options.FromNow = int(*c.Last), *c.Last == 0
 	}
+	if options.Mark == "any" { // so that the advice below works at a server of 0.5.0 too
+		options.Mark = epoch.FirstMark
+	}
 	if c.Since != "" {
 		var err error
 		if options.Since, err = parseSince(c.Since, a.clock.Wall()); err != nil {
@@ -65,7 +69,7 @@ func (c readCmd) Run(a *app) error {
 		return err
 	})
 	if trimmed, ok := errors.AsType[*driftproof.TrimmedError](err); ok {
-		return fmt.Errorf("%w; read on with --from %d", err, trimmed.First)
+		return fmt.Errorf("%w; read on with --from %d --mark any", err, trimmed.First)
 	}
 	return err
 }
