@@ -22,13 +22,36 @@ func (d *Door) takePlace(c *conn, key *pb.Key) error {
 	if _, admitted := d.conns[c]; !admitted || id == 0 || c.placeOf.Load() != 0 {
 		return nil
 	}
-	if p.byKey[id]/heldPerFree >= d.maxConns-p.total {
+	if !d.hasPlaceBeside(p.byKey[id], 0) {
 		return pb.KeyFillsDoor(d.cfg.Addr, d.maxConns, id, p.byKey[id])
 	}
 	c.placeOf.Store(id)
 	p.byKey[id]++
 	p.total++
 	return nil
+}
+
+// hasPlaceBeside reports whether a key that holds so many places, and takes so many more, can then have another. d.mu is held.
+func (d *Door) hasPlaceBeside(held, more int) bool {
+	return (held+more)/heldPerFree < d.maxConns-d.places.total-more
+}
+
+// A client of the HTTP side has up to this many connections to its door.
+const connsPerClient = 3
+
+// TakesClients reports whether a client would get all its connections whatever its key, since a probe shows none.
+func (d *Door) TakesClients() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.hasPlaceBeside(d.places.total, connsPerClient-1) {
+		return true
+	}
+	for _, held := range d.places.byKey {
+		if !d.hasPlaceBeside(held, connsPerClient-1) {
+			return false
+		}
+	}
+	return true
 }
 
 func (d *Door) leavePlace(c *conn) {

@@ -32,7 +32,10 @@ func TestOneKeyLeavesPlacesForOthersAndLosesItsOwnWhenItIsRevoked(t *testing.T) 
 		r.until(fmt.Sprint(count, " are left"), func() bool { return len(r.conns()) == count })
 	}
 	standby := hello(&pb.Hello{Standby: true}, wire.TypeWelcome)
-	for range 45 {
+	for held := range 45 {
+		if takes := r.door.TakesClients(); takes != (held+connsPerClient <= 45) {
+			t.Errorf("beside %d connections of one key, probes hear of room for a client: %v", held, takes)
+		}
 		r.greet()
 	}
 	_ = hello(new(pb.Hello), wire.TypeError).Close()

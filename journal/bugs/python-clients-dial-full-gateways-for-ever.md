@@ -18,6 +18,9 @@ A door says so in its answer to a probe. The client then keeps its standby at th
 
 A first attempt marked only the connections past the door's limit. That left 261 dials, since a new standby takes the place of an old one.
 
+A later limit on one key's share of a door undid half of this, as an independent test found. The door was never full, so that key's clients kept moving to it, and were refused for 3 s.
+A probe now says that the door is full for all once any key lacks room for a client. `TestOneKeyLeavesPlacesForOthersAndLosesItsOwnWhenItIsRevoked` covers that.
+
 ## Cost
 
 A client takes up to five minutes to notice that such a door has room again.

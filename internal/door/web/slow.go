@@ -18,7 +18,7 @@ func askingToLeave(d *door.Door, next http.Handler) http.Handler {
 			if d.LeaderIsLate() {
 				w.Header().Set("Driftproof-Leader-Late", "1")
 			}
-			if door.Full(r.Context()) != nil {
+			if door.Full(r.Context()) != nil || !d.TakesClients() {
 				w.Header().Set("Driftproof-Full", "all")
 			} else if !d.TakesStandbys() {
 				w.Header().Set("Driftproof-Full", "standbys")
