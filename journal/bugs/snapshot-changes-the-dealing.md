@@ -25,4 +25,4 @@ A second heap during a deploy.
 
 ## Test
 
-`TestAServerThatLoadsASnapshotDuringADeployDealsAsTheOthersDo` in `internal/authority/balance`. With only the second rule put back, it fails in 5 seeds of 20, so run it with `-seeds 20` after a change to the dealing.
+`TestAServerThatLoadsASnapshotDuringADeployDealsAsTheOthersDo` in `internal/authority/balance`. With only the second rule put back, it fails in 5 seeds of 20. It always tries one of those, seed 9.

@@ -137,7 +137,7 @@ func TestAServerThatLoadsASnapshotDuringADeployDealsAsTheOthersDo(t *testing.T) 
 			r.run(3 * tick)
 		}
 		r.compareTwin()
-	})
+	}, 9)
 }
 
 func TestBlocksAndSharesAreDealtByLoad(t *testing.T) {
