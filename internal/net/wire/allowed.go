@@ -63,6 +63,8 @@ var addedIn = map[protoreflect.FullName]uint8{
 
 	"driftproof.v1.MemberRequest.ACTION_REVOKE_CERTIFICATE": 5,
 
+	"driftproof.v1.ChangeSetsRequest.gone_nodes": 6,
+
 	"driftproof.internal.Request.rebalance":          5,
 	"driftproof.internal.Request.resize_group":       5,
 	"driftproof.internal.Request.split_group":        5,
