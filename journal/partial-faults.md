@@ -24,8 +24,9 @@ is therefore a trial, and has the rest that all servers share. Once such moves h
 doubles up to ten minutes. A move for a set waits only for the leader's own pause between tries, as before, so that a bad door
 cannot hold up a set. Among the better followers, one that has failed as the leader comes last.
 
-The rule does not apply while a large entry is on its way. A first version lacked that, and at 1 Mbit/s it handed over because the
-entry crowded out the doors' probes.
+That rest ends [when the fault does, or a new one comes](bugs/one-gateways-past-fault-keeps-a-cut-off-leader.md). The successor
+must first [get a large message to a majority](bugs/lead-moves-into-a-zone-with-a-wrong-mtu.md). No handover begins while a large
+entry is on its way: at 1 Mbit/s, a first version handed over because the entry crowded out the doors' probes.
 
 ## Other ways
 
@@ -35,3 +36,13 @@ entry crowded out the doors' probes.
 | Probes as large as a full packet | With jumbo frames that is 9 kB on every idle link, across zones |
 | Followers poll the sets and send ledgers, to be measured as the leader is | It multiplies that traffic by the number of servers, and nodes must heed only one ledger |
 | The lead moves only if no gateway at all reaches the leader | A worker behind a load balancer may still be given only the one that does not |
+
+## What is left
+
+A client with one door still waits while that door cannot reach a set. Only a relay of its bundles through a server would help,
+and that was not built.
+
+Appends still wait when the leader's zone can send but not receive. With 3,000 workers on five cores, the longest wait was 2.6 to
+3.0 s in three runs and 6.5 s in a fourth, against 1.6 and 2.5 s in two runs before these changes. The difference was not traced.
+A leader that steps down after 300 ms without a majority, instead of 750 ms, gave 1.6 and 2.0 s. That is still over the trial's
+bound, and would cause needless elections, so it was not kept.

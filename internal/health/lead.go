@@ -40,8 +40,8 @@ type Place struct {
 	// Lacks has the storage sets that it does not reach, if SaysReach. Stops has those of them that it fails to serve as the leader.
 	Lacks, Stops []wire.SetID
 	SaysReach    bool
-	// Doors counts those whose links to it work.
-	Doors int
+	// Doors counts those whose links to it work, and OldDoors those of them that have had the time to dial every server.
+	Doors, OldDoors int
 }
 
 // Follower is another voter, as the leader sees it.
@@ -55,6 +55,8 @@ type Follower struct {
 	KeepsUp bool
 	// Busy says that it has no room for more work.
 	Busy bool
+	// Tried says that it has just got a large message to a majority.
+	Tried bool
 	// GaveWayAt is when it last failed as the leader, or 0.
 	GaveWayAt time.Duration
 	// Rating is the leader's of it, and Finds is its own of the leader.
@@ -102,8 +104,8 @@ var rules = [causes]struct {
 	Broken: {"it cannot go on leading",
 		func(l Leader, f Follower) bool { return l.Broken && f.Match > l.Synced }, 0, 0},
 	CutOff: {"it cannot serve a storage set or a door that another server reaches", // doors need the time to try new connections
-		func(l Leader, f Follower) bool { // a large entry may be all that fills its link, and the next leader would start that again
-			return !l.Carrying && f.KeepsUp && f.Space <= Roomy && f.reachBeside(l) > 0
+		func(l Leader, f Follower) bool {
+			return f.KeepsUp && f.Space <= Roomy && f.reachBeside(l) > 0 && (f.Tried || f.frees(l))
 		}, lasting, shortRest},
 	NoSpace: {"it is short of disk space, and other servers are not",
 		func(l Leader, f Follower) bool { return l.Space == Full && f.Space == Roomy && f.KeepsUp }, time.Second, 0},
@@ -126,16 +128,24 @@ func (f Follower) noWorseThan(l Leader) bool {
 	return f.KeepsUp && f.Space <= max(l.Space, Roomy) && f.reachBeside(l) >= 0
 }
 
+// frees reports whether the follower reaches a set that has stopped under the leader. Set 0 takes appends and reads even if it is not served.
+func (f Follower) frees(l Leader) bool {
+	return f.SaysReach && !subset(l.Stops, append(slices.Clip(f.Lacks), 0))
+}
+
+// NeedsTrial reports whether the lead may go to the follower once it is Tried. Its idle links look sound even if they lose large packets.
+func (f Follower) NeedsTrial(l Leader) bool { return f.Fit && f.reachBeside(l) > 0 && !f.frees(l) }
+
 // reachBeside is positive if the follower would serve more than the leader does, and negative if less. Sets count before doors,
 // so the order has no cycle.
 func (f Follower) reachBeside(l Leader) int {
 	switch {
 	case !subset(f.Lacks, l.Lacks):
 		return -1
-	case f.SaysReach && !subset(l.Stops, f.Lacks):
+	case f.SaysReach && !subset(l.Stops, f.Lacks), f.OldDoors > l.Doors:
 		return 1
 	}
-	return cmp.Compare(f.Doors, l.Doors)
+	return min(f.Doors-l.Doors, 0)
 }
 
 func subset(some, of []wire.SetID) bool {
@@ -149,6 +159,9 @@ type Judge struct {
 
 	began, lateAt, cutOffAt time.Duration
 	needlessAt              [causes]time.Duration // when no follower was last better
+	// doors is how many the leader has served, until doorsAt.
+	doors   int
+	doorsAt time.Duration
 }
 
 // Begin starts a term in which this server leads.
@@ -199,7 +212,12 @@ func (j *Judge) review(l Leader, others []Follower, now time.Duration) {
 	if len(l.Stops) > 0 || slices.ContainsFunc(others, func(f Follower) bool { return f.Fit && f.Doors > l.Doors }) {
 		j.cutOffAt = now
 	} else if now-j.cutOffAt >= 2*lasting { // a new leader takes seconds to find out what it cannot serve
-		j.rests[CutOff].Unproven = 0
+		j.rests[CutOff] = Rest{}
+	}
+	if l.Doors >= j.doors || now-j.began < 2*lasting {
+		j.doors, j.doorsAt = l.Doors, now
+	} else if now-j.doorsAt >= lasting { // earlier moves say nothing of a new fault
+		j.doors, j.rests[CutOff] = l.Doors, Rest{}
 	}
 	if l.Quick {
 		j.rests[Stalled].Unproven = 0
@@ -226,7 +244,10 @@ func wouldServe(c Cause, l Leader, others []Follower, better int) bool {
 
 func (j *Judge) rested(c Cause, l Leader, voters int, now time.Duration) bool {
 	triesOver := j.tries.overFor(shortRest, now) >= 0
-	if c == CutOff && !subset(l.Stops, []wire.SetID{0}) { // set 0 takes appends and reads all the same
+	if c == CutOff && l.Carrying {
+		return false // the next leader would start the entry again
+	}
+	if c == CutOff && !subset(l.Stops, []wire.SetID{0}) {
 		return triesOver // a whole set must not wait because moves for one door's sake were in vain
 	}
 	if r := &j.rests[c]; r.inVain(voters) {

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +12,8 @@ import (
 // wellPlaced returns sound followers, with ids from 2 on.
 func wellPlaced(places ...Place) (all []Follower) {
 	for i, p := range places {
-		all = append(all, Follower{ID: uint64(i + 2), Place: p, Fit: true, Match: 1, KeepsUp: true, Finds: Rating{Slow: true, Far: true}})
+		p.OldDoors = cmp.Or(p.OldDoors, p.Doors)
+		all = append(all, Follower{ID: uint64(i + 2), Place: p, Fit: true, Tried: true, Match: 1, KeepsUp: true, Finds: Rating{Slow: true, Far: true}})
 	}
 	return all
 }
@@ -45,6 +47,7 @@ func TestTheLeadGoesOnlyToABetterServer(t *testing.T) {
 		"more doors, but fewer sets":  {Leader{Place: Place{Doors: 3}}, wellPlaced(Place{Doors: 4, Lacks: []wire.SetID{1}}, Place{Doors: 3}), None, 0},
 		"the best zone lacks a door":  {Leader{Place: Place{Doors: 4, Rank: 1}}, wellPlaced(Place{Doors: 3}, third), None, 0},
 		"an entry fills its link":     {Leader{Place: Place{Doors: 3}, Carrying: true}, wellPlaced(Place{Doors: 4}, Place{Doors: 4}), None, 0},
+		"its further door is new":     {Leader{Place: Place{Doors: 3}}, wellPlaced(Place{Doors: 4, OldDoors: 3}, Place{Doors: 3}), None, 0},
 		"one has room":                {Leader{Place: full}, wellPlaced(tight, roomy), NoSpace, 3},
 		"most are full":               {Leader{Place: full}, wellPlaced(full, roomy), None, 0},
 		"the best zone":               {Leader{Place: third}, wellPlaced(second, Place{}), Misplaced, 3},
@@ -110,5 +113,40 @@ func TestTheLeadGoesLastToAServerThatHasFailedAsTheLeader(t *testing.T) {
 	others[0].GaveWayAt = time.Second
 	if _, to, _ := new(Judge).firstMove(Leader{Place: Place{Doors: 3}}, others, time.Minute); to != others[1].ID {
 		t.Errorf("it went to server %d", to)
+	}
+}
+
+// moveAfter returns how long a leader that is as given at each time goes on, up to a minute.
+func (j *Judge) moveAfter(from time.Duration, others []Follower, leader func(since time.Duration) Leader) (since time.Duration) {
+	for j.Begin(from); since < time.Minute; since += 100 * ms {
+		if cause, _ := j.Decide(leader(since), others, from+since); cause != None {
+			break
+		}
+	}
+	return since
+}
+
+func TestALeaderThatLacksADoorGivesWayBetweenTwoLargeEntries(t *testing.T) {
+	took := new(Judge).moveAfter(0, wellPlaced(Place{Doors: 4}, Place{Doors: 4}), func(since time.Duration) Leader {
+		return Leader{Place: Place{Doors: 3}, Carrying: since/time.Second%2 == 1}
+	})
+	if took != 4*time.Second {
+		t.Errorf("it led on for %v", took)
+	}
+}
+
+func TestMovesThatWereInVainDoNotHoldUpOneForANewFault(t *testing.T) {
+	const faultAt = 15 * time.Second
+	for name, doors := range map[string][2]int{"the old fault is over": {6, 5}, "it lasts": {5, 3}} {
+		var j Judge
+		var now time.Duration
+		others := wellPlaced(Place{Doors: 6}, Place{Doors: 6})
+		for range 4 {
+			_, _, now = j.firstMove(Leader{Place: Place{Doors: 5}}, others, now)
+		}
+		took := j.moveAfter(now, others, func(since time.Duration) Leader { return Leader{Place: Place{Doors: doors[oneIf(since > faultAt)]}} })
+		if took != faultAt+lasting {
+			t.Errorf("%s: it led on for %v", name, took-faultAt)
+		}
 	}
 }

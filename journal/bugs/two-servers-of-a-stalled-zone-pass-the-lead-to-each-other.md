@@ -20,8 +20,8 @@ The leader now says why it gives way before it resigns. After a stall, each foll
 abstains for 3 s too. They are a minority, or the entries would have been committed. A server may always refrain from campaigning,
 so no rule of safety changed.
 
-On real processes the longest append took 9.3 s. The first leader handed over to its neighbour before it counted as stalled, and
-the neighbour then stepped down.
+On real processes a sound server led after about 6 s. The longest append took 10 s, since its client then tried both doors of the
+faulty zone.
 
 ## Cost
 

@@ -126,7 +126,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 	case KindAppended:
 		c.fromFollower(&m)
 	case KindHeartbeatReply:
-		c.peer(m.From).stranded, c.peer(m.From).doors = m.Hint, int(m.Matched)
+		c.peer(m.From).stranded, c.peer(m.From).doors = m.Hint, m.Matched
 		c.handover.progress.takePieces(c, &m)
 		c.fromFollower(&m)
 	case KindPreVote, KindVote:
@@ -166,6 +166,8 @@ func (c *Core) Step(m Message, now clock.Instant) {
 		c.supply(&m)
 	case KindSupply:
 		c.repair.takeSupply(c, &m)
+	case KindTry, KindLarge, KindLargeReply, KindTried:
+		c.stepTrial(&m)
 	case KindProbe:
 		c.speed.takeProbe(c, &m)
 	case KindProbeReply:
@@ -216,7 +218,8 @@ func (c *Core) send(m Message) {
 		m.Snapshot = c.snapshot.index
 	}
 	if m.Kind == KindHeartbeatReply {
-		m.Hint, m.Beat, m.Matched = c.repair.stranded, c.peer(m.To).arriving, uint64(c.handover.places[c.id].Doors)
+		place := c.handover.places[c.id]
+		m.Hint, m.Beat, m.Matched = c.repair.stranded, c.peer(m.To).arriving, uint64(place.OldDoors)<<32|uint64(place.Doors)
 	}
 	if !c.sure() {
 		m.Nonce = c.nonce
@@ -402,11 +405,12 @@ type peer struct {
 	incarnation   uint64
 	unsure, unfit bool
 	stranded      uint64 // as in its repair
-	// doors and gaveWayAt are as in health.Follower.
-	doors     int
+	// doors is as in its last KindHeartbeatReply, and gaveWayAt as in health.Follower.
+	doors     uint64
 	gaveWayAt time.Duration
 	// leaderlessAt is when it last showed that it had no leader.
 	leaderlessAt clock.Instant
+	trial        trial
 	// arriving is how far the latest large append from it has come, and taken how far the latest to it has.
 	arriving, taken uint64
 	// campaignedWith is where its log ended when it last asked for a vote.

@@ -78,7 +78,9 @@ func (h *handover) tick(c *Core) {
 	if c.writer.stuck(c) { // a disk is only the trouble if another has synced what this one has not
 		self.Synced = c.writer.synced
 	}
-	switch cause, to := h.judge.Decide(self, c.followers(), c.time.age); {
+	followers := c.followers()
+	c.askForTrials(self, followers)
+	switch cause, to := h.judge.Decide(self, followers, c.time.age); {
 	case cause == health.Stalled:
 		h.cause, h.gaveUpAt, h.abstainUntil = cause, c.time.age, c.time.age+abstainFor
 		c.stepDown(cause.String())
@@ -114,9 +116,9 @@ func (h *handover) heard(c *Core, m *Message) {
 func (c *Core) followers() (all []health.Follower) {
 	for _, id := range c.otherVoters() {
 		p, place := &c.peer(id).speed, c.handover.places[id]
-		place.Doors = c.peer(id).doors
+		place.Doors, place.OldDoors = int(uint32(c.peer(id).doors)), int(c.peer(id).doors>>32)
 		all = append(all, health.Follower{ID: id, Place: place, Fit: c.eligible(id), Match: c.match(id), KeepsUp: c.keepsUp(id),
-			Busy: p.busy, GaveWayAt: c.peer(id).gaveWayAt, Rating: p.ours, Finds: p.theirs})
+			Busy: p.busy, Tried: c.time.age < c.peer(id).trial.passedUntil, GaveWayAt: c.peer(id).gaveWayAt, Rating: p.ours, Finds: p.theirs})
 	}
 	return all
 }

@@ -23,7 +23,7 @@ const (
 	KindHeartbeat
 	// KindHeartbeatReply has in Hint a damaged entry that the sender cannot repair or drop, or zero.
 	// Beat is how many bytes of the latest large append had come when that was last seen unfinished.
-	// Matched is the sender's health.Place.Doors.
+	// Matched is the sender's health.Place.Doors and, above its 32 bits, OldDoors.
 	KindHeartbeatReply
 	KindPreVote
 	KindPreVoteReply
@@ -69,6 +69,11 @@ const (
 	KindRefusal
 	// KindPing, from version 6, asks for one byte back on the connection that carried it. The Core never sees it.
 	KindPing
+	// These four, from version 6, are the steps of a trial. See trial.go.
+	KindTry
+	KindLarge
+	KindLargeReply
+	KindTried
 	endOfKinds
 )
 
@@ -124,7 +129,7 @@ type Message struct {
 // Bulk reports whether the message belongs on the connection for entries. The others never wait
 // behind those. The answer to a probe does, to show how long entries take.
 func (m *Message) Bulk() bool {
-	return m.Kind == KindAppend || m.Kind == KindSupply || m.Kind == KindProbeReply
+	return m.Kind == KindAppend || m.Kind == KindSupply || m.Kind == KindProbeReply || m.Kind == KindLarge
 }
 
 func (m *Message) position() position { return position{m.Index, m.LogTerm} }

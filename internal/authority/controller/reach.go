@@ -14,6 +14,8 @@ import (
 const (
 	// A node says twice a second which updates of the ledger it has taken. undeliveredBeats also leaves time to dial it.
 	undeliveredBeats = 25
+	// The status waits longer, since a node that falls silent counts as answering until its poll has timed out.
+	blameBeats = undeliveredBeats + 10
 	// A node that left a read unanswered counts as silent for at least so many beats, since a small probe may pass where pages do not.
 	silentBeats = 20
 )
@@ -24,7 +26,13 @@ type delivery struct {
 	offered, taken uint64
 	beat           int64
 
-	stuckBeats atomic.Int64
+	// stuckBeats counts the beats of the standstill, and blamedBeats those of them in which the node answered its polls.
+	stuckBeats, blamedBeats atomic.Int64
+}
+
+func (d *delivery) restart() {
+	d.stuckBeats.Store(0)
+	d.blamedBeats.Store(0)
 }
 
 func (n *Node) measureDelivery(now int64) {
@@ -34,9 +42,12 @@ func (n *Node) measureDelivery(now int64) {
 	}
 	offered, taken := n.remote.LedgerProgress()
 	if taken != d.taken {
-		d.stuckBeats.Store(0)
+		d.restart()
 	} else if offered != d.offered {
 		d.stuckBeats.Add(1)
+		if report := n.report.Load(); report != nil && report.NodeReport != nil {
+			d.blamedBeats.Add(1)
+		}
 	}
 	d.offered, d.taken, d.beat = offered, taken, now
 }
@@ -63,7 +74,7 @@ func (c *Controller) unserved(views []sets.View, reports map[uint64]sets.Report)
 // describeDeliveries gives a reason for each node that answers the leader's polls, and yet does not get its ledger.
 func (c *Controller) describeDeliveries(reports map[uint64]sets.Report) (reasons []string) {
 	for _, n := range *c.managed.Load() {
-		if reports[n.id].NodeReport != nil && !n.getsLedger() {
+		if reports[n.id].NodeReport != nil && n.delivery.blamedBeats.Load() >= blameBeats {
 			reasons = append(reasons, fmt.Sprintf("storage node %d: does not hear from the leader which appends were accepted, and so cannot serve new events: "+
 				"check the network from server %d for lost large packets and refused connections", n.id, c.cfg.ID))
 		}

@@ -92,7 +92,7 @@ func (c *Controller) watchNode(s *RaftView, n *Node, m *pb.SetMember, isServer b
 	n.report.Store(nil)
 	n.timedOut.Store(false)
 	n.polled.Store(false)
-	n.delivery.stuckBeats.Store(0)
+	n.delivery.restart()
 	n.speed.meter = health.Meter{}
 	ctx, cancel := context.WithCancel(s.Ctx)
 	stop := context.AfterFunc(n.ctx, cancel)

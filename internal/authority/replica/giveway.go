@@ -64,7 +64,7 @@ func (r *Replica) places(p controller.Placement) map[uint64]health.Place {
 		}
 	}
 	if r.versions().Current() >= version.V6 { // or else some servers may not say
-		own.Doors = r.servedDoors()
+		own.Doors, own.OldDoors = r.servedDoors()
 	}
 	places[r.cfg.ID] = own
 	return places

@@ -1,14 +1,19 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 )
 
-// A door counts as served for so many beats after its link last worked. So one that only has to dial again is back
-// before the lead would move.
-const servedBeats = 15
+const (
+	// A door counts as served for so many beats after its link last worked. So one that only has to dial again is back
+	// before the lead would move.
+	servedBeats = 15
+	// A door whose link is this old has had the time to dial the farthest server too.
+	oldBeats = 30
+)
 
 // service says when a door's link last worked in both directions. Only its reader writes it.
 type service struct {
@@ -16,6 +21,7 @@ type service struct {
 	// deafUntil is set while the door says that it does not hear this server. If that lasted longer, it would hang up.
 	deafUntil int64
 	until     atomic.Int64
+	old       atomic.Bool
 }
 
 func (s *service) noteProbe(p wire.LinkProbe, now int64) {
@@ -29,17 +35,32 @@ func (s *service) noteProbe(p wire.LinkProbe, now int64) {
 func (s *service) noteArrival(now int64) {
 	if now >= s.deafUntil && now-s.began > quietBeats {
 		s.until.Store(now + servedBeats)
+		s.old.Store(now-s.began >= oldBeats)
 	}
 }
 
 // servedDoors counts the gateways and the servers' doors, its own too, whose links to this server work.
-func (r *Replica) servedDoors() (n int) {
+func (r *Replica) servedDoors() (all, old int) {
 	r.doors.mu.RLock()
 	defer r.doors.mu.RUnlock()
 	for _, l := range r.doors.links {
 		if r.beats.Load() < l.service.until.Load() && (l.server == r.cfg.ID || r.doorAddr(l) != "") {
-			n++
+			if all++; l.service.old.Load() {
+				old++
+			}
 		}
 	}
-	return n
+	return all, old
+}
+
+// gatewaysToTell leaves a follower's new gateways out of its status, since they may still be dialling the leader. It needs d.mu.
+func (d *doors) gatewaysToTell(follows bool) []string {
+	return slices.DeleteFunc(d.gatewaysLocked(), func(addr string) bool {
+		for _, l := range d.links {
+			if l.gateway == addr && l.service.old.Load() {
+				return false
+			}
+		}
+		return follows
+	})
 }

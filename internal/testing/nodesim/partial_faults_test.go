@@ -3,6 +3,7 @@ package nodesim
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -364,5 +365,42 @@ func TestADoorThatIsCutFromAQuietSetIsSoonLeft(t *testing.T) {
 		w.store(d, h.Lease)
 		// The leader calls the door slow after 1.4 s, and its clients spread their moves over a second.
 		w.assert(w.now()-began < 3*time.Second, "an append through the gateway took %v", w.now()-began)
+	})
+}
+
+func TestTheLeadDoesNotFollowAGatewayIntoAZoneWithAWrongMTU(t *testing.T) {
+	tellOfLinks(t, func(w *world, _ dice) {
+		ctx, servers, gateway := context.Background(), w.cluster.serversNow(), w.theGateway()
+		w.makeLeader(servers[2])
+		lease, err := w.cluster.connectTo(gateway).Acquire(ctx, "stuck")
+		w.must(err, "acquiring")
+		w.sleep(4 * time.Second)
+		zone, event := []*host{servers[0].host, gateway.host}, make([]byte, 3000)
+		w.wrongMTU(zone, w.hostsBut(zone...))
+		_, _ = rand.NewChaCha8([32]byte{}).Read(event)
+		w.must(lease.Send(ctx, nil, event), "sending")
+		for range 30 {
+			w.assert(w.statusAfter(300*time.Millisecond).Leader != servers[0].id, "the zone's server leads")
+		}
+	})
+}
+
+func TestRestartsNeitherMoveTheLeadNorHaveTheNetworkBlamed(t *testing.T) {
+	tellOfLinks(t, func(w *world, d dice) {
+		w.withASet(d)
+		nodes := w.oneOfEachKind()
+		w.makeLeader(nodes[2]) // far from the gateway
+		before := w.statusAfter(time.Second)
+		w.locked(func() { w.setup.RoundTrip = 100 * time.Millisecond })
+		for _, n := range []*node{nodes[0], nodes[3]} {
+			w.locked(func() { n.keptDown = true; n.kill(false) })
+			w.sleep(5 * time.Second)
+			w.locked(func() { n.keptDown = false })
+			for range 30 {
+				status := w.statusAfter(200 * time.Millisecond)
+				w.assert(status.Term == before.Term && !strings.Contains(fmt.Sprint(status.Reasons), "network"), "in term %d, the status says %q", status.Term, status.Reasons)
+			}
+			w.leader()
+		}
 	})
 }
