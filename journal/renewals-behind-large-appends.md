@@ -20,7 +20,7 @@ We traced each renewal through the client, the door and the leader, and found fi
 
 Ticks wait in the same log as renewals. So a session comes no nearer to its end while the log stands still, and only its worker does not know that.
 
-A renewal may be held up by at least 128 KiB of appends, for an eighth of the shortest lease beyond the quickest commit, or by a handover. The leader then
+A renewal may be held up by at least 128 KiB of appends, for an eighth of [its own lease](bugs/time-left-shortens-long-leases-and-run-kills-its-command.md) beyond the quickest commit, or by a handover. The leader then
 answers it from the state that it has applied, and leaves it in the log:
 
 1. When the renewal comes, the leader notes how much time its ticks can count up to that moment.
@@ -28,7 +28,7 @@ answers it from the state that it has applied, and leaves it in the log:
 3. The hold is the time from the noted moment to the session's deadline, less the drift, and never more than a full one.
 
 The answer relies on no commit, so it stays true if the renewal is lost with its leader. A revoke that is not yet applied waits for a deadline
-that is no earlier. `models/lease.pml` checks the arithmetic, and rejects a count from the last tick. No message, format or rule of apply changes.
+that is no earlier. `models/lease.pml` checks the arithmetic, and rejects a count from the last tick. No format or rule of apply changes.
 A session from before a vouch of version 4 is told to renew again, since apply would take the answer for one that the vouch had lost.
 
 | Option | Why not |

@@ -17,7 +17,7 @@ func TestAHeldRenewalCountsAllTheTimeBeforeItThatIsNotApplied(t *testing.T) {
 	l.Next(0, false)
 	if _, is := l.Held(0); is {
 		t.Fatal("a renewal is held behind nothing")
-	} else if held, is := l.Held(clock.Instant(50 * ms)); !is || held.Patience != 0 {
+	} else if held, is := l.Held(clock.Instant(50 * ms)); !is || held.Patience(time.Second) != 0 {
 		t.Fatal("a renewal waits for a leader that takes no entries")
 	}
 	l.Add(wire.KindAppends, make([]byte, 1<<20))

@@ -106,7 +106,7 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
 		return fmt.Errorf("the leader has no room for an entry of kind %d", e.Kind)
 	case e.Kind == wire.KindRenewals:
 		if held, is := l.lanes.Held(r.cfg.Clock.Now()); is {
-			r.cfg.Clock.AfterFunc(held.Patience, func() { r.tellTimeLeft(term, entry, held) })
+			r.cfg.Clock.AfterFunc(held.Patience(held.ShortestLease), func() { r.answerEarly(term, entry, held) })
 		}
 	}
 	return nil

@@ -13,7 +13,7 @@ func TestTheTimeLeftEndsBeforeTheSessionDoes(t *testing.T) {
 		r := newRig(t)
 		id := r.must(&pb.OpenSessionRequest{Secret: 1, LeaseMs: 1000}).GetUpdate().GetSession()
 		renewal := []*pb.Request{{Body: &pb.Request_Renew{Renew: &pb.RenewRequest{Session: id, Number: 1}}}}
-		s, hold := r.m.bySecret[1], time.Duration(r.m.TimeLeft(renewal, uncounted)[0].GetUpdate().GetHoldMs())*time.Millisecond
+		s, hold := r.m.bySecret[1], time.Duration(r.m.TimeLeft(renewal, uncounted, time.Minute)[0].GetUpdate().GetHoldMs())*time.Millisecond
 		lasted := -uncounted
 		for ; !s.ended; lasted += time.Millisecond {
 			r.apply(wire.TickEntry(time.Millisecond))
@@ -22,7 +22,7 @@ func TestTheTimeLeftEndsBeforeTheSessionDoes(t *testing.T) {
 		if safe := min(max(lasted, 0)*9/11, 900*time.Millisecond); hold > safe || hold < safe-2*time.Millisecond {
 			t.Errorf("with %v uncounted, the session lasted %v, and its worker was given %v", uncounted, lasted, hold)
 		}
-		if answer := r.m.TimeLeft(renewal, 0)[0]; answer.GetError().GetCode() != pb.Code_CODE_SESSION_ENDED {
+		if answer := r.m.TimeLeft(renewal, 0, time.Minute)[0]; answer.GetError().GetCode() != pb.Code_CODE_SESSION_ENDED {
 			t.Errorf("after its end, the answer is %v", answer)
 		}
 	}

@@ -1,8 +1,10 @@
 package upstream
 
 import (
+	"bytes"
 	"fmt"
 	"net"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -49,10 +51,11 @@ type clientQueue struct {
 }
 
 type command struct {
-	request *pb.Request
-	reply   Reply
-	size    int
-	renewer renewer // only in a RenewalQueue
+	request  *pb.Request
+	reply    Reply
+	size     int
+	renewer  renewer // only in a RenewalQueue
+	answered atomic.Bool
 }
 
 func newCommandQueue(u *Upstream, kind wire.Kind) *CommandQueue {
@@ -122,6 +125,7 @@ type commandBundle struct {
 	queue    *CommandQueue
 	commands []*command
 	size     int
+	answered atomic.Bool
 }
 
 func (q *CommandQueue) sendEntry() []*command {
@@ -140,25 +144,46 @@ func (q *CommandQueue) sendEntry() []*command {
 	return b.commands
 }
 
-// Answered implements Bundle. It splits a coded pb.Responses without decoding the responses.
-func (b *commandBundle) Answered(responses []byte) error {
-	q, commands := b.queue, b.commands
-	q.mu.Lock()
-	q.inFlight -= b.size
-	q.next()
-	q.mu.Unlock()
+var awaitsCommit = wire.AppendMessage(nil, wire.AwaitsCommit)
 
-	var err error
-	for _, c := range commands {
-		_, _, tag := protowire.ConsumeTag(responses)
-		response, n := protowire.ConsumeBytes(responses[max(tag, 0):])
-		if tag < 0 || n < 0 {
-			err = fmt.Errorf("%w: too few responses for %d commands", wire.ErrGarbled, len(commands))
-			c.reply(wire.Failure(pb.Code_CODE_UNAVAILABLE, "the leader's answer was cut short"))
-			continue
+// nextResponse splits a coded pb.Responses without decoding the responses.
+func nextResponse(responses []byte) (response, rest []byte, ok bool) {
+	_, _, tag := protowire.ConsumeTag(responses)
+	response, n := protowire.ConsumeBytes(responses[max(tag, 0):])
+	if tag < 0 || n < 0 {
+		return nil, nil, false
+	}
+	return response, responses[tag+n:], true
+}
+
+// isPartial reports whether an entry's results leave some of its renewals to later ones.
+func isPartial(b Bundle, results []byte) bool {
+	var response []byte
+	for _, more := b.(*commandBundle); more; {
+		if response, results, more = nextResponse(results); bytes.Equal(response, awaitsCommit) {
+			return true
 		}
-		c.reply(response)
-		responses = responses[tag+n:]
+	}
+	return false
+}
+
+// Answered implements Bundle. The first results free the entry's room, even if they are partial.
+func (b *commandBundle) Answered(responses []byte) (err error) {
+	if q := b.queue; !b.answered.Swap(true) {
+		q.mu.Lock()
+		q.inFlight -= b.size
+		q.next()
+		q.mu.Unlock()
+	}
+	for _, c := range b.commands {
+		response, rest, ok := nextResponse(responses)
+		if responses = rest; !ok {
+			err = fmt.Errorf("%w: too few responses for %d commands", wire.ErrGarbled, len(b.commands))
+			response = wire.Failure(pb.Code_CODE_UNAVAILABLE, "the leader's answer was cut short")
+		}
+		if !bytes.Equal(response, awaitsCommit) && !c.answered.Swap(true) {
+			c.reply(response)
+		}
 	}
 	return err
 }

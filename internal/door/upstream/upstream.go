@@ -161,7 +161,9 @@ func (u *Upstream) onResults(from *link, body []byte) error {
 		return nil
 	}
 	b := u.inFlight[i].bundle
-	u.inFlight = slices.Delete(u.inFlight, i, i+1)
+	if !isPartial(b, results) {
+		u.inFlight = slices.Delete(u.inFlight, i, i+1)
+	}
 	u.mu.Unlock()
 	return b.Answered(results)
 }

@@ -101,3 +101,7 @@ func (f field) numberIn(message []byte) (n uint64) {
 	}
 	return n
 }
+
+// AwaitsCommit is a leader's early response to a renewal that it will answer later, when it answers others of the same entry.
+// A door of release 0.5.0 passes it on, and its client then renews again.
+var AwaitsCommit = pb.Failure(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the renewal has yet to be committed"))

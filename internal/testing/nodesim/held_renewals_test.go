@@ -11,8 +11,7 @@ import (
 )
 
 // clogLog slows the links to the followers to under 2 MB/s, and begins an append of 3 MB. The channel gets its outcome.
-func (w *world) clogLog(d dice, leader *node) <-chan error {
-	l := w.acquire(w.cluster.connectTo(leader), namedShards[0], time.Minute)
+func (w *world) clogLog(d dice, leader *node, l *driftproof.Lease) <-chan error {
 	w.locked(func() {
 		for _, n := range w.cluster.servers() {
 			if n != leader {
@@ -32,7 +31,7 @@ func TestALargeAppendOnThinLinksSuspendsNoLease(t *testing.T) {
 	tell(t, func(w *world, d dice) {
 		leader := w.leader()
 		l := w.acquire(w.cluster.connectTo(leader), probeShard, time.Second)
-		stored, began := w.clogLog(d, leader), w.now()
+		stored, began := w.clogLog(d, leader, w.acquire(w.cluster.connectTo(leader), namedShards[0], time.Minute)), w.now()
 		w.within("the large append", func() {
 			for ; len(stored) == 0; w.sleep(time.Millisecond) {
 				w.assert(l.Held(), "the lease is suspended %v after the append began", w.now()-began)
@@ -47,7 +46,7 @@ func TestALeaderThatIsCutOffBehindALargeAppendKeepsNoLease(t *testing.T) {
 	tell(t, func(w *world, d dice) {
 		leader := w.leader()
 		l := w.acquire(w.cluster.connectTo(leader), probeShard, time.Second)
-		w.clogLog(d, leader)
+		w.clogLog(d, leader, w.acquire(w.cluster.connectTo(leader), namedShards[0], time.Minute))
 		w.sleep(500 * time.Millisecond)
 		for _, n := range w.cluster.serversNow() {
 			if n != leader {
@@ -95,4 +94,28 @@ func TestKnownBugALeaseOfAFewRoundTripsIsSuspended(t *testing.T) {
 		t.Skip("each run failed as expected")
 	}
 	knownbug.Expect(t, suspended.Load(), "a lease of 1 s is suspended with 200 ms between zones")
+}
+
+func TestAShortLeaseDoesNotShortenTheHoldsOfLongOnes(t *testing.T) {
+	tell(t, func(w *world, d dice) {
+		const lease = 30 * time.Second
+		leader := w.leader()
+		c := w.cluster.connectTo(leader)
+		short := w.acquire(c, probeShard, time.Second)
+		for range 20 { // so that the long lease's renewal shares its entry
+			_, err := c.NewSession(context.Background(), driftproof.SessionConfig{Lease: time.Second})
+			w.must(err, "opening a session")
+		}
+		long := w.acquire(c, namedShards[1], lease)
+		large := w.acquire(w.cluster.connectTo(leader), namedShards[0], time.Minute)
+		w.sleep(lease/4 - time.Second)
+		for stored, before := w.clogLog(d, leader, large), long.Remaining(); long.Remaining() <= before; {
+			if before = long.Remaining(); len(stored) > 0 {
+				stored = w.clogLog(d, leader, large)
+			}
+			w.assert(short.Held(), "the short lease is suspended")
+			w.sleep(time.Millisecond)
+		}
+		w.assert(long.Remaining() > lease*3/4, "a renewal left only %v", long.Remaining())
+	})
 }
