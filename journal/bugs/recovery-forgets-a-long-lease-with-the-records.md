@@ -29,4 +29,4 @@ The operators of the simulation and of the audit now give the flag.
 
 ## Test
 
-`TestARecoveryWaitsForALeaseThatNoServerRemembers` in `internal/testing/nodesim`. In `TestARecoveryHeedsTheRecordOfAServerWithNoData`, the servers now keep their witnesses, so that their memory still decides.
+`TestARecoveryWaitsForALeaseThatNoServerRemembers` in `internal/testing/nodesim`, and `TestAFolderThatWasOnlyFoundedKnowsNoLeaseAfterAReboot` in `internal/authority/replica`. In `TestARecoveryHeedsTheRecordOfAServerWithNoData`, the servers now keep their witnesses, so that their memory still decides.

@@ -101,7 +101,8 @@ var anyLease = &pb.Recovery{KnownLeaseMs: uint32(wire.MaxLease.Milliseconds())}
 func (r *Replica) recalledForVouch() *pb.Recovery {
 	forgetful := r.epochs.halt.unwitnessed.Load() && r.epochs.halt.unproven.Load()
 	_, _ = r.view(func(m *state.Machine) error {
-		forgetful = forgetful || m.Halted() != nil
+		// A folder that was only founded needs no witness to start, though it may be an old image.
+		forgetful = forgetful || m.Halted() != nil || len(m.Epochs()) == 0 && r.epochs.witnessed == nil
 		return nil
 	})
 	if forgetful {

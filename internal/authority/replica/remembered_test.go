@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/sys/wake"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 type unreadableRecord struct{ disk.FS }
@@ -23,5 +24,12 @@ func TestAFailedReadOfTheOnlyTokenFloorStopsTheStart(t *testing.T) {
 	}
 	if err := errors.Join(writeRemembered(r.cfg.Witness, &pb.Recovery{TokenFloor: 9}), r.loadRemembered()); err != nil {
 		t.Errorf("with a copy beside the witness, the start gave %v", err)
+	}
+}
+
+func TestAFolderThatWasOnlyFoundedKnowsNoLeaseAfterAReboot(t *testing.T) {
+	r := startAs(t, version.This(), version.V6, 3, true)
+	if got := r.recalledForVouch().GetKnownLeaseMs(); got != anyLease.GetKnownLeaseMs() {
+		t.Errorf("a recovery would wait for a lease of %d ms", got)
 	}
 }
