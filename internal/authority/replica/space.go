@@ -18,6 +18,8 @@ const (
 	// The log is cut short only if that frees this much, and as much as the snapshot takes.
 	worthFreeing = 16 << 20
 	freeEvery    = 500 * time.Millisecond
+	// The log is freed in segments of this size, so the last few appends may keep that much.
+	pinnedBytes = 64 << 20
 	// A server is not told of the others' disks, for which it keeps its log. But when those are full, appends
 	// stop. So it also cuts the log short after this many times freeEvery with no append.
 	quietRounds = 10
@@ -122,7 +124,9 @@ func (r *Replica) logCutter() func() {
 		if quiet++; r.space.appended.Load() != last {
 			last, quiet = r.space.appended.Load(), 0
 		}
-		if quiet >= quietRounds || r.diskFull() {
+		if quiet >= quietRounds && r.diskFull() && last > 0 {
+			r.cutLogIfWorthIt(max(last, pinnedBytes))
+		} else if quiet >= quietRounds || r.diskFull() {
 			r.cutLogIfWorthIt(last)
 		}
 	}

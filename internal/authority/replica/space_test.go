@@ -85,3 +85,15 @@ func TestEntriesWithNoAppendsHaveTheLogCutOnAFullDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullDiskHasItsLogCutForItsLastFewAppends(t *testing.T) {
+	r := new(Replica)
+	r.space.appended.Store(1 << 20)
+	round := r.logCutter()
+	for range quietRounds + 1 {
+		round()
+	}
+	if !r.space.freeLog.Load() {
+		t.Error("it wants no snapshot")
+	}
+}
