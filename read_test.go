@@ -1,6 +1,7 @@
 package driftproof
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -59,13 +60,15 @@ func TestAFollowFromNowAsksForNoEarlierEvent(t *testing.T) {
 	for e, err := range readPages("s", ReadOptions{FromNow: true, Follow: true}, func(r *pb.ReadRequest) (*pb.ReadResponse, error) {
 		switch {
 		case r.From < 8:
-			return nil, io.ErrUnexpectedEOF // they are in an archive that is down
-		case r.From == 8:
-			return &pb.ReadResponse{Events: []*pb.Event{{Seq: 8}}, Next: 9, End: 9}, nil
+			return nil, errors.New("that event is in an archive that is down")
+		case r.WaitMs > 0 && r.Mark != "real":
+			return nil, errors.New("it waits with a mark that would pass a recovery")
 		case r.WaitMs > 0:
-			return nil, io.ErrNoProgress
+			return &pb.ReadResponse{Events: []*pb.Event{{Seq: 8}}, Next: 9, End: 9}, nil
+		case r.From == 8:
+			return &pb.ReadResponse{Next: 8, End: 8, Mark: "real"}, nil
 		}
-		return &pb.ReadResponse{Next: r.From, End: 8}, nil
+		return &pb.ReadResponse{Next: r.From, End: 8, Mark: r.Mark}, nil
 	}) {
 		if err != nil || e.Seq != 8 {
 			t.Fatalf("got event %d, %v", e.Seq, err)

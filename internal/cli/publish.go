@@ -63,6 +63,8 @@ func (c publishCmd) report(a *app, client *driftproof.Client, producer *driftpro
 		return fmt.Errorf("%w\nA recovery has lost all the lines, or the inbox was deleted. Give the same input again, as in its first run", err)
 	case err == nil && latest.Next() < end:
 		return fmt.Errorf("a recovery has lost this producer's lines from %d on, or the inbox was deleted: %s", latest.Next(), again)
+	case err != nil && ctx.Err() == nil && !errors.Is(err, driftproof.ErrForgotten) && end > first:
+		return fmt.Errorf("%w\nThe first %d lines were confirmed, but a recovery or a restore may have lost them. To be sure, %s", cmp.Or(failure, err), end-first, again)
 	case errors.Is(failure, driftproof.ErrConflict):
 		return fmt.Errorf("%w\nIf a recovery has lost lines, %s", failure, again)
 	case errors.Is(failure, driftproof.ErrForgotten):

@@ -118,3 +118,31 @@ func TestAPublishWhoseInputEndsAfterARecoveryCountsNoLostLine(t *testing.T) {
 		check(t, contains(fmt.Sprint(cmd.Stderr), "recovery has lost"))
 	}
 }
+
+// A recovery that loses the lines can lose the key too.
+func TestAPublishThatMayNotCheckItsLinesFails(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Servers: 1})
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	as := func(key string, args ...string) *exec.Cmd {
+		cmd := c.command(args...)
+		cmd.Env = append(cmd.Env, "DRIFTPROOF_KEY="+key)
+		return cmd
+	}
+	create := func(by, role string) string {
+		secret, err := as(by, "key", "create", role, "--role", role).Output()
+		check(t, err)
+		return strings.TrimSpace(string(secret))
+	}
+	admin := create("", "admin")
+	publish := as(create(admin, "write"), "publish", "in")
+	input, err := publish.StdinPipe()
+	publish.Stderr = new(strings.Builder)
+	check(t, errors.Join(err, publish.Start()))
+	t.Cleanup(func() { _ = publish.Process.Kill() })
+	_, _ = io.WriteString(input, "parcel\n")
+	eventually(t, func() error { return contains(succeeds(t, as(admin, "read", "in/0")), "parcel") })
+	succeeds(t, as(admin, "key", "revoke", "2"))
+	_ = errors.Join(input.Close(), publish.Wait())
+	check(t, contains(fmt.Sprint(publish.Stderr), "give the same input again"))
+}
