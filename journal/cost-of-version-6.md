@@ -16,3 +16,22 @@ Three runs cannot tell the waits or the CPU apart. The fleet takes about a secon
 The likeliest cause is that large answers now wait for their share of memory, but no profile was taken.
 
 This scenario has no faults and no distant readers. Each file in [`bugs`](bugs) names the other costs of its fix.
+
+## During failures
+
+Three scenarios ran with TLS on release 0.5.0 and on 28ab36b2 in turn, three times each, on the same kind of machine. No run broke a promise or lost a healthy lease.
+Each had the same number of elections in all six runs. The waits are those of healthy workers.
+
+| Scenario | Figure | 0.5.0 | 28ab36b2 |
+| --- | --- | --- | --- |
+| `leader-dies` | Steal time, % | 13.7, 0.12, 0.13 | 0.04, 0.04, 0.04 |
+| | 99th percentile, ms | 3,383, 116, 103 | 71, 86, 96 |
+| | Longest wait, ms | 10,355, 421, 440 | 697, 408, 502 |
+| `region-dies` | Steal time, % | 6.6, 0.08, 0.05 | 0.08, 0.03, 0.03 |
+| | 99th percentile, ms | 250, 440, 664 | 288, 195, 199 |
+| | Longest wait, ms | 850, 851, 1,263 | 912, 797, 828 |
+| `doors-fail` | Steal time, % | 0.13, 0.05, 0.05 | 0.05, 0.85, 1.0 |
+| | 99th percentile, ms | 317, 109, 176 | 76, 139, 204 |
+| | Longest wait, ms | 2,495, 1,025, 1,314 | 1,087, 1,380, 1,858 |
+
+These runs show no cost. `doors-fail` misses its bound of 1 s in all six, and `leader-dies` missed its bounds in the run with 13.7% steal.
