@@ -27,3 +27,6 @@ The first reads after a cut wait about 1.6 s. A new field in the topology, which
 ## Test
 
 `TestNeitherReadsNorTheLeadGoToAServerThatCannotReachASet` in `internal/testing/nodesim`.
+
+A first version needed a server that could read every set, and so did nothing while another set was down. That case has
+`TestQueriesAvoidAServerThatLacksASetEvenWhileAnotherSetIsDown` in `internal/door/upstream`.

@@ -79,7 +79,9 @@ func (l *link) ready() bool {
 	return l.takesQueries() && l.topology.GetServing() && !l.topology.GetLagging()
 }
 
-func (l *link) readsAllSets() bool { return len(l.topology.GetUnreadableSets()) == 0 }
+func (l *link) readsMoreSets(than *pb.Topology) bool {
+	return len(l.topology.GetUnreadableSets()) < len(than.GetUnreadableSets()) && l.ready()
+}
 
 // outboxFor returns the connection that an entry takes.
 func (l *link) outboxFor(entry []byte) *wire.Outbox {

@@ -50,14 +50,13 @@ func (u *Upstream) pick(r route, tried []*link) (*link, *wire.Outbox) {
 	u.turn++
 	var best *link
 	bestRank := 0
-	// One that cannot read a set would keep a query for seconds, while the others may only have refused it for a moment.
-	choosy := r.allowsAny() && slices.ContainsFunc(u.links, func(l *link) bool { return l.readsAllSets() && l.ready() })
 	for i := range u.links {
 		l := u.links[(i+u.turn)%len(u.links)]
 		if !l.takesQueries() || slices.Contains(tried, l) || (r.leader && l != u.leader) || (r.server != 0 && l.id != r.server) || (r.current && u.hasLeft(l.topology)) {
 			continue
 		}
-		if choosy && !l.readsAllSets() {
+		// One that cannot read a set would keep a query for seconds, while the others may only have refused it for a moment.
+		if r.allowsAny() && slices.ContainsFunc(u.links, func(other *link) bool { return other.readsMoreSets(l.topology) }) {
 			continue
 		}
 		rank := 1 + 8*(transport.MostRemote-u.cfg.Net.Remoteness(l.id, l.zone))
@@ -93,6 +92,6 @@ func (u *Upstream) hasBetterServer(than *pb.Topology) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return slices.ContainsFunc(u.links, func(l *link) bool {
-		return l.ready() && (than.GetLagging() || len(than.GetUnreadableSets()) > 0 && l.readsAllSets())
+		return than.GetLagging() && l.ready() || l.readsMoreSets(than)
 	})
 }

@@ -104,3 +104,20 @@ func TestAFeedStaysWithItsServerUnlessThatLeadsOrLags(t *testing.T) {
 		t.Error("a page was to be confirmed by a server that never sent it")
 	}
 }
+
+func TestQueriesAvoidAServerThatLacksASetEvenWhileAnotherSetIsDown(t *testing.T) {
+	u, servers := start(t)
+	<-servers[1].Linked
+	worse := &pb.Topology{Term: 1, Serving: true, UnreadableSets: []uint32{1, 2}}
+	servers[0].Out.SendMessage(wire.TypeTopology, &pb.Topology{Term: 1, Leading: true, Serving: true, Members: servers.Members(), UnreadableSets: []uint32{1}})
+	servers[1].Out.SendMessage(wire.TypeTopology, worse)
+	doortest.Until(t, "the door has heard both", func() bool {
+		links := u.View().Links
+		return len(links[0].Topology.GetUnreadableSets())+len(links[1].Topology.GetUnreadableSets()) == 3
+	})
+	for range servers {
+		if l, _ := u.pick(route{}, nil); l.id != servers[0].Member.Id || !u.hasBetterServer(worse) {
+			t.Fatal("queries go to the server that lacks both sets, or stay there")
+		}
+	}
+}
