@@ -11,7 +11,9 @@ import (
 
 func main() {
 	startCluster(1)
-	each(600, 8, func(i int) { must(dial(driftproof.Config{Addrs: []string{door(4)}}).Acquire(bg, fmt.Sprint("idle/", i))) })
+	each(600, 8, func(i int) {
+		must(dial(driftproof.Config{Addrs: []string{door(4)}}).Acquire(bg, fmt.Sprint("idle/", i)))
+	})
 	lease := must(dial(driftproof.Config{Addrs: []string{door(4)}}).Acquire(bg, "s"))
 	timed := func() time.Duration {
 		began := time.Now()
