@@ -14,7 +14,7 @@ The recovery made the old stamp count as superseded, and the Go client answers t
 
 ## Fix
 
-From version 6 on, a trim or a seek to a cursor whose stamp is from before the recovery is refused for good. Other commands name no numbers, and are still sent again.
+From version 6 on, a trim or a seek to a cursor whose stamp is from before the recovery is refused for good. We thought that no other command names a number, but [a skip does](pending-skip-or-trim-passes-a-recovery.md).
 
 ## Cost
 

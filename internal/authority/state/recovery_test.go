@@ -1,6 +1,7 @@
 package state
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -41,5 +42,17 @@ func TestATrimFromBeforeARecoveryIsNotToBeSentAgain(t *testing.T) {
 	}
 	if failure := r.do(r.stamped(pending.GetTrim()))[0].GetError(); failure != nil {
 		t.Errorf("a new trim gave %v", failure)
+	}
+}
+
+func TestASkipFromBeforeARecoveryIsNotToBeSentAgain(t *testing.T) {
+	r := newRigWithEpoch(t)
+	r.must(&pb.ClusterVersion{Version: version.V6})
+	r.must(&pb.PoolSpec{Name: "p", Shards: 1})
+	r.must(&pb.PoolSpec{Name: "g", Shards: 1, Group: &pb.GroupSpec{Prefix: "p/"}})
+	pending := r.stamped(&pb.SkipRequest{Group: "g", What: &pb.SkipRequest_Event_{Event: &pb.SkipRequest_Event{Shard: "p/0", Seq: 1}}})
+	r.recover(nil)
+	if failure := r.do(pending)[0].GetError(); !strings.Contains(failure.GetMessage(), "recovered since") {
+		t.Errorf("the answer is %v", failure)
 	}
 }

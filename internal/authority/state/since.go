@@ -49,7 +49,7 @@ const (
 	distinctGroups   applyRule = version.V4 // a new group's "scans" and "scans*" differ
 	keyLimits        applyRule = version.V5 // a key may create only so many streams, and a revoked one leaves room for another
 	partsFollowPools applyRule = version.V6 // a seek or a skip takes turns with the deletion and the shrinking of its pool
-	lapsedTrims      applyRule = version.V6 // a trim or a seek to a cursor from before a recovery is refused, where its sender took a new stamp
+	lapsedTrims      applyRule = version.V6 // a trim, a skip of an event or a seek to a cursor from before a recovery is refused, where its sender took a new stamp
 
 	// Of inboxes.
 	runningSums applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent

@@ -133,7 +133,7 @@ func (m *Machine) inOrder(r *pb.Request, c adminCommand) (*pb.Response, error) {
 		return nil, err
 	}
 	// A client answers superseded with a new stamp, but these commands' numbers may now belong to other events.
-	if numbered := r.GetTrim() != nil || len(r.GetSeek().GetCursor()) > 0; numbered && m.has(lapsedTrims) && stamp <= m.epochs.Last().GetTokenFloor() {
+	if numbered := r.GetTrim() != nil || len(r.GetSeek().GetCursor()) > 0 || r.GetSkip().GetEvent() != nil; numbered && m.has(lapsedTrims) && stamp <= m.epochs.Last().GetTokenFloor() {
 		return nil, refused("the cluster has been recovered since this command was given, and it may or may not have taken effect: check the stream's events before you repeat it")
 	}
 	if !m.has(strictStamps) {
