@@ -15,6 +15,8 @@ network disk fails for a moment, and three bugs destroyed sound bytes for it. Th
 
 `disk.ReadAround` is the one function that finds such sectors.
 
+The simulation's seeds from 8,000,000 to 8,999,999 fail reads at random, on disks that the cluster can spare. The first 36 found nothing. The fixed set has none of them.
+
 ## Options that were not taken
 
 | Option | Why not |

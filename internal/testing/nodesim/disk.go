@@ -17,6 +17,9 @@ type drive struct {
 	*disk.Mem
 	// Until these times its syncs hang, its reads are slow, it is nearly full, and it fails every call.
 	hungUntil, slowUntil, tightUntil, brokenUntil time.Duration
+	// Until failingUntil, this share of its reads fails.
+	failingUntil time.Duration
+	failing      float64
 	// hung has every call wait. It is set by the call that springs the trap, if there is one.
 	hung bool
 	trap *trap
@@ -86,7 +89,7 @@ func (m mount) enter(a access, name string) error {
 		m.beforeChange()
 		m.p.awake()
 	}
-	if w.now() < d.brokenUntil {
+	if w.now() < d.brokenUntil || a == reading && w.now() < d.failingUntil && m.p.dice.chance(d.failing) {
 		return syscall.EIO
 	}
 	return nil

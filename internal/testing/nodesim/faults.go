@@ -67,6 +67,9 @@ func (s storm) rage() {
 			if n := s.victim(); s.chance(0.3) && slices.Contains(s.setup.Faults, "rollback") {
 				n.copyDisk()
 			}
+			if s.setup.FailsReads && s.chance(0.5) {
+				s.failReads()
+			}
 			for more := s.stormy.Err() == nil; more; more = s.chance(0.3) {
 				name := pick(s.dice, s.setup.Faults...)
 				s.notef("FAULT %s", name)
@@ -388,12 +391,24 @@ func (s storm) damage(n *node) {
 }
 
 // rot damages a disk under a running node, which may not notice before its next start.
-func (s storm) rot() {
+func (s storm) rot() { s.harmRunning(s.damage) }
+
+// failReads changes no byte. It still counts as harm, since a server that cannot read the end of its log gives that up.
+func (s storm) failReads() {
+	s.harmRunning(func(n *node) {
+		n.data.failing = pick(s.dice, 0.01, 0.1, 0.5)
+		if s.until("failing reads in "+n.name, &n.data.failingUntil); s.chance(0.5) {
+			n.crash(s.dice, false, func() {})
+		}
+	})
+}
+
+func (s storm) harmRunning(harm func(*node)) {
 	n := s.victim()
 	if !s.mayHarm(n) {
 		return
 	}
-	s.damage(n)
+	harm(n)
 	s.cluster.rotting++
 	s.lasting(func() {
 		s.cluster.rotting--

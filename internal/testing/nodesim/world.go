@@ -89,6 +89,8 @@ type setup struct {
 	Overlaps bool
 	// Relapses has the disks that know most go back after the faults, while one server lags.
 	Relapses bool
+	// FailsReads adds disks that fail some of their reads for a while. The seeds from 8,000,000 to 8,999,999 have it.
+	FailsReads bool
 	// Subjects gives most events one. Publishes adds an inbox and its producers.
 	Subjects, Publishes bool
 }
@@ -215,6 +217,7 @@ type world struct {
 func Run(seed uint64, roundTrip time.Duration, dir string, story io.Writer) error {
 	s := newSetup(newDice(seed, "setup"))
 	s.PathTrouble = []float64{0, 0.02, 0.1, 1}[seed/2%4]
+	s.FailsReads = seed/1_000_000 == 8
 	s.RoundTrip, s.NamedZones = roundTrip, roundTrip > 0 && seed%2 == 0
 	return simulate(seed, s, dir, story, (*world).play)
 }
