@@ -23,6 +23,8 @@ That alone freed nothing. A disk of 300 MB with 1.2 GB of appends showed one mor
 | Segments were freed only after a write had recorded the compaction, and the stuck write did not fit | A failed write is followed by one with no entries |
 | The log could not grow its segment, while the next lay ready | It moves on to that one |
 | That stranded the last free blocks in the old segment | They are freed |
+| Even that small write did not fit, in 3 of 43 runs of the test on busy cores | Once a disk has been short of space, each write takes that room with zeros |
+| In 1 of 120, the log had just moved to a segment with no block | It moves only if that room can be taken there |
 | Dropped segments were kept for reuse, so no snapshot fitted | Such a follower gives them up. Short ones are never kept on a full disk |
 | A follower that caught up filled its disk between two snapshots | On a full disk, one is due after 16 MiB, without waiting half a second |
 
@@ -30,8 +32,8 @@ Cutting windows early had been tried before, and failed. Resetting the log from 
 
 ## Cost
 
-A list of runs gains a field, which an earlier release leaves at 0. Those events have one copy fewer until the follower has room. A follower can free only what its last snapshot covers, and only while it is sure of its disk.
+A list of runs gains a field, which an earlier release leaves at 0. Those events have one copy fewer until the follower has room. A server whose disk has been short of space writes about 1 KB more with each write, until it restarts. A follower can free only what its last snapshot covers, and only while it is sure of its disk.
 
 ## Test
 
-`TestAFollowerWhoseLogFillsItsDiskGoesOnOnceItsPeersHaveSealed` in `internal/server`. `TestAWriteThatDoesNotFitStillRecordsACompaction` and `TestTheLogLeavesASegmentThatCannotGrowForOneThatIsPrepared` in `internal/authority/wal`.
+`TestAFollowerWhoseLogFillsItsDiskGoesOnOnceItsPeersHaveSealed` in `internal/server`. `TestAWriteThatDoesNotFitStillRecordsACompaction` and the three tests after it in `internal/authority/wal`.

@@ -292,6 +292,28 @@ func TestTheLogLeavesASegmentThatCannotGrowForOneThatIsPrepared(t *testing.T) {
 	wantLog(t, open(t, mem, tiny), want[:2])
 }
 
+func TestALogThatIsShortOfSpaceKeepsRoomForAWriteWithNoEntries(t *testing.T) {
+	mem := newDisk(1)
+	l := open(t, mem, Options{MinSegment: 16 << 10, MaxSegment: 16 << 10})
+	want := entries(1, 2, 1)
+	check(t, errors.Join(l.ReleaseSpace(), l.Save(State{Term: 1}, want)))
+	mem.SetFull(true)
+	check(t, l.Save(State{Term: 2}, nil))
+	mem.Crash()
+	wantLog(t, open(t, mem, tiny), want)
+}
+
+func TestALogThatIsShortOfSpaceDoesNotMoveToASegmentWithNoRoom(t *testing.T) {
+	mem := newDisk(1)
+	l := open(t, mem, Options{MinSegment: 16 << 10, MaxSegment: 16 << 10})
+	check(t, errors.Join(l.ReleaseSpace(), l.Save(State{Term: 1}, entries(1, 2, 1))))
+	mem.SetFull(true)
+	if err := l.Save(State{Term: 1}, entries(3, 90, 1)); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	check(t, l.Save(State{Term: 2}, nil))
+}
+
 func TestTheLogGoesOnInDroppedSegmentsWhenTheDiskIsFull(t *testing.T) {
 	mem := newDisk(1)
 	l := open(t, mem, tiny)

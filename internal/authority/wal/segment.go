@@ -168,6 +168,7 @@ func (l *Log) recycle() error {
 
 // ReleaseSpace gives the disk back all but the largest few of the dropped segments. It suits a full disk only.
 func (l *Log) ReleaseSpace() error {
+	l.cramped.Store(true)
 	l.maintaining.Lock()
 	defer l.maintaining.Unlock()
 	if err := l.Err(); err != nil {

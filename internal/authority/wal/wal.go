@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -88,6 +89,9 @@ type Options struct {
 // Log is the log and the snapshot in one folder. It is safe for concurrent use, and readers never
 // wait for a write to reach the disk.
 type Log struct {
+	// cramped says that the disk has been short of space.
+	cramped atomic.Bool
+
 	fs     disk.FS
 	drafts *disk.Drafts // of snapshots
 	opts   Options

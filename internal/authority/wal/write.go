@@ -34,10 +34,22 @@ func (l *Log) Save(state State, entries []Entry) error {
 		}
 	})
 	// Segments are freed only once a write has recorded their compaction. That alone may fit where these entries do not.
-	if errors.Is(err, syscall.ENOSPC) && s.terms.base > l.syncedBase {
+	if errors.Is(err, syscall.ENOSPC) && l.freesSegment(s.terms.base) {
 		return cmp.Or(l.commit(l.summary(), nil, func(place) {}), err)
 	}
 	return err
+}
+
+// freesSegment reports whether recording a base would make another segment obsolete.
+func (l *Log) freesSegment(base uint64) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range l.segments {
+		if l.active != nil && s.id < l.active.id && s.highest <= base && !l.obsolete(s) {
+			return true
+		}
+	}
+	return false
 }
 
 // Reset drops all entries, and lets the log go on after a snapshot that is already installed.
@@ -148,6 +160,12 @@ func (l *Log) roll(afterFailure bool) error {
 	if l.active != nil {
 		s := l.summary()
 		s.sealed = true
+		if l.cramped.Load() { // the room for a write with no entries must come along
+			room := make([]byte, sectorOffset(sectorsOfWrite(appendHeader(nil, s, nil), nil)))
+			if _, err := next.file.WriteAt(room, 0); errors.Is(err, syscall.ENOSPC) {
+				return fmt.Errorf("wal: free some space on the disk: %w", err)
+			}
+		}
 		if err := l.write(s, nil, func(place) {}); err != nil {
 			return err
 		} else if afterFailure {
@@ -181,6 +199,9 @@ func (l *Log) write(s summary, entries []Entry, publish func(place)) error {
 		header: uint32(len(l.header)), version: formatVersion, digest: crc32.Checksum(l.header, castagnoli),
 	}
 	l.buffer = encodeWrite(l.buffer, t, l.header, entries)
+	if len(entries) > 0 && l.cramped.Load() { // zeros take the room for the write that frees the log, or ends the segment
+		l.buffer = append(l.buffer, make([]byte, sectorOffset(sectorsOfWrite(l.header, nil)))...)
+	}
 	if _, err := l.active.file.WriteAt(l.buffer, sectorOffset(l.tail)); errors.Is(err, syscall.ENOSPC) {
 		return fmt.Errorf("wal: free some space on the disk: %w", err)
 	} else if err != nil {
