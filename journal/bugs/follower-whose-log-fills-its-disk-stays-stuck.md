@@ -30,6 +30,8 @@ That alone freed nothing. A disk of 300 MB with 1.2 GB of appends showed one mor
 
 Cutting windows early had been tried before, and failed. Resetting the log from the leader's snapshot would need no snapshot of the follower's own, but Raft would have to give up a write that it has begun.
 
+The trial passed with the first of these fixes, and fails with all of them. The follower then has no lag, but its disk of 380 MiB cannot hold two whole segments beside the reserve, so the status stays degraded. That depends on where in a segment the log ends. It is a known issue, and the trial is kept under a new name.
+
 ## Cost
 
 A list of runs gains a field, which an earlier release leaves at 0. Those events have one copy fewer until the follower has room. A server whose disk has been short of space writes about 1 KB more with each write, until it restarts. A follower can free only what its last snapshot covers, and only while it is sure of its disk.
