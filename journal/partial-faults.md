@@ -42,7 +42,7 @@ entry is on its way: at 1 Mbit/s, a first version handed over because the entry 
 A client with one door still waits while that door cannot reach a set. Only a relay of its bundles through a server would help,
 and that was not built.
 
-Appends still wait when the leader's zone can send but not receive. With 3,000 workers on five cores, the longest wait was 2.6 to
-3.0 s in three runs and 6.5 s in a fourth, against 1.6 and 2.5 s in two runs before these changes. The difference was not traced.
-A leader that steps down after 300 ms without a majority, instead of 750 ms, gave 1.6 and 2.0 s. That is still over the trial's
-bound, and would cause needless elections, so it was not kept.
+Appends still wait when the leader's zone can send but not receive. With 3,000 workers on five cores, the longest wait was 1.8 to
+6.5 s in eight runs, with a median of 3.0 s. Before these and other changes of the same day it was 1.6 to 3.7 s in six runs, with
+a median of 2.2 s. The difference was not traced. A leader that steps down after 300 ms without a majority, instead of 750 ms,
+gave 1.6 and 2.0 s. That is still over the trial's bound, and would cause needless elections, so it was not kept.
