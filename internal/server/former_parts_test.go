@@ -2,8 +2,10 @@ package server_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/local"
@@ -62,4 +64,31 @@ func TestAFormerNodesPartOfAMergedRunGivesItsEventsBack(t *testing.T) {
 			c.wantOnly("harmed", noise)
 		})
 	}
+}
+
+func TestTheLossOfAnObjectIsRefusedWhileAFormerNodeHasItsBundles(t *testing.T) {
+	objects := t.TempDir()
+	c := startWithWindows(t, archive.Folder{FS: disk.Dir(objects)}, 256<<10)
+	c.useStorageNodes()
+	former := c.holders[0]
+	c.stop(c.holders[1]) // so that an append needs the first node
+	c.check(c.write(10))
+	c.start(c.holders[1])
+	c.awaitHealth()
+	c.stop(former)
+	c.replaceDead(former)
+	c.seal(4)
+	for _, n := range c.holders {
+		c.until("the run is archived", func() bool { return len(c.files(n, "*-80e-*.index")) > 0 })
+	}
+	lost, err := filepath.Glob(filepath.Join(objects, "*-80e-*.run"))
+	c.check(errors.Join(err, os.Remove(lost[0])))
+	c.start(former)
+	c.until("the refusal names the bundles", func() bool {
+		loss, err := c.acceptLoss()
+		if err == nil {
+			t.Fatalf("it gave up %+v", loss)
+		}
+		return strings.Contains(err.Error(), "has bundles that may hold lost events")
+	})
 }

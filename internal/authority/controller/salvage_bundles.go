@@ -114,13 +114,20 @@ func (v *survey) unheld() (spans []run.Span) {
 func (v *survey) unplacedRequests(unheld []run.Span) iter.Seq2[query.Source, salvage.Holding] {
 	return func(yield func(query.Source, salvage.Holding) bool) {
 		for _, src := range v.sources {
-			request, needed := salvage.Holding{Object: salvage.BundlesUnplaced, Spans: unheld}, false
+			request, needed := salvage.Holding{Object: salvage.BundlesUnplaced, Spans: slices.Clone(unheld)}, false
 			for _, p := range v.lost {
 				if p.set == src.Set && !p.Bundle {
 					request.Verdicts, needed = append(request.Verdicts, p.Verdicts...), needed || !p.allSaved()
 				}
 			}
-			if needed && len(unheld) > 0 && !yield(src, request) {
+			for _, rw := range v.rewrites {
+				for _, span := range rw.lost {
+					if rw.set == src.Set && v.holes[span.Shard] != 0 && span.End > v.readable.firsts[span.Shard] {
+						request.Spans, needed = append(request.Spans, span), true
+					}
+				}
+			}
+			if request.Spans = run.Join(request.Spans); needed && len(request.Spans) > 0 && !yield(src, request) {
 				return
 			}
 		}
