@@ -32,11 +32,16 @@ func TestOnlyTheServersThatInitWasGivenCanFoundItsCluster(t *testing.T) {
 
 // Nothing here listens or dials.
 func TestALoneFounderMustSayThatItIsAlone(t *testing.T) {
+	t.Run("on loopback", func(t *testing.T) { foundAlone(t, "%[1]d=127.0.0.1:745%[1]d,127.0.0.1:740%[1]d") })
+	t.Run("beyond it", func(t *testing.T) { foundAlone(t, "%[1]d=db%[1]d.invalid:7450,db%[1]d.invalid:7400") })
+}
+
+func foundAlone(t *testing.T, memberFormat string) {
 	s := newShell(t)
 	found := func(cluster string, id, members int) *command {
 		args := []string{"found", "--cluster", cluster, "--id", fmt.Sprint(id), "--dir", fmt.Sprint("data", id)}
 		for m := 1; m <= members; m++ {
-			args = append(args, "--member", fmt.Sprintf("%[1]d=127.0.0.1:745%[1]d,127.0.0.1:740%[1]d", m))
+			args = append(args, "--member", fmt.Sprintf(memberFormat, m))
 		}
 		return s.pipe("", args...)
 	}

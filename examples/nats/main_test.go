@@ -249,7 +249,7 @@ func TestAWorkerNotesThatTheLastScanWentBeforeOlderOnes(t *testing.T) {
 	stream, err := n.js.Stream(t.Context(), "SCANS_0")
 	sourcetest.Check(t, err)
 	sourcetest.Check(t, stream.DeleteMsg(t.Context(), 2))
-	s.AwaitNoteOfDrop()
+	s.AwaitNoteOfDeletion()
 	s.StopWorker()
 	s.Publish("c")
 	s.StartWorker()

@@ -48,3 +48,30 @@ func TestAnErasureGetsPastADamagedObjectThatWasNeverCommitted(t *testing.T) {
 		})
 	}
 }
+
+func TestAnErasureOfAllEventsGetsPastAnUploadWithAWrongByte(t *testing.T) {
+	t.Parallel()
+	h, objects, r := newHistory(1, 40), newMem(9), new(record)
+	options := withBucket(archive.Folder{FS: objects})
+	options.KeepLocal = time.Hour
+	n := newNode(t, h, newMem(1), options)
+	h.grow(400)
+	n.settle()
+	must(t, n.tryAttach())
+	must(t, n.archiver.Put(t.Context(), n.runs()[0]))
+	spoiled := objectsIn(objects)[0]
+	must(t, objects.Corrupt(spoiled, 10, 1))
+	h.trimAll()
+	n.eraseDiskFirst()
+	for range 5 {
+		n.later += time.Minute // for which the collector spares an object
+		n.eraseOnce(true)
+		_ = n.tryArchive(r, true) // which names the object
+	}
+	if n.report().GetArchiveErased() == 0 {
+		t.Fatalf("the erasure waits: %s", n.problem())
+	}
+	if slices.Contains(objects.Files(), spoiled) {
+		t.Error("the object has outlasted the erasure")
+	}
+}

@@ -3,12 +3,14 @@ package nodesim
 import (
 	"context"
 	"errors"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
 func (w *world) vouch(n *node, o driftproof.VouchOptions) error {
@@ -17,7 +19,11 @@ func (w *world) vouch(n *node, o driftproof.VouchOptions) error {
 	return w.cluster.connectTo(n).Admin().VouchWith(ctx, n.id, o)
 }
 
-func TestTheLatestOptionsOfEachVouchAreThoseOfTheRecovery(t *testing.T) {
+func TestTheLatestOptionsOfEachVouchAreThoseOfTheRecovery(t *testing.T) { correctVouches(t, false) }
+
+func TestARestartBringsNoCorrectedOptionOfAVouchBack(t *testing.T) { correctVouches(t, true) }
+
+func correctVouches(t *testing.T, restarts bool) {
 	tell(t, func(w *world, d dice) {
 		putBack, servers := w.imageServers(false), w.cluster.serversNow()
 		w.sleep(time.Second)
@@ -33,7 +39,15 @@ func TestTheLatestOptionsOfEachVouchAreThoseOfTheRecovery(t *testing.T) {
 			w.assert(errors.Is(w.vouch(last, right), driftproof.ErrRefused), "a vouch with other options than %v has was taken", n)
 			err := w.vouch(n, right)
 			w.assert((err == nil) == (i == len(early)-1), "correcting the vouch for %v gave %v", n, err)
+			if restarts {
+				w.locked(func() { n.kill(false) })
+			}
 			w.sleep(time.Second)
+		}
+		if restarts { // which have ended those vouches
+			for _, n := range early {
+				w.must(w.vouch(n, right), "the vouch after a restart")
+			}
 		}
 		w.must(w.vouch(last, right), "the last vouch")
 		token := w.nextHolder(time.Minute, 1).Token()
@@ -64,20 +78,25 @@ func TestARecoveryHeedsTheRecordOfAServerWithNoData(t *testing.T) {
 				n.kill(false)
 			}
 		}
+		_, err := w.newSession(w.cluster.connectTo(s[4]), driftproof.SessionConfig{Lease: time.Second})
+		w.must(err, "opening a session that every witness knows of")
+		w.sleep(time.Second)
 		w.locked(func() { stop(s[:2]) })
 		w.nextHolder(2*time.Minute, 1)
 		w.sleep(time.Second)
 		w.locked(func() {
 			stop(s[2:])
+			earlier, _ := disk.ReadFile(s[0].witness, "recovery")
 			for _, n := range s[2:] {
 				n.data = newDrive(n.dice)
+				err = errors.Join(err, disk.Replace(n.witness, "recovery", func(to io.Writer) error { _, err := to.Write(earlier); return err }))
 			}
-			s[2].record = newDrive(s[2].dice) // so that none of the vouched servers knows the lease
-			_ = s[2].witness.Remove("recovery")
+			s[2].record, s[4].record = newDrive(s[2].dice), newDrive(s[4].dice) // so that only one record knows the lease, and its server gets no vouch
 			for _, n := range s {
 				n.keptDown = false
 			}
 		})
+		w.must(err, "taking the long lease out of the witnesses")
 		w.sleep(time.Second)
 		for _, n := range s[:3] {
 			w.must(w.vouch(n, keepAll), "a vouch")
