@@ -38,6 +38,11 @@ func loseAfterACancelledRemoval(t *testing.T, lose func(*historyCluster)) {
 	_, err = harmed.Append(nil, noise)
 	c.check(errors.Join(err, c.write(10)))
 	c.addBackup(newBucket(t, t.TempDir())) // which seals
+
+	// A seal waits only for a majority.
+	for _, n := range c.holders {
+		c.until("every member has the run", func() bool { return len(c.files(n, "*-81e-*.run")) > 0 })
+	}
 	var hosts []*local.Node
 	var members []driftproof.StorageNode
 	for range 3 {
