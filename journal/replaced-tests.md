@@ -165,3 +165,47 @@ A second reader took the four narrowed tests of the fifth check, and the five th
 | `TestTheLeadGoesHomeAndReturnsThere` (5eb91419) | It has its 3 s, its 15 s and its one election again, and [showed a fault](bugs/far-zones-elect-by-id-and-not-by-preference.md). It first lets the logs become equal, since Raft cannot elect a server with a shorter one. A new test bounds that case |
 | The trial of the readers' cores (4396b837) | Restored unchanged, with its known issue. Five runs on busy cores gave 33 to 42%, so the one run with 87% is still not explained |
 | The race stage (7ed3f669) | A package that does not end fails it |
+
+## A seventh check
+
+This covers every change to an existing test, model, trial or CI script from 6ec6f503 to ffffc8ec, and those in `cmd/`, `clients/`, `examples/` and `audit/` from 7cd8212f.
+The reader had written none of them, and ran only those in doubt. Those that are not listed only follow an interface, or add demands. Deleted trials were not run again.
+
+### Weaker, and now tightened
+
+The reader wrote these, so they still need another's check.
+
+| Change | What it had lost | Now |
+| --- | --- | --- |
+| `TestARecoveryHeedsTheRecordOfAServerWithNoData` kept the witnesses | They knew the lease too, so it passed when no record was read. It also failed 2 runs of 60, since it deleted a witness's copy, which can rightly mean an hour's wait | Only one record knows the lease. It fails if that is ignored, and passed 80 runs of 80 |
+| `TestTheLatestOptionsOfEachVouch…` restarted no server | A restart could have brought a corrected option back | A second story restarts, and vouches again |
+| The simulation's operator accepts "recovered since this command was given" | It did so even with no recovery | A leader must have begun an epoch |
+| `TestAnErasureGetsPastADamagedObject…` used an empty object | The known bug's input: a real upload with a wrong byte, and all events trimmed | That has a test again. It needs five rounds and not four, and service time must pass, since the collector spares an object for a minute |
+| The lone founder's test moved to loopback | All other addresses | It runs with both |
+| `AwaitNoteOfDrop` in the examples took either mark | The wrong mark would have passed | Each test demands its own |
+
+### Weaker, and left so
+
+| Change | What it has lost | Why it stays |
+| --- | --- | --- |
+| `TestAFollowerWhoseLogFillsItsDisk…` went from 3 MiB and 150 events to 4 MiB and 140 after it had failed | A log with less room than one window | With the first figures it still hung in 2 runs of 28. The cause is not known, so [that fault](bugs/follower-whose-log-fills-its-disk-stays-stuck.md) may be only partly fixed |
+| Two stories of a deposed leader in `sources.json` (f2f448c2) | An outdated answer stopped no partition. Their old forms now fail | That answer looks like [a source that has used its numbers again](bugs/source-that-reuses-numbers-and-drops-them-is-resumed.md). The manual says so |
+| The operators of the simulation and the audit state the longest lease | That overrides the wait which the servers work out, so no seed tries it | Without every witness it is now an hour. Two stories check the two cases |
+| The audit's HTTP and gRPC readers give each page's mark | They would not notice a wrong refusal of a read with no mark | Such reads are refused after a recovery. The simulation's readers still try them |
+
+### As strict as before, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| The read-back's distances, the seeds with a distance, and the trial of the readers' cores | Restored. As many streams are sampled, the first 120 seeds keep their settings, and the trial has its old text |
+| The race stage | Stricter. Its limit rose from 3 to 10 minutes, but passing it used to fail nothing |
+| `TestTheLeadGoesHomeAndReturnsThere` | It has its first bounds again, but pauses the zone 50 ms before the cut. The test with unequal logs allows 6 s where there were 10 |
+| The other four tests of the sixth check | Its verdicts stand |
+| `TestADoorThatIsCutFromSomeServers…` has a second gateway | As strict. Its times and demands are unchanged, and with one gateway the lead must now move |
+| `TestClusterRecoversUnaided…`, `TestServerLeavesAnEpoch…` and `epoch.pml` | As strict. They follow the rule that a vouch lapses, and the counts of epochs are still exact |
+| Operators name the former nodes as gone | As strict. What may be lost is unchanged, and two new tests demand the refusal |
+| The tests of a retired pool, and of an absent server's vouch and record | Stricter. Three were expected failures |
+| The trials of a bare cursor and of a silent gateway | They show what is left of each fault, and new tests cover the rest |
+| `feed --position-file` writes to a file in its tests, and a feed asks for no early page | As strict. The old cases must now be refused, or cannot arise |
+| The clocks of Java and TypeScript, and the outage keys | Stricter. A jump either way must suspend, and a key that is not named is refused |
+| Two tests take the records back too, and the projector's test has an hour's patience | As strict. A new guard would otherwise act before the one that they test |

@@ -50,7 +50,7 @@ func (o operator) try(what string, command func(context.Context) error, allowed 
 	err := command(ctx)
 	o.w.notef("%v: %s: %v", o.p.host, what, err)
 	o.tempt()
-	if errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), "recovered since this command was given") {
+	if errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), "recovered since this command was given") && o.w.inbox.recovered.Load() {
 		return false // as after a timeout
 	}
 	return o.w.expect(ctx, err, what, allowed...)
