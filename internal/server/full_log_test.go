@@ -69,14 +69,14 @@ func TestKnownBugAFollowerWithLessRoomThanAWindowStaysStuck(t *testing.T) {
 		t.Skip("it is a slow race, so it runs only with DRIFTPROOF_RACES=1")
 	}
 	stuck := false
-	for try := 0; try < 100 && !stuck; try++ {
-		t.Run("", func(t *testing.T) {
-			_, goesOn := fillFollowersLog(t, 3<<20, 150)
-			for began := time.Now(); !goesOn() && time.Since(began) < 30*time.Second; {
-				time.Sleep(50 * time.Millisecond)
-			}
-			stuck = !goesOn()
-		})
+	try := func(t *testing.T) {
+		_, goesOn := fillFollowersLog(t, 3<<20, 150)
+		for began := time.Now(); !goesOn() && !stuck; time.Sleep(50 * time.Millisecond) {
+			stuck = time.Since(began) > 30*time.Second
+		}
+	}
+	for tries := 0; tries < 100 && !stuck; tries++ {
+		t.Run("", func(t *testing.T) { t.Run("", try) }) // the outer one waits for the parallel inner one
 	}
 	knownbug.Expect(t, stuck, "a follower whose log has less room than a window stays stuck")
 }

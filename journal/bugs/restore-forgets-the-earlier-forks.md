@@ -23,3 +23,5 @@ None beyond that fix.
 ## Test
 
 `TestARestoreKeepsTheEarlierForks` in `internal/authority/state`.
+
+An independent test of the core found it too, as `restore-forgets-a-recoverys-fork-and-an-unmarked-read-skips`.

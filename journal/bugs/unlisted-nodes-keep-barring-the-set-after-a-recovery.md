@@ -23,3 +23,5 @@ One more connection for each such visit.
 ## Test
 
 `TestASetGetsItsEventsBackAfterARecoveryHasLostItsRemoval` in `internal/testing/nodesim`.
+
+An independent test of the operator's tools found it too, as `old-bars-keep-a-set-from-its-events-after-a-recovery`.

@@ -36,7 +36,7 @@ func TestKnownBugAHandoverFailsOnceTheRoundTripHasGrown(t *testing.T) {
 		w.locked(func() {
 			w.setup.RoundTrip = 300 * time.Millisecond
 			for i, n := range servers {
-				n.host.zone = i
+				n.zone = i
 			}
 		})
 		before := w.statusAfter(40 * time.Second)
