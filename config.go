@@ -173,6 +173,7 @@ func (c Config) withDefaults() (Config, error) {
 		}
 		c.Addrs = append(c.Addrs, addr)
 	}
+	c.Key = strings.TrimSpace(c.Key)
 	if !utf8.ValidString(c.Key) || !utf8.ValidString(c.Cluster) {
 		return c, invalid(fmt.Errorf("the key or the cluster id is not valid UTF-8"))
 	}

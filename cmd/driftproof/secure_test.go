@@ -118,6 +118,14 @@ func TestTLSWithoutKeysStaysOnLoopback(t *testing.T) {
 	s.healthy()
 }
 
+func TestAKeyInTheEnvironmentMayEndItsLine(t *testing.T) {
+	s, _ := openCluster(t, local.Config{Servers: 1, Secure: true})
+	key := strings.TrimSpace(s.ok("key", "create", "reader", "--role", "read"))
+	for _, end := range []string{"\n", "\r", " "} {
+		s.with("DRIFTPROOF_KEY_FILE=", "DRIFTPROOF_KEY="+key+end).ok("read", "s")
+	}
+}
+
 // An empty disk holds no keys, which must not pass for a cluster that has none.
 func TestWipedServerLetsNobodyIn(t *testing.T) {
 	s, c := openCluster(t, local.Config{Servers: 3, Secure: true})

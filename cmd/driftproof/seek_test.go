@@ -18,6 +18,7 @@ func TestAnOperatorFreesAShareAndABlock(t *testing.T) {
 	s.ok("group", "skip", "billing", "--stream", "dock", "--seq", "2")
 	s.equal(peek(), "dock\t3\tc\n")
 	s.ok("group", "seek", "billing", "--share", "0", "--now")
+	s.start("pool", "seek", "billing", "--start").exits(1, "group seek")
 	s.equal(peek(), "")
 	s.ok("group", "seek", "billing", "--since", "1h")
 	s.equal(peek(), "dock\t2\tb\n")
@@ -30,4 +31,14 @@ func TestAnOperatorFreesAShareAndABlock(t *testing.T) {
 	s.ok("pool", "seek", "scans/block/1", "--cursor", "18250")
 	s.equal(strings.Contains(s.ok("pool", "blocks", "scans"), `"18250"`), true)
 	s.start("group", "seek", "scans", "--start").exits(1, "is a pool")
+}
+
+func TestAnAppendToABlockOrAShareSaysThatItHoldsNoEvents(t *testing.T) {
+	s, _ := newCluster(t, 1)
+	s.ok("pool", "create", "scans", "--shards", "4", "--partitions", "2", "--paused")
+	s.ok("group", "create", "billing", "--shares", "1")
+	s.ok("group", "pause", "billing")
+	for _, name := range []string{"scans/block/0", "billing/0"} {
+		s.pipe("a\n", "append", name).exits(76, "holds no events")
+	}
 }

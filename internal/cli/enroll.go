@@ -29,7 +29,7 @@ Examples:
 
 func (c enrollCmd) Run(a *app) error {
 	m := nodeMaker{issueFlags: c.issueFlags, dir: c.Dir, now: a.clock.Wall()}
-	err := c.check()
+	err := errors.Join(checkApart(c.Storage, nil), c.check())
 	if err != nil {
 		return err
 	}

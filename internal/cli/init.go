@@ -128,20 +128,15 @@ func (c setupFlags) write(a *app, cluster, adminSecret string, server nodeConfig
 }
 
 func (c setupFlags) check() error {
-	members := c.members()
-	if !slices.Contains([]int{1, 3, 5}, len(members)) {
-		return misuse(fmt.Errorf("a new cluster has 1, 3 or 5 servers, not %d; five are best in production", len(members)))
+	if !slices.Contains([]int{1, 3, 5}, len(c.Server)) {
+		return misuse(fmt.Errorf("a new cluster has 1, 3 or 5 servers, not %d; five are best in production", len(c.Server)))
 	}
 	if entries, err := os.ReadDir(c.Dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty, and may hold another cluster's keys; name a new folder, or add a node with `driftproof enroll`", c.Dir)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, door := range c.storageNodes() {
-		members = append(members, door.member(uint64(len(members)+1)))
-	}
-	_, repeated := membership(members)
-	return errors.Join(repeated, c.issueFlags.check())
+	return errors.Join(checkApart(slices.Concat(c.Server, c.storageNodes()), c.Gateway), c.issueFlags.check())
 }
 
 func (c setupFlags) writeAdminFiles(cluster, secret string, members []memberSpec) error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -73,6 +74,20 @@ func (d doorSpec) member(id uint64) memberSpec {
 
 func (d doorSpec) storageNode(id uint64) storageSpec {
 	return storageSpec{ID: id, PeerAddr: d.addr(peerPortAbove)}
+}
+
+// checkApart refuses nodes that would listen at one address. Gateways may share theirs, since it can be a load balancer's.
+func checkApart(peers, gateways []doorSpec) error {
+	var addrs []string
+	for _, d := range peers {
+		addrs = append(addrs, d.addr(0), d.addr(peerPortAbove))
+	}
+	for i, addr := range addrs {
+		if slices.Contains(addrs[:i], addr) || slices.ContainsFunc(gateways, func(g doorSpec) bool { return g.addr(0) == addr }) {
+			return misuse(fmt.Errorf("the address %s stands twice among the nodes: give those on one machine different ports", addr))
+		}
+	}
+	return nil
 }
 
 // setSpec is a storage set as `init` takes it: its nodes, with commas between.

@@ -124,6 +124,11 @@ func (c poolSeekCmd) Run(a *app) error {
 		return &exitError{exitUsage, errors.New("the cursor is empty: to clear it, use --start")}
 	}
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		if info, err := client.Admin().Pool(ctx, c.Name); info.Group != nil {
+			return fmt.Errorf("%q is a consumer group: see `driftproof group seek`", c.Name)
+		} else if err != nil && !errors.Is(err, driftproof.ErrNotFound) {
+			return err
+		}
 		old, err := client.Describe(ctx, c.Name)
 		if err != nil {
 			return err

@@ -19,7 +19,10 @@ const (
 	sweepEvery     = time.Second
 )
 
-var errConfirmedIsGone = errors.New("the service no longer has appends that it confirmed, so its disks have gone back")
+var (
+	errConfirmedIsGone = errors.New("the service no longer has appends that it confirmed, so its disks have gone back")
+	errMisplaced       = errors.New("a block or a share holds no events of its own, and a block's lease covers only its shards")
+)
 
 // Outcome is what became of an append.
 type Outcome uint8
@@ -104,7 +107,10 @@ func (c *Core) Ack(ack wire.Ack) {
 			l.lose(errRevoked)
 			l.session.fetchChanges() // the whole session may have ended
 		}
-	case wire.Conflict, wire.Misplaced:
+	case wire.Misplaced:
+		b.rejected = true
+		l.giveUp(errMisplaced)
+	case wire.Conflict:
 		b.rejected = true
 		l.giveUp(ErrConflict)
 	case wire.CursorRequired:

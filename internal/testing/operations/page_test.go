@@ -157,8 +157,13 @@ func TestPageWithAKeyMarkupAndServersDown(t *testing.T) {
 	b := browse(t, "https://"+c.Gateways[0].Door)
 	b.sees("#login", "needs a key")
 	b.sees("main", "^$")
-	b.enter("#key", "dp_wrong")
+	b.run(`const send = fetch; window.fetch = (url, o) => { window.sent = o.headers.Authorization; return send(url, o) }`, nil)
+	b.enter("#key", "a+b/c==%€") // an operator's own admin key may be base64
 	b.sees("#reasons", "unknown or revoked")
+	var sent string
+	if b.run(`return new Promise((done) => setInterval(() => window.sent?.length > 7 && done(window.sent), 20))`, &sent); sent != "Bearer a+b/c==%?" {
+		t.Errorf("the page sent %q", sent)
+	}
 	b.enter("#key", c.newKey(driftproof.RoleRead, "other/"))
 	b.sees("#health", "^healthy$")
 	b.sees("#login", "^$")

@@ -168,7 +168,7 @@ async function refresh() {
 
 element("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  key = encodeURIComponent(element("key").value.trim()); // a header cannot hold every character
+  key = element("key").value.trim().replace(/[^ -~]/g, "?"); // a header cannot hold every character
 });
 
 element("lookup").addEventListener("submit", async (event) => {
