@@ -50,7 +50,7 @@ Those passes [open no path for appends](bugs/barred-nodes-datagram-keys-still-ap
 
 ## What a bar cannot do
 
-We looked again at the three gaps that are left, and built none of these remedies.
+We looked again at the three gaps that were left, and at first built none of these remedies. Doors [now tell clients the bars](bugs/client-trusts-a-revoked-certificate.md), and a new client asks first.
 
 | Gap | Remedy | Why not |
 | --- | --- | --- |

@@ -116,6 +116,7 @@ var rules = []struct {
 	{"ReconnectingIsPaced", driftprooftest.Options{}, reconnectingIsPaced},
 	{"AnotherClusterIsNeverUsed", driftprooftest.Options{}, anotherClusterIsNeverUsed},
 	{"KeysAreSentOverTLS", driftprooftest.Options{Servers: 1, Secure: true}, keysAreSentOverTLS},
+	{"ARevokedNodeGetsNoKey", driftprooftest.Options{Servers: 1, Secure: true}, aRevokedNodeGetsNoKey},
 }
 
 var single = driftprooftest.Options{Servers: 1}

@@ -232,7 +232,7 @@ func (a *app) download(door string, has backup.Reach, read func(io.Reader) error
 	if err != nil {
 		return err
 	}
-	via, err := transport(config) // which adds any TLS
+	via, err := a.transport(config) // which adds any TLS
 	if err != nil {
 		return err
 	}

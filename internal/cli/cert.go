@@ -129,7 +129,7 @@ func (c certRevokeCmd) Run(a *app) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
 		err := client.Admin().RevokeCertificate(ctx, cert)
 		if err == nil {
-			a.out.printf("The nodes refuse %s from now on. Clients still trust it, so if its key was stolen, also replace the CA.\n", c.Node)
+			a.out.printf("The nodes refuse %s from now on, and tell their clients to. One that reaches no other door still trusts it, so if its key was stolen, also replace the CA.\n", c.Node)
 		}
 		return err
 	})

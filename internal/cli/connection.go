@@ -66,13 +66,14 @@ func (c connection) config() (config driftproof.Config, err error) {
 }
 
 // transport is for the requests that go over HTTP. It connects by the same rules as the client.
-func transport(config driftproof.Config) (_ *http.Transport, err error) {
+func (a *app) transport(config driftproof.Config) (_ *http.Transport, err error) {
 	access := dial.Access{Key: config.Key, TLS: config.TLS, AllowCleartextKey: config.AllowCleartextKey}
 	if config.CAFile != "" {
 		if access.CA, err = dial.LoadCA(config.CAFile); err != nil {
 			return nil, err
 		}
 	}
+	access.LearnRevoked(a.ctx, a.clock, config.Addrs)
 	return &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 		return access.Connect(ctx, addr)
 	}}, nil

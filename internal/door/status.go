@@ -65,7 +65,7 @@ func (d *Door) status(of *pb.Request) *pb.Response {
 		status.Health = "degraded"
 	}
 	if status.Cluster = d.cfg.Cluster; asked.GetDoorsOnly() {
-		status.Health, status.Reasons, status.Programs = "", nil, nil
+		status.Health, status.Reasons, status.Programs, status.Revocations = "", nil, nil, d.Revocations()
 	}
 	return &pb.Response{Body: &pb.Response_Status{Status: status}}
 }

@@ -21,7 +21,8 @@ const toldInABeat = 256
 
 // announce tells clients which doors there are and how the sets share the slots, if that has changed.
 func (d *Door) announce(t *pb.Topology) {
-	w := &pb.Welcome{Cluster: d.cfg.Cluster, Founding: d.Founding(), Self: d.cfg.Addr, Doors: t.GetGateways(), Version: uint32(d.version()), Zones: t.GetZones()}
+	w := &pb.Welcome{Cluster: d.cfg.Cluster, Founding: d.Founding(), Self: d.cfg.Addr, Doors: t.GetGateways(), Version: uint32(d.version()), Zones: t.GetZones(),
+		Revocations: t.GetRevocations()}
 	for _, m := range t.GetMembers() {
 		w.Servers = append(w.Servers, m.GetDoorAddr())
 		if m.GetId() == d.cfg.Server {
@@ -44,6 +45,22 @@ func (d *Door) announce(t *pb.Topology) {
 	if !sameSets {
 		d.tellSome(len(d.untold))
 	}
+}
+
+// Revocations is what a Welcome says, for the clients that get none. Until a leader has spoken, it is what any server says.
+func (d *Door) Revocations() *pb.Revocations {
+	d.mu.Lock()
+	told := d.welcome.GetRevocations()
+	d.mu.Unlock()
+	if told != nil {
+		return told
+	}
+	var revoked []string
+	for _, l := range d.upstream.View().Links {
+		revoked = append(revoked, l.Topology.GetRevocations().GetRevoked()...)
+	}
+	slices.Sort(revoked)
+	return &pb.Revocations{Revoked: slices.Compact(revoked)}
 }
 
 // followSlowness takes how long the leader's word has stood since the last call, and reports whether clients must be told. d.mu is held.

@@ -6066,8 +6066,10 @@ type ClusterStatus struct {
 	DoorZones map[string]string `protobuf:"bytes,40,rep,name=door_zones,json=doorZones,proto3" json:"door_zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The zones in which the leader should be, best first.
 	PreferredZones []string `protobuf:"bytes,41,rep,name=preferred_zones,json=preferredZones,proto3" json:"preferred_zones,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only with doors_only.
+	Revocations   *Revocations `protobuf:"bytes,60,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -6233,6 +6235,67 @@ func (x *ClusterStatus) GetPreferredZones() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetRevocations() *Revocations {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+// Revocations says which nodes a client must not trust. It names each as "HOLDER/CLUSTER": see docs/http-api.md.
+type Revocations struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Revoked []string               `protobuf:"bytes,1,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// The servers whose certificates were revoked once, and that are members again.
+	Readmitted    []string `protobuf:"bytes,2,rep,name=readmitted,proto3" json:"readmitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocations) Reset() {
+	*x = Revocations{}
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocations) ProtoMessage() {}
+
+func (x *Revocations) ProtoReflect() protoreflect.Message {
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *Revocations) GetRevoked() []string {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Revocations) GetReadmitted() []string {
+	if x != nil {
+		return x.Readmitted
+	}
+	return nil
+}
+
 // NodeProgram says which release a node runs.
 type NodeProgram struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -6247,7 +6310,7 @@ type NodeProgram struct {
 
 func (x *NodeProgram) Reset() {
 	*x = NodeProgram{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6259,7 +6322,7 @@ func (x *NodeProgram) String() string {
 func (*NodeProgram) ProtoMessage() {}
 
 func (x *NodeProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[76]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6272,7 +6335,7 @@ func (x *NodeProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProgram.ProtoReflect.Descriptor instead.
 func (*NodeProgram) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{76}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *NodeProgram) GetNode() string {
@@ -6306,7 +6369,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6318,7 +6381,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[77]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6331,7 +6394,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{77}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -6350,7 +6413,7 @@ type EraseRequest struct {
 
 func (x *EraseRequest) Reset() {
 	*x = EraseRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6362,7 +6425,7 @@ func (x *EraseRequest) String() string {
 func (*EraseRequest) ProtoMessage() {}
 
 func (x *EraseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[78]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6375,7 +6438,7 @@ func (x *EraseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
 func (*EraseRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{78}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{79}
 }
 
 type GetErasureRequest struct {
@@ -6386,7 +6449,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6398,7 +6461,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[79]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6411,7 +6474,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{79}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{80}
 }
 
 // Erasure is the progress of the latest erasure.
@@ -6429,7 +6492,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6441,7 +6504,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[80]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6454,7 +6517,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{80}
+	return file_driftproof_v1_driftproof_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Erasure) GetIndex() uint64 {
@@ -6488,7 +6551,7 @@ type SkipRequest_Event struct {
 
 func (x *SkipRequest_Event) Reset() {
 	*x = SkipRequest_Event{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6500,7 +6563,7 @@ func (x *SkipRequest_Event) String() string {
 func (*SkipRequest_Event) ProtoMessage() {}
 
 func (x *SkipRequest_Event) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[81]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6543,7 +6606,7 @@ type ActivityResponse_HotShard struct {
 
 func (x *ActivityResponse_HotShard) Reset() {
 	*x = ActivityResponse_HotShard{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[82]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6555,7 +6618,7 @@ func (x *ActivityResponse_HotShard) String() string {
 func (*ActivityResponse_HotShard) ProtoMessage() {}
 
 func (x *ActivityResponse_HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[82]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6610,7 +6673,7 @@ type ActivityResponse_OddClock struct {
 
 func (x *ActivityResponse_OddClock) Reset() {
 	*x = ActivityResponse_OddClock{}
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[83]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6622,7 +6685,7 @@ func (x *ActivityResponse_OddClock) String() string {
 func (*ActivityResponse_OddClock) ProtoMessage() {}
 
 func (x *ActivityResponse_OddClock) ProtoReflect() protoreflect.Message {
-	mi := &file_driftproof_v1_driftproof_proto_msgTypes[83]
+	mi := &file_driftproof_v1_driftproof_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7134,7 +7197,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\rsealed_events\x18\n" +
 	" \x01(\x04R\fsealedEvents\x12\x18\n" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xe4\x05\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xa2\x06\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x18\n" +
@@ -7156,10 +7219,16 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bprograms\x18\x1f \x03(\v2\x1a.driftproof.v1.NodeProgramR\bprograms\x12J\n" +
 	"\n" +
 	"door_zones\x18( \x03(\v2+.driftproof.v1.ClusterStatus.DoorZonesEntryR\tdoorZones\x12'\n" +
-	"\x0fpreferred_zones\x18) \x03(\tR\x0epreferredZones\x1a<\n" +
+	"\x0fpreferred_zones\x18) \x03(\tR\x0epreferredZones\x12<\n" +
+	"\vrevocations\x18< \x01(\v2\x1a.driftproof.v1.RevocationsR\vrevocations\x1a<\n" +
 	"\x0eDoorZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"G\n" +
+	"\vRevocations\x12\x18\n" +
+	"\arevoked\x18\x01 \x03(\tR\arevoked\x12\x1e\n" +
+	"\n" +
+	"readmitted\x18\x02 \x03(\tR\n" +
+	"readmitted\"b\n" +
 	"\vNodeProgram\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12%\n" +
@@ -7265,7 +7334,7 @@ func file_driftproof_v1_driftproof_proto_rawDescGZIP() []byte {
 }
 
 var file_driftproof_v1_driftproof_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_driftproof_v1_driftproof_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(Code)(0),                         // 0: driftproof.v1.Code
 	(PoolState)(0),                    // 1: driftproof.v1.PoolState
@@ -7350,15 +7419,16 @@ var file_driftproof_v1_driftproof_proto_goTypes = []any{
 	(*ActivityResponse)(nil),          // 80: driftproof.v1.ActivityResponse
 	(*MemberStatus)(nil),              // 81: driftproof.v1.MemberStatus
 	(*ClusterStatus)(nil),             // 82: driftproof.v1.ClusterStatus
-	(*NodeProgram)(nil),               // 83: driftproof.v1.NodeProgram
-	(*RaiseVersionRequest)(nil),       // 84: driftproof.v1.RaiseVersionRequest
-	(*EraseRequest)(nil),              // 85: driftproof.v1.EraseRequest
-	(*GetErasureRequest)(nil),         // 86: driftproof.v1.GetErasureRequest
-	(*Erasure)(nil),                   // 87: driftproof.v1.Erasure
-	(*SkipRequest_Event)(nil),         // 88: driftproof.v1.SkipRequest.Event
-	(*ActivityResponse_HotShard)(nil), // 89: driftproof.v1.ActivityResponse.HotShard
-	(*ActivityResponse_OddClock)(nil), // 90: driftproof.v1.ActivityResponse.OddClock
-	nil,                               // 91: driftproof.v1.ClusterStatus.DoorZonesEntry
+	(*Revocations)(nil),               // 83: driftproof.v1.Revocations
+	(*NodeProgram)(nil),               // 84: driftproof.v1.NodeProgram
+	(*RaiseVersionRequest)(nil),       // 85: driftproof.v1.RaiseVersionRequest
+	(*EraseRequest)(nil),              // 86: driftproof.v1.EraseRequest
+	(*GetErasureRequest)(nil),         // 87: driftproof.v1.GetErasureRequest
+	(*Erasure)(nil),                   // 88: driftproof.v1.Erasure
+	(*SkipRequest_Event)(nil),         // 89: driftproof.v1.SkipRequest.Event
+	(*ActivityResponse_HotShard)(nil), // 90: driftproof.v1.ActivityResponse.HotShard
+	(*ActivityResponse_OddClock)(nil), // 91: driftproof.v1.ActivityResponse.OddClock
+	nil,                               // 92: driftproof.v1.ClusterStatus.DoorZonesEntry
 }
 var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	0,  // 0: driftproof.v1.Error.code:type_name -> driftproof.v1.Code
@@ -7388,7 +7458,7 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	1,  // 24: driftproof.v1.SetPoolStateRequest.state:type_name -> driftproof.v1.PoolState
 	8,  // 25: driftproof.v1.SeekRequest.start:type_name -> driftproof.v1.Done
 	8,  // 26: driftproof.v1.SeekRequest.now:type_name -> driftproof.v1.Done
-	88, // 27: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
+	89, // 27: driftproof.v1.SkipRequest.event:type_name -> driftproof.v1.SkipRequest.Event
 	4,  // 28: driftproof.v1.SkipRequest.trimmed:type_name -> driftproof.v1.SkipRequest.Trimmed
 	39, // 29: driftproof.v1.PoolInfo.spec:type_name -> driftproof.v1.PoolSpec
 	1,  // 30: driftproof.v1.PoolInfo.state:type_name -> driftproof.v1.PoolState
@@ -7413,94 +7483,95 @@ var file_driftproof_v1_driftproof_proto_depIdxs = []int32{
 	6,  // 49: driftproof.v1.MemberRequest.action:type_name -> driftproof.v1.MemberRequest.Action
 	75, // 50: driftproof.v1.MemberRequest.member:type_name -> driftproof.v1.Member
 	77, // 51: driftproof.v1.MemberRequest.vouch:type_name -> driftproof.v1.VouchOptions
-	89, // 52: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
-	89, // 53: driftproof.v1.ActivityResponse.hot_shards_by_bytes:type_name -> driftproof.v1.ActivityResponse.HotShard
-	90, // 54: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
+	90, // 52: driftproof.v1.ActivityResponse.hot_shards:type_name -> driftproof.v1.ActivityResponse.HotShard
+	90, // 53: driftproof.v1.ActivityResponse.hot_shards_by_bytes:type_name -> driftproof.v1.ActivityResponse.HotShard
+	91, // 54: driftproof.v1.ActivityResponse.odd_clocks:type_name -> driftproof.v1.ActivityResponse.OddClock
 	50, // 55: driftproof.v1.ActivityResponse.pools:type_name -> driftproof.v1.PoolInfo
 	75, // 56: driftproof.v1.MemberStatus.member:type_name -> driftproof.v1.Member
 	81, // 57: driftproof.v1.ClusterStatus.members:type_name -> driftproof.v1.MemberStatus
 	71, // 58: driftproof.v1.ClusterStatus.sets:type_name -> driftproof.v1.StorageSet
-	83, // 59: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
-	91, // 60: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
-	10, // 61: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
-	11, // 62: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
-	12, // 63: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
-	13, // 64: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
-	15, // 65: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
-	16, // 66: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
-	17, // 67: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
-	20, // 68: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
-	24, // 69: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
-	24, // 70: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
-	27, // 71: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
-	35, // 72: driftproof.v1.Driftproof.Publish:input_type -> driftproof.v1.PublishRequest
-	53, // 73: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
-	53, // 74: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
-	55, // 75: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
-	31, // 76: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
-	33, // 77: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
-	48, // 78: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
-	78, // 79: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
-	79, // 80: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
-	37, // 81: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
-	39, // 82: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
-	42, // 83: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
-	43, // 84: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
-	44, // 85: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
-	45, // 86: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
-	46, // 87: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
-	47, // 88: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
-	30, // 89: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
-	59, // 90: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
-	60, // 91: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
-	61, // 92: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
-	85, // 93: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
-	86, // 94: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
-	72, // 95: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
-	74, // 96: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
-	84, // 97: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
-	19, // 98: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
-	19, // 99: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
-	8,  // 100: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
-	19, // 101: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
-	19, // 102: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
-	19, // 103: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
-	19, // 104: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
-	22, // 105: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
-	25, // 106: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
-	25, // 107: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
-	29, // 108: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
-	36, // 109: driftproof.v1.Driftproof.Publish:output_type -> driftproof.v1.PublishResponse
-	54, // 110: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
-	54, // 111: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
-	57, // 112: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
-	32, // 113: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
-	34, // 114: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
-	51, // 115: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
-	82, // 116: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
-	80, // 117: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
-	38, // 118: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
-	51, // 119: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
-	51, // 120: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
-	8,  // 121: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
-	8,  // 122: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
-	8,  // 123: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
-	8,  // 124: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
-	8,  // 125: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
-	8,  // 126: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
-	32, // 127: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
-	8,  // 128: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
-	62, // 129: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
-	87, // 130: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
-	87, // 131: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
-	73, // 132: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
-	71, // 133: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
-	8,  // 134: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
-	98, // [98:135] is the sub-list for method output_type
-	61, // [61:98] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	84, // 59: driftproof.v1.ClusterStatus.programs:type_name -> driftproof.v1.NodeProgram
+	92, // 60: driftproof.v1.ClusterStatus.door_zones:type_name -> driftproof.v1.ClusterStatus.DoorZonesEntry
+	83, // 61: driftproof.v1.ClusterStatus.revocations:type_name -> driftproof.v1.Revocations
+	10, // 62: driftproof.v1.Driftproof.OpenSession:input_type -> driftproof.v1.OpenSessionRequest
+	11, // 63: driftproof.v1.Driftproof.Renew:input_type -> driftproof.v1.RenewRequest
+	12, // 64: driftproof.v1.Driftproof.CloseSession:input_type -> driftproof.v1.CloseSessionRequest
+	13, // 65: driftproof.v1.Driftproof.Acquire:input_type -> driftproof.v1.AcquireRequest
+	15, // 66: driftproof.v1.Driftproof.Release:input_type -> driftproof.v1.ReleaseRequest
+	16, // 67: driftproof.v1.Driftproof.JoinPool:input_type -> driftproof.v1.JoinPoolRequest
+	17, // 68: driftproof.v1.Driftproof.Changes:input_type -> driftproof.v1.ChangesRequest
+	20, // 69: driftproof.v1.Driftproof.Append:input_type -> driftproof.v1.AppendRequest
+	24, // 70: driftproof.v1.Driftproof.AppendMany:input_type -> driftproof.v1.AppendManyRequest
+	24, // 71: driftproof.v1.Driftproof.AppendStream:input_type -> driftproof.v1.AppendManyRequest
+	27, // 72: driftproof.v1.Driftproof.Settle:input_type -> driftproof.v1.SettleRequest
+	35, // 73: driftproof.v1.Driftproof.Publish:input_type -> driftproof.v1.PublishRequest
+	53, // 74: driftproof.v1.Driftproof.Read:input_type -> driftproof.v1.ReadRequest
+	53, // 75: driftproof.v1.Driftproof.Follow:input_type -> driftproof.v1.ReadRequest
+	55, // 76: driftproof.v1.Driftproof.Feed:input_type -> driftproof.v1.FeedRequest
+	31, // 77: driftproof.v1.Driftproof.Describe:input_type -> driftproof.v1.DescribeRequest
+	33, // 78: driftproof.v1.Driftproof.ListShards:input_type -> driftproof.v1.ListShardsRequest
+	48, // 79: driftproof.v1.Driftproof.ListPools:input_type -> driftproof.v1.ListPoolsRequest
+	78, // 80: driftproof.v1.Driftproof.Status:input_type -> driftproof.v1.StatusRequest
+	79, // 81: driftproof.v1.Driftproof.Activity:input_type -> driftproof.v1.ActivityRequest
+	37, // 82: driftproof.v1.Driftproof.Stamp:input_type -> driftproof.v1.StampRequest
+	39, // 83: driftproof.v1.Driftproof.PutPool:input_type -> driftproof.v1.PoolSpec
+	42, // 84: driftproof.v1.Driftproof.SetPoolState:input_type -> driftproof.v1.SetPoolStateRequest
+	43, // 85: driftproof.v1.Driftproof.DeletePool:input_type -> driftproof.v1.DeletePoolRequest
+	44, // 86: driftproof.v1.Driftproof.ShrinkPool:input_type -> driftproof.v1.ShrinkPoolRequest
+	45, // 87: driftproof.v1.Driftproof.ResizeGroup:input_type -> driftproof.v1.ResizeGroupRequest
+	46, // 88: driftproof.v1.Driftproof.Seek:input_type -> driftproof.v1.SeekRequest
+	47, // 89: driftproof.v1.Driftproof.Skip:input_type -> driftproof.v1.SkipRequest
+	30, // 90: driftproof.v1.Driftproof.Revoke:input_type -> driftproof.v1.RevokeRequest
+	59, // 91: driftproof.v1.Driftproof.Trim:input_type -> driftproof.v1.TrimRequest
+	60, // 92: driftproof.v1.Driftproof.PutRetention:input_type -> driftproof.v1.RetentionRule
+	61, // 93: driftproof.v1.Driftproof.ListRetention:input_type -> driftproof.v1.ListRetentionRequest
+	86, // 94: driftproof.v1.Driftproof.Erase:input_type -> driftproof.v1.EraseRequest
+	87, // 95: driftproof.v1.Driftproof.GetErasure:input_type -> driftproof.v1.GetErasureRequest
+	72, // 96: driftproof.v1.Driftproof.ListSets:input_type -> driftproof.v1.ListSetsRequest
+	74, // 97: driftproof.v1.Driftproof.ChangeSets:input_type -> driftproof.v1.ChangeSetsRequest
+	85, // 98: driftproof.v1.Driftproof.RaiseVersion:input_type -> driftproof.v1.RaiseVersionRequest
+	19, // 99: driftproof.v1.Driftproof.OpenSession:output_type -> driftproof.v1.SessionUpdate
+	19, // 100: driftproof.v1.Driftproof.Renew:output_type -> driftproof.v1.SessionUpdate
+	8,  // 101: driftproof.v1.Driftproof.CloseSession:output_type -> driftproof.v1.Done
+	19, // 102: driftproof.v1.Driftproof.Acquire:output_type -> driftproof.v1.SessionUpdate
+	19, // 103: driftproof.v1.Driftproof.Release:output_type -> driftproof.v1.SessionUpdate
+	19, // 104: driftproof.v1.Driftproof.JoinPool:output_type -> driftproof.v1.SessionUpdate
+	19, // 105: driftproof.v1.Driftproof.Changes:output_type -> driftproof.v1.SessionUpdate
+	22, // 106: driftproof.v1.Driftproof.Append:output_type -> driftproof.v1.AppendResponse
+	25, // 107: driftproof.v1.Driftproof.AppendMany:output_type -> driftproof.v1.AppendManyResponse
+	25, // 108: driftproof.v1.Driftproof.AppendStream:output_type -> driftproof.v1.AppendManyResponse
+	29, // 109: driftproof.v1.Driftproof.Settle:output_type -> driftproof.v1.SettleResponse
+	36, // 110: driftproof.v1.Driftproof.Publish:output_type -> driftproof.v1.PublishResponse
+	54, // 111: driftproof.v1.Driftproof.Read:output_type -> driftproof.v1.ReadResponse
+	54, // 112: driftproof.v1.Driftproof.Follow:output_type -> driftproof.v1.ReadResponse
+	57, // 113: driftproof.v1.Driftproof.Feed:output_type -> driftproof.v1.FeedResponse
+	32, // 114: driftproof.v1.Driftproof.Describe:output_type -> driftproof.v1.ShardInfo
+	34, // 115: driftproof.v1.Driftproof.ListShards:output_type -> driftproof.v1.ListShardsResponse
+	51, // 116: driftproof.v1.Driftproof.ListPools:output_type -> driftproof.v1.ListPoolsResponse
+	82, // 117: driftproof.v1.Driftproof.Status:output_type -> driftproof.v1.ClusterStatus
+	80, // 118: driftproof.v1.Driftproof.Activity:output_type -> driftproof.v1.ActivityResponse
+	38, // 119: driftproof.v1.Driftproof.Stamp:output_type -> driftproof.v1.StampResponse
+	51, // 120: driftproof.v1.Driftproof.PutPool:output_type -> driftproof.v1.ListPoolsResponse
+	51, // 121: driftproof.v1.Driftproof.SetPoolState:output_type -> driftproof.v1.ListPoolsResponse
+	8,  // 122: driftproof.v1.Driftproof.DeletePool:output_type -> driftproof.v1.Done
+	8,  // 123: driftproof.v1.Driftproof.ShrinkPool:output_type -> driftproof.v1.Done
+	8,  // 124: driftproof.v1.Driftproof.ResizeGroup:output_type -> driftproof.v1.Done
+	8,  // 125: driftproof.v1.Driftproof.Seek:output_type -> driftproof.v1.Done
+	8,  // 126: driftproof.v1.Driftproof.Skip:output_type -> driftproof.v1.Done
+	8,  // 127: driftproof.v1.Driftproof.Revoke:output_type -> driftproof.v1.Done
+	32, // 128: driftproof.v1.Driftproof.Trim:output_type -> driftproof.v1.ShardInfo
+	8,  // 129: driftproof.v1.Driftproof.PutRetention:output_type -> driftproof.v1.Done
+	62, // 130: driftproof.v1.Driftproof.ListRetention:output_type -> driftproof.v1.ListRetentionResponse
+	88, // 131: driftproof.v1.Driftproof.Erase:output_type -> driftproof.v1.Erasure
+	88, // 132: driftproof.v1.Driftproof.GetErasure:output_type -> driftproof.v1.Erasure
+	73, // 133: driftproof.v1.Driftproof.ListSets:output_type -> driftproof.v1.ListSetsResponse
+	71, // 134: driftproof.v1.Driftproof.ChangeSets:output_type -> driftproof.v1.StorageSet
+	8,  // 135: driftproof.v1.Driftproof.RaiseVersion:output_type -> driftproof.v1.Done
+	99, // [99:136] is the sub-list for method output_type
+	62, // [62:99] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_v1_driftproof_proto_init() }
@@ -7533,7 +7604,7 @@ func file_driftproof_v1_driftproof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_driftproof_v1_driftproof_proto_rawDesc), len(file_driftproof_v1_driftproof_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   85,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

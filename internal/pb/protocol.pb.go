@@ -124,7 +124,8 @@ type Welcome struct {
 	// The cluster's version. A door of an earlier release than 5 gives none.
 	Version uint32 `protobuf:"varint,42,opt,name=version,proto3" json:"version,omitempty"`
 	// The door has too few open files left to take standbys. Its peers are as full, so the client keeps its own at a server.
-	NoStandbys    bool `protobuf:"varint,43,opt,name=no_standbys,json=noStandbys,proto3" json:"no_standbys,omitempty"`
+	NoStandbys    bool         `protobuf:"varint,43,opt,name=no_standbys,json=noStandbys,proto3" json:"no_standbys,omitempty"`
+	Revocations   *Revocations `protobuf:"bytes,60,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +249,13 @@ func (x *Welcome) GetNoStandbys() bool {
 		return x.NoStandbys
 	}
 	return false
+}
+
+func (x *Welcome) GetRevocations() *Revocations {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 // Shed is the leader's request that a busy door send one of its connections to another door.
@@ -3713,6 +3721,8 @@ type Topology struct {
 	PassSecret []byte `protobuf:"bytes,70,opt,name=pass_secret,json=passSecret,proto3" json:"pass_secret,omitempty"`
 	// The servers' secrets that the sender has kept on its disk. Clients may still have passes from them.
 	KeptPassSecrets [][]byte `protobuf:"bytes,71,rep,name=kept_pass_secrets,json=keptPassSecrets,proto3" json:"kept_pass_secrets,omitempty"`
+	// From version 6 on.
+	Revocations *Revocations `protobuf:"bytes,74,opt,name=revocations,proto3" json:"revocations,omitempty"`
 	// Only a leader sends this: the client addresses of the doors that are much slower than the others.
 	SlowDoors []string        `protobuf:"bytes,72,rep,name=slow_doors,json=slowDoors,proto3" json:"slow_doors,omitempty"`
 	Version   *ClusterVersion `protobuf:"bytes,80,opt,name=version,proto3" json:"version,omitempty"`
@@ -3867,6 +3877,13 @@ func (x *Topology) GetPassSecret() []byte {
 func (x *Topology) GetKeptPassSecrets() [][]byte {
 	if x != nil {
 		return x.KeptPassSecrets
+	}
+	return nil
+}
+
+func (x *Topology) GetRevocations() *Revocations {
+	if x != nil {
+		return x.Revocations
 	}
 	return nil
 }
@@ -4220,7 +4237,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\x06R\bfounding\x12\x18\n" +
-	"\astandby\x18\x04 \x01(\bR\astandby\"\xb6\x03\n" +
+	"\astandby\x18\x04 \x01(\bR\astandby\"\xf4\x03\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
@@ -4236,7 +4253,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05zones\x18( \x03(\v2'.driftproof.internal.Welcome.ZonesEntryR\x05zones\x12\x18\n" +
 	"\aversion\x18* \x01(\rR\aversion\x12\x1f\n" +
 	"\vno_standbys\x18+ \x01(\bR\n" +
-	"noStandbys\x1a8\n" +
+	"noStandbys\x12<\n" +
+	"\vrevocations\x18< \x01(\v2\x1a.driftproof.v1.RevocationsR\vrevocations\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -4511,7 +4529,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\fgateway_addr\x18\x01 \x01(\tR\vgatewayAddr\x124\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1a.driftproof.v1.NodeProgramR\aprogram\x120\n" +
 	"\x04seen\x18\x03 \x01(\v2\x1c.driftproof.internal.LogMarkR\x04seen\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xca\a\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\x88\b\n" +
 	"\bTopology\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12/\n" +
@@ -4529,7 +4547,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x0funreadable_sets\x18\x19 \x03(\rR\x0eunreadableSets\x12\x1f\n" +
 	"\vpass_secret\x18F \x01(\fR\n" +
 	"passSecret\x12*\n" +
-	"\x11kept_pass_secrets\x18G \x03(\fR\x0fkeptPassSecrets\x12\x1d\n" +
+	"\x11kept_pass_secrets\x18G \x03(\fR\x0fkeptPassSecrets\x12<\n" +
+	"\vrevocations\x18J \x01(\v2\x1a.driftproof.v1.RevocationsR\vrevocations\x12\x1d\n" +
 	"\n" +
 	"slow_doors\x18H \x03(\tR\tslowDoors\x12=\n" +
 	"\aversion\x18P \x01(\v2#.driftproof.internal.ClusterVersionR\aversion\x12'\n" +
@@ -4608,193 +4627,196 @@ var file_driftproof_internal_protocol_proto_goTypes = []any{
 	(*LabelSurvey_Stretch)(nil),    // 36: driftproof.internal.LabelSurvey.Stretch
 	(*Placement_Node)(nil),         // 37: driftproof.internal.Placement.Node
 	nil,                            // 38: driftproof.internal.Topology.ZonesEntry
-	(*OpenSessionRequest)(nil),     // 39: driftproof.v1.OpenSessionRequest
-	(*RenewRequest)(nil),           // 40: driftproof.v1.RenewRequest
-	(*CloseSessionRequest)(nil),    // 41: driftproof.v1.CloseSessionRequest
-	(*AcquireRequest)(nil),         // 42: driftproof.v1.AcquireRequest
-	(*ReleaseRequest)(nil),         // 43: driftproof.v1.ReleaseRequest
-	(*JoinPoolRequest)(nil),        // 44: driftproof.v1.JoinPoolRequest
-	(*RevokeRequest)(nil),          // 45: driftproof.v1.RevokeRequest
-	(*PoolSpec)(nil),               // 46: driftproof.v1.PoolSpec
-	(*SetPoolStateRequest)(nil),    // 47: driftproof.v1.SetPoolStateRequest
-	(*DeletePoolRequest)(nil),      // 48: driftproof.v1.DeletePoolRequest
-	(*ShrinkPoolRequest)(nil),      // 49: driftproof.v1.ShrinkPoolRequest
-	(*SeekRequest)(nil),            // 50: driftproof.v1.SeekRequest
-	(*SkipRequest)(nil),            // 51: driftproof.v1.SkipRequest
-	(*TrimRequest)(nil),            // 52: driftproof.v1.TrimRequest
-	(*RetentionRule)(nil),          // 53: driftproof.v1.RetentionRule
-	(*Key)(nil),                    // 54: driftproof.v1.Key
-	(*RevokeKeyRequest)(nil),       // 55: driftproof.v1.RevokeKeyRequest
-	(*LimitKeyRequest)(nil),        // 56: driftproof.v1.LimitKeyRequest
-	(*StampRequest)(nil),           // 57: driftproof.v1.StampRequest
-	(*SetRequest)(nil),             // 58: driftproof.internal.SetRequest
-	(*EraseRequest)(nil),           // 59: driftproof.v1.EraseRequest
-	(*Reopen)(nil),                 // 60: driftproof.internal.Reopen
-	(*ArchivePlaces)(nil),          // 61: driftproof.internal.ArchivePlaces
-	(*SetSteps)(nil),               // 62: driftproof.internal.SetSteps
-	(*Rebalance)(nil),              // 63: driftproof.internal.Rebalance
-	(*SplitGroup)(nil),             // 64: driftproof.internal.SplitGroup
-	(*History)(nil),                // 65: driftproof.internal.History
-	(*Halt)(nil),                   // 66: driftproof.internal.Halt
-	(*LeaseRef)(nil),               // 67: driftproof.v1.LeaseRef
-	(*ChangesRequest)(nil),         // 68: driftproof.v1.ChangesRequest
-	(*SettleRequest)(nil),          // 69: driftproof.v1.SettleRequest
-	(*DescribeRequest)(nil),        // 70: driftproof.v1.DescribeRequest
-	(*ListShardsRequest)(nil),      // 71: driftproof.v1.ListShardsRequest
-	(*ListPoolsRequest)(nil),       // 72: driftproof.v1.ListPoolsRequest
-	(*ResizeGroupRequest)(nil),     // 73: driftproof.v1.ResizeGroupRequest
-	(*ReadRequest)(nil),            // 74: driftproof.v1.ReadRequest
-	(*FeedRequest)(nil),            // 75: driftproof.v1.FeedRequest
-	(*ListRetentionRequest)(nil),   // 76: driftproof.v1.ListRetentionRequest
-	(*ListKeysRequest)(nil),        // 77: driftproof.v1.ListKeysRequest
-	(*StatusRequest)(nil),          // 78: driftproof.v1.StatusRequest
-	(*MemberRequest)(nil),          // 79: driftproof.v1.MemberRequest
-	(*ChangeSetsRequest)(nil),      // 80: driftproof.v1.ChangeSetsRequest
-	(*RaiseVersionRequest)(nil),    // 81: driftproof.v1.RaiseVersionRequest
-	(*GetErasureRequest)(nil),      // 82: driftproof.v1.GetErasureRequest
-	(*ArchiveRequest)(nil),         // 83: driftproof.internal.ArchiveRequest
-	(*DescribeArchiveRequest)(nil), // 84: driftproof.internal.DescribeArchiveRequest
-	(*ActivityRequest)(nil),        // 85: driftproof.v1.ActivityRequest
-	(*Member)(nil),                 // 86: driftproof.v1.Member
-	(*CompareRequest)(nil),         // 87: driftproof.internal.CompareRequest
-	(*Error)(nil),                  // 88: driftproof.v1.Error
-	(*SessionUpdate)(nil),          // 89: driftproof.v1.SessionUpdate
-	(*SettleResponse)(nil),         // 90: driftproof.v1.SettleResponse
-	(*ShardInfo)(nil),              // 91: driftproof.v1.ShardInfo
-	(*ListShardsResponse)(nil),     // 92: driftproof.v1.ListShardsResponse
-	(*ListPoolsResponse)(nil),      // 93: driftproof.v1.ListPoolsResponse
-	(*ReadResponse)(nil),           // 94: driftproof.v1.ReadResponse
-	(*FeedResponse)(nil),           // 95: driftproof.v1.FeedResponse
-	(*ListRetentionResponse)(nil),  // 96: driftproof.v1.ListRetentionResponse
-	(*ListKeysResponse)(nil),       // 97: driftproof.v1.ListKeysResponse
-	(*ClusterStatus)(nil),          // 98: driftproof.v1.ClusterStatus
-	(*ActivityResponse)(nil),       // 99: driftproof.v1.ActivityResponse
-	(*StampResponse)(nil),          // 100: driftproof.v1.StampResponse
-	(*StorageSet)(nil),             // 101: driftproof.v1.StorageSet
-	(*Erasure)(nil),                // 102: driftproof.v1.Erasure
-	(*ArchiveStatus)(nil),          // 103: driftproof.internal.ArchiveStatus
-	(*Recovery)(nil),               // 104: driftproof.internal.Recovery
-	(*NodeProgram)(nil),            // 105: driftproof.v1.NodeProgram
-	(*LogMark)(nil),                // 106: driftproof.internal.LogMark
-	(*Layout)(nil),                 // 107: driftproof.internal.Layout
-	(*Epoch)(nil),                  // 108: driftproof.internal.Epoch
+	(*Revocations)(nil),            // 39: driftproof.v1.Revocations
+	(*OpenSessionRequest)(nil),     // 40: driftproof.v1.OpenSessionRequest
+	(*RenewRequest)(nil),           // 41: driftproof.v1.RenewRequest
+	(*CloseSessionRequest)(nil),    // 42: driftproof.v1.CloseSessionRequest
+	(*AcquireRequest)(nil),         // 43: driftproof.v1.AcquireRequest
+	(*ReleaseRequest)(nil),         // 44: driftproof.v1.ReleaseRequest
+	(*JoinPoolRequest)(nil),        // 45: driftproof.v1.JoinPoolRequest
+	(*RevokeRequest)(nil),          // 46: driftproof.v1.RevokeRequest
+	(*PoolSpec)(nil),               // 47: driftproof.v1.PoolSpec
+	(*SetPoolStateRequest)(nil),    // 48: driftproof.v1.SetPoolStateRequest
+	(*DeletePoolRequest)(nil),      // 49: driftproof.v1.DeletePoolRequest
+	(*ShrinkPoolRequest)(nil),      // 50: driftproof.v1.ShrinkPoolRequest
+	(*SeekRequest)(nil),            // 51: driftproof.v1.SeekRequest
+	(*SkipRequest)(nil),            // 52: driftproof.v1.SkipRequest
+	(*TrimRequest)(nil),            // 53: driftproof.v1.TrimRequest
+	(*RetentionRule)(nil),          // 54: driftproof.v1.RetentionRule
+	(*Key)(nil),                    // 55: driftproof.v1.Key
+	(*RevokeKeyRequest)(nil),       // 56: driftproof.v1.RevokeKeyRequest
+	(*LimitKeyRequest)(nil),        // 57: driftproof.v1.LimitKeyRequest
+	(*StampRequest)(nil),           // 58: driftproof.v1.StampRequest
+	(*SetRequest)(nil),             // 59: driftproof.internal.SetRequest
+	(*EraseRequest)(nil),           // 60: driftproof.v1.EraseRequest
+	(*Reopen)(nil),                 // 61: driftproof.internal.Reopen
+	(*ArchivePlaces)(nil),          // 62: driftproof.internal.ArchivePlaces
+	(*SetSteps)(nil),               // 63: driftproof.internal.SetSteps
+	(*Rebalance)(nil),              // 64: driftproof.internal.Rebalance
+	(*SplitGroup)(nil),             // 65: driftproof.internal.SplitGroup
+	(*History)(nil),                // 66: driftproof.internal.History
+	(*Halt)(nil),                   // 67: driftproof.internal.Halt
+	(*LeaseRef)(nil),               // 68: driftproof.v1.LeaseRef
+	(*ChangesRequest)(nil),         // 69: driftproof.v1.ChangesRequest
+	(*SettleRequest)(nil),          // 70: driftproof.v1.SettleRequest
+	(*DescribeRequest)(nil),        // 71: driftproof.v1.DescribeRequest
+	(*ListShardsRequest)(nil),      // 72: driftproof.v1.ListShardsRequest
+	(*ListPoolsRequest)(nil),       // 73: driftproof.v1.ListPoolsRequest
+	(*ResizeGroupRequest)(nil),     // 74: driftproof.v1.ResizeGroupRequest
+	(*ReadRequest)(nil),            // 75: driftproof.v1.ReadRequest
+	(*FeedRequest)(nil),            // 76: driftproof.v1.FeedRequest
+	(*ListRetentionRequest)(nil),   // 77: driftproof.v1.ListRetentionRequest
+	(*ListKeysRequest)(nil),        // 78: driftproof.v1.ListKeysRequest
+	(*StatusRequest)(nil),          // 79: driftproof.v1.StatusRequest
+	(*MemberRequest)(nil),          // 80: driftproof.v1.MemberRequest
+	(*ChangeSetsRequest)(nil),      // 81: driftproof.v1.ChangeSetsRequest
+	(*RaiseVersionRequest)(nil),    // 82: driftproof.v1.RaiseVersionRequest
+	(*GetErasureRequest)(nil),      // 83: driftproof.v1.GetErasureRequest
+	(*ArchiveRequest)(nil),         // 84: driftproof.internal.ArchiveRequest
+	(*DescribeArchiveRequest)(nil), // 85: driftproof.internal.DescribeArchiveRequest
+	(*ActivityRequest)(nil),        // 86: driftproof.v1.ActivityRequest
+	(*Member)(nil),                 // 87: driftproof.v1.Member
+	(*CompareRequest)(nil),         // 88: driftproof.internal.CompareRequest
+	(*Error)(nil),                  // 89: driftproof.v1.Error
+	(*SessionUpdate)(nil),          // 90: driftproof.v1.SessionUpdate
+	(*SettleResponse)(nil),         // 91: driftproof.v1.SettleResponse
+	(*ShardInfo)(nil),              // 92: driftproof.v1.ShardInfo
+	(*ListShardsResponse)(nil),     // 93: driftproof.v1.ListShardsResponse
+	(*ListPoolsResponse)(nil),      // 94: driftproof.v1.ListPoolsResponse
+	(*ReadResponse)(nil),           // 95: driftproof.v1.ReadResponse
+	(*FeedResponse)(nil),           // 96: driftproof.v1.FeedResponse
+	(*ListRetentionResponse)(nil),  // 97: driftproof.v1.ListRetentionResponse
+	(*ListKeysResponse)(nil),       // 98: driftproof.v1.ListKeysResponse
+	(*ClusterStatus)(nil),          // 99: driftproof.v1.ClusterStatus
+	(*ActivityResponse)(nil),       // 100: driftproof.v1.ActivityResponse
+	(*StampResponse)(nil),          // 101: driftproof.v1.StampResponse
+	(*StorageSet)(nil),             // 102: driftproof.v1.StorageSet
+	(*Erasure)(nil),                // 103: driftproof.v1.Erasure
+	(*ArchiveStatus)(nil),          // 104: driftproof.internal.ArchiveStatus
+	(*Recovery)(nil),               // 105: driftproof.internal.Recovery
+	(*NodeProgram)(nil),            // 106: driftproof.v1.NodeProgram
+	(*LogMark)(nil),                // 107: driftproof.internal.LogMark
+	(*Layout)(nil),                 // 108: driftproof.internal.Layout
+	(*Epoch)(nil),                  // 109: driftproof.internal.Epoch
 }
 var file_driftproof_internal_protocol_proto_depIdxs = []int32{
 	35,  // 0: driftproof.internal.Welcome.zones:type_name -> driftproof.internal.Welcome.ZonesEntry
-	39,  // 1: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
-	40,  // 2: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
-	41,  // 3: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
-	42,  // 4: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
-	43,  // 5: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
-	44,  // 6: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
-	45,  // 7: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
-	46,  // 8: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
-	47,  // 9: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
-	48,  // 10: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
-	49,  // 11: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
-	50,  // 12: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
-	51,  // 13: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
-	52,  // 14: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
-	53,  // 15: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
-	54,  // 16: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
-	55,  // 17: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
-	56,  // 18: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
-	24,  // 19: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
-	25,  // 20: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
-	57,  // 21: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
-	58,  // 22: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
-	59,  // 23: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
-	60,  // 24: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
-	18,  // 25: driftproof.internal.Request.prefer_zones:type_name -> driftproof.internal.Placement
-	15,  // 26: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
-	23,  // 27: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
-	61,  // 28: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
-	17,  // 29: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
-	62,  // 30: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
-	19,  // 31: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
-	16,  // 32: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
-	63,  // 33: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
-	64,  // 34: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
-	65,  // 35: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
-	66,  // 36: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
-	18,  // 37: driftproof.internal.Request.node_zones:type_name -> driftproof.internal.Placement
-	67,  // 38: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
-	5,   // 39: driftproof.internal.Request.find_inbox:type_name -> driftproof.internal.FindInboxRequest
-	68,  // 40: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
-	69,  // 41: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
-	70,  // 42: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
-	71,  // 43: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
-	72,  // 44: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
-	73,  // 45: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
-	74,  // 46: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
-	75,  // 47: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
-	76,  // 48: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
-	77,  // 49: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
-	78,  // 50: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
-	79,  // 51: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
-	80,  // 52: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
-	81,  // 53: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
-	82,  // 54: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
-	83,  // 55: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
-	84,  // 56: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
-	26,  // 57: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
-	85,  // 58: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
-	20,  // 59: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
-	8,   // 60: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
-	12,  // 61: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
-	78,  // 62: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
-	86,  // 63: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
-	13,  // 64: driftproof.internal.Request.check_admin:type_name -> driftproof.internal.AdminCheck
-	87,  // 65: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
-	88,  // 66: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
-	89,  // 67: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
-	90,  // 68: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
-	91,  // 69: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
-	92,  // 70: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
-	93,  // 71: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
-	94,  // 72: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
-	95,  // 73: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
-	96,  // 74: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
-	54,  // 75: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
-	97,  // 76: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
-	98,  // 77: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
-	27,  // 78: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
-	99,  // 79: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
-	100, // 80: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
-	14,  // 81: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
-	101, // 82: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
-	102, // 83: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
-	103, // 84: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
-	6,   // 85: driftproof.internal.Response.inbox:type_name -> driftproof.internal.Inbox
-	9,   // 86: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
-	7,   // 87: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
-	8,   // 88: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
-	3,   // 89: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
-	4,   // 90: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
-	88,  // 91: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
-	104, // 92: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
-	104, // 93: driftproof.internal.KeyVerdict.vouched:type_name -> driftproof.internal.Recovery
-	36,  // 94: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
-	37,  // 95: driftproof.internal.Placement.nodes:type_name -> driftproof.internal.Placement.Node
-	22,  // 96: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
-	28,  // 97: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
-	27,  // 98: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
-	54,  // 99: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
-	105, // 100: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
-	106, // 101: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
-	86,  // 102: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
-	107, // 103: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
-	19,  // 104: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
-	32,  // 105: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
-	108, // 106: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
-	38,  // 107: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
-	86,  // 108: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
-	33,  // 109: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	39,  // 1: driftproof.internal.Welcome.revocations:type_name -> driftproof.v1.Revocations
+	40,  // 2: driftproof.internal.Request.open_session:type_name -> driftproof.v1.OpenSessionRequest
+	41,  // 3: driftproof.internal.Request.renew:type_name -> driftproof.v1.RenewRequest
+	42,  // 4: driftproof.internal.Request.close_session:type_name -> driftproof.v1.CloseSessionRequest
+	43,  // 5: driftproof.internal.Request.acquire:type_name -> driftproof.v1.AcquireRequest
+	44,  // 6: driftproof.internal.Request.release:type_name -> driftproof.v1.ReleaseRequest
+	45,  // 7: driftproof.internal.Request.join_pool:type_name -> driftproof.v1.JoinPoolRequest
+	46,  // 8: driftproof.internal.Request.revoke:type_name -> driftproof.v1.RevokeRequest
+	47,  // 9: driftproof.internal.Request.put_pool:type_name -> driftproof.v1.PoolSpec
+	48,  // 10: driftproof.internal.Request.set_pool_state:type_name -> driftproof.v1.SetPoolStateRequest
+	49,  // 11: driftproof.internal.Request.delete_pool:type_name -> driftproof.v1.DeletePoolRequest
+	50,  // 12: driftproof.internal.Request.shrink_pool:type_name -> driftproof.v1.ShrinkPoolRequest
+	51,  // 13: driftproof.internal.Request.seek:type_name -> driftproof.v1.SeekRequest
+	52,  // 14: driftproof.internal.Request.skip:type_name -> driftproof.v1.SkipRequest
+	53,  // 15: driftproof.internal.Request.trim:type_name -> driftproof.v1.TrimRequest
+	54,  // 16: driftproof.internal.Request.put_retention:type_name -> driftproof.v1.RetentionRule
+	55,  // 17: driftproof.internal.Request.create_key:type_name -> driftproof.v1.Key
+	56,  // 18: driftproof.internal.Request.revoke_key:type_name -> driftproof.v1.RevokeKeyRequest
+	57,  // 19: driftproof.internal.Request.limit_key:type_name -> driftproof.v1.LimitKeyRequest
+	24,  // 20: driftproof.internal.Request.cut:type_name -> driftproof.internal.CutRequest
+	25,  // 21: driftproof.internal.Request.verify:type_name -> driftproof.internal.VerifyRequest
+	58,  // 22: driftproof.internal.Request.take_stamp:type_name -> driftproof.v1.StampRequest
+	59,  // 23: driftproof.internal.Request.change_set:type_name -> driftproof.internal.SetRequest
+	60,  // 24: driftproof.internal.Request.erase:type_name -> driftproof.v1.EraseRequest
+	61,  // 25: driftproof.internal.Request.reopen:type_name -> driftproof.internal.Reopen
+	18,  // 26: driftproof.internal.Request.prefer_zones:type_name -> driftproof.internal.Placement
+	15,  // 27: driftproof.internal.Request.trim_many:type_name -> driftproof.internal.TrimMany
+	23,  // 28: driftproof.internal.Request.archive:type_name -> driftproof.internal.ArchiveChange
+	62,  // 29: driftproof.internal.Request.archive_places:type_name -> driftproof.internal.ArchivePlaces
+	17,  // 30: driftproof.internal.Request.member_turn:type_name -> driftproof.internal.MemberTurn
+	63,  // 31: driftproof.internal.Request.set_steps:type_name -> driftproof.internal.SetSteps
+	19,  // 32: driftproof.internal.Request.set_version:type_name -> driftproof.internal.ClusterVersion
+	16,  // 33: driftproof.internal.Request.label_survey:type_name -> driftproof.internal.LabelSurvey
+	64,  // 34: driftproof.internal.Request.rebalance:type_name -> driftproof.internal.Rebalance
+	65,  // 35: driftproof.internal.Request.split_group:type_name -> driftproof.internal.SplitGroup
+	66,  // 36: driftproof.internal.Request.begin_epoch:type_name -> driftproof.internal.History
+	67,  // 37: driftproof.internal.Request.halt:type_name -> driftproof.internal.Halt
+	18,  // 38: driftproof.internal.Request.node_zones:type_name -> driftproof.internal.Placement
+	68,  // 39: driftproof.internal.Request.end_grant:type_name -> driftproof.v1.LeaseRef
+	5,   // 40: driftproof.internal.Request.find_inbox:type_name -> driftproof.internal.FindInboxRequest
+	69,  // 41: driftproof.internal.Request.changes:type_name -> driftproof.v1.ChangesRequest
+	70,  // 42: driftproof.internal.Request.settle:type_name -> driftproof.v1.SettleRequest
+	71,  // 43: driftproof.internal.Request.describe:type_name -> driftproof.v1.DescribeRequest
+	72,  // 44: driftproof.internal.Request.list_shards:type_name -> driftproof.v1.ListShardsRequest
+	73,  // 45: driftproof.internal.Request.list_pools:type_name -> driftproof.v1.ListPoolsRequest
+	74,  // 46: driftproof.internal.Request.resize_group:type_name -> driftproof.v1.ResizeGroupRequest
+	75,  // 47: driftproof.internal.Request.read:type_name -> driftproof.v1.ReadRequest
+	76,  // 48: driftproof.internal.Request.feed:type_name -> driftproof.v1.FeedRequest
+	77,  // 49: driftproof.internal.Request.list_retention:type_name -> driftproof.v1.ListRetentionRequest
+	78,  // 50: driftproof.internal.Request.list_keys:type_name -> driftproof.v1.ListKeysRequest
+	79,  // 51: driftproof.internal.Request.status:type_name -> driftproof.v1.StatusRequest
+	80,  // 52: driftproof.internal.Request.member:type_name -> driftproof.v1.MemberRequest
+	81,  // 53: driftproof.internal.Request.change_sets:type_name -> driftproof.v1.ChangeSetsRequest
+	82,  // 54: driftproof.internal.Request.raise_version:type_name -> driftproof.v1.RaiseVersionRequest
+	83,  // 55: driftproof.internal.Request.get_erasure:type_name -> driftproof.v1.GetErasureRequest
+	84,  // 56: driftproof.internal.Request.change_archive:type_name -> driftproof.internal.ArchiveRequest
+	85,  // 57: driftproof.internal.Request.describe_archive:type_name -> driftproof.internal.DescribeArchiveRequest
+	26,  // 58: driftproof.internal.Request.digest:type_name -> driftproof.internal.DigestRequest
+	86,  // 59: driftproof.internal.Request.activity:type_name -> driftproof.v1.ActivityRequest
+	20,  // 60: driftproof.internal.Request.incarnation:type_name -> driftproof.internal.IncarnationRequest
+	8,   // 61: driftproof.internal.Request.claim:type_name -> driftproof.internal.PayloadRef
+	12,  // 62: driftproof.internal.Request.authenticate:type_name -> driftproof.internal.AuthenticateRequest
+	79,  // 63: driftproof.internal.Request.member_status:type_name -> driftproof.v1.StatusRequest
+	87,  // 64: driftproof.internal.Request.status_of:type_name -> driftproof.v1.Member
+	13,  // 65: driftproof.internal.Request.check_admin:type_name -> driftproof.internal.AdminCheck
+	88,  // 66: driftproof.internal.Request.compare:type_name -> driftproof.internal.CompareRequest
+	89,  // 67: driftproof.internal.Response.error:type_name -> driftproof.v1.Error
+	90,  // 68: driftproof.internal.Response.update:type_name -> driftproof.v1.SessionUpdate
+	91,  // 69: driftproof.internal.Response.settle:type_name -> driftproof.v1.SettleResponse
+	92,  // 70: driftproof.internal.Response.shard:type_name -> driftproof.v1.ShardInfo
+	93,  // 71: driftproof.internal.Response.shards:type_name -> driftproof.v1.ListShardsResponse
+	94,  // 72: driftproof.internal.Response.pools:type_name -> driftproof.v1.ListPoolsResponse
+	95,  // 73: driftproof.internal.Response.read:type_name -> driftproof.v1.ReadResponse
+	96,  // 74: driftproof.internal.Response.feed:type_name -> driftproof.v1.FeedResponse
+	97,  // 75: driftproof.internal.Response.retention:type_name -> driftproof.v1.ListRetentionResponse
+	55,  // 76: driftproof.internal.Response.key:type_name -> driftproof.v1.Key
+	98,  // 77: driftproof.internal.Response.keys:type_name -> driftproof.v1.ListKeysResponse
+	99,  // 78: driftproof.internal.Response.status:type_name -> driftproof.v1.ClusterStatus
+	27,  // 79: driftproof.internal.Response.digest:type_name -> driftproof.internal.Digest
+	100, // 80: driftproof.internal.Response.activity:type_name -> driftproof.v1.ActivityResponse
+	101, // 81: driftproof.internal.Response.stamp:type_name -> driftproof.v1.StampResponse
+	14,  // 82: driftproof.internal.Response.verdict:type_name -> driftproof.internal.KeyVerdict
+	102, // 83: driftproof.internal.Response.set:type_name -> driftproof.v1.StorageSet
+	103, // 84: driftproof.internal.Response.erasure:type_name -> driftproof.v1.Erasure
+	104, // 85: driftproof.internal.Response.archive:type_name -> driftproof.internal.ArchiveStatus
+	6,   // 86: driftproof.internal.Response.inbox:type_name -> driftproof.internal.Inbox
+	9,   // 87: driftproof.internal.Response.pass:type_name -> driftproof.internal.Pass
+	7,   // 88: driftproof.internal.Response.packed:type_name -> driftproof.internal.PackedEvents
+	8,   // 89: driftproof.internal.PackedEvents.refs:type_name -> driftproof.internal.PayloadRef
+	3,   // 90: driftproof.internal.Commands.requests:type_name -> driftproof.internal.Request
+	4,   // 91: driftproof.internal.Responses.responses:type_name -> driftproof.internal.Response
+	89,  // 92: driftproof.internal.KeyVerdict.refusal:type_name -> driftproof.v1.Error
+	105, // 93: driftproof.internal.KeyVerdict.remembered:type_name -> driftproof.internal.Recovery
+	105, // 94: driftproof.internal.KeyVerdict.vouched:type_name -> driftproof.internal.Recovery
+	36,  // 95: driftproof.internal.LabelSurvey.stretches:type_name -> driftproof.internal.LabelSurvey.Stretch
+	37,  // 96: driftproof.internal.Placement.nodes:type_name -> driftproof.internal.Placement.Node
+	22,  // 97: driftproof.internal.ArchiveChange.add:type_name -> driftproof.internal.ArchivedRun
+	28,  // 98: driftproof.internal.Digest.copies:type_name -> driftproof.internal.CopyDigest
+	27,  // 99: driftproof.internal.CopyDigest.digest:type_name -> driftproof.internal.Digest
+	55,  // 100: driftproof.internal.Genesis.keys:type_name -> driftproof.v1.Key
+	106, // 101: driftproof.internal.LinkHello.program:type_name -> driftproof.v1.NodeProgram
+	107, // 102: driftproof.internal.LinkHello.seen:type_name -> driftproof.internal.LogMark
+	87,  // 103: driftproof.internal.Topology.members:type_name -> driftproof.v1.Member
+	108, // 104: driftproof.internal.Topology.layout:type_name -> driftproof.internal.Layout
+	39,  // 105: driftproof.internal.Topology.revocations:type_name -> driftproof.v1.Revocations
+	19,  // 106: driftproof.internal.Topology.version:type_name -> driftproof.internal.ClusterVersion
+	32,  // 107: driftproof.internal.Topology.key_rates:type_name -> driftproof.internal.KeyRate
+	109, // 108: driftproof.internal.Topology.epochs:type_name -> driftproof.internal.Epoch
+	38,  // 109: driftproof.internal.Topology.zones:type_name -> driftproof.internal.Topology.ZonesEntry
+	87,  // 110: driftproof.internal.Membership.members:type_name -> driftproof.v1.Member
+	33,  // 111: driftproof.internal.Memberships.changes:type_name -> driftproof.internal.Membership
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_driftproof_internal_protocol_proto_init() }

@@ -14,6 +14,7 @@ import { type Client, createClient } from "@connectrpc/connect";
 import { createGrpcTransport } from "@connectrpc/connect-node";
 import { Driftproof } from "./gen/driftproof/v1/driftproof_pb.js";
 import { names } from "./names.js";
+import { holderOf, type Revoked } from "./revoked.js";
 import type { Settings } from "./settings.js";
 import { contextTrusting } from "./trust.js";
 
@@ -34,12 +35,14 @@ export class Connection {
   readonly authority: string;
   readonly service: Service;
   readonly #options: SecureClientSessionOptions;
+  readonly #revoked: Revoked;
   /** Those that a door is closing stay until their calls end. */
   readonly #links = new Set<Link>();
   #current: Link | undefined;
 
   constructor(addr: string, settings: Settings, lookup = names.lookup) {
     this.authority = new URL(`${settings.tls ? "https" : "http"}://${addr}`).origin;
+    this.#revoked = settings.revoked;
     this.#options = {
       get secureContext() {
         return settings.tls ? contextTrusting(settings.ca()) : undefined;
@@ -59,7 +62,7 @@ export class Connection {
     options: ClientSessionRequestOptions,
   ): Promise<ClientHttp2Stream> {
     if (!this.#current?.usable) {
-      const link = new Link(this.authority, this.#options, () => this.#links.delete(link));
+      const link = new Link(this.authority, this.#options, this.#revoked, () => this.#links.delete(link));
       this.#links.add(link);
       this.#current = link;
     }
@@ -92,14 +95,22 @@ class Link {
   readonly #session: ClientHttp2Session;
   readonly #connected: Promise<void>;
   #socket: Socket | undefined;
+  #isRevoked = () => false;
   #streams = 0;
   #ending = false;
   #idle: NodeJS.Timeout | undefined;
   /** The end of the handshake's time, and then the look for silence. */
   #watchdog = setTimeout(() => this.destroy(), HANDSHAKE_LIMIT_MS).unref();
 
-  constructor(authority: string, options: SecureClientSessionOptions, onClose: () => void) {
-    const session = connect(authority, options);
+  constructor(authority: string, options: SecureClientSessionOptions, revoked: Revoked, onClose: () => void) {
+    const session = connect(authority, {
+      ...options,
+      checkServerIdentity: (host, certificate) => {
+        const holder = holderOf(certificate);
+        this.#isRevoked = () => revoked.has(holder);
+        return revoked.check(host, certificate);
+      },
+    });
     this.#session = session;
     this.#connected = new Promise((resolve, reject) => {
       session.once("connect", (_, socket) => {
@@ -139,7 +150,7 @@ class Link {
   }
 
   get usable(): boolean {
-    return !this.#ending && !this.#session.closed && !this.#session.destroyed;
+    return !this.#ending && !this.#session.closed && !this.#session.destroyed && !this.#isRevoked();
   }
 
   async request(headers: OutgoingHttpHeaders, options: ClientSessionRequestOptions): Promise<ClientHttp2Stream> {

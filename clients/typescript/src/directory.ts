@@ -76,6 +76,8 @@ export class Directory {
     this.gateways = status.gateways.filter(usable);
     this.servers = serversOf(status).filter(usable);
     this.zones = status.doorZones;
+    for (const holder of status.revocations?.revoked ?? []) this.settings.revoked.add(holder);
+    for (const holder of status.revocations?.readmitted ?? []) this.settings.revoked.delete(holder);
     for (const addr of this.servers) names.prepare(addr);
   }
 }

@@ -21,6 +21,7 @@ export async function findCluster(doors: Doors, settings: Settings): Promise<voi
     timeout.abort(new DriftproofError("unavailable", message));
   }, settings.connectTimeoutMs);
   try {
+    if (settings.tls) await settings.revoked.ask(settings.addrs, settings.ca());
     for (let pauseMs = 200; !doors.directory.cluster; pauseMs = Math.min(2 * pauseMs, LONGEST_IDENTIFY_PAUSE_MS)) {
       await identify(doors, settings, signal);
       if (!doors.directory.cluster) await pause(jitter(pauseMs), signal);
@@ -37,7 +38,7 @@ export function keepDiscovering(doors: Doors, signal: AbortSignal): void {
   const refresh = async () => {
     try {
       const door = await doors.watch.door(signal);
-      if (doors.directory.settings.discover) {
+      if (doors.directory.settings.discover || doors.directory.settings.tls) {
         doors.directory.learn(await door.ask(status, { signal, outlastMs: IDENTIFY_LIMIT_MS }));
       }
       await doors.watch.improve();

@@ -4,6 +4,7 @@ import { hostname } from "node:os";
 import { checkInteger, checkName } from "./checks.js";
 import { invalid, messageOf } from "./errors.js";
 import { Identity } from "./identity.js";
+import { Revoked } from "./revoked.js";
 import { type Clock, sleepAwareClock } from "./term.js";
 import { systemCAs } from "./trust.js";
 import { Unreported } from "./unreported.js";
@@ -67,6 +68,7 @@ export class Settings {
   readonly worker: string;
   readonly identityDir: string;
   readonly identity = new Identity();
+  readonly revoked = new Revoked();
   readonly unreported = new Unreported();
   readonly connectTimeoutMs: number;
   readonly logger: Logger;

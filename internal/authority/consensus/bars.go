@@ -59,6 +59,14 @@ func (n *Node) Bars() (holders, leavers []uint64, generation uint64) {
 	return n.core.bars(), leavers, generation
 }
 
+// BarIsLifted reports whether the roster says that a node is not barred, as opposed to saying nothing of it.
+func (n *Node) BarIsLifted(id uint64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	in := n.core.incarnations.of(barOf(id))
+	return in.Server != 0 && in.Name == 0
+}
+
 // SetBar bars a holder, or ends that. Only the leader can do this, and a majority has it on disk with the next commit.
 func (n *Node) SetBar(holder uint64, barred bool) (err error) {
 	if !n.run(func(clock.Instant) { err = n.core.setBar(holder, barred) }) {

@@ -6,7 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/driftproof/driftproof/internal/net/datagram"
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -80,6 +83,7 @@ func (b *bars) update() {
 	if leads {
 		b.decide(listed, barred, leavers, now)
 	}
+	b.tellClients(listed, barred, leavers)
 	// A node that this server lists is admitted in any case: a recovery may have lost its removal.
 	if slices.ContainsFunc(barred, isListed) {
 		barred, generation = slices.DeleteFunc(barred, isListed), b.generation
@@ -92,6 +96,21 @@ func (b *bars) update() {
 				b.tasks.Go(func() { b.cfg.Net.TellBars(b.ctx, n) })
 			}
 		}
+	}
+}
+
+// tellClients gives the doors the bars to pass on, if those have changed.
+func (b *bars) tellClients(listed map[uint64]*pb.Member, barred, leavers []uint64) {
+	now := &pb.Revocations{}
+	for i, id := range slices.Concat(barred, leavers) {
+		if m := listed[id]; m == nil && i < len(barred) {
+			now.Revoked = append(now.Revoked, security.HolderName(b.cfg.Cluster, id))
+		} else if m.GetDoorAddr() != "" && b.node.BarIsLifted(id) {
+			now.Readmitted = append(now.Readmitted, security.HolderName(b.cfg.Cluster, id))
+		}
+	}
+	if was := b.doors.revocations.Swap(now); was != nil && !proto.Equal(was, now) {
+		b.announce()
 	}
 }
 

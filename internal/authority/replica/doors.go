@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -34,6 +35,8 @@ type doors struct {
 	carrying  atomic.Bool // see tellOfCarrying
 	diskHangs atomic.Bool // see tellOfHang
 	reached   atomic.Pointer[reached]
+
+	revocations atomic.Pointer[pb.Revocations] // see tellClients
 
 	serverZones map[uint64]string // see noteZone
 }
@@ -149,6 +152,9 @@ func (r *Replica) announce() {
 	t := &pb.Topology{Term: s.Term, Leading: leads, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.diskFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(), Zones: r.doors.zonesLocked(s.Members),
 		PassSecret: r.passes.current(), KeptPassSecrets: r.passes.all(), Version: r.clusterVersion(), Epochs: r.doors.reached.Load().chain()}
+	if r.versions().Current() >= version.V6 {
+		t.Revocations = r.doors.revocations.Load()
+	}
 	if t.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
 		if !slices.ContainsFunc(t.Gateways, func(addr string) bool { return !slices.Contains(t.SlowDoors, addr) }) {

@@ -32,6 +32,7 @@ type Access struct {
 	Dialer func(ctx context.Context, addr string) (net.Conn, error)
 
 	sessions tls.ClientSessionCache // or nil; the cache of TLS takes its place
+	revoked  *revocations           // or nil
 }
 
 // ErrCleartextKey means that a connection was given up before the key was sent on it.
@@ -77,6 +78,7 @@ func (a Access) connect(ctx context.Context, addr string) (raw, stream net.Conn,
 	if config.ClientSessionCache == nil && a.sessions != nil {
 		config.ClientSessionCache = sessionsAt{a.sessions, addr}
 	}
+	a.revoked.enforce(config)
 	return raw, socket.Secure(raw, tls.Client, config), nil
 }
 

@@ -27,11 +27,16 @@ type Conn struct {
 	raw     net.Conn // beneath TLS, so that closing never blocks
 	in      *wire.Reader
 	welcome *pb.Welcome
+	holder  string // of the door's certificate, if any
+	revoked *revocations
 }
 
-// Next returns the door's next frame. The door's parting error comes as a *pb.Error.
+// Next returns the door's next frame. The door's parting error comes as a *pb.Error. Nothing is taken from a door that has been revoked.
 func (c *Conn) Next() (wire.Type, []byte, error) {
 	t, body, err := c.in.Next()
+	if err == nil {
+		err = c.revoked.check(c.holder)
+	}
 	if err == nil && t == wire.TypeError {
 		refusal := &pb.Error{}
 		if err = wire.ParseMessage(body, refusal); err == nil {
@@ -63,7 +68,7 @@ var errNarrow = errors.New("it answers a small message but not a large one: chec
 
 // shakeHands greets a door on a new connection, which it closes if that fails.
 func (f *Finder) shakeHands(ctx context.Context, addr string, raw, stream net.Conn, standby bool) (*Conn, error) {
-	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream)}
+	c := &Conn{Addr: addr, Out: wire.NewOutbox(stream, outboxLimit), raw: raw, in: wire.NewReader(stream), revoked: f.config.revoked}
 	f.mu.Lock()
 	wide := f.doubtsMTU
 	f.mu.Unlock()
@@ -76,6 +81,10 @@ func (f *Finder) shakeHands(ctx context.Context, addr string, raw, stream net.Co
 		}
 	}
 	if err == nil {
+		if secured, ok := stream.(socket.TLS); ok {
+			c.holder = holderOf(secured.ConnectionState())
+		}
+		c.revoked.learn(c.welcome.GetRevocations())
 		return c, nil
 	}
 	c.Close()

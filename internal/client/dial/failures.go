@@ -43,7 +43,7 @@ func isObstacle(err error) bool {
 	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
 	op, ok := errors.AsType[*net.OpError](err)
 	alerted := ok && op.Op == "remote error" // by the door's side of TLS
-	return unverified || notTLS || alerted || refusesKey(err) || isForeign(err) ||
+	return unverified || notTLS || alerted || refusesKey(err) || isForeign(err) || errors.Is(err, errRevoked) ||
 		errors.Is(err, errNarrow) || errors.Is(err, ErrCleartextKey) || errors.Is(err, wire.ErrVersion) || errors.Is(err, wire.ErrGarbled)
 }
 

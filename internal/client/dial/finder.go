@@ -68,7 +68,7 @@ type Finder struct {
 // NewFinder returns a Finder that knows only the configured addresses.
 func NewFinder(config Config) *Finder {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	config.sessions = tls.NewLRUClientSessionCache(keptSessions)
+	config.sessions, config.revoked = tls.NewLRUClientSessionCache(keptSessions), new(revocations)
 	f := &Finder{config: config, cluster: config.Cluster, failed: failures{}, foreign: strangers{}, obstacles: failures{}, warnedAt: map[string]clock.Instant{}}
 	f.plan = planner{rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), dialing: map[string]int{}, greeting: map[string]int{}, nextDial: config.Clock.Now()}
 	f.plan.directory = directory{given: config.Addrs, zone: config.Zone, discover: !config.NoDiscovery, serversOnly: config.ServersOnly,
@@ -99,8 +99,9 @@ func (f *Finder) hello(standby bool) *pb.Hello {
 	return &pb.Hello{Cluster: f.cluster, Founding: f.founding, Key: f.config.Key, Standby: standby}
 }
 
-// Learn takes a later Welcome of a connection. Only the active door is believed about the others.
+// Learn takes a later Welcome of a connection. Only the active door is believed about where the others are.
 func (f *Finder) Learn(c *Conn, w *pb.Welcome, active bool) {
+	f.config.revoked.learn(w.GetRevocations())
 	f.locked(func(now clock.Instant) {
 		if c.welcome = w; active {
 			f.learn(w, now)

@@ -13,6 +13,7 @@ import (
 
 // First connects to the best door that the cluster has. It tries each address once, and its error says what went wrong with each.
 func (f *Finder) First(ctx context.Context) (*Conn, error) {
+	f.config.LearnRevoked(ctx, f.config.Clock, f.config.Addrs)
 	c, err := f.race(ctx, f.ranked())
 	if err == nil && f.config.Cluster == "" {
 		c, err = f.identify(ctx, c)

@@ -25,7 +25,7 @@ func turnAway(w http.ResponseWriter, r *http.Request, full error) bool {
 	}
 	w.Header().Set("Connection", "close")
 	switch r.URL.Path {
-	case "/livez", "/readyz", healthCheckPath, "/metrics", pbconnect.DriftproofRenewProcedure:
+	case "/livez", "/readyz", "/revoked", healthCheckPath, "/metrics", pbconnect.DriftproofRenewProcedure:
 		return false
 	}
 	_ = connect.NewErrorWriter().Write(w, r, connectError(full))

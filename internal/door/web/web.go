@@ -44,6 +44,11 @@ func Start(c Config) *Site {
 	mux := http.NewServeMux()
 	mux.Handle(apiPath, newAPI(service{door: c.Door, clock: c.Clock}))
 	mux.Handle("POST "+backup.Path, whileValid(c.Door.AuthenticateAfresh, c.Clock, adminOnly(http.HandlerFunc(c.serveBackup))))
+	mux.HandleFunc("GET /revoked", func(w http.ResponseWriter, _ *http.Request) { // clients ask before they send a key
+		for _, name := range c.Door.Revocations().GetRevoked() {
+			_, _ = w.Write([]byte(name + "\n"))
+		}
+	})
 	serveStatusPage(mux)
 	serveStandardGRPC(mux, c.Door, c.Clock)
 	c.serveProbes(mux, c.Door.Ready)

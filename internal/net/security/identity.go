@@ -45,6 +45,18 @@ func Holder(id Identity, cert *x509.Certificate) uint64 {
 	return binary.LittleEndian.Uint64(sum[:]) | 1<<63 // which no id has
 }
 
+// HolderName is how clients know a holder. It includes the cluster, since one CA may serve several.
+func HolderName(cluster string, holder uint64) string { return fmt.Sprintf("%d/%s", holder, cluster) }
+
+// HolderNameOf returns the HolderName of a certificate, or "" if it is not a node's.
+func HolderNameOf(cert *x509.Certificate) string {
+	id, err := IdentityOf(cert)
+	if err != nil {
+		return ""
+	}
+	return HolderName(id.Cluster, Holder(id, cert))
+}
+
 func firstSerial(cert *x509.Certificate) string {
 	if cert.Subject.SerialNumber != "" && slices.Contains(cert.Subject.Organization, organization) { // another CA may give all the same one
 		return cert.Subject.SerialNumber

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from ._errors import InvalidError
 from ._names import Names
+from ._revoked import Revoked
 from ._settings import Access
 from ._tasks import now
 from .v1 import driftproof_pb2 as pb
@@ -25,6 +26,7 @@ class Directory:
         self.servers: set[str] = set()
         self.zones: dict[str, str] = {}
         self._ca = access.read_ca()
+        self.revoked = Revoked(self.read_ca)
 
     @property
     def metadata(self) -> tuple[tuple[str, str], ...]:
@@ -70,5 +72,8 @@ class Directory:
         self.version = max(self.version, status.cluster_version)
         self.gateways, self.servers = usable(status.gateways), usable(m.member.door_addr for m in status.members)
         self.zones = dict(status.door_zones)
+        if self.access.tls:
+            self.revoked.holders.update(status.revocations.revoked)
+            self.revoked.holders.difference_update(status.revocations.readmitted)
         for addr in self.servers:
             self.names.prepare(addr)

@@ -14,6 +14,7 @@ from google.protobuf.unknown_fields import UnknownFieldSet
 
 from ._directory import Directory
 from ._errors import DriftproofError, InvalidError, WrongClusterError, exception_for
+from ._names import first_ip
 from ._tasks import Tasks, now
 from .v1 import driftproof_pb2 as pb
 
@@ -89,6 +90,8 @@ class Door:
         self._channels: dict[bool, Any] = {}  # by whether it is for events
         self._reached: dict[Any, str] = {}  # which door has last answered on each channel
         self._shared_until = math.inf if standby else -math.inf
+        self._holder: str | Exception = ""  # of its certificate, or why that could not be seen
+        self._looking: asyncio.Task[None] | None = None  # at its certificate
 
     def separate_after(self, seconds: float) -> None:
         """A standby has one connection, which carries all calls until then."""
@@ -96,6 +99,8 @@ class Door:
 
     async def _channel(self, bulk: bool) -> Any:
         directory, bulk = self._directory, bulk or now() < self._shared_until
+        if directory.revoked.holders:
+            await self._check_certificate(self._channels.get(bulk))
         target = "" if bulk in self._channels else await directory.names.target(self.addr)
         self._check_open()
         if bulk not in self._channels:
@@ -106,6 +111,28 @@ class Door:
                 else grpc.aio.insecure_channel(target, options)
             )
         return self._channels[bulk]
+
+    async def _check_certificate(self, channel: Any) -> None:
+        """Look at the certificate before gRPC makes a connection. A call on one that is open does not wait for that."""
+
+        async def look() -> None:
+            target = await self._directory.names.target(self.addr)
+            self._holder = await self._directory.revoked.holder_at(self.addr, first_ip(target))
+
+        self._check_open()
+        connects = not channel or channel.get_state() == grpc.ChannelConnectivity.IDLE
+        if not self._looking or (connects and self._looking.done()):
+            self._looking = self._closing.start(look())
+        if connects:
+            await asyncio.wait([self._looking])
+            self._check_open()
+        if self._holder in self._directory.revoked.holders:
+            self.obstacle = "its certificate has been revoked"
+        elif connects and isinstance(self._holder, Exception):
+            self.obstacle = str(self._holder) or "the handshake timed out"
+        else:
+            return
+        raise NoAnswerError(self.obstacle)
 
     async def ask(self, method: str, request: bytes, *, bulk: bool = False, outlast: float | None = None) -> bytes:
         """Send one copy of a request. It ends when the door is left, or with `outlast` after so many seconds."""
@@ -211,6 +238,8 @@ class Door:
     def leave(self) -> None:
         if not self.left.is_set():
             self.left.set()
+            if self._looking:
+                self._looking.cancel()
             for call, outlasts in self._calls.items():
                 if not outlasts:
                     call.cancel()

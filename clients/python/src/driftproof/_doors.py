@@ -91,6 +91,8 @@ class Doors:
     async def connect(self, patience: float) -> None:
         try:
             async with asyncio.timeout(patience):
+                if self._directory.access.tls:
+                    await self._directory.revoked.ask(set(self._directory.access.addrs))
                 pause = 0.2
                 while not self.cluster and not await self._identify():
                     await asyncio.sleep(random.uniform(pause / 2, pause))
@@ -156,7 +158,7 @@ class Doors:
         while True:
             await asyncio.sleep(_DISCOVER_EVERY * random.uniform(0.5, 1))
             with contextlib.suppress(DriftproofError):  # the program's own calls will report it
-                if self._directory.discover:
+                if self._directory.discover or self._directory.access.tls:
                     await self._learn()
                 await self.watch.improve()
 

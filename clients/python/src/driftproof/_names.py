@@ -11,6 +11,11 @@ _NUMERIC = re.compile(r"([0-9.]+|\[.*]):[0-9]+")
 _FRESH_WAIT = 0.05  # a sound name server is quicker, so a door that has moved is found at the first try
 
 
+def first_ip(target: str) -> str:
+    """Return the first IP address in a result of Names.target, or "" if it leaves the lookup to gRPC."""
+    return found[1] if (found := re.match(r"ipv6:\[(?:::ffff:)?(.*?)]", target)) else ""
+
+
 class Names:
     """A lookup runs to its end whoever waits, and meanwhile the last answer serves."""
 

@@ -191,10 +191,8 @@ public final class Doors {
                     "no door answered within %.1f s: %s",
                     limit,
                     watch.obstacle)));
-    identify(
-        scope,
-        new Pauses(0.2, 2),
-        () -> learn(scope, () -> atDoor(scope, visit -> settle(scope, visit, then))));
+    Runnable enter = () -> learn(scope, () -> atDoor(scope, visit -> settle(scope, visit, then)));
+    network.trust().revoked().ask(network, scope, () -> identify(scope, new Pauses(0.2, 2), enter));
   }
 
   private void identify(Scope scope, Pauses pauses, Runnable then) {
@@ -216,6 +214,7 @@ public final class Doors {
         status -> {
           Set<String> before = directory.servers();
           directory.learn(status);
+          network.trust().revoked().learn(status.getRevocations());
           directory.servers().stream()
               .filter(addr -> !before.contains(addr))
               .forEach(network.names()::find);
@@ -241,7 +240,7 @@ public final class Doors {
           keepLearning();
           round.after(DISCOVER_EVERY / 2, round::cancel);
           Runnable improve = () -> atDoor(round, visit -> improve(round, visit));
-          if (directory.discovers()) {
+          if (directory.discovers() || network.access().tls()) {
             learn(round, improve);
           } else {
             improve.run();

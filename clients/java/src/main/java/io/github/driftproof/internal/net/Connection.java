@@ -59,14 +59,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private String failure;
   private volatile String reached;
 
-  private Connection(Loop loop, String addr) {
+  private final Revoked revoked;
+  private volatile String holder = "";
+
+  private Connection(Loop loop, Revoked revoked, String addr) {
+    this.revoked = revoked;
     this.loop = loop;
     this.addr = addr;
   }
 
   static Connection dial(Network network, String addr, CompletableFuture<List<InetAddress>> found) {
     Loop loop = network.loop();
-    var connection = new Connection(loop, addr);
+    var connection = new Connection(loop, network.trust().revoked(), addr);
     connection.handshakeLimit =
         loop.thread()
             .schedule(
@@ -160,10 +164,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     tls.handshakeFuture()
         .addListener(
             shaken -> {
-              if (shaken.isSuccess()) {
-                speak();
-              } else {
+              if (!shaken.isSuccess()) {
                 close(describe(shaken.cause()));
+                return;
+              }
+              holder = Revoked.holderOf(engine.getSession());
+              if (revoked.has(holder)) {
+                close(Revoked.OBSTACLE);
+              } else {
+                speak();
               }
             });
     channel.pipeline().addBefore("connection", "tls", tls);
@@ -193,6 +202,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void open(Exchange exchange) {
+    if (revoked.has(holder)) {
+      close(Revoked.OBSTACLE);
+    }
     if (failure != null) {
       exchange.end(failure);
     } else if (!ready) {

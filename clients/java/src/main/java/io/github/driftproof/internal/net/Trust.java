@@ -6,6 +6,7 @@ import io.github.driftproof.DriftproofException;
 import io.github.driftproof.internal.core.Errors;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -20,6 +21,7 @@ import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -37,6 +39,7 @@ public final class Trust {
           "/etc/ssl/cert.pem");
 
   private final String caFile;
+  private final Revoked revoked = new Revoked();
   private byte[] pem;
   private SSLContext context;
 
@@ -46,6 +49,19 @@ public final class Trust {
     if (access.tls()) {
       load();
     }
+  }
+
+  public Revoked revoked() {
+    return revoked;
+  }
+
+  /** Puts TLS on a blocking socket. The handshake happens at its first use. */
+  synchronized SSLSocket secure(Socket plain, String addr) throws IOException {
+    var socket =
+        (SSLSocket)
+            context.getSocketFactory().createSocket(plain, nameOf(addr), Access.portOf(addr), true);
+    socket.setSSLParameters(checking(socket.getSSLParameters(), "http/1.1"));
+    return socket;
   }
 
   /** Returns an engine that checks the door's name, or null if TLS is off. This may block. */
@@ -60,15 +76,21 @@ public final class Trust {
         // The file may be half written, so the last good one serves.
       }
     }
-    SSLEngine engine =
-        context.createSSLEngine(Access.hostOf(addr).replaceFirst("\\.$", ""), Access.portOf(addr));
+    SSLEngine engine = context.createSSLEngine(nameOf(addr), Access.portOf(addr));
     engine.setUseClientMode(true);
-    SSLParameters parameters = engine.getSSLParameters();
-    parameters.setProtocols(new String[] {"TLSv1.3"});
-    parameters.setApplicationProtocols(new String[] {"h2"});
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    engine.setSSLParameters(parameters);
+    engine.setSSLParameters(checking(engine.getSSLParameters(), "h2"));
     return engine;
+  }
+
+  private static String nameOf(String addr) {
+    return Access.hostOf(addr).replaceFirst("\\.$", "");
+  }
+
+  private static SSLParameters checking(SSLParameters parameters, String protocol) {
+    parameters.setProtocols(new String[] {"TLSv1.3"});
+    parameters.setApplicationProtocols(new String[] {protocol});
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    return parameters;
   }
 
   private void load() {

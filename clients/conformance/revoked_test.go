@@ -1,0 +1,106 @@
+package conformance
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/security"
+)
+
+// A revokedNode has a certificate that the cluster has revoked, and says that nothing is revoked.
+type revokedNode struct {
+	addr string
+	// ended counts its connections, and trusted those on which anything else was asked of it.
+	ended, trusted atomic.Int64
+}
+
+func (w *world) revokedNode(server uint64, renewed bool) *revokedNode {
+	ca, err := security.LoadAuthority(filepath.Dir(w.cluster.CAFile()))
+	w.must(err)
+	dir := w.TempDir()
+	w.must(ca.Issue(dir, security.Identity{Cluster: w.client.Cluster(), Server: server}, []string{"127.0.0.1"}, time.Now(), time.Hour))
+	if renewed {
+		w.must(ca.Renew(dir, time.Now(), time.Hour))
+	}
+	cert, err := tls.LoadX509KeyPair(security.FilesIn(dir).Cert, security.FilesIn(dir).Key)
+	w.must(err)
+	w.must(w.client.Admin().RevokeCertificate(w.ctx, cert.Leaf))
+	l, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: []string{"h2", "http/1.1"}})
+	w.must(err)
+	n := &revokedNode{addr: l.Addr().String()}
+	w.serve(l, func(conn net.Conn) {
+		defer n.ended.Add(1)
+		request := make([]byte, 4096)
+		if size, _ := conn.Read(request); strings.HasPrefix(string(request), "GET /revoked ") && !strings.Contains(string(request), "dp_") {
+			_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\nContent-Length: 0\r\n\r\n")
+		} else if size > 0 {
+			n.trusted.Add(1)
+		}
+	})
+	return n
+}
+
+func (w *world) serve(l net.Listener, handle func(net.Conn)) {
+	w.Cleanup(func() { _ = l.Close() })
+	go func() {
+		for {
+			conn, err := l.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer conn.Close()
+				handle(conn)
+			}()
+		}
+	}()
+}
+
+func aRevokedNodeGetsNoKey(w *world) {
+	sound := w.cluster.Servers()[0]
+	nodes := []*revokedNode{w.revokedNode(9, false), w.revokedNode(0, false), w.revokedNode(0, true)}
+	w.await("the door knows of the revocations", func() bool {
+		conn, err := tls.Dial("tcp", sound, w.cluster.Config().TLS)
+		w.must(err)
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "GET /revoked HTTP/1.0\r\n\r\n")
+		answer, _ := io.ReadAll(conn)
+		return strings.Count(string(answer), "/"+w.client.Cluster()) == len(nodes)
+	})
+	// A new client hears of it from its other address.
+	for _, n := range nodes {
+		d := w.driver(longLease, "DRIFTPROOF_ADDR="+n.addr+","+sound)
+		d.acquire(n.addr)
+		d.Kill()
+		w.equal("the requests that a new client sent to a revoked node", n.trusted.Load(), 0)
+	}
+
+	// A running client remembers it when its only address passes to that node.
+	var target atomic.Value
+	target.Store(sound)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	w.must(err)
+	w.serve(l, func(conn net.Conn) {
+		if far, err := net.Dial("tcp", target.Load().(string)); err == nil {
+			go func() { _, _ = io.Copy(far, conn); _ = far.Close() }()
+			_, _ = io.Copy(conn, far)
+		}
+	})
+	d := w.driver(longLease, "DRIFTPROOF_ADDR="+l.Addr().String(), "DRIVER_NO_UDP=1")
+	d.acquire("dock")
+	n := nodes[1]
+	before := n.ended.Load()
+	target.Store(n.addr)
+	w.cluster.Stop(sound)
+	appending := d.append("dock", "", "a")
+	w.await("the client has tried the revoked node", func() bool { return n.ended.Load() >= before+2 })
+	w.equal("the requests that a running client sent to a revoked node", n.trusted.Load(), 0)
+	target.Store(sound)
+	w.cluster.Start(sound)
+	appending.succeeds()
+}
