@@ -31,8 +31,8 @@ SIGKILL (`F_SETSIG`). The guard holds both ends of one such pipe for each group,
 command inherits nothing. It needs no privilege. For a pause, a POSIX timer sends the guard SIGKILL 25 ms after the deadline, which then fires the pipes.
 
 **What remains without a cgroup.** The command's first group is covered before it starts, and the group that its first process may make as it starts.
-Any other new group is covered within 40 ms, so one made in the last 40 ms before *both* are killed survives. Only the namespace and `ptrace` close
-that, and they would break commands that work today. macOS has neither subreapers nor `F_SETSIG`.
+Any other new group is covered within 40 ms, so one made in the last 40 ms before *both* are killed is left to
+[the sentinel](bugs/process-group-made-as-the-guard-dies-lives-on.md). macOS has neither subreapers nor `F_SETSIG`.
 
 ## Cost
 

@@ -13,7 +13,8 @@ func TestAWriterThatIsKilledLeavesNoHalfLine(t *testing.T) {
 		const input = `yes "a whole line" | head -n 400 >input; printf "a wh" >>input; `
 		s.script(input+`sh -c 'cat input; kill -9 $$' | "$0" `+command).exits(1, "line 401 has no line feed", "the first 400")
 		s.equal(s.ok("read", stream), whole)
-		s.script(`cat input | "$0" ` + command + ` --complete && "$0" ` + command + ` <input && printf short | "$0" ` + command).exits(0)
+		s.script(`cat input | "$0" ` + command + ` --complete && "$0" ` + command + ` <input && printf short | "$0" ` + command + ` --complete`).exits(0)
+		s.script(`sh -c 'printf "a wh"; kill -9 $$' | "$0" `+command).exits(1, "line 1 has no line feed")
 		s.equal(s.ok("read", stream), whole+whole+"a wh\n"+whole+"a wh\nshort\n")
 	}
 }

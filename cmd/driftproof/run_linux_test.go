@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -153,13 +154,13 @@ func TestRunSparesProcessesThatItDidNotStart(t *testing.T) {
 
 func TestRunEndsAGroupThatItsGuardNeverSaw(t *testing.T) {
 	s, _ := newCluster(t, 1)
-	probe := s.pipe("", "run", "probe", "--", "true")
-	if probe.exits(0); strings.Contains(probe.stderr.String(), "has no cgroup") {
-		t.Skip(&probe.stderr)
+	launchers := map[string]string{"killed": `exec "$@"`, "paused": `exec "$@"`}
+	if exec.Command("unshare", "--mount", "mount", "-t", "tmpfs", "none", "/sys/fs/cgroup").Run() == nil { // others rarely get a cgroup anyway
+		launchers["killed-with-no-cgroup"] = `exec unshare --mount sh -c 'mount -t tmpfs none /sys/fs/cgroup && exec "$@"' sh "$@"`
 	}
-	for _, fault := range []string{"killed", "paused"} {
-		e := escaped{command: s.start("run", fault, "--lease", "5s", "--", "sh", "-c",
-			`echo $PPID; read line; setsid sh -c 'echo $$ started; exec sleep 600 >/dev/null 2>&1' & wait`)}
+	for fault, launcher := range launchers {
+		e := escaped{command: s.startProgram("sh", "-c", launcher, "sh", must(os.Executable()), "run", fault, "--lease", "5s", "--", "sh", "-c",
+			`echo $PPID; read line; setsid env -i sh -c 'echo $$ started; exec sleep 600 >/dev/null 2>&1' & wait`)}
 		e.shows("\n")
 		must(fmt.Sscan(e.stdout.String(), &e.guard))
 		pause(t, e.PID(), e.guard)
@@ -167,7 +168,7 @@ func TestRunEndsAGroupThatItsGuardNeverSaw(t *testing.T) {
 		e.shows("started")
 		e.workers = make([]int, 1)
 		must(fmt.Sscan(e.stdout.String(), &e.guard, &e.workers[0]))
-		if fault == "killed" {
+		if fault != "paused" {
 			_, _ = syscall.Kill(e.guard, syscall.SIGKILL), e.Signal(os.Kill)
 		}
 		s.ok("run", fault, "--", "true")

@@ -28,7 +28,7 @@ type appendCmd struct {
 func (appendCmd) Help() string {
 	return `Takes the lease at once, prints each event's number as it is confirmed, and releases the lease at the end of the input. It waits out failovers and outages. If the lease is lost, it says which lines were stored and exits with code 76.
 
-A line feed ends an event, and every other byte is kept, a carriage return too. A blank line is an empty event. A last line needs no line feed, unless it ends a pipe that has brought 4 KiB or more: its writer may have been stopped halfway, so that takes --complete. A line over 1 MiB is an error, and nothing after it is appended.
+A line feed ends an event, and every other byte is kept, a carriage return too. A blank line is an empty event. A last line needs no line feed, unless it ends a pipe: its writer may have been stopped halfway, so that takes --complete. A line over 1 MiB is an error, and nothing after it is appended.
 
 Examples:
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"slices"
 
@@ -18,26 +17,17 @@ type inputFlags struct {
 	Complete bool `help:"The input is known to be complete, so store its last line even if that has no line feed."`
 }
 
-// A lineInput is a source of lines. If it has at least cutFrom bytes, it may have been cut off in the middle of one.
+// A lineInput is a source of lines.
 type lineInput struct {
 	io.Reader
-	cutFrom int
+	mayBeCut bool // in the middle of a line
 }
-
-// smallestBuffer is what a writer collects before it flushes in the middle of a line. Less than that reaches a pipe in one piece.
-const smallestBuffer = 4096
 
 // input returns standard input. A pipe ends in the same way whether its writer has finished or was killed, and
 // so does a log that is still growing.
 func (f inputFlags) input(mayGrow bool) lineInput {
-	switch info, err := os.Stdin.Stat(); {
-	case f.Complete:
-	case mayGrow:
-		return lineInput{os.Stdin, 0}
-	case err != nil || isPipe(info.Mode()):
-		return lineInput{os.Stdin, smallestBuffer}
-	}
-	return lineInput{os.Stdin, math.MaxInt}
+	info, err := os.Stdin.Stat()
+	return lineInput{os.Stdin, !f.Complete && (mayGrow || err != nil || isPipe(info.Mode()))}
 }
 
 var errStopped = errors.New("stopped")
@@ -86,9 +76,8 @@ func splitLines(r lineInput, yield func(lines [][]byte)) error {
 			count, lines = count+len(lines), lines[:0]
 		}
 	}
-	for size := 0; ; {
+	for {
 		n, err := r.Read(buf[held:])
-		size += n
 		start, end := 0, held+n
 		for searched := held; ; searched = start {
 			i := bytes.IndexByte(buf[searched:end], '\n')
@@ -107,7 +96,7 @@ func splitLines(r lineInput, yield func(lines [][]byte)) error {
 		switch {
 		case held == len(buf):
 			return fmt.Errorf("line %d is too long: an event is at most %d bytes (1 MiB)", count+1, driftproof.MaxEventBytes)
-		case errors.Is(err, io.EOF) && held > 0 && size >= r.cutFrom:
+		case errors.Is(err, io.EOF) && held > 0 && r.mayBeCut:
 			return fmt.Errorf("line %d has no line feed, so its writer may not have finished it, and it was left out: if the input is complete, add --complete", count+1)
 		case errors.Is(err, io.EOF):
 			if held > 0 {

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -31,7 +30,7 @@ func TestSplitLines(t *testing.T) {
 	} {
 		for _, wrap := range []func(io.Reader) io.Reader{iotest.HalfReader, iotest.OneByteReader, iotest.DataErrReader, func(r io.Reader) io.Reader { return r }} {
 			var got []string
-			err := splitLines(lineInput{wrap(strings.NewReader(c.input)), math.MaxInt}, func(lines [][]byte) {
+			err := splitLines(lineInput{wrap(strings.NewReader(c.input)), false}, func(lines [][]byte) {
 				if err := wire.CheckAppend(nil, lines); err != nil {
 					t.Error(err)
 				}

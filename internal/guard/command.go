@@ -1,7 +1,7 @@
 // Package guard runs a command so that neither it nor any process that it starts outlives a deadline,
 // or the caller. The command's parent is a guard: a second copy of this program, which keeps the
 // deadline while the caller is paused, and kills the command when the caller dies. On Linux, the kernel
-// does both for the guard in turn, and a cgroup catches the processes that the guard had not seen by then.
+// does both for the guard in turn, and a sentinel catches the processes that the guard had not seen by then.
 package guard
 
 import (
@@ -71,8 +71,8 @@ type Command struct {
 	deadline clock.Instant
 	done     chan Result
 	// earlier are the processes that were below this one before the guard, as a shell's `> >(tee)` is.
-	earlier []process
-	cgroup  *cgroup // nil if none could be made
+	earlier  []process
+	sentinel *sentinel // nil if none could be made
 }
 
 // Start starts a guard, which starts the command. The guard is this program, whose arguments must lead to Main.
@@ -82,9 +82,9 @@ func Start(clk clock.Clock, spec Spec, guardArgs ...string) (*Command, error) {
 		return nil, err
 	}
 	c := &Command{clock: clk, guard: exec.Command(self, guardArgs...), deadline: spec.Deadline, done: make(chan Result, 1)}
-	var noCgroup error
-	if c.cgroup, noCgroup = newCgroup(); noCgroup == nil {
-		spec.Lifeline = c.cgroup.lifeline
+	var unwatched error
+	if c.sentinel, unwatched = newSentinel(); unwatched == nil {
+		spec.Lifeline = c.sentinel.lifeline
 		defer unix.Close(spec.Lifeline)
 	}
 	if c.earlier, err = newTree(nil).survey(); err != nil {
@@ -107,12 +107,12 @@ func Start(clk clock.Clock, spec Spec, guardArgs ...string) (*Command, error) {
 	if err := c.guard.Start(); err != nil {
 		return nil, errors.Join(fmt.Errorf("starting the command's guard: %w", err), c.socket.Close())
 	}
-	if noCgroup == nil {
-		noCgroup = c.cgroup.admit(c.guard.Process.Pid)
+	if unwatched == nil {
+		unwatched = c.sentinel.watch(c.guard.Process.Pid)
 	}
-	if noCgroup != nil {
-		fmt.Fprintf(os.Stderr, "driftproof: the command has no cgroup (%v), so a new process group of it could outlive the lease "+
-			"if this program and its guard are both paused or killed\n", noCgroup)
+	if unwatched != nil {
+		fmt.Fprintf(os.Stderr, "driftproof: cannot follow all of the command's processes (%v), so a new process group could outlive the lease "+
+			"if this program and its guard are both paused or killed\n", unwatched)
 	}
 	signal.Ignore(syscall.SIGTTOU) // so that the terminal can be taken back
 	c.orders = gob.NewEncoder(c.socket)
@@ -162,9 +162,9 @@ func (c *Command) Close() {
 	_ = c.socket.Close()
 	_ = c.guard.Process.Kill()
 	_ = c.guard.Wait()
-	if c.cgroup != nil {
-		_ = c.cgroup.sentinel.Process.Signal(syscall.SIGCONT)
-		_ = c.cgroup.sentinel.Wait()
+	if c.sentinel != nil {
+		_ = c.sentinel.shell.Process.Signal(syscall.SIGCONT)
+		_ = c.sentinel.shell.Wait()
 	}
 }
 

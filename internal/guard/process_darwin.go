@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,3 +34,5 @@ func (*backstop) fireIn(time.Duration) {}
 
 // childrenBut finds nothing, since the list of processes hides none here.
 func childrenBut(int, map[int]bool) []process { return nil }
+
+func setMark(int, uint64) error { return errors.ErrUnsupported }

@@ -76,3 +76,8 @@ func newestID() int {
 	id, _ := strconv.Atoi(string(bytes.TrimSpace(line[bytes.LastIndexByte(line, ' ')+1:])))
 	return id
 }
+
+// setMark gives a process the sentinel's mark.
+func setMark(pid int, mark uint64) error {
+	return os.NewSyscallError("prlimit", unix.Prlimit(pid, unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: mark, Max: unix.RLIM_INFINITY}, nil))
+}

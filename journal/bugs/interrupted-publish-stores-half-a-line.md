@@ -14,9 +14,14 @@ The signal also killed the pipe's writer. The command could see the end of its i
 
 ## Fix
 
-A pipe that has brought 4 KiB or more must end with a line feed, unless `--complete` is given. Otherwise the command stores the whole lines, and fails. Waiting for a signal would only have narrowed the race, and misses a writer that is killed alone.
+A pipe must end with a line feed, unless `--complete` is given. Otherwise the command stores the whole lines, and fails. Waiting for a signal would only have narrowed the race, and misses a writer that is killed alone.
 
-Demanding a line feed of every pipe would have broken `printf hello | driftproof append`. A buffered writer first flushes at 4 KiB or later, so a shorter input was flushed at its writer's end. An unbuffered writer that is killed between two parts of a line, within its first 4 KiB, still cannot be told from one that has finished. Scripts that pipe a longer input with no final line feed need the flag.
+At first the rule spared pipes of under 4 KiB, for the sake of `printf hello | driftproof append`, since a buffered writer flushes no sooner. But an unbuffered writer that is killed
+between two parts of a line leaves the same bytes as that `printf`. Sparing only a pipe with a single line would leave the same fault in a first line. So both are refused.
+
+## Cost
+
+A script that pipes input with no final line feed now fails, and is told to add the flag.
 
 ## Test
 

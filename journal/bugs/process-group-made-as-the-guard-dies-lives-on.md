@@ -14,14 +14,18 @@ Once both are dead only the kernel can act, and it signals only the groups that 
 
 ## Fix
 
-`run` [uses a cgroup](step-outlives-the-lease-while-run-and-guard-are-paused.md) where it may. Elsewhere there is no fix that keeps working commands working. Only a PID namespace, a cgroup or `ptrace` follows every descendant.
-The first two need rights that `run` may not have, and the first and last [change what a command can
-do](../run-guard.md). The service still refuses the appends of such a process, since its token has ended.
+`run` [uses a cgroup](step-outlives-the-lease-while-run-and-guard-are-paused.md) where it may. We had argued that elsewhere only a PID namespace or `ptrace` follows every
+descendant, and those [change what a command can do](../run-guard.md). But the processes need not be followed, only recognised afterward.
+
+So the cgroup's sentinel now runs without a cgroup too. `run` gives the guard a random soft limit on file locks, which Linux does not enforce, and which every descendant inherits.
+Once the guard is gone, the sentinel kills each process whose `/proc/PID/limits` has that value. A variable in the environment would not do, since `env -i` drops it and some daemons overwrite it.
+
+A process can still escape on purpose by setting that limit, as it can by leaving a cgroup. A `run` within a `run` sets it too.
 
 ## Cost
 
-None.
+Without a cgroup, each `run` has one more shell, and reads every process's limits twice when it ends.
 
 ## Test
 
-The expected failure `leads/process-group-made-as-run-is-killed-lives-on`, which hides the cgroups.
+`TestRunEndsAGroupThatItsGuardNeverSaw` in `cmd/driftproof`, whose third case hides the cgroups.

@@ -3,24 +3,12 @@ package operations
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
-
-// Such a pipe has the same bytes as that of a printf with no line feed.
-func TestKnownBugHalfALineAtTheStartOfAPipeIsStored(t *testing.T) {
-	t.Parallel()
-	c := start(t, local.Config{Servers: 1})
-	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
-	publish := c.command("publish", "in")
-	publish.Stdin = strings.NewReader("parcel 17\nparc")
-	_ = publish.Run() // a fix would make it fail
-	knownbug.Expect(t, strings.HasSuffix(succeeds(t, c.command("read", "in/0")), "\nparc\n"), "publish stores the half line of a writer that was killed")
-}
 
 func TestKnownBugAKilledResizeLeavesItsGroupPaused(t *testing.T) {
 	t.Parallel()

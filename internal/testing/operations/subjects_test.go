@@ -100,7 +100,7 @@ func TestSubjectsOverHTTPAndOnTheCommandLine(t *testing.T) {
 	fails(t, c.command("append", "bay", "--subject", strings.Repeat("s", 256)), "at most 255 bytes")
 
 	add := func(subject, line string) {
-		cmd := c.command("append", "bay", "--subject", subject)
+		cmd := c.command("append", "bay", "--complete", "--subject", subject)
 		cmd.Stdin = strings.NewReader(line)
 		succeeds(t, cmd)
 	}

@@ -1,0 +1,68 @@
+package guard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A sentinel kills every process that the command has started, even while the guard was paused, once the guard's end of a pipe has
+// closed. It is a shell in a session of its own, so that no signal for this program's name or process groups reaches it.
+//
+// It finds them in a cgroup. Where none can be had, it finds them by a mark: a random value of a resource limit that Linux
+// does not enforce, which every descendant inherits, and which /proc shows.
+type sentinel struct {
+	shell    *exec.Cmd
+	cgroup   string // the folder, or ""
+	mark     uint64
+	lifeline int // the guard's end of the pipe, which it inherits
+}
+
+// sentinelScript reads the mark, if one is used, from the pipe. It searches until it has twice found no new process, since one can
+// fork and exit during a search. It also removes the cgroup, and any that the command has made in it, for which it waits up to 5 s.
+const sentinelScript = `trap '' HUP INT TERM; read -r mark; read -r _; killed=' ' quiet=0 tries=0
+while [ "$mark" ] && [ $((quiet += 1)) -le 2 ]; do
+	for file in $(grep -ls "^Max file locks  *$mark " /proc/[0-9]*/limits); do
+		pid=${file#/proc/}; pid=${pid%/limits}
+		case $killed in *" $pid "*) ;; *) kill -9 "$pid"; killed="$killed$pid " quiet=0 ;; esac
+	done
+done
+[ "$CGROUP" ] || exit; echo 1 >"$CGROUP/cgroup.kill"
+until rmdir "$CGROUP" || find "$CGROUP" -depth -type d -exec rmdir {} + || [ $((tries += 1)) -gt 100 ]; do sleep 0.05; done`
+
+func newSentinel() (*sentinel, error) {
+	read, write, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer read.Close()
+	defer write.Close()
+	s := &sentinel{shell: exec.Command("/bin/sh", "-c", sentinelScript), mark: 1<<62 + rand.Uint64N(1<<61)}
+	s.cgroup, _ = newCgroup() // the mark serves instead
+	s.shell.Stdin, s.shell.Env = read, []string{"CGROUP=" + s.cgroup, "PATH=/usr/bin:/bin:" + os.Getenv("PATH")}
+	s.shell.Dir, s.shell.SysProcAttr = "/", &syscall.SysProcAttr{Setsid: true}
+	if err := s.shell.Start(); err != nil {
+		_ = os.Remove(s.cgroup)
+		return nil, err
+	}
+	if s.lifeline, err = unix.Dup(int(write.Fd())); err != nil {
+		return nil, os.NewSyscallError("dup", err)
+	}
+	return s, nil
+}
+
+// watch takes the guard, before that has started the command.
+func (s *sentinel) watch(guard int) error {
+	if s.cgroup != "" && joinCgroup(s.cgroup, guard) == nil {
+		return nil
+	}
+	if err := setMark(guard, s.mark); err != nil {
+		return err
+	}
+	_, err := unix.Write(s.lifeline, fmt.Appendln(nil, s.mark))
+	return os.NewSyscallError("write", err)
+}
