@@ -145,6 +145,17 @@ func (r *inboxReader) resume(ctx context.Context) error {
 
 // checkNoOtherInboxFits refuses a number up to which the block may have read another inbox. An inbox that has stored an event is never deleted.
 func (r *inboxReader) checkNoOtherInboxFits(ctx context.Context) error {
+	refuse := func(why string) error {
+		return invalid(fmt.Errorf("the cursor %[1]d of %[2]s names no inbox, and %[3]s: "+
+			"if it belongs to %[4]q, run `driftproof pool seek %[2]s --cursor '%[1]d%[5]s'`, and otherwise seek to 0", r.last, r.block.Name(), why, r.inbox, r.suffix))
+	}
+	for _, name := range []string{"a", "b"} { // no prefix covers both
+		if _, err := r.client.Describe(ctx, name); errors.Is(err, ErrDenied) {
+			return refuse("may be that of one which this key does not reach")
+		} else if err != nil {
+			return err
+		}
+	}
 	pools, err := r.client.Admin().Pools(ctx)
 	for _, other := range pools {
 		if other.Inbox == nil || other.Inbox.Partitions != r.partitions || other.Name == r.inbox {
@@ -153,8 +164,7 @@ func (r *inboxReader) checkNoOtherInboxFits(ctx context.Context) error {
 		if kept, err := r.client.Describe(ctx, fmt.Sprintf("%s/%d", other.Name, r.block.Index())); err != nil {
 			return err
 		} else if r.last < kept.Next {
-			return invalid(fmt.Errorf("the cursor %[1]d of %[2]s names no inbox, and fits %[3]q too: "+
-				"if it belongs to %[4]q, run `driftproof pool seek %[2]s --cursor '%[1]d%[5]s'`, and otherwise seek to 0", r.last, r.block.Name(), other.Name, r.inbox, r.suffix))
+			return refuse(fmt.Sprintf("fits %q too", other.Name))
 		}
 	}
 	return err

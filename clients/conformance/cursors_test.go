@@ -135,6 +135,22 @@ func aBareCursorThatFitsTwoInboxesIsRefused(w *world) {
 	w.awaitParcels("b", "c", "d")
 }
 
+func aBareCursorIsRefusedUnderAKeyWithAPrefix(w *world) {
+	w.inbox("departures", "x")
+	w.inbox("parcels-in", "a", "b")
+	w.seek("1")
+	_, secret, err := w.client.Admin().CreateKey(w.ctx, driftproof.Key{Name: "worker", Role: driftproof.RoleWrite, Prefix: "parcels*"})
+	w.must(err)
+	d := w.driver(longLease, "DRIFTPROOF_KEY="+secret)
+	d.readInbox("parcels-in")
+	w.await("the reader stops or reads", func() bool { return len(d.confirmations())+len(w.text("parcels/0")) > 0 })
+	w.equal("the shard", w.text("parcels/0"), "[]")
+	d.awaitStop(1, "--cursor '1 ")
+	_, advice, _ := strings.Cut(d.confirmations()[0].Message, "--cursor '")
+	w.seek(advice[:strings.Index(advice, "'")])
+	w.awaitParcels("b")
+}
+
 func aTrimmedInboxSaysHowToGoOn(w *world) {
 	w.inbox("arrivals", "a", "b", "c")
 	trim := func(before driftproof.Seq) {

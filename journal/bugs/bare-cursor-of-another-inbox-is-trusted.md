@@ -17,12 +17,15 @@ A number alone names no inbox.
 An inbox that has stored an event is never deleted. So the inbox that such a cursor came from still exists, has as many partitions, and has reached that number. All four readers
 look for another inbox like that, and stop if there is one. The error gives the seek that names the inbox.
 
-A key that does not reach the earlier inbox cannot see it, and that case stays a known issue. Refusing every bare number would close it, but would stop every block of every pool at the upgrade.
+That first fix left out keys with a prefix, which cannot see the earlier inbox. Their readers now refuse every bare number above 0. A reader finds out by describing
+two names that no prefix covers together, which works with servers of 0.5.0 too.
+
+Refusing every bare number under any key would be simpler, but would stop every pool at the upgrade. Having the server search for the reader would tell a key about inboxes that it may not see.
 
 ## Cost
 
-In a cluster with two inboxes of as many partitions, a block can stop at the upgrade, or after a seek to a number, until that seek is run. A grant with a bare cursor lists the pools once.
+In a cluster with two inboxes of as many partitions, a block can stop at the upgrade, or after a seek to a number, until that seek is run. Under a key with a prefix it always does. A grant with a bare cursor makes three more calls.
 
 ## Test
 
-`ABareCursorThatFitsTwoInboxesIsRefused` in clients/conformance, for all four clients.
+`ABareCursorThatFitsTwoInboxesIsRefused` and `ABareCursorIsRefusedUnderAKeyWithAPrefix` in clients/conformance, for all four clients.

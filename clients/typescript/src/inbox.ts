@@ -78,11 +78,11 @@ export class InboxReader {
       await block.send([], { cursor: `${last}!` }); // the refusal must outlast the partition's growth
       throw refusal(PAST_END);
     }
-    const other = last > 0 && !suffix && (await this.#otherInboxWith(last));
-    if (other) {
+    const doubt = last > 0 && !suffix && (await this.#doubtAbout(last));
+    if (doubt) {
       const seek = `driftproof pool seek ${block.name} --cursor '${last}${this.#suffix}'`;
       throw invalid(
-        `the cursor ${last} of ${block.name} names no inbox, and fits ${JSON.stringify(other)} too: ` +
+        `the cursor ${last} of ${block.name} names no inbox, and ${doubt}: ` +
           `if it belongs to ${JSON.stringify(this.#inbox)}, run \`${seek}\`, and otherwise seek to 0`,
       );
     }
@@ -91,14 +91,21 @@ export class InboxReader {
     return last;
   }
 
-  /** Finds one that the block may have read up to there. An inbox that has stored an event is never deleted. */
-  async #otherInboxWith(last: number): Promise<string | undefined> {
+  /** Says why the block may have read another inbox up to there. One that has stored an event is never deleted. */
+  async #doubtAbout(last: number): Promise<string | undefined> {
     const { signal, index } = this.#block;
+    try {
+      for (const name of ["a", "b"]) await describe(this.#doors, name, { signal }); // no prefix covers both
+    } catch (error) {
+      if (!(error instanceof DriftproofError && error.code === "denied")) throw error;
+      return "may be that of one which this key does not reach";
+    }
     const partitions = (await this.#specOf(this.#inbox))?.shards;
     const { pools } = await this.#doors.call((service, call) => service.listPools({}, call), { signal });
     for (const { spec } of pools) {
       if (!spec?.inbox || spec.shards !== partitions || spec.name === this.#inbox) continue;
-      if (last < (await describe(this.#doors, `${spec.name}/${index}`, { signal })).next) return spec.name;
+      const { next } = await describe(this.#doors, `${spec.name}/${index}`, { signal });
+      if (last < next) return `fits ${JSON.stringify(spec.name)} too`;
     }
     return undefined;
   }

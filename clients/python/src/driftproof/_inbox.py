@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import TYPE_CHECKING
 
 from . import _reads
-from ._errors import InvalidError, NotFoundError, NotStoredError, TrimmedError
+from ._errors import DeniedError, InvalidError, NotFoundError, NotStoredError, TrimmedError
 from ._reads import Event
 from ._settings import check_name
 from ._source import checksum, latest_cursor
@@ -79,10 +79,10 @@ class InboxReader:
         if last >= kept.next:
             await block.send(cursor=b"%d!" % last)  # the refusal must outlast the partition's growth
             raise refusal(_PAST_END)
-        if last and not suffix and (other := await self._other_inbox_with(last)):
+        if last and not suffix and (doubt := await self._doubt_about(last)):
             seek = f"`driftproof pool seek {block.name} --cursor '{last}{self._suffix.decode()}'`"
             raise InvalidError(
-                f"the cursor {last} of {block.name} names no inbox, and fits {other!r} too: "
+                f"the cursor {last} of {block.name} names no inbox, and {doubt}: "
                 f"if it belongs to {self._inbox!r}, run {seek}, and otherwise seek to 0"
             )
         if suffix == b"+":
@@ -91,14 +91,19 @@ class InboxReader:
             await block.send(cursor=b"%d%b" % (last, self._suffix))
         return last
 
-    async def _other_inbox_with(self, last: int) -> str | None:
-        """Find one that the block may have read up to there. An inbox that has stored an event is never deleted."""
+    async def _doubt_about(self, last: int) -> str | None:
+        """Say why the block may have read another inbox up to there. One that has stored an event is never deleted."""
+        try:
+            for name in "a", "b":  # no prefix covers both
+                await self._doors.call("Describe", pb.DescribeRequest(shard=name), pb.ShardInfo)
+        except DeniedError:
+            return "may be that of one which this key does not reach"
         partitions = (await self._spec(self._inbox)).shards
         for pool in (await self._doors.call("ListPools", pb.ListPoolsRequest(), pb.ListPoolsResponse)).pools:
             if pool.spec.HasField("inbox") and pool.spec.shards == partitions and pool.spec.name != self._inbox:
                 request = pb.DescribeRequest(shard=f"{pool.spec.name}/{self._block.index}")
                 if last < (await self._doors.call("Describe", request, pb.ShardInfo)).next:
-                    return pool.spec.name
+                    return f"fits {pool.spec.name!r} too"
         return None
 
     async def _check_if_due(self) -> None:

@@ -137,6 +137,15 @@ final class InboxReader {
    * event is never deleted.
    */
   private void checkNoOtherInboxHas(long last) throws InterruptedException {
+    try {
+      for (String name : List.of("a", "b")) { // no prefix covers both
+        doors.await(Rpc.DESCRIBE, DescribeRequest.newBuilder().setShard(name).build());
+      }
+    } catch (DriftproofException refusal) {
+      throw refusal.code() == ErrorCode.DENIED
+          ? ambiguous(last, "may be that of one which this key does not reach")
+          : refusal;
+    }
     int partitions = specOf(inbox).getShards();
     for (var pool :
         doors.await(Rpc.LIST_POOLS, ListPoolsRequest.getDefaultInstance()).getPoolsList()) {
@@ -146,13 +155,17 @@ final class InboxReader {
       }
       var request = DescribeRequest.newBuilder().setShard(other.getName() + "/" + block.index());
       if (last < doors.await(Rpc.DESCRIBE, request.build()).getNext()) {
-        String seek = "driftproof pool seek " + block.name() + " --cursor '" + last + suffix + "'";
-        throw Errors.invalid(
-            "the cursor %d of %s names no inbox, and fits \"%s\" too: if it belongs to \"%s\", run"
-                + " `%s`, and otherwise seek to 0",
-            last, block.name(), other.getName(), inbox, seek);
+        throw ambiguous(last, "fits \"" + other.getName() + "\" too");
       }
     }
+  }
+
+  private DriftproofException ambiguous(long last, String why) {
+    String seek = "driftproof pool seek " + block.name() + " --cursor '" + last + suffix + "'";
+    return Errors.invalid(
+        "the cursor %d of %s names no inbox, and %s: if it belongs to \"%s\", run `%s`, and"
+            + " otherwise seek to 0",
+        last, block.name(), why, inbox, seek);
   }
 
   private DriftproofException refusal(Cursor cursor, String why) {
