@@ -24,8 +24,6 @@ type SourceInfo struct {
 	Origin uint64
 	// First is the number of the oldest item that is kept, and End that of the next to be written.
 	First, End uint64
-	// NewestDropped says that the item before End is gone, although older ones may be kept, as when it had a time to live of its own.
-	NewestDropped bool
 	// Copies lets reading go on in another history that has the last stored item at the same number, as a restored
 	// stream has. Set it only if no writer can repeat an item's identity: JetStream's times are the server's, but Kafka's are not.
 	Copies bool
@@ -49,8 +47,7 @@ type Appender[T any] interface {
 //
 // The cursor is the text "COUNT HISTORY ITEM", where COUNT is how many numbers lie between Origin and the next
 // item. COUNT alone is a cursor too, and is trusted. A "~" at the end says that a holder saw the source drop all items
-// up to the last, and a "*" that it saw it drop only the last, so that this need not be shown again. A "!" says that the
-// source was seen not to fit the cursor, so that it must be.
+// up to the last, so that this need not be shown again. A "!" says that the source was seen not to fit the cursor, so that it must be.
 //
 // Calls take turns, and once one has returned ErrSourceChanged, all do. If the connection to the source breaks, return from
 // the handler or call ResumeSource again. Check is not enough then, since it does not compare the last item.
@@ -201,8 +198,6 @@ func (s *Source[T]) check(info SourceInfo) error {
 		return nil
 	case first == s.due:
 		return s.note(agedMark)
-	case info.NewestDropped && info.End == s.due:
-		return s.note(deletedMark)
 	}
 	return nil
 }
@@ -219,7 +214,7 @@ func (s *Source[T]) doWithoutLast() error {
 		return fmt.Errorf("%w: it was seen to have lost items, and has dropped whatever got their numbers. If only an outdated server had answered, set the cursor to %d with `driftproof pool seek`",
 			ErrSourceChanged, s.due-s.origin)
 	case s.mark == "" && s.knowsLast() && !s.neverReuses:
-		return fmt.Errorf("%w: it dropped the last stored item while no worker looked, so it may have used numbers again. If it has not, set the cursor to %d with `driftproof pool seek`",
+		return fmt.Errorf("%w: it dropped the last stored item before older ones or while no worker looked, so it may have used numbers again. If it has not, set the cursor to %d with `driftproof pool seek`",
 			ErrSourceChanged, s.due-s.origin)
 	}
 	s.unchecked = false
@@ -270,12 +265,12 @@ func (s *Source[T]) compareLast(ctx context.Context, item string) error {
 }
 
 const (
-	doubtMark, agedMark, deletedMark = "!", "~", "*"
+	doubtMark, agedMark = "!", "~"
 	// noItem stands in a cursor for the checksum of the last item, until there is one.
 	noItem = "-"
 )
 
-var cursorForm = regexp.MustCompile(`^([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~*]?))?$`)
+var cursorForm = regexp.MustCompile(`^([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~]?))?$`)
 
 func (s *Source[T]) cursor(due uint64, history, item string) []byte {
 	return fmt.Appendf(nil, "%d %s %s", due-s.origin, history, item)

@@ -49,6 +49,7 @@ The last column marks each entry whose design has been replaced since.
 | [sick-workers](sick-workers.md) | A worker that crashes in a loop | |
 | [failing-handlers](failing-handlers.md) | A live worker whose handlers fail | |
 | [blocks](blocks.md) | One lease and one cursor for many shards | |
+| [clients-that-cannot-tell](clients-that-cannot-tell.md) | Known issues of the clients that look the same as ordinary use | |
 | [what-cannot-be-told](what-cannot-be-told.md) | Wrong results that no check can tell from ordinary use, and so are assumptions | |
 | [eased-promises](eased-promises.md) | Six promises that had been reworded: which are restored, and why the others cannot be | |
 | [dealing-by-load](dealing-by-load.md) | Weights for busy shards, and two moves at most in a rolling deploy | |

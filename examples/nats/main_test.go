@@ -240,7 +240,8 @@ func TestTheFirstGrantStartsThoughTheOldestScansGo(t *testing.T) {
 	s.AwaitStored("cd")
 }
 
-func TestAWorkerNotesThatTheLastScanWentBeforeOlderOnes(t *testing.T) {
+// Nothing then shows that the older ones are those that were stored.
+func TestAWorkerStopsIfTheLastScanWentBeforeOlderOnes(t *testing.T) {
 	n := startNATS(t, t.TempDir())
 	s := sourcetest.NewStory(t, n.env(), n.publish)
 	s.Publish("ab")
@@ -249,11 +250,10 @@ func TestAWorkerNotesThatTheLastScanWentBeforeOlderOnes(t *testing.T) {
 	stream, err := n.js.Stream(t.Context(), "SCANS_0")
 	sourcetest.Check(t, err)
 	sourcetest.Check(t, stream.DeleteMsg(t.Context(), 2))
-	s.AwaitNoteOfDeletion()
 	s.StopWorker()
 	s.Publish("c")
 	s.StartWorker()
-	s.AwaitStored("abc")
+	s.AwaitRefusal("before older ones", "ab")
 }
 
 func TestAHeaderNamedStatusStopsNothing(t *testing.T) {

@@ -120,10 +120,7 @@ func check(ctx context.Context, source *driftproof.Source[driftproof.Item], stre
 	if err != nil {
 		return err
 	}
-	if now.First = min(now.First, received); info.State.NumDeleted > 0 {
-		_, err := stream.GetMsg(ctx, info.State.LastSeq) // after any other error, the next check asks again
-		now.NewestDropped = errors.Is(err, jetstream.ErrMsgNotFound)
-	}
+	now.First = min(now.First, received)
 	return source.Check(now)
 }
 

@@ -14,6 +14,8 @@ JetStream dropped the last stored message while an older one stayed. After a cle
 
 ## Fix
 
+This fix and its tests were undone, since it [skipped items](starred-cursor-skips-items-that-the-source-still-has.md).
+
 `SourceInfo.NewestDropped` reports this case, and the NATS worker asks for the last message if its stream has gaps. The cursor
 gains a `*`. It cannot be `~`, which says that all older items are gone too, so that their return is refused. Clients of 0.5.0
 refuse a cursor with `*`. The Kafka worker does not report it, so a compacted topic can still stop in this way.

@@ -25,7 +25,6 @@ class Letters:
                 origin=1,
                 first=1 + len(items) - len(items.lstrip(".")),
                 end=1 + len(items),
-                newest_dropped=items.endswith("."),
                 copies=step.get("copies", False),
                 never_reuses=step.get("never_reuses", False),
             )

@@ -13,8 +13,6 @@ export interface SourceInfo {
   first: number;
   /** The number of the next item to be written. */
   end: number;
-  /** The item before `end` is gone, although older ones may be kept, as when it had a time to live of its own. */
-  newestDropped?: boolean | undefined;
   /** The number of a new partition's first item: 0 in Kafka, which is the default, and 1 in JetStream. */
   origin?: number | undefined;
   /** Goes on in another history that has the last stored item. Set it only if no writer can repeat an identity. */
@@ -36,9 +34,8 @@ export interface Appender<T> {
 
 const DOUBTED = "!";
 const AGED = "~";
-const DELETED = "*";
 const NO_ITEM = "-";
-const CURSOR = /^([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~*]?))?$/;
+const CURSOR = /^([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~]?))?$/;
 const RECREATED = "it has been created again, and its numbers are those of other items";
 
 /** @internal Returns the cursor that a block or a lease has last sent, or else that of its grant. */
@@ -164,8 +161,6 @@ export class Source<T> {
       if (first === due) this.#doWithoutLast();
     } else if (this.#knowsLast && first === due) {
       await this.#note(AGED);
-    } else if (this.#knowsLast && info.newestDropped && info.end === due) {
-      await this.#note(DELETED);
     }
   }
 
@@ -225,7 +220,8 @@ export class Source<T> {
       throw this.#changed(`${why}. If only an outdated server had answered, ${seek}`);
     }
     if (this.#knowsLast && !this.#saved.mark && !this.#neverReuses) {
-      const why = "it dropped the last stored item while no worker looked, so it may have used numbers again";
+      const why =
+        "it dropped the last stored item before older ones or while no worker looked, so it may have used numbers again";
       throw this.#changed(`${why}. If it has not, ${seek}`);
     }
     this.#unchecked = false;

@@ -24,7 +24,6 @@ class Letters {
       origin: 1,
       first: 1 + items.search(/[^.]|$/),
       end: 1 + items.length,
-      newestDropped: items.endsWith("."),
       copies: step.copies,
       neverReuses: step.never_reuses,
     });

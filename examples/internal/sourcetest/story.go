@@ -93,13 +93,8 @@ func (s *Story) AwaitCursor(count int) {
 }
 
 // AwaitNoteOfDrop waits until the cursor says that the source has dropped all stored scans.
-func (s *Story) AwaitNoteOfDrop() { s.awaitNote("~") }
-
-// AwaitNoteOfDeletion waits until the cursor says that the source has dropped the last stored scan before older ones.
-func (s *Story) AwaitNoteOfDeletion() { s.awaitNote("*") }
-
-func (s *Story) awaitNote(mark string) {
-	Await(s.t, "the cursor notes the drop", func() bool { return strings.HasSuffix(string(s.block(0).Cursor), mark) })
+func (s *Story) AwaitNoteOfDrop() {
+	Await(s.t, "the cursor notes the drop", func() bool { return strings.HasSuffix(string(s.block(0).Cursor), "~") })
 }
 
 // AwaitLog waits until the latest worker has logged a text so many times.

@@ -44,8 +44,7 @@ func (l *letters) read(history, items string, origin uint64, later ...string) er
 	info := func(items string) driftproof.SourceInfo {
 		end := origin + uint64(len(items))
 		first := end - uint64(len(strings.TrimLeft(items, ".")))
-		return driftproof.SourceInfo{History: history, Origin: origin, First: first, End: end, Copies: l.copies, NeverReuses: l.neverReuses,
-			NewestDropped: strings.HasSuffix(items, ".")}
+		return driftproof.SourceInfo{History: history, Origin: origin, First: first, End: end, Copies: l.copies, NeverReuses: l.neverReuses}
 	}
 	source, err := driftproof.ResumeSource(l, info(cmp.Or(l.atFirst, items)))
 	if err == nil && l.atFirst != "" {

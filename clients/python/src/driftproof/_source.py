@@ -10,8 +10,8 @@ from ._outbox import Outbox
 
 T_contra = TypeVar("T_contra", contravariant=True)
 
-_DOUBTED, _AGED, _DELETED, _NO_ITEM = "!", "~", "*", "-"
-_CURSOR = re.compile(r"([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~*]?))?")
+_DOUBTED, _AGED, _NO_ITEM = "!", "~", "-"
+_CURSOR = re.compile(r"([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~]?))?")
 _RECREATED = "it has been created again, and its numbers are those of other items"
 
 
@@ -25,8 +25,6 @@ class SourceInfo:
     """The number of the oldest item that is kept."""
     end: int
     """The number of the next item to be written."""
-    newest_dropped: bool = False
-    """The item before `end` is gone, although older ones may be kept, as when it had a time to live of its own."""
     origin: int = 0
     """The number of a new partition's first item: 0 in Kafka, and 1 in JetStream."""
     copies: bool = False
@@ -135,8 +133,6 @@ class Source(Generic[T_contra]):
                 self._do_without_last()
         elif self._knows_last and first == due:
             await self._note(_AGED)
-        elif self._knows_last and info.newest_dropped and info.end == due:
-            await self._note(_DELETED)
 
     async def send(self, number: int, identity: str | bytes, *events: T_contra) -> None:
         """Send the events of the item with this number, unless they are stored already. An item may have none.
@@ -194,8 +190,8 @@ class Source(Generic[T_contra]):
             )
         if self._knows_last and not self._mark and not self._never_reuses:
             raise self._changed(
-                "it dropped the last stored item while no worker looked, so it may have used numbers again. "
-                f"If it has not, {seek}"
+                "it dropped the last stored item before older ones or while no worker looked, "
+                f"so it may have used numbers again. If it has not, {seek}"
             )
         self._unchecked = False
 

@@ -27,10 +27,9 @@ public final class Source<T> {
 
   private static final String DOUBTED = "!";
   private static final String AGED = "~";
-  private static final String DELETED = "*";
   private static final String NO_ITEM = "-";
   private static final Pattern CURSOR =
-      Pattern.compile("([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~*]?))?");
+      Pattern.compile("([0-9]+)(?: ([0-9a-f]+) ([0-9a-f]+|-)([!~]?))?");
   private static final String RECREATED =
       "it has been created again, and its numbers are those of other items";
 
@@ -179,8 +178,6 @@ public final class Source<T> {
       }
     } else if (knowsLast() && first == due) {
       note(AGED);
-    } else if (knowsLast() && info.newestDropped() && info.end() == due) {
-      note(DELETED);
     }
   }
 
@@ -244,8 +241,9 @@ public final class Source<T> {
           due - origin);
     } else if (knowsLast() && mark.isEmpty() && !neverReuses) {
       throw changed(
-          "it dropped the last stored item while no worker looked, so it may have used numbers"
-              + " again. If it has not, set the cursor to %d with `driftproof pool seek`",
+          "it dropped the last stored item before older ones or while no worker looked, so it may"
+              + " have used numbers again. If it has not, set the cursor to %d with `driftproof"
+              + " pool seek`",
           due - origin);
     }
     unchecked = false;

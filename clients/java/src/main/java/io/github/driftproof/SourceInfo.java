@@ -10,22 +10,9 @@ package io.github.driftproof;
  * @param end the number of the next item to be written
  * @param copies see {@link #allowingCopies}
  * @param neverReuses see {@link #neverReusing}
- * @param newestDropped see {@link #withNewestDropped}
  */
 public record SourceInfo(
-    String history,
-    long origin,
-    long first,
-    long end,
-    boolean copies,
-    boolean neverReuses,
-    boolean newestDropped) {
-  /** Describes a partition that drops its oldest items first. */
-  public SourceInfo(
-      String history, long origin, long first, long end, boolean copies, boolean neverReuses) {
-    this(history, origin, first, end, copies, neverReuses, false);
-  }
-
+    String history, long origin, long first, long end, boolean copies, boolean neverReuses) {
   /** Describes a partition, with neither allowance. */
   public SourceInfo(String history, long origin, long first, long end) {
     this(history, origin, first, end, false, false);
@@ -37,7 +24,7 @@ public record SourceInfo(
    * journal/source-cursors.md.
    */
   public SourceInfo allowingCopies() {
-    return new SourceInfo(history, origin, first, end, true, neverReuses, newestDropped);
+    return new SourceInfo(history, origin, first, end, true, neverReuses);
   }
 
   /**
@@ -46,14 +33,6 @@ public record SourceInfo(
    * journal/source-cursors.md.
    */
   public SourceInfo neverReusing() {
-    return new SourceInfo(history, origin, first, end, copies, true, newestDropped);
-  }
-
-  /**
-   * Says that the item before the end is gone, although older ones may be kept, as when it had a
-   * time to live of its own.
-   */
-  public SourceInfo withNewestDropped() {
-    return new SourceInfo(history, origin, first, end, copies, neverReuses, true);
+    return new SourceInfo(history, origin, first, end, copies, true);
   }
 }

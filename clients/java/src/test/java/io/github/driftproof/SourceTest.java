@@ -34,8 +34,7 @@ class SourceTest {
         1 + dropped,
         1 + items.length(),
         text(step, "copies").equals("true"),
-        text(step, "never_reuses").equals("true"),
-        items.endsWith("."));
+        text(step, "never_reuses").equals("true"));
   }
 
   private void store(List<String> events, Cursor latest) {
