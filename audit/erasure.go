@@ -79,8 +79,8 @@ func (c *cluster) eraseSecret(during func(erase func())) {
 		c.rec.probe("erasure", err == nil && len(left) == 0, "erase gave %v, and events of %s, with the bytes %x, are in %v", err, s.shard, s.needle, left)
 	})
 	c.asOperator("erasure", func(ctx context.Context, client *driftproof.Client) error {
-		for event, err := range client.Read(ctx, s.shard, driftproof.ReadOptions{From: keptSeq}) {
-			if err != nil || bytes.Equal(event.Data, kept) {
+		for event, err := range client.Read(ctx, s.shard, driftproof.ReadOptions{}) {
+			if err != nil || event.Seq == keptSeq && bytes.Equal(event.Data, kept) {
 				return err
 			}
 		}

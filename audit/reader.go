@@ -222,7 +222,13 @@ func (r *readerCmd) readAPI(shard, protocol string) error {
 	e := entry{Kind: kindRead, Pass: r.rec.newID(), Began: now(), Shard: shard, Seq: 1, Complete: true, Note: protocol}
 	api := newAPI(&r.Target, protocol)
 	for from, mark := uint64(1), ""; ; {
-		page := api.call("Read", object{"shard": shard, "from": from, "mark": mark, "limit": 500})
+		page := api.call("Read", object{"shard": shard, "from": from, "limit": 500})
+		if strings.Contains(page.refusal, "give the mark") {
+			if r.rec.backup == "" { // only a restore or a recovery may make a mark necessary
+				r.rec.add(entry{Kind: kindUpset, Check: "read-errors", Note: page.refusal})
+			}
+			page = api.call("Read", object{"shard": shard, "from": from, "mark": mark, "limit": 500})
+		}
 		if page.refusal != "" {
 			return errors.New(page.refusal)
 		}

@@ -11,6 +11,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -131,12 +132,12 @@ func (r *recorder) probe(check string, ok bool, format string, args ...any) {
 	r.add(e)
 }
 
-// throughVouches repeats work that has lost its lease. Each loss fails the check, unless a vouch explains it.
-func (r *recorder) throughVouches(check string, work func() error) error {
+// throughVouches repeats work that has lost its lease, or has met one of the other errors. Each time fails the check, unless a vouch explains it.
+func (r *recorder) throughVouches(check string, work func() error, others ...error) error {
 	for {
 		began := now()
 		err := work()
-		if !errors.Is(err, driftproof.ErrLost) {
+		if !slices.ContainsFunc(append(others, driftproof.ErrLost), func(kind error) bool { return errors.Is(err, kind) }) {
 			return err
 		}
 		r.add(entry{Kind: kindUpset, Began: began, Check: check, Note: err.Error()})

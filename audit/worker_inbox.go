@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -29,11 +30,13 @@ func (w *workerCmd) produce(ctx context.Context) error {
 	rng, web := random(w.Seed, w.rec.who), newAPI(&w.Target, "http")
 	for next := resumed.Next(); ctx.Err() == nil; {
 		first, end := next-rng.Uint64N(min(next, 5)), next+1+rng.Uint64N(4*w.Batch)
-		if rng.IntN(3) == 0 {
-			err = w.publishOverHTTP(web, first, end)
-		} else {
-			err = w.publish(ctx, client, first, end)
-		}
+		overHTTP := rng.IntN(3) == 0
+		err := w.rec.throughVouches("worker-errors", func() error {
+			if overHTTP {
+				return w.publishOverHTTP(web, first, end)
+			}
+			return w.publish(ctx, client, first, end)
+		}, driftproof.ErrConflict) // a recovery stops a named producer
 		if err != nil {
 			return err
 		}
@@ -61,7 +64,11 @@ func (w *workerCmd) publishOverHTTP(web api, first, end uint64) error {
 	for n := first; n < end; n++ {
 		events, about = append(events, publishedEvent(w.Name, n).Data), append(about, publishedEvent(w.Name, n).Subject)
 	}
-	if r := web.call("Publish", object{"inbox": inboxName, "producer": w.Name, "number": first, "events": events, "subjects": about}); r.Next != end {
+	opened := web.call("Publish", object{"inbox": inboxName, "producer": w.Name})
+	r := web.call("Publish", object{"inbox": inboxName, "producer": w.Name, "mark": opened.Mark, "number": first, "events": events, "subjects": about})
+	if strings.Contains(r.refusal, "CONFLICT") {
+		return fmt.Errorf("%w: %s", driftproof.ErrConflict, r.refusal)
+	} else if r.Next != end {
 		return fmt.Errorf("publishing %d to %d over HTTP gave the next number %d: %s", first, end-1, r.Next, r.refusal)
 	}
 	return nil

@@ -38,7 +38,7 @@ func (w *workerCmd) workSeeker(ctx context.Context) error {
 				return err
 			}
 			return nil
-		})
+		}, driftproof.ErrRefused) // a recovery refuses a trim or a skip from before it
 		if err != nil {
 			return err
 		}
