@@ -57,6 +57,17 @@ func (m *Machine) onTrial(h *holding, id wire.ShardID) bool {
 	return sh.phase == resting && sh.strikes > suspectStrikes && m.mayMoveFrom(h)
 }
 
+// beingTried says whether a held block may have been moved for its failures, too lately for a recall to clear its strikes.
+// Rebalancing would send it back to the member that it left, which is the least loaded.
+func (m *Machine) beingTried(p *pool, block uint32) bool {
+	for index, end := p.span(block); index < end && m.has(keptTrials); index++ {
+		if sh := m.shard(p.id(index)); sh.strikes >= suspectStrikes && !sh.byName() && m.heldFor(sh) < forgiveSeconds*time.Second {
+			return true
+		}
+	}
+	return false
+}
+
 // mayMoveFrom leaves a member whose handlers mostly fail to failing.go.
 func (m *Machine) mayMoveFrom(h *holding) bool {
 	p := h.pool

@@ -58,6 +58,49 @@ func TestAShardLeavesTheOneWorkerAtWhichItFails(t *testing.T) {
 	})
 }
 
+func TestShardsThatFailAtOneWorkerDoNotSendEachOtherBack(t *testing.T) {
+	for _, block := range []uint32{1, 4} {
+		c := newCrew(t, 2)
+		c.m.BeginAt(version.V6)
+		c.must(&pb.PoolSpec{Name: "p", Shards: 48 * block, Block: block})
+		for i := range c.ids {
+			c.join(i)
+		}
+		c.run(time.Minute, nothingFails)
+		held := c.session(0).holdingIn(c.m.poolsBy["p"]).shards
+		bad := []wire.ShardID{slices.Min(held), slices.Max(held)}
+		fails := func(i int, id wire.ShardID) bool { return i == 0 && slices.Contains(bad, id) }
+		c.runReloading(3*time.Second, func(i int, id wire.ShardID) bool { return i == 0 && id == bad[0] })
+		c.runReloading(3*time.Second, fails)
+		grants := c.m.totals.Grants
+		if c.runReloading(time.Minute, fails); c.m.totals.Grants != grants || !c.isEven() || c.m.Stats().Failing != 0 {
+			t.Errorf("after %d more grants the loads are %v, and %d shards fail everywhere", c.m.totals.Grants-grants, c.loads(), c.m.Stats().Failing)
+		}
+	}
+}
+
+func TestBalancingByLoadDoesNotSendAShardStraightBackToWhereItFails(t *testing.T) {
+	c := newCrew(t, 2)
+	c.m.BeginAt(version.V6)
+	c.must(&pb.PoolSpec{Name: "p", Shards: 8})
+	c.join(0)
+	c.join(1)
+	c.run(time.Minute, nothingFails)
+	c.must(&pb.Rebalance{Pool: "p", Blocks: []*pb.Rebalance_Block{{Block: 0, Weight: 100}}})
+	c.run(5*time.Second, nothingFails)
+	const bad = wire.ShardID(1)
+	sick, served := c.m.shard(bad).holder, 0
+	for range 300 {
+		c.run(time.Second, func(i int, id wire.ShardID) bool { return id == bad && c.session(i).id == sick })
+		if served += one(c.m.shard(bad).holder != sick); c.m.Stats().Failing != 0 {
+			t.Fatal("it is said to fail everywhere")
+		}
+	}
+	if served < 280 {
+		t.Errorf("it was at the sound worker for %d s of 300", served)
+	}
+}
+
 func TestAShardThatFailsEverywhereIsReportedAndStays(t *testing.T) {
 	eachCrew(t, func(t *testing.T, c *crew) {
 		const bad = wire.ShardID(1)

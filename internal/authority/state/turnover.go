@@ -142,13 +142,20 @@ func (m *Machine) grantBlock(h *holding, block uint32) int {
 	return int(end - first)
 }
 
-// surplusBlock picks the block that a member should give up next: its latest that is ordinary and has not moved twice.
+// surplusBlock picks the block that a member should give up next: its latest that is ordinary, is not being tried, and has not moved twice.
 // passed counts the shards at the end of its list that were no good. If it has no such block, it may be spared instead.
 func (m *Machine) surplusBlock(h *holding, passed *int) (block uint32, ok bool) {
 	p := h.pool
 	blockAt := func(pos int) uint32 {
 		_, index := m.poolOf(h.shards[pos])
 		return index / p.block
+	}
+	looked, fixed := uint32(math.MaxUint32), false
+	fixedAt := func(pos int) bool {
+		if block := blockAt(pos); block != looked {
+			looked, fixed = block, p.isHeavy(block) || m.beingTried(p, block)
+		}
+		return fixed
 	}
 	each, _ := p.share()
 	// Weights are rough, so a pool that has some is even enough within the slack, also once the turnover is over.
@@ -161,14 +168,14 @@ func (m *Machine) surplusBlock(h *holding, passed *int) (block uint32, ok bool) 
 	for ; *passed < min(h.kept, maxPassedOver+h.heavy*int(p.block)); *passed++ {
 		pos := h.kept - 1 - *passed
 		stays := m.moves(p, h.shards[pos]) >= tooOften || evenEnough && m.shard(h.shards[pos]).granted&movedTwice != 0
-		if !stays && !p.isHeavy(blockAt(pos)) {
+		if !stays && !fixedAt(pos) {
 			return blockAt(pos), true
 		}
 	}
 	count := p.blocksOf(h.kept)
 	if count-h.heavy > each+each/slackPerShare || count > p.maxLoad() {
 		for pos := h.kept - 1; pos >= 0; pos-- {
-			if !p.isHeavy(blockAt(pos)) || pos == 0 && count > p.maxLoad() {
+			if !fixedAt(pos) || pos == 0 && count > p.maxLoad() {
 				return blockAt(pos), true
 			}
 		}
