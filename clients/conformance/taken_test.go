@@ -117,6 +117,14 @@ func aCloseWaitsWhileEventsAreStored(w *world) {
 	w.hasProduced(130)
 }
 
+func aCloseWaitsForOneSlowSend(w *world) {
+	d := w.producer(shortLease)
+	d.rate.Store(200_000)
+	d.do(command{Op: "produce", Items: 1, Size: 1_000_000})
+	d.do(command{Op: "close"})
+	w.hasProduced(1)
+}
+
 func aCloseGivesUpWithoutProgress(w *world) {
 	d := w.producer(shortLease)
 	d.hold(everything)

@@ -1,6 +1,7 @@
 import { checkInteger, checkName, copyEvents, type Events } from "./checks.js";
+import type { Request } from "./door.js";
 import type { Doors } from "./doors.js";
-import { closed, DriftproofError, invalid } from "./errors.js";
+import { closed, DriftproofError, invalid, NoAnswerError, PostponedError } from "./errors.js";
 import type { PublishResponse } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Abortable } from "./reads.js";
 import type { Settings } from "./settings.js";
@@ -146,7 +147,7 @@ export class Producer {
   }
 
   async #sendNext(): Promise<void> {
-    const { doors, signal, settings } = this.#all;
+    const { settings } = this.#all;
     const { events, subjects, size } = this.#join();
     const most = this.#unsent.length > 0 ? Math.min(2 * this.#joined, MOST_JOINED) : this.#joined;
     const request = {
@@ -158,10 +159,7 @@ export class Producer {
       subjects,
     };
     const began = performance.now();
-    const reply = await doors.call((service, options) => service.publish(request, options), {
-      signal,
-      traffic: "appends",
-    });
+    const reply = await this.#call((service, options) => service.publish(request, options), size);
     this.#mark = reply.mark;
     this.#stored += events.length;
     settings.unreported.noteRepeats(this, 2 < this.#stored && this.#stored < this.#comparedAt);
@@ -170,6 +168,25 @@ export class Producer {
     const fitting = (size * settings.leaseMs) / 4 / (this.#all.confirmedAt - began);
     this.#joined = Math.max(LEAST_JOINED, Math.min(most, fitting));
     this.#answered.notify();
+  }
+
+  /** One large `send` shows no progress until it has arrived, so a close gives its first try more time. */
+  async #call<T>(request: Request<T>, size: number): Promise<T> {
+    const { doors, signal, settings, uploadingUntil } = this.#all;
+    const options = { signal, traffic: "appends" } as const;
+    if (size > this.#joined) {
+      const door = await doors.watch.door(signal);
+      uploadingUntil.set(this, performance.now() + (settings.leaseMs * size) / LEAST_JOINED);
+      try {
+        return await doors.ask(door, request, options);
+      } catch (error) {
+        signal.throwIfAborted();
+        if (!(error instanceof NoAnswerError || error instanceof PostponedError)) throw error;
+      } finally {
+        uploadingUntil.delete(this);
+      }
+    }
+    return await doors.call(request, options);
   }
 
   /** Takes the events of the next call. */
@@ -194,6 +211,7 @@ export class Producer {
 export class Producers {
   /** Those with unconfirmed events. */
   readonly busy = new Set<Producer>();
+  readonly uploadingUntil = new Map<Producer, number>();
   readonly #stop = new AbortController();
   readonly signal = this.#stop.signal;
 
@@ -225,8 +243,9 @@ export class Producers {
     this.sealed = true;
     this.confirmedAt = performance.now();
     const flushed = Promise.allSettled([...this.busy].map((producer) => producer.flush()));
-    const left = () => this.confirmedAt + this.settings.leaseMs - performance.now();
-    while (left() > 0) if (await within(left(), flushed)) return;
+    const left = () =>
+      Math.max(this.confirmedAt + this.settings.leaseMs, ...this.uploadingUntil.values()) - performance.now();
+    while (left() > 0) if (await within(Math.min(left(), this.settings.leaseMs), flushed)) return;
     this.#stop.abort(new DriftproofError("unavailable", "the client closed before all events were published"));
     await flushed;
   }

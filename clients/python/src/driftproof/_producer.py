@@ -1,9 +1,11 @@
 """Publishes to an inbox."""
 
 import asyncio
+import contextlib
 from collections import deque
 from dataclasses import dataclass
 
+from ._door import NoAnswerError, PostponedError
 from ._doors import Doors
 from ._errors import ClosedError, ConflictError, DriftproofError, InvalidError, UnavailableError
 from ._settings import check_name
@@ -51,6 +53,7 @@ class Producer:
         self._size, self._joined = 0, _LEAST_JOINED
         self._answered, self._mark = Signal(), found.mark
         self._failure: DriftproofError | None = None
+        self._uploading_until = 0.0
 
     async def send(self, *events: Data) -> int:
         """Number the events, and return the first number. `flush` gives the outcome.
@@ -166,7 +169,7 @@ class Producer:
         most = min(2 * self._joined, _MOST_JOINED) if self._unsent else self._joined
         request = pb.PublishRequest(inbox=self._inbox, producer=self.id, number=self.stored, mark=self._mark)
         put_events(request, events)
-        reply = await self._all.doors.call("Publish", request, pb.PublishResponse)
+        reply = await self._call(request, size)
         self.stored, self._mark = reply.next, reply.mark
         self._all.unreported.note_repeats(self._report, self.id, 2 < self.stored < self._compared_at)
         self._size -= size
@@ -174,6 +177,19 @@ class Producer:
         self._joined = int(max(_LEAST_JOINED, min(most, size * self._all.lease / 4 / max(now() - began, 1e-6))))
         self._answered.fire()
         self._note_busy()
+
+    async def _call(self, request: pb.PublishRequest, size: int) -> pb.PublishResponse:
+        """One large `send` shows no progress until it has arrived, so a close gives its first try more time."""
+        doors = self._all.doors
+        if size > self._joined:
+            door = await doors.watch.door()
+            self._uploading_until = now() + self._all.lease * size / _LEAST_JOINED
+            try:
+                with contextlib.suppress(NoAnswerError, PostponedError):
+                    return pb.PublishResponse.FromString(await doors.ask(door, "Publish", request))
+            finally:
+                self._uploading_until = 0.0
+        return await doors.call("Publish", request, pb.PublishResponse)
 
     def _fail(self, failure: DriftproofError) -> None:
         self._failure = failure
@@ -210,8 +226,11 @@ class Producers:
 
     async def flush(self) -> None:
         """After `seal`, wait for all that they have taken, or until none of it has been confirmed for a lease time."""
-        while self.busy and (left := self.confirmed_at + self.lease - now()) > 0:
-            await wait_up_to(left, self.changed)
+        while self.busy:
+            left = max(self.confirmed_at + self.lease, *(p._uploading_until for p in self.busy)) - now()
+            if left <= 0:
+                return
+            await wait_up_to(min(left, self.lease), self.changed)
 
     def abort(self) -> None:
         self.sealed = True

@@ -10,6 +10,7 @@ import io.github.driftproof.internal.loop.Callbacks;
 import io.github.driftproof.internal.loop.ClientLock.Wakeup;
 import io.github.driftproof.internal.loop.Line;
 import io.github.driftproof.internal.loop.Loop;
+import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.net.Rpc;
 import io.github.driftproof.v1.PublishRequest;
 import io.github.driftproof.v1.PublishResponse;
@@ -19,6 +20,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /**
@@ -72,6 +74,7 @@ public final class Publisher {
   private long size;
   private int joined = LEAST_JOINED;
   private DriftproofException failure;
+  private double uploadingUntil = Double.NEGATIVE_INFINITY;
 
   /**
    * Takes a request with the inbox, the producer, its first number and its mark, and the first
@@ -212,7 +215,7 @@ public final class Publisher {
     var request = from.toBuilder().setNumber(stored).setMark(mark);
     Entry.put(call.entries, request::addEvents, request::addSubjectsBytes);
     loop.<PublishResponse>submit(
-            Loop.DIRECT, (scope, done) -> doors.call(scope, Rpc.PUBLISH, request.build(), done))
+            Loop.DIRECT, (scope, done) -> call(scope, request.build(), call.size, done))
         .whenComplete(
             (reply, refusal) -> {
               if (refusal == null) {
@@ -227,6 +230,38 @@ public final class Publisher {
               noteIfIdle();
               tell();
             });
+  }
+
+  /**
+   * One large send shows no progress until it has arrived, so a close gives its first try more
+   * time.
+   */
+  private void call(
+      Scope scope, PublishRequest request, int bytes, Consumer<PublishResponse> done) {
+    Runnable keepTrying = () -> doors.call(scope, Rpc.PUBLISH, request, done);
+    if (bytes <= joined) {
+      keepTrying.run();
+      return;
+    }
+    Scope first = scope.child();
+    first.onCancel(() -> uploadingUntil = Double.NEGATIVE_INFINITY);
+    doors.atDoor(
+        first,
+        visit -> {
+          uploadingUntil = Loop.now() + lease * bytes / LEAST_JOINED;
+          doors.ask(
+              first,
+              visit,
+              Rpc.PUBLISH,
+              request,
+              0,
+              reply -> first.finish(() -> done.accept(Rpc.PUBLISH.parse(reply))),
+              silence -> first.finish(keepTrying));
+        });
+  }
+
+  double uploadingUntil() {
+    return uploadingUntil;
   }
 
   private void confirm(Batch call) {

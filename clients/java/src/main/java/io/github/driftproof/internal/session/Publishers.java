@@ -57,9 +57,13 @@ final class Publishers {
   }
 
   private void giveUpIfStalled(Scope scope) {
-    double left = progressAt + setup.lease() - Loop.now();
+    double left =
+        busy.stream()
+                .mapToDouble(Publisher::uploadingUntil)
+                .reduce(progressAt + setup.lease(), Math::max)
+            - Loop.now();
     if (left > 0) {
-      scope.after(left, () -> giveUpIfStalled(scope));
+      scope.after(Math.min(left, setup.lease()), () -> giveUpIfStalled(scope));
     } else if (!busy.isEmpty()) {
       scope.fail(
           Errors.of(ErrorCode.UNAVAILABLE, "the client closed before all events were published"));
