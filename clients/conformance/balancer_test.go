@@ -54,3 +54,25 @@ func aReplacedClusterIsNoticedWithOneAddressGone(w *world) {
 	d.reset()
 	d.start(command{Op: "read", Shard: "dock"}).fails("wrong_cluster")
 }
+
+// What the client sends after a page is lost, including any ping. gRPC sends no other until that one is answered.
+func aForgottenConnectionIsNoticed(w *world) {
+	lease, err := w.client.Acquire(w.ctx, "dock")
+	w.must(err)
+	d := w.driver(longLease)
+	following := d.start(command{Op: "follow", Shard: "dock", Items: 3})
+	var began time.Time
+	for count := 1; count <= 3; count++ {
+		began = time.Now()
+		d.forgetting.Store(count == 2)
+		_, err = lease.Append(nil, []byte(noise(1000)))
+		w.must(err)
+		if count < 3 {
+			w.await("the event has come", func() bool { return len(d.confirmations()) == count })
+			time.Sleep(time.Second)
+		}
+	}
+	following.succeeds()
+	w.Logf("the last event took %v", time.Since(began))
+	w.equal("it was quicker than the limit on a ping", time.Since(began) < 15*time.Second, true)
+}

@@ -68,8 +68,17 @@ func (d *driver) appendsVia(shard, door string) bool {
 }
 
 // processes starts another cluster, whose nodes can be frozen, and slowed through their controls.
-func (w *world) processes(gateways int) (cluster *local.Cluster, controls []*fault.Control) {
-	cluster, err := local.Open(local.Config{Dir: w.TempDir(), Servers: 1, Gateways: gateways})
+func (w *world) processes(gateways int) (*local.Cluster, []*fault.Control) {
+	var zones []string
+	for i := range gateways {
+		zones = append(zones, fmt.Sprint("zone-", i))
+	}
+	return w.processesIn(zones)
+}
+
+// processesIn is processes with a gateway for each of these zones.
+func (w *world) processesIn(zones []string) (cluster *local.Cluster, controls []*fault.Control) {
+	cluster, err := local.Open(local.Config{Dir: w.TempDir(), Servers: 1, Gateways: len(zones)})
 	w.must(err)
 	w.Cleanup(func() { _ = cluster.Close() })
 	for i, gateway := range cluster.Gateways {
@@ -77,7 +86,7 @@ func (w *world) processes(gateways int) (cluster *local.Cluster, controls []*fau
 		control, err := fault.CreateControl(path, fault.Options{})
 		w.must(err)
 		w.Cleanup(func() { _ = control.Close() })
-		gateway.Env, controls = []string{fault.Env + "=" + path, fmt.Sprint("DRIFTPROOF_ZONE=zone-", i)}, append(controls, control)
+		gateway.Env, controls = []string{fault.Env + "=" + path, "DRIFTPROOF_ZONE=" + zones[i]}, append(controls, control)
 	}
 	w.must(cluster.Start(w.ctx))
 	return cluster, controls

@@ -31,6 +31,8 @@ type network struct {
 	mtu   atomic.Int64 // if not 0, a longer read is lost, and so is all that follows it on its connection
 	// hangUp, if not 0, is how long a new connection is ignored before it is closed.
 	hangUp atomic.Int64
+	// While forgetting is set, a door silently forgets each connection on which the client sends. It resets that at any later byte.
+	forgetting atomic.Bool
 
 	// moved, unless it is nil, has what has taken the place of each door.
 	moved atomic.Pointer[[]string]
@@ -148,8 +150,14 @@ func (n *network) carry(door int, way direction, from, to net.Conn) {
 		}
 	}()
 	buffer := make([]byte, 64<<10)
-	for {
+	for forgotten := false; ; {
 		size, err := from.Read(buffer)
+		if way == requests && err == nil && n.forgetting.Load() {
+			forgotten = true
+			continue
+		} else if forgotten {
+			return
+		}
 		if mtu := n.mtu.Load(); mtu > 0 && int64(size) > mtu {
 			_ = from.SetReadDeadline(time.Now().Add(12 * time.Second)) // as TCP gives up in the end
 			_, _ = io.Copy(io.Discard, from)

@@ -22,4 +22,4 @@ One more probe while the service is very slow.
 
 ## Test
 
-None in the project. It takes a firewall that resets connections at random.
+`AForgottenConnectionIsNoticed` in clients/conformance, for all four clients. Python waits 59 s without the fix, and 4 s with it. Java and TypeScript needed no change: they wait 4 and 8 s.

@@ -102,10 +102,11 @@ export class Ranking {
 
   /**
    * Lists the addresses to try after a door has failed. Gateways fail in groups, and their list is from before the
-   * failure. So after one of them come the servers, most of which are up whenever the cluster works.
+   * failure. So after one of them come the servers, most of which are up whenever the cluster works. If the door is
+   * cut off from the leader, its zone comes last.
    */
-  round(leaving: string, hurried: boolean): string[] {
-    const { addrs, servers, gateways, settings } = this.#directory;
+  round(leaving: string, hurried: boolean, cutOff: boolean): string[] {
+    const { addrs, servers, gateways, settings, zones } = this.#directory;
     const failedAt = (addr: string) => Math.max(this.#of(addr).ejectedTo - this.#of(addr).ejectionMs, 0);
     const inOrder = new Set([
       ...this.tiers().map(({ addr }) => addr),
@@ -113,9 +114,13 @@ export class Ranking {
     ]);
     inOrder.delete(leaving);
     const isServer = (addr: string) => (servers.length > 0 ? servers : settings.addrs).includes(addr);
-    const others = [...inOrder].filter((addr) => !isServer(addr)).slice(0, hurried ? 1 : GATEWAYS_IN_A_ROUND);
+    const beside = (addr: string) => Number(cutOff && addr in zones && zones[addr] === zones[leaving]);
+    const zoneLast = (some: string[]) => some.sort((a, b) => beside(a) - beside(b));
+    const others = zoneLast([...inOrder])
+      .filter((addr) => !isServer(addr))
+      .slice(0, hurried ? 1 : GATEWAYS_IN_A_ROUND);
     const first = others.splice(0, gateways.includes(others[0] ?? "") ? 1 : 0);
-    return [...first, ...[...inOrder].filter(isServer), ...others];
+    return zoneLast([...first, ...[...inOrder].filter(isServer), ...others]);
   }
 }
 

@@ -13,6 +13,9 @@ import type { Settings } from "./settings.js";
 import { type Sending, Term } from "./term.js";
 import { jitter, onAbort, pause, sharedController } from "./waiting.js";
 
+/** A trip that takes longer is slow for load, and not for distance. */
+const FARTHEST_TRIP_MS = 400;
+
 /** A session, which leases hang on. It follows the rules for a client in docs/http-api.md. */
 export class Session {
   readonly term: Term;
@@ -31,6 +34,8 @@ export class Session {
   #have = 0n;
   /** The highest renewal that was answered. */
   #heard = 0n;
+  /** The shortest round trip of a renewal. */
+  #quickestMs = Infinity;
   #closing = false;
 
   constructor(doors: Doors, settings: Settings, dealt?: (grant: Grant) => void) {
@@ -119,14 +124,21 @@ export class Session {
     if (this.#id) this.#start(pipeline.run(this.#id, this.#stop.signal));
   }
 
+  /** A far client has used up much of a short lease by the time that an answer comes, so it renews sooner. */
+  #periodMs(): number {
+    const { leaseMs } = this.#settings;
+    const distanceMs = this.#heard > 0n ? Math.min(this.#quickestMs, FARTHEST_TRIP_MS) : 0;
+    return Math.max(leaseMs / 3 - distanceMs / 2, leaseMs / 6);
+  }
+
   /**
-   * Renews every third of the lease, however late the answers are. Only a failure or a move brings one forward.
+   * Renews once in each period, however late the answers are. Only a failure or a move brings one forward.
    * Each try has a new number, so that its confirmation counts from its own sending.
    */
   async #keepRenewing(session: Id, openedAt: number): Promise<void> {
-    const periodMs = this.#settings.leaseMs / 3;
     for (let number = 1n, pauseMs = FIRST_PAUSE_MS; !this.error; number++) {
       const door = await this.#doors.watch.door(this.#stop.signal);
+      const periodMs = this.#periodMs();
       const due = performance.now() + periodMs;
       const attempt = new AbortController();
       this.#renewNow = new AbortController();
@@ -156,6 +168,7 @@ export class Session {
     const complain = () => {
       if (this.#heard < number) watch.stuck(door, "renewals");
     };
+    const began = performance.now();
     const timer = setTimeout(complain, leaseMs / 4 + watch.patienceMs);
     try {
       const update = await this.#doors.ask(door, (service, options) => service.renew(request, options), {
@@ -163,6 +176,7 @@ export class Session {
         outlastMs: leaseMs,
       });
       if (number > this.#heard) this.#heard = number;
+      this.#quickestMs = Math.min(this.#quickestMs, performance.now() - began);
       await this.#confirm(session, sent, update, performance.now() + leaseMs);
     } catch (error) {
       if (!(error instanceof NoAnswerError)) throw error;

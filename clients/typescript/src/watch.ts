@@ -348,8 +348,8 @@ export class Watch {
     }, WARN_AFTER_MS);
     onAbort(signal, () => clearTimeout(warning));
     this.obstacle = `${leaving.addr}: ${leaving.obstacle}`;
-    for (let pauseMs = 50; !signal.aborted; ) {
-      const addrs = this.#ranking.round(leaving.addr, hurried());
+    for (let pauseMs = 50, first = true; !signal.aborted; first = false) {
+      const addrs = this.#ranking.round(leaving.addr, hurried(), first && stay.health === "leaderless");
       // Its own address may be a load balancer's, or its node may have restarted.
       if (stay.lost || addrs.length === 0) addrs.push(leaving.addr);
       // Service time runs again as soon as an outage ends, so a round must then fit into half a lease.

@@ -105,16 +105,17 @@ class Ranking:
         transport.close()
         self._history[addr].trip = trip
 
-    def round(self, leaving: str, hurried: bool) -> list[str]:
+    def round(self, leaving: str, hurried: bool, cut_off: bool) -> list[str]:
         """List the addresses to try after a door has failed.
 
         Gateways fail in groups, and their list is from before the failure. So after one of them come the servers,
-        most of which are up whenever the cluster works.
+        most of which are up whenever the cluster works. If the door is cut off from the leader, its zone comes last.
         """
         directory, history, well = self._directory, self._history, self.tiers()
         ejected = sorted(directory.addrs - well.keys(), key=lambda a: history[a].ejected_to - history[a].ejection)
-        addrs = [addr for addr in (*well, *ejected) if addr != leaving]
+        beside = {addr for addr, zone in directory.zones.items() if cut_off and zone == directory.zones.get(leaving)}
+        addrs = sorted((addr for addr in (*well, *ejected) if addr != leaving), key=beside.__contains__)
         servers = [addr for addr in addrs if addr in (directory.servers or directory.access.addrs)]
         others = [addr for addr in addrs if addr not in servers][: 1 if hurried else _GATEWAYS_IN_A_ROUND]
         first = int(bool(others) and others[0] in directory.gateways)
-        return others[:first] + servers + others[first:]
+        return sorted(others[:first] + servers + others[first:], key=beside.__contains__)

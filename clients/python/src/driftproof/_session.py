@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import random
 import secrets
 from collections import deque
@@ -31,13 +32,14 @@ from ._path import ADVICE, Path
 from ._pipeline import ConfirmedIsGoneError, Pipeline
 from ._recalls import Recalls
 from ._settling import MAX_SHARDS_PER_CALL, Settling
-from ._tasks import Slice, Tasks, log, wait_up_to
+from ._tasks import Slice, Tasks, log, now, wait_up_to
 from ._term import Term
 from ._unreported import Unreported
 from .v1 import driftproof_pb2 as pb
 
 _REVOKED = "the service has ended the lease's token"
 _LONGEST_STALL = 10.0  # a shutdown waits so long for progress, in whole lease times
+_FARTHEST_TRIP = 0.4  # one that takes longer is slow for load, and not for distance
 
 Kind = Literal["acquire", "try", "release", "join", "leave"]
 Takes = Literal["shards", "blocks", "shares"]
@@ -89,6 +91,7 @@ class Session:
         self._pipelines: dict[int, Pipeline] = {}
         self._recalls = Recalls(settings.lease)
         self._have = self._heard = 0
+        self._quickest = math.inf  # the round trip of a renewal
         self._began = self.term.sending().at
         self._called = False  # the roll, since the latest renewal was sent
         self._claims: dict[str, _Claim] = {}
@@ -168,14 +171,19 @@ class Session:
     def _moved(self, outbox: Outbox, storage_set: int) -> None:
         self.leases[outbox.shard_id, outbox.token]._move(self.pipeline_for(storage_set))
 
+    def _period(self) -> float:
+        """A far client has used up much of a short lease by the time that an answer comes, so it renews sooner."""
+        lease, distance = self._settings.lease, min(self._quickest, _FARTHEST_TRIP) if self._heard else 0
+        return max(lease / 3 - distance / 2, lease / 6)
+
     async def _keep_renewing(self) -> None:
-        """Renew every third of the lease, however late the answers are. Only a failure or a move brings one forward.
+        """Renew once in each period, however late the answers are. Only a failure or a move brings one forward.
 
         Each try has a new number, so that its confirmation counts from its own sending.
         """
-        period, loop, pause = self._settings.lease / 3, asyncio.get_running_loop(), FIRST_PAUSE
+        loop, pause = asyncio.get_running_loop(), FIRST_PAUSE
         for number in itertools.count(1):
-            door = await self._doors.watch.door()
+            door, period = await self._doors.watch.door(), self._period()
             due, self._called = loop.time() + period, False
             attempt, moved = self._start(self._renew(door, number)), asyncio.create_task(door.left.wait())
             try:
@@ -194,7 +202,7 @@ class Session:
 
     async def _renew(self, door: Door, number: int) -> None:
         """A renewal outlasts a move to another door, since a service that is slow would never answer it otherwise."""
-        lease, watch = self._settings.lease, self._doors.watch
+        lease, watch, began = self._settings.lease, self._doors.watch, now()
         self._settings.identity.note(self._id, number)
         request = pb.RenewRequest(
             session=self._id, number=number, heard=self._heard, have=self._have, flushing=self._recalls.flushing()
@@ -212,7 +220,7 @@ class Session:
             return
         finally:
             timer.cancel()
-        self._heard = max(self._heard, number)
+        self._heard, self._quickest = max(self._heard, number), min(self._quickest, now() - began)
         with contextlib.suppress(TimeoutError):  # a later renewal takes over
             async with asyncio.timeout(lease):
                 await self._catch_up(update)  # one of the changes may revoke a lease

@@ -7,6 +7,7 @@ move makes it send its requests again. journal/standby-connections.md has the re
 
 import asyncio
 import contextlib
+import itertools
 import math
 import random
 from collections.abc import Callable, Coroutine, Iterator
@@ -287,8 +288,8 @@ class Watch:
         try:
             if standby := self._running.get("take over"):
                 await asyncio.wait([standby], timeout=_PROBE_TIMEOUT + self._slowness)
-            while True:
-                addrs = self._ranking.round(leaving.addr, hurried())
+            for rounds in itertools.count():
+                addrs = self._ranking.round(leaving.addr, hurried(), not rounds and self._health is Health.LEADERLESS)
                 if self._lost or not addrs:  # it may be a load balancer's, or its node may have restarted
                     addrs.append(leaving.addr)
                 for addr in addrs:

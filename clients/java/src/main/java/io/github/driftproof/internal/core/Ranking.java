@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -143,9 +144,12 @@ public final class Ranking {
   /**
    * Lists the addresses to try after a door has failed. Gateways fail in groups, and their list is
    * from before the failure. So after one of them come the servers, most of which are up whenever
-   * the cluster works.
+   * the cluster works. If the door is cut off from the leader, its zone comes last.
    */
-  public List<String> round(String leaving, boolean hurried, double now) {
+  public List<String> round(String leaving, boolean hurried, boolean cutOff, double now) {
+    Comparator<String> zoneLast =
+        Comparator.comparing(
+            addr -> cutOff && Objects.equals(directory.zoneOf(addr), directory.zoneOf(leaving)));
     Stream<String> ejected =
         directory.all().stream()
             .filter(addr -> now < of(addr).ejectedTo)
@@ -153,6 +157,7 @@ public final class Ranking {
     List<String> addrs =
         Stream.concat(best("", now).stream().map(Ranked::addr), ejected)
             .filter(addr -> !addr.equals(leaving))
+            .sorted(zoneLast)
             .toList();
     Collection<String> servers =
         directory.servers().isEmpty() ? directory.seeds() : directory.servers();
@@ -163,6 +168,7 @@ public final class Ranking {
         .forEach(round::add);
     int first = !round.isEmpty() && directory.gateways().contains(round.get(0)) ? 1 : 0;
     round.addAll(first, addrs.stream().filter(servers::contains).toList());
+    round.sort(zoneLast);
     return round;
   }
 }

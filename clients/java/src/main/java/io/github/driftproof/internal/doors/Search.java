@@ -60,7 +60,9 @@ final class Search {
 
   private void beginRound() {
     String own = leaving.door().addr();
-    round.addAll(watch.ranking.round(own, isHurried(), Loop.now()));
+    boolean first = roundSize == 0;
+    round.addAll(
+        watch.ranking.round(own, isHurried(), first && leaving.missesLeader(), Loop.now()));
     if (leaving.isLost() || round.isEmpty()) {
       // It may be a load balancer's address, or its node may have restarted.
       round.add(own);

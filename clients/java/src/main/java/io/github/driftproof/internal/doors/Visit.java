@@ -72,6 +72,10 @@ public final class Visit {
     return health == Health.DEAD;
   }
 
+  boolean missesLeader() {
+    return health == Health.LEADERLESS;
+  }
+
   boolean isLost() {
     return silent || isDead();
   }

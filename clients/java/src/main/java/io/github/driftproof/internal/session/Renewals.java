@@ -3,6 +3,7 @@ package io.github.driftproof.internal.session;
 import io.github.driftproof.internal.core.Pauses;
 import io.github.driftproof.internal.core.Term;
 import io.github.driftproof.internal.doors.Visit;
+import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.loop.Signal;
 import io.github.driftproof.internal.net.Rpc;
@@ -10,25 +11,27 @@ import io.github.driftproof.v1.RenewRequest;
 import io.github.driftproof.v1.SessionUpdate;
 
 /**
- * Renews a session every third of the lease, however late the answers are. Only a failure, a move,
- * a lapse or a roll call brings a renewal forward. Each try has a new number, so that its
+ * Renews a session once in each period, however late the answers are. Only a failure, a move, a
+ * lapse or a roll call brings a renewal forward. Each try has a new number, so that its
  * confirmation counts from its own sending.
  */
 final class Renewals {
+  /** A trip that takes longer is slow for load, and not for distance. */
+  private static final double FARTHEST_TRIP = 0.4;
+
   private final Session session;
   private final double lease;
-  private final double period;
   private final Pauses pauses;
   private final Signal urgent = new Signal();
   private Scope turn;
   private long sent;
   private long heard;
+  private double quickest = Double.POSITIVE_INFINITY;
 
   Renewals(Session session) {
     this.session = session;
     lease = session.setup.lease();
-    period = lease / 3;
-    pauses = new Pauses(0.01, Math.min(0.5, period / 2));
+    pauses = new Pauses(0.01, Math.min(0.5, lease / 6));
   }
 
   /** Sends the next renewal at once, unless one is on its way. */
@@ -47,11 +50,17 @@ final class Renewals {
     session.doors.atDoor(session.scope, this::renewAt);
   }
 
+  /** A far client has used up much of a short lease when an answer comes, so it renews sooner. */
+  private double period() {
+    double distance = heard > 0 ? Math.min(quickest, FARTHEST_TRIP) : 0;
+    return Math.max(lease / 3 - distance / 2, lease / 6);
+  }
+
   private void renewAt(Visit visit) {
     Scope mine = session.scope.child();
     turn = mine;
     Runnable next = () -> mine.finish(this::start);
-    mine.after(period, next);
+    mine.after(period(), next);
     Scope untilMove = visit.door().leaving().await(mine, next);
     long number = ++sent;
     send(
@@ -81,6 +90,7 @@ final class Renewals {
             .setHave(session.holdings.version())
             .setFlushing(session.holdings.isFlushing())
             .build();
+    double began = Loop.now();
     Scope attempt = session.scope.child();
     attempt.after(
         lease / 4 + session.doors.patience().beforeDial(),
@@ -99,6 +109,7 @@ final class Renewals {
         0,
         reply -> {
           heard = Math.max(heard, number);
+          quickest = Math.min(quickest, Loop.now() - began);
           confirm(attempt, sending, Rpc.RENEW.parse(reply), then);
         },
         silence -> attempt.finish(then));

@@ -44,7 +44,7 @@ class DoorRulesTest {
     assertTrue(order(ranking, 4).contains("a:1"));
     ranking.eject("a:1", false, 4);
     assertFalse(order(ranking, 11).contains("a:1"));
-    assertEquals(List.of("b:1", "server:1", "a:1"), ranking.round("", false, 11));
+    assertEquals(List.of("b:1", "server:1", "a:1"), ranking.round("", false, false, 11));
   }
 
   @Test
