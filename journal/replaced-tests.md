@@ -214,3 +214,10 @@ The reader wrote these, so they still need another's check.
 
 One story in `sources.json`, and `TestAWorkerNotesThatTheLastScanWentBeforeOlderOnes`, demanded that a worker go on after the last stored item was deleted before older ones.
 That [skipped items](bugs/starred-cursor-skips-items-that-the-source-still-has.md), so both now demand a refusal. The second is now `TestAWorkerStopsIfTheLastScanWentBeforeOlderOnes`.
+
+## Not yet checked by a second reader: pipes and passes
+
+| Change | Why |
+| --- | --- |
+| `TestAWriterThatIsKilledLeavesNoHalfLine` gives `--complete` with `printf short` | It had demanded that a short pipe's half line be stored. It now demands the refusal |
+| `TestKnownBugARestartProlongsThePassesOfABarredNode` became two tests and a narrower expected failure | Its door was told nothing from which it could know the bar's age |

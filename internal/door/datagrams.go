@@ -127,12 +127,13 @@ func (d *Door) readOther(p socket.Packet) {
 }
 
 func (d *Door) learnPassSecrets(t *pb.Topology) {
+	d.passes.LearnAges(t.GetPassAges())
 	for _, secret := range t.GetKeptPassSecrets() {
 		d.passes.Learn(secret, false)
 	}
 	d.passes.Learn(t.GetPassSecret(), false)
 	if d.cfg.Voter != nil {
-		d.cfg.Voter.KeepPassSecret(t.GetPassSecret())
+		d.cfg.Voter.KeepPassSecret(t.GetPassSecret(), t.GetPassAges())
 	}
 }
 

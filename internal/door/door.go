@@ -59,8 +59,8 @@ type Config struct {
 
 // Voter is what a door needs of the server whose process it shares.
 type Voter interface {
-	// KeepPassSecret takes the secret that some server now has, which must outlast a restart.
-	KeepPassSecret(secret []byte)
+	// KeepPassSecret takes the secret that some server now has, and the ages that it knows, which must outlast a restart.
+	KeepPassSecret(secret []byte, ages datagram.Ages)
 	// Overloaded reports whether the server has lately been short of time to apply the log.
 	Overloaded() bool
 	// InReadersTurn runs work within the readers' share of the server's cores. reader, which is comparable, says whose time it is.
@@ -207,6 +207,7 @@ func (d *Door) onBeat() {
 func (d *Door) onSecond(now int64) {
 	d.keys.expire(now)
 	d.passes.Age(time.Second)
+	d.cfg.Net.RefuseExpired(d.upstream.View().ExpiredBefore())
 	if now%(10*beatsPerSecond) == 0 {
 		d.expirePaths(now)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	tellBarsBeats = int64(5 * time.Second / beat)
 	// newSecretBeats after a bar, the node's links have closed, and so it cannot hear of the next secret for passes.
 	newSecretBeats = int64(time.Second / beat)
+	// tellTimeEvery is how often doors are told which certificates have expired.
+	tellTimeEvery = time.Minute
 )
 
 // bars keeps out the nodes that have left the cluster. It belongs to one goroutine.
@@ -48,6 +51,16 @@ func (r *Replica) keepBars() {
 		b.replaceSecret()
 	}
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, beat, b.update) })
+	r.tasks.Go(func() {
+		clock.Every(r.ctx, r.cfg.Clock, time.Second, func() {
+			if r.passes.age(r.raft.Load().Leading && r.versions().Current() >= version.V6) {
+				r.announce()
+			}
+		})
+	})
+	if r.cfg.Net.ExpiredBefore() != 0 {
+		r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, tellTimeEvery, r.announce) })
+	}
 }
 
 // listed returns the members and the sets' nodes, as far as the state has come.

@@ -153,7 +153,7 @@ func (r *Replica) announce() {
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(), Zones: r.doors.zonesLocked(s.Members),
 		PassSecret: r.passes.current(), KeptPassSecrets: r.passes.all(), Version: r.clusterVersion(), Epochs: r.doors.reached.Load().chain()}
 	if r.versions().Current() >= version.V6 {
-		t.Revocations = r.doors.revocations.Load()
+		t.Revocations, t.PassAges, t.ExpiredBefore = r.doors.revocations.Load(), r.passes.knownAges(), r.cfg.Net.ExpiredBefore()
 	}
 	if t.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow

@@ -33,6 +33,21 @@ func TestASecretOfPassesIsSavedOnceTheDiskHasRoom(t *testing.T) {
 	})
 }
 
+func TestARestartedServerDropsOutdatedSecretsInTime(t *testing.T) {
+	fs, quiet := disk.NewMem(rand.New(rand.NewPCG(1, 1))), slog.New(slog.DiscardHandler)
+	known := loadPassSecrets(fs, quiet).own
+	for _, kept := range []bool{true, false} {
+		p := loadPassSecrets(fs, quiet)
+		p.replace(1)
+		for range 70 {
+			p.age(true)
+		}
+		if err := p.save(); err != nil || kept != slices.ContainsFunc(p.all(), func(s []byte) bool { return bytes.Equal(s, known) }) {
+			t.Fatalf("after %q, doors are told %q: %v", known, p.all(), err)
+		}
+	}
+}
+
 // A barred node knows the old one, and could pose as a door to the clients whose passes come from it.
 func TestANewPassSecretFollowsABar(t *testing.T) {
 	r := startAlone(t)

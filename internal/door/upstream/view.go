@@ -56,6 +56,24 @@ func (v View) HasLeft(server uint64) bool {
 	return slices.ContainsFunc(v.Links, func(l LinkView) bool { return l.Server == server && l.Left })
 }
 
+// ExpiredBefore returns the latest time that most of the voters say has passed, or 0 if too few have said.
+func (v View) ExpiredBefore() int64 {
+	var times []int64
+	for _, m := range v.Members {
+		if m.GetLearner() {
+			continue
+		}
+		times = append(times, 0)
+		if i := slices.IndexFunc(v.Links, func(l LinkView) bool { return l.Server == m.GetId() }); i >= 0 {
+			times[len(times)-1] = v.Links[i].Topology.GetExpiredBefore()
+		}
+	}
+	if slices.Sort(times); len(times) == 0 || v.Term == 0 { // until a leader has spoken, the members are only the config's
+		return 0
+	}
+	return times[(len(times)-1)/2]
+}
+
 // DiskFull reports whether the servers have too little disk space to take appends.
 func (u *Upstream) DiskFull() bool { return u.diskFull.Load() }
 

@@ -38,11 +38,20 @@ func (i *Issuer) Age(by time.Duration) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	i.age += by
+	i.ages.Add(uint32(by/time.Second), i.current.generation)
+	i.secrets = slices.DeleteFunc(i.secrets, i.hasRunOut)
+}
+
+// LearnAges takes a server's.
+func (i *Issuer) LearnAges(told Ages) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.ages.Merge(told)
 	i.secrets = slices.DeleteFunc(i.secrets, i.hasRunOut)
 }
 
 func (i *Issuer) hasRunOut(s secret) bool {
-	return s.generation < i.current.generation && i.age > OutdatedFor
+	return s.generation < i.current.generation && i.age > OutdatedFor || s.generation < i.ages.Oldest(i.current.generation)
 }
 
 // TakesAppends reports whether a pass may open a path, or may keep one that is open.

@@ -31,10 +31,32 @@ func TestADoorThatRestartsAfterABarTakesAnOldSecretFromAnyServer(t *testing.T) {
 	}
 }
 
-func TestKnownBugARestartProlongsThePassesOfABarredNode(t *testing.T) {
-	before, restarted := NewSecret(), newDoor(NewSecretOf(1)) // a minute after the bar, so the servers still tell the old secret
+func TestNeitherARestartNorAnotherBarProlongsThePassesOfABarredNode(t *testing.T) {
+	before, restarted := NewSecret(), newDoor(NewSecretOf(1))
+	restarted.LearnAges(Ages{1: 60})
 	restarted.Learn(before, false)
-	restarted.Age(OutdatedFor)
-	_, err := restarted.Open(issue(newDoor(before)).sealRequest(renewal))
-	knownbug.Expect(t, err == nil, "a door takes a renewal with a barred node's secret three minutes after the bar")
+	restarted.Age(time.Minute)
+	must(restarted.Open(issue(newDoor(before)).sealRequest(renewal)))
+	restarted.Learn(NewSecretOf(2), true)
+	restarted.Age(time.Second)
+	restarted.Learn(before, false) // from a server that has been away
+	if _, err := restarted.Open(issue(newDoor(before)).sealRequest(renewal)); err == nil {
+		t.Error("the door still takes the pass")
+	}
+}
+
+func TestAGenerationThatARecoveryHasUndoneEndsNoPass(t *testing.T) {
+	door := newDoor(NewSecretOf(1))
+	door.LearnAges(Ages{2: 500})
+	if _, err := door.Open(issue(door).sealRequest(renewal)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugThePassesOfABarredNodeRenewForTwoMinutes(t *testing.T) {
+	before := NewSecret()
+	door := newDoor(before, NewSecretOf(1))
+	door.Age(OutdatedFor)
+	_, err := door.Open(issue(newDoor(before)).sealRequest(renewal))
+	knownbug.Expect(t, err == nil, "a door takes a renewal with a barred node's secret two minutes after the bar")
 }

@@ -134,6 +134,7 @@ type Issuer struct {
 	secrets []secret // the most recently learned last
 	current secret
 	age     time.Duration // of the current generation, as far as this door has seen it
+	ages    Ages          // as the servers have told them
 }
 
 type secret struct {
@@ -168,6 +169,7 @@ func (i *Issuer) Learn(bytes []byte, leading bool) {
 	i.secrets = i.secrets[max(len(i.secrets)-keptSecrets, 0):]
 	if leading {
 		i.current = s
+		i.secrets = slices.DeleteFunc(i.secrets, i.hasRunOut)
 	}
 }
 

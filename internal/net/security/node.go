@@ -31,6 +31,7 @@ type Node struct {
 	startBoot clock.Instant
 
 	current atomic.Pointer[credentials]
+	agreed  atomic.Int64 // see RefuseExpired
 
 	reloading sync.Mutex
 	onDropped []func()
@@ -40,6 +41,7 @@ type credentials struct {
 	pem     [3][]byte // as read, to tell whether a file has changed
 	cert    tls.Certificate
 	roots   *x509.CertPool
+	expires time.Time
 	tickets *tls.Config // see ticketSealer
 }
 
@@ -89,9 +91,9 @@ func (n *Node) Reload() (changed bool, err error) {
 		return false, fmt.Errorf("%s: %w", n.files.Cert, err)
 	}
 	// The chain's own dates need no clock. But a CA's certificate may have been renewed since it signed the node's.
-	id, err := verifyChain(chain, next.roots, chain[0].NotBefore)
+	id, _, err := verifyChain(chain, next.roots, chain[0].NotBefore)
 	if err != nil {
-		id, err = verifyChain(chain, next.roots, n.clock.Wall())
+		id, _, err = verifyChain(chain, next.roots, n.clock.Wall())
 	}
 	if err != nil {
 		return false, fmt.Errorf("checking %s against %s: %w", n.files.Cert, n.files.CA, err)
@@ -99,6 +101,7 @@ func (n *Node) Reload() (changed bool, err error) {
 	if id != n.self {
 		return false, fmt.Errorf("%s is the certificate of %v, but this node is %v", n.files.Cert, id, n.self)
 	}
+	next.expires = endOf(chain, next.roots, chain[0].NotAfter, n.clock.Wall(), chain[0].NotBefore)
 	if next.tickets, err = ticketSealer(next.pem[0], next.pem[1]); err != nil {
 		return false, err
 	}
@@ -136,8 +139,8 @@ func (n *Node) Watch(ctx context.Context, log *slog.Logger) {
 	})
 }
 
-// Expires returns the end of the node's certificate.
-func (n *Node) Expires() time.Time { return n.current.Load().cert.Leaf.NotAfter }
+// Expires returns the end of the node's certificate, or of a CA's that it needs if that is sooner.
+func (n *Node) Expires() time.Time { return n.current.Load().expires }
 
 func (n *Node) warnOfExpiry(log *slog.Logger) {
 	if now := n.clock.Wall(); n.Expires().Sub(now) < warnWithin {
@@ -180,9 +183,9 @@ func (n *Node) VerifyPeer(chain []*x509.Certificate) (err error) {
 		return errors.New("the other node sent no certificate")
 	}
 	creds := n.current.Load()
-	for _, at := range n.checkTimes(creds.cert.Leaf, chain[0]) {
+	for _, at := range n.checkTimes(creds.cert.Leaf, chain[0].NotBefore, time.Unix(n.agreed.Load(), 0)) {
 		var id Identity
-		if id, err = verifyChain(chain, creds.roots, at); err != nil {
+		if id, _, err = verifyChain(chain, creds.roots, at); err != nil {
 			continue
 		}
 		if id.Cluster != n.self.Cluster {
@@ -193,6 +196,17 @@ func (n *Node) VerifyPeer(chain []*x509.Certificate) (err error) {
 	return err
 }
 
+// ExpiredBefore returns a time such that, by its own clocks, the node refuses every certificate that ended sooner.
+func (n *Node) ExpiredBefore() time.Time {
+	return slices.MinFunc(n.checkTimes(n.current.Load().cert.Leaf, time.Time{}, time.Time{}), time.Time.Compare)
+}
+
+// RefuseExpired takes the ExpiredBefore that most servers have reached, in Unix seconds or 0 if unknown, for the case that this node's clock is behind. That shuts
+// out no node that could take part, since those servers refuse it anyway. It reports whether the time has just become known.
+func (n *Node) RefuseExpired(before int64) (isNews bool) {
+	return n.agreed.Swap(before) == 0 && before != 0
+}
+
 // checkTimes returns the times at one of which a peer's certificate must be valid.
 //
 // The standard check trusts the wall clock, so one step of it would cut a server off at its next
@@ -201,18 +215,34 @@ func (n *Node) VerifyPeer(chain []*x509.Certificate) (err error) {
 // span of the node's own certificate, and up to the start of the peer's, which a CA has signed.
 // So a node whose clock is right refuses every expired certificate for as long as its own is
 // valid, and no clock makes it accept one that expired before its own was issued.
-func (n *Node) checkTimes(own, peer *x509.Certificate) []time.Time {
+func (n *Node) checkTimes(own *x509.Certificate, peersStart, agreed time.Time) []time.Time {
 	times := []time.Time{n.clock.Wall(), n.startWall.Add(n.clock.Boot().Sub(n.startBoot))}
 	for i, t := range times {
+		if t.Before(agreed) {
+			t = agreed
+		}
 		if t.After(own.NotAfter) {
 			t = own.NotAfter
 		}
-		times[i] = slices.MaxFunc([]time.Time{t, own.NotBefore, peer.NotBefore}, time.Time.Compare)
+		times[i] = slices.MaxFunc([]time.Time{t, own.NotBefore, peersStart}, time.Time.Compare)
 	}
 	return times
 }
 
-func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, at time.Time) (Identity, error) {
+// endOf returns when the chain's longest-lived path to a root ends, among the paths that are valid at one of the times.
+func endOf(chain []*x509.Certificate, roots *x509.CertPool, times ...time.Time) (end time.Time) {
+	for _, at := range times {
+		_, paths, _ := verifyChain(chain, roots, at)
+		for _, path := range paths {
+			if first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(end) {
+				end = first.NotAfter
+			}
+		}
+	}
+	return end
+}
+
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, at time.Time) (_ Identity, paths [][]*x509.Certificate, err error) {
 	options := x509.VerifyOptions{
 		Roots: roots, Intermediates: x509.NewCertPool(), CurrentTime: at,
 		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
@@ -220,8 +250,9 @@ func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, at time.Time) 
 	for _, c := range chain[1:] {
 		options.Intermediates.AddCert(c)
 	}
-	if _, err := chain[0].Verify(options); err != nil {
-		return Identity{}, err
+	if paths, err = chain[0].Verify(options); err != nil {
+		return Identity{}, nil, err
 	}
-	return IdentityOf(chain[0])
+	id, err := IdentityOf(chain[0])
+	return id, paths, err
 }

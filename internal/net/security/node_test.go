@@ -115,6 +115,18 @@ func TestTheCAsCertificateMayBeNewerThanTheNodes(t *testing.T) {
 	}
 }
 
+func TestANodeExpiresWithItsCA(t *testing.T) {
+	ca := must(NewAuthority(t.TempDir(), "c", epoch))
+	n := start(t, ca, one, 0, 0)
+	shorter := *ca.cert
+	shorter.NotAfter = epoch.Add(year / 4)
+	der := must(x509.CreateCertificate(rand.Reader, &shorter, &shorter, ca.cert.PublicKey, ca.key))
+	check(t, WriteFile(FilesIn(n.dir).CA, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})))
+	if must(n.Reload()); !n.Expires().Equal(shorter.NotAfter) {
+		t.Errorf("it expires at %v, and its CA at %v", n.Expires(), shorter.NotAfter)
+	}
+}
+
 func TestReplacingTheCA(t *testing.T) {
 	old := must(NewAuthority(t.TempDir(), "c", epoch))
 	a, b, leftBehind := start(t, old, one, 0, 0), start(t, old, two, 0, 0), start(t, old, two, 0, 0)
@@ -168,7 +180,7 @@ func TestFilesMayComeFromAWindowsEditor(t *testing.T) {
 	check(t, err, accepts(n, start(t, ca, two, 0, 0)))
 }
 
-// The peer's certificate ended in month 12. It is month 18, and the server has booted with its clock a year behind.
+// The peer's certificate ended in month 12. It is month 18, and the server has booted with its clock a year behind, and has heard no other.
 func TestKnownBugAClockThatIsBehindAcceptsAnExpiredCertificate(t *testing.T) {
 	ca := must(NewAuthority(t.TempDir(), "c", epoch))
 	knownbug.Expect(t, accepts(start(t, ca, one, year*3/4, year/2), start(t, ca, two, 0, 0)) == nil, "a node whose clock is behind accepts an expired certificate")

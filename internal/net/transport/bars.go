@@ -71,6 +71,29 @@ func (n *Network) closeUntrusted() {
 	}
 }
 
+// ExpiredBefore is security.Node's in Unix seconds, or 0 without TLS.
+func (n *Network) ExpiredBefore() int64 {
+	if n.config.TLS == nil {
+		return 0
+	}
+	return n.config.TLS.ExpiredBefore().Unix()
+}
+
+// RefuseExpired takes the ExpiredBefore that most servers have reached, or 0. A node must admit peers before it can hear that,
+// so it then also closes the connections that it would have refused.
+func (n *Network) RefuseExpired(before int64) {
+	if n.config.TLS == nil || !n.config.TLS.RefuseExpired(before) {
+		return
+	}
+	n.bars.mu.Lock()
+	defer n.bars.mu.Unlock()
+	for conn, who := range n.bars.peers {
+		if who.chain[0].NotAfter.Unix() < before && n.config.TLS.VerifyPeer(who.chain) != nil {
+			go conn.Close()
+		}
+	}
+}
+
 // DroppedCAs returns how often the node has stopped trusting a CA since it started.
 func (n *Network) DroppedCAs() uint64 { return n.bars.droppedCAs.Load() }
 

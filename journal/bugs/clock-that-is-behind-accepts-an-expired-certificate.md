@@ -1,0 +1,32 @@
+# A node whose clock was behind accepted an expired certificate
+
+## Found by
+
+A review of the caveats in the manual.
+
+## How it showed
+
+One server that had booted with an old date admitted a node that all the others refused.
+
+## Cause
+
+Each node judged by its own clocks alone.
+
+## Fix
+
+From version 6 on, each server tells the doors the time before which it refuses every certificate. Every node has a door, and also refuses what a majority of the voters does. That shuts out no
+node that could take part, and one clock that is ahead moves nothing. A node closes the connections that it would have refused when it first hears this, and forgets it when it hears no majority, so that old word of wrong clocks cannot keep a cluster apart.
+
+We rejected having a node refuse earlier certificates whenever its clock lies before the start of its own. It misses a clock that is only somewhat behind, and would split a cluster whose machines all boot in 1970 with certificates of different ends.
+
+## What is left
+
+A node that hears no majority has the same inputs as one in the middle of a renewal. So does a cluster that was never renewed, as [its own entry](nodes-accept-expired-certificates.md) says.
+
+## Cost
+
+One message a minute from each server to each door.
+
+## Test
+
+`TestNodesGoByMostServersAsToWhatHasExpired` in `internal/server`.
