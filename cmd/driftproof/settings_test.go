@@ -57,7 +57,7 @@ func TestAResizeThatIsHungUpResumesItsGroup(t *testing.T) {
 	resize.exits(1)
 	s.equal(state(), driftproof.PoolActive)
 
-	s.ok("group", "pause", "g") // as a run that is killed leaves it
+	s.ok("group", "pause", "g") // an operator's pause stays
 	release()
 	s.pipe("", "group", "resize", "g", "--shares", "2").exits(0, "group resume g")
 }

@@ -52,7 +52,7 @@ func (c groupResizeCmd) Run(a *app) error {
 			return err
 		}
 		a.out.printf("The group %[1]s has the shares %[1]s/0 to %[1]s/%[2]d.\n", c.Name, c.Shares-1)
-		return a.within(func(ctx context.Context) error { // an earlier run may have been killed
+		return a.within(func(ctx context.Context) error {
 			info, err := admin.Pool(ctx, c.Name)
 			if info.State == driftproof.PoolPaused {
 				notef("%q is still paused, so its consumers get nothing until you run `driftproof group resume %s`", c.Name, shellWords(c.Name))
@@ -88,7 +88,7 @@ func (c groupResizeCmd) resizePaused(a *app, admin driftproof.Admin) (err error)
 	}()
 	if err := a.within(func(ctx context.Context) (err error) {
 		if info, err = admin.Pool(ctx, c.Name); info.State == driftproof.PoolActive {
-			err = admin.PausePool(ctx, c.Name)
+			err = admin.PauseForResize(ctx, c.Name)
 		}
 		return err
 	}); err != nil {
@@ -100,6 +100,15 @@ func (c groupResizeCmd) resizePaused(a *app, admin driftproof.Admin) (err error)
 			return err
 		} else if clock.Sleep(waiting, a.clock, 200*time.Millisecond) != nil {
 			return errors.Join(errInterrupted, err)
+		}
+		if err := a.within(func(ctx context.Context) error {
+			now, err := admin.Pool(ctx, c.Name)
+			if now.State == driftproof.PoolActive && now.Shards != c.Shares { // as after this command has stood still
+				return errors.New("the group was resumed before it could be resized: run the command again")
+			}
+			return err
+		}); err != nil {
+			return err
 		}
 	}
 }

@@ -3047,9 +3047,11 @@ func (x *GroupSpec) GetFromNow() bool {
 }
 
 type SetPoolStateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	State         PoolState              `protobuf:"varint,2,opt,name=state,proto3,enum=driftproof.v1.PoolState" json:"state,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State PoolState              `protobuf:"varint,2,opt,name=state,proto3,enum=driftproof.v1.PoolState" json:"state,omitempty"`
+	// An active consumer group is paused only until ResizeGroup succeeds, or has not been called for 15 s. From version 6 on.
+	ForResize     bool `protobuf:"varint,3,opt,name=for_resize,json=forResize,proto3" json:"for_resize,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3096,6 +3098,13 @@ func (x *SetPoolStateRequest) GetState() PoolState {
 		return x.State
 	}
 	return PoolState_POOL_STATE_UNSPECIFIED
+}
+
+func (x *SetPoolStateRequest) GetForResize() bool {
+	if x != nil {
+		return x.ForResize
+	}
+	return false
 }
 
 type DeletePoolRequest struct {
@@ -6929,10 +6938,12 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\tproducers\x18\x01 \x01(\rR\tproducers\">\n" +
 	"\tGroupSpec\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x19\n" +
-	"\bfrom_now\x18\x02 \x01(\bR\afromNow\"Y\n" +
+	"\bfrom_now\x18\x02 \x01(\bR\afromNow\"x\n" +
 	"\x13SetPoolStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\"=\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x18.driftproof.v1.PoolStateR\x05state\x12\x1d\n" +
+	"\n" +
+	"for_resize\x18\x03 \x01(\bR\tforResize\"=\n" +
 	"\x11DeletePoolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x182 \x01(\bR\x05group\"?\n" +

@@ -14,8 +14,14 @@ Only the process that had paused the group resumed it, and it caught only SIGINT
 
 ## Fix
 
-A hangup or a closed pipe counts as an interrupt, so the group is resumed. After SIGKILL, a second run cannot tell the pause from an operator's. So it leaves the group paused, says so, and names `group resume`.
+A hangup or a closed pipe counts as an interrupt, so the group is resumed. That left SIGKILL, and the loss of the command's machine.
+
+From version 6 on, the state knows that a pause is for a resize. It ends that pause when a resize succeeds, or 15 s of service time after the last try. An operator's pause replaces it, and is never replaced by it.
+
+## Cost
+
+A field in the request and in the snapshot, and the call `PauseForResize`. A command that stands still for 15 s must be run again.
 
 ## Test
 
-`TestAResizeThatIsHungUpResumesItsGroup` in `cmd/driftproof`.
+`TestAResizeThatIsHungUpResumesItsGroup` in `cmd/driftproof`, `TestAPauseForAResizeEndsByItself` in `state`, and `TestAKilledResizeThatIsRunAgainResumesItsGroup` in `operations`.

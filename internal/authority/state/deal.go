@@ -118,6 +118,8 @@ func (p *pool) surplus() int {
 func (m *Machine) balance(p *pool, budget int) int {
 	for budget > 0 {
 		switch {
+		case p.mustResume(m.clock.now):
+			m.enterState(p, pb.PoolState_POOL_STATE_ACTIVE)
 		case p.toRecall > 0:
 			budget -= recallCost * m.recallNext(p)
 		case p.mustAdmit():

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -41,9 +42,31 @@ func (m *Machine) CheckResize(key uint64, r *pb.ResizeGroupRequest) (positions [
 func (m *Machine) splitCommand(key uint64, r *pb.SplitGroup) adminCommand {
 	name := r.GetResize().GetName()
 	return adminCommand{kind: "group-resize", name: name, follows: &subject{"pool", name}, marks: &subject{"seek", name},
-		run:       func() (*pb.Response, error) { return nil, m.splitGroup(key, r) },
+		run:       func() (*pb.Response, error) { return nil, m.tryResize(key, r) },
 		confirm:   func() (*pb.Response, error) { return nil, m.checkPoolAccess(key, pb.Role_ROLE_ADMIN, name) },
 		overrides: func() bool { _, err := m.CheckResize(key, r.GetResize()); return err == nil }}
+}
+
+// resizePatience is how long a pause for a resize outlasts the last try, whose sender may have been killed.
+const resizePatience = 15 * time.Second
+
+func (p *pool) pausedForResize() bool { return p.group != nil && p.group.resumeAt != 0 }
+
+func (p *pool) mustResume(now time.Duration) bool {
+	return p.pausedForResize() && p.group.resumeAt <= now
+}
+
+// tryResize also ends a pause that is for it, or prolongs that.
+func (m *Machine) tryResize(key uint64, r *pb.SplitGroup) error {
+	err := m.splitGroup(key, r)
+	switch p, denied := m.findPool(key, pb.Role_ROLE_ADMIN, r.GetResize().GetName()); {
+	case denied != nil || !p.pausedForResize():
+	case err == nil:
+		m.enterState(p, pb.PoolState_POOL_STATE_ACTIVE)
+	default:
+		p.group.resumeAt = m.clock.now + resizePatience
+	}
+	return err
 }
 
 func (m *Machine) splitGroup(key uint64, r *pb.SplitGroup) error {
@@ -127,6 +150,23 @@ func (m *Machine) readResizes(d *decoder) {
 				}
 				p.group.Earlier = append(p.group.Earlier, cursors)
 			}
+		}
+	}
+}
+
+func (m *Machine) appendResizePauses(b []byte) []byte {
+	for _, p := range m.pools {
+		if p.group != nil && !p.active() {
+			b = varint.Append(b, uint64(p.group.resumeAt))
+		}
+	}
+	return b
+}
+
+func (m *Machine) readResizePauses(d *decoder) {
+	for _, p := range m.pools {
+		if p.group != nil && !p.active() {
+			p.group.resumeAt = d.duration()
 		}
 	}
 }

@@ -30,6 +30,8 @@ type Group struct {
 	skipped []eventID
 	// widest is its WidestRange, or nil while the order of the ids still shows that.
 	widest *idRange
+	// resumeAt is the service time at which a pause for a resize ends, or 0 if there is none.
+	resumeAt time.Duration
 	// firstShares is what Shares was before the first resize, or 0.
 	firstShares uint32
 	// Earlier has the cursors of its shares before each of its last resizes, the latest first. It is never changed in place.

@@ -36,19 +36,33 @@ func (m *Machine) setPoolState(key uint64, r *pb.SetPoolStateRequest, apply bool
 			return nil, err
 		}
 	}
-	if dealt := p.dealt(); apply {
-		if dealt.active() {
-			dealt.toRecall = uint32(dealt.blocksOf(int(dealt.size)))
-		}
-		if r.GetState() == pb.PoolState_POOL_STATE_RETIRED && dealt.state != r.GetState() && m.has(toldRetirements) {
-			m.dismissMembers(p)
-		}
-		if dealt.state = r.GetState(); dealt.active() {
-			dealt.toRecall = 0
-			m.dismissWaiters(dealt)
-		}
+	switch {
+	case r.GetForResize() && (p.group == nil || r.GetState() != pb.PoolState_POOL_STATE_PAUSED):
+		return nil, invalid("for_resize can only pause a consumer group")
+	case apply && !r.GetForResize():
+		m.enterState(p, r.GetState())
+	case apply && p.active(): // an operator's pause stays as it is
+		m.enterState(p, r.GetState())
+		p.group.resumeAt = m.clock.now + resizePatience
 	}
 	return poolsResponse([]*pb.PoolInfo{p.info()}), nil
+}
+
+func (m *Machine) enterState(p *pool, state pb.PoolState) {
+	dealt := p.dealt()
+	if dealt.active() {
+		dealt.toRecall = uint32(dealt.blocksOf(int(dealt.size)))
+	}
+	if state == pb.PoolState_POOL_STATE_RETIRED && dealt.state != state && m.has(toldRetirements) {
+		m.dismissMembers(p)
+	}
+	if dealt.state = state; dealt.active() {
+		dealt.toRecall = 0
+		m.dismissWaiters(dealt)
+	}
+	if p.group != nil {
+		p.group.resumeAt = 0
+	}
 }
 
 func (m *Machine) changesState(key uint64, r *pb.SetPoolStateRequest) bool {

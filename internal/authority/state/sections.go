@@ -20,6 +20,7 @@ var sections = []struct {
 	{version.V5, (*Machine).appendStreamCounts, (*Machine).readStreamCounts},
 	{version.V6, (*Machine).appendRunningSums, (*Machine).readRunningSums},
 	{version.V6, (*Machine).appendRestoredEpochs, (*Machine).readRestoredEpochs},
+	{version.V6, (*Machine).appendResizePauses, (*Machine).readResizePauses},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

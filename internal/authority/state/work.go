@@ -25,7 +25,7 @@ func (m *Machine) findWork() bool {
 		return true
 	}
 	for _, p := range m.pools {
-		if p.toRecall > 0 || p.mustAdmit() || p.canDeal(m.clock.now) || m.recallsNow(p) {
+		if p.mustResume(m.clock.now) || p.toRecall > 0 || p.mustAdmit() || p.canDeal(m.clock.now) || m.recallsNow(p) {
 			return true
 		}
 	}

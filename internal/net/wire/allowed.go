@@ -65,6 +65,8 @@ var addedIn = map[protoreflect.FullName]uint8{
 
 	"driftproof.v1.ChangeSetsRequest.gone_nodes": 6,
 
+	"driftproof.v1.SetPoolStateRequest.for_resize": 6,
+
 	"driftproof.internal.Request.rebalance":          5,
 	"driftproof.internal.Request.resize_group":       5,
 	"driftproof.internal.Request.split_group":        5,

@@ -7,10 +7,9 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
-func TestKnownBugAKilledResizeLeavesItsGroupPaused(t *testing.T) {
+func TestAKilledResizeThatIsRunAgainResumesItsGroup(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Servers: 1})
 	succeeds(t, c.command("group", "create", "g", "--shares", "1"))
@@ -31,5 +30,7 @@ func TestKnownBugAKilledResizeLeavesItsGroupPaused(t *testing.T) {
 	_ = errors.Join(resize.Process.Kill(), resize.Wait())
 	close(release)
 	succeeds(t, c.command("group", "resize", "g", "--shares", "2"))
-	knownbug.Expect(t, paused() == nil, "a group stays paused after its resize was killed and run again")
+	if paused() == nil {
+		t.Error("a group stays paused after its resize was killed and run again")
+	}
 }
