@@ -76,6 +76,7 @@ type conn struct {
 	isStandby bool
 	// releaseRoom is set while a large frame, of at most roomSize, has room.
 	releaseRoom func()
+	pace        *pace // or nil
 	roomSize    int
 	// readFrom is the beat in which the frame being read began, or got its room. sendsSlowly is about the last large one.
 	readFrom    int64
@@ -106,6 +107,11 @@ func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.stream.Read(p)
 	if n > 0 && c.frames.Buffered() > 0 {
 		c.noteProgress()
+	}
+	if c.pace != nil && err == nil {
+		if err = c.notePace(n); err != nil {
+			_ = c.raw.Close()
+		}
 	}
 	return n, err
 }

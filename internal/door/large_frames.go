@@ -33,19 +33,25 @@ type frameRoom struct {
 	waiting atomic.Int32
 }
 
-type keyRoom struct{ slow, all *semaphore.Weighted }
+type keyRoom struct {
+	slow, all    *semaphore.Weighted
+	quickWaiting atomic.Int32
+}
 
 func (r *frameRoom) of(key uint64) *keyRoom {
 	found, ok := r.byKey.Load(key)
 	if !ok {
-		found, _ = r.byKey.LoadOrStore(key, &keyRoom{semaphore.NewWeighted(maxSlowPerKey), semaphore.NewWeighted(maxArrivingPerKey)})
+		found, _ = r.byKey.LoadOrStore(key, &keyRoom{slow: semaphore.NewWeighted(maxSlowPerKey), all: semaphore.NewWeighted(maxArrivingPerKey)})
 	}
 	return found.(*keyRoom)
 }
 
 // take waits for room, and returns what gives it back.
 func (r *frameRoom) take(ctx context.Context, key uint64, size int64) (release func(), _ error) {
-	return r.takeEach(ctx, size, r.of(key).all, r.all)
+	own := r.of(key)
+	own.quickWaiting.Add(1)
+	defer own.quickWaiting.Add(-1)
+	return r.takeEach(ctx, size, own.all, r.all)
 }
 
 // takeSlowly is take for a slow sender.
@@ -73,8 +79,37 @@ func (r *frameRoom) takeEach(ctx context.Context, size int64, rooms ...*semaphor
 }
 
 // wasSlow judges the bytes that have come since c.readFrom.
-func (c *conn) wasSlow(bytes int) bool {
-	return c.door.beats.Load()-c.readFrom > int64(bytes)*beatsPerSecond/sampleBytes
+func (c *conn) wasSlow(bytes int) bool { return isSlow(bytes, c.door.beats.Load()-c.readFrom) }
+
+func isSlow(bytes int, beats int64) bool { return beats > int64(bytes)*beatsPerSecond/sampleBytes }
+
+// pace follows a sender that got its room as a quick one.
+type pace struct {
+	since int64
+	bytes int
+}
+
+// paceBeats is how long such a sender must be slow to count as that.
+const paceBeats = 3 * beatsPerSecond
+
+var errTurnedSlow = errors.New("the client has slowed down in a large frame, and others need its room")
+
+// notePace moves a sender that has slowed down to the slow senders' part of the room. If that is full, it must give way to a quick one.
+func (c *conn) notePace(bytes int) error {
+	p, now := c.pace, c.door.beats.Load()
+	if p.bytes += bytes; now-p.since < paceBeats {
+		return nil
+	}
+	switch own, size := c.door.frameRoom.of(c.key.GetId()), int64(c.roomSize); {
+	case !isSlow(p.bytes, now-p.since):
+		*p = pace{since: now}
+	case own.slow.TryAcquire(size):
+		rest := c.releaseRoom
+		c.pace, c.releaseRoom = nil, func() { rest(); own.slow.Release(size) }
+	case own.quickWaiting.Load() > 0 && !own.all.TryAcquire(0): // which fails only behind a waiter
+		return errTurnedSlow
+	}
+	return nil
 }
 
 // errMustLeave says that a connection may have to wait, which it cannot do in a round.
@@ -93,11 +128,11 @@ func (c *conn) awaitRoom(size int) (err error) {
 	defer stop()
 	telling := d.cfg.Clock.AfterFunc(beat, func() { clock.Every(waiting, d.cfg.Clock, beat, c.sayReceiving) })
 	defer telling.Stop()
-	take := d.frameRoom.take
 	if c.sendsSlowly || c.wasSlow(sampleBytes) { // the sample alone may have gathered in the kernel, behind the last frame
-		take = d.frameRoom.takeSlowly
+		c.releaseRoom, err = d.frameRoom.takeSlowly(waiting, c.key.GetId(), int64(size))
+	} else if c.releaseRoom, err = d.frameRoom.take(waiting, c.key.GetId(), int64(size)); err == nil {
+		c.pace = &pace{since: d.beats.Load()}
 	}
-	c.releaseRoom, err = take(waiting, c.key.GetId(), int64(size))
 	c.roomSize = size
 	c.hasRoom.Store(err == nil)
 	return err
@@ -118,7 +153,7 @@ func (c *conn) leaveRoom() {
 		c.sendsSlowly = c.wasSlow(c.roomSize / 2)
 		c.frames.Rest()
 		c.releaseRoom()
-		c.releaseRoom = nil
+		c.releaseRoom, c.pace = nil, nil
 	}
 }
 

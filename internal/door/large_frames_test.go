@@ -108,3 +108,18 @@ func TestSlowSendersLeaveRoomForAQuickOneOfTheirKey(t *testing.T) {
 	go r.greet().append(1, 600_000)
 	r.until("the quick one's append is read", func() bool { return len(r.servers[0].Bundles) > 0 })
 }
+
+func TestASenderThatTurnsSlowGivesWayToAQuickOne(t *testing.T) {
+	r := newRig(t)
+	slow, frame := r.greet(), wire.AppendFrame(nil, wire.TypeAppends, make([]byte, 600_000))
+	conn := r.conns()[0]
+	must(r.door.frameRoom.takeSlowly(t.Context(), conn.key.GetId(), maxSlowPerKey))
+	must(r.door.frameRoom.take(t.Context(), conn.key.GetId(), maxArrivingPerKey-maxSlowPerKey-1<<20))
+	must(slow.Write(frame[:sampleBytes]))
+	r.until("it has room", conn.hasRoom.Load)
+	go r.greet().append(1, 600_000)
+	r.until("the quick one waits", func() bool { return !r.door.frameRoom.of(conn.key.GetId()).all.TryAcquire(0) })
+	r.pass(paceBeats)
+	must(slow.Write(frame[sampleBytes:][:100]))
+	r.until("the quick one's append is read", func() bool { return len(r.servers[0].Bundles) > 0 })
+}
