@@ -2,19 +2,19 @@
 
 ## Found by
 
-A reading of the code.
+A reading of the code, and an independent test of the operator's tools.
 
 ## How it showed
 
-With a CA or an intermediate of the operator's own that ends first, the log and the metric named the later end, though clients would refuse the node at the earlier.
+With a CA or an intermediate of the operator's own that ends first, the log and the metric named the later end, though clients would refuse the node at the earlier. From then on, restarted nodes refused each other. A reload also took a certificate that had expired, or was not for servers, in place of a good one.
 
 ## Cause
 
-`Node.Expires` looked only at the leaf.
+`Node.Expires` and the check of peers looked only at the leaf.
 
 ## Fix
 
-It gives the end of the longest-lived path to a trusted root.
+Both go by the end of the longest-lived path to a trusted root. A reload is refused if clients would accept the old certificate and not the new, unless it drops a CA.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`TestANodeExpiresWithItsCA` in `internal/net/security`.
+`TestANodeExpiresWithItsCA` and `TestAnExpiredCertificateDoesNotReplaceAGoodOne` in `internal/net/security`.

@@ -33,14 +33,15 @@ type Node struct {
 	current atomic.Pointer[credentials]
 	agreed  atomic.Int64 // see RefuseExpired
 
-	reloading sync.Mutex
-	onDropped []func()
+	reloading              sync.Mutex
+	onDropped, onNewHolder []func()
 }
 
 type credentials struct {
 	pem     [3][]byte // as read, to tell whether a file has changed
 	cert    tls.Certificate
 	roots   *x509.CertPool
+	chain   []*x509.Certificate
 	expires time.Time
 	tickets *tls.Config // see ticketSealer
 }
@@ -65,6 +66,13 @@ func (n *Node) OnDroppedCA(f func()) {
 	n.reloading.Lock()
 	defer n.reloading.Unlock()
 	n.onDropped = append(n.onDropped, f)
+}
+
+// OnNewHolder has f called after each reload that changes the node's Holder, as a gateway's renewal by another CA does.
+func (n *Node) OnNewHolder(f func()) {
+	n.reloading.Lock()
+	defer n.reloading.Unlock()
+	n.onNewHolder = append(n.onNewHolder, f)
 }
 
 // Reload reads the files again. After an error, such as a new certificate whose key has yet to arrive, the old ones stay in use.
@@ -101,16 +109,31 @@ func (n *Node) Reload() (changed bool, err error) {
 	if id != n.self {
 		return false, fmt.Errorf("%s is the certificate of %v, but this node is %v", n.files.Cert, id, n.self)
 	}
-	next.expires = endOf(chain, next.roots, chain[0].NotAfter, n.clock.Wall(), chain[0].NotBefore)
+	next.chain, next.expires = chain, endOf(chain, next.roots, chain[0].NotAfter, n.clock.Wall(), chain[0].NotBefore)
 	if next.tickets, err = ticketSealer(next.pem[0], next.pem[1]); err != nil {
 		return false, err
 	}
-	if old := n.current.Swap(next); old != nil && !next.trustsAllOf(old) {
+	old := n.current.Load()
+	if err := next.checkAsClient(n.clock.Wall()); err != nil && old != nil && next.trustsAllOf(old) && old.checkAsClient(n.clock.Wall()) == nil {
+		return false, fmt.Errorf("clients would refuse %s: %w", n.files.Cert, err)
+	}
+	if n.current.Store(next); old != nil && !next.trustsAllOf(old) {
 		for _, f := range n.onDropped {
 			f()
 		}
 	}
+	if old != nil && Holder(id, old.cert.Leaf) != Holder(id, next.cert.Leaf) {
+		for _, f := range n.onNewHolder {
+			f()
+		}
+	}
 	return true, nil
+}
+
+// checkAsClient excuses a certificate that has yet to begin, since the clock may be behind.
+func (c *credentials) checkAsClient(now time.Time) error {
+	_, err := c.chain[0].Verify(optionsFor(c.chain, c.roots, slices.MaxFunc([]time.Time{now, c.chain[0].NotBefore}, time.Time.Compare), x509.ExtKeyUsageServerAuth))
+	return err
 }
 
 func (c *credentials) trustsAllOf(old *credentials) bool {
@@ -183,7 +206,7 @@ func (n *Node) VerifyPeer(chain []*x509.Certificate) (err error) {
 		return errors.New("the other node sent no certificate")
 	}
 	creds := n.current.Load()
-	for _, at := range n.checkTimes(creds.cert.Leaf, chain[0].NotBefore, time.Unix(n.agreed.Load(), 0)) {
+	for _, at := range n.checkTimes(creds, chain[0].NotBefore, time.Unix(n.agreed.Load(), 0)) {
 		var id Identity
 		if id, _, err = verifyChain(chain, creds.roots, at); err != nil {
 			continue
@@ -198,7 +221,7 @@ func (n *Node) VerifyPeer(chain []*x509.Certificate) (err error) {
 
 // ExpiredBefore returns a time such that, by its own clocks, the node refuses every certificate that ended sooner.
 func (n *Node) ExpiredBefore() time.Time {
-	return slices.MinFunc(n.checkTimes(n.current.Load().cert.Leaf, time.Time{}, time.Time{}), time.Time.Compare)
+	return slices.MinFunc(n.checkTimes(n.current.Load(), time.Time{}, time.Time{}), time.Time.Compare)
 }
 
 // RefuseExpired takes the ExpiredBefore that most servers have reached, in Unix seconds or 0 if unknown, for the case that this node's clock is behind. That shuts
@@ -215,16 +238,16 @@ func (n *Node) RefuseExpired(before int64) (isNews bool) {
 // span of the node's own certificate, and up to the start of the peer's, which a CA has signed.
 // So a node whose clock is right refuses every expired certificate for as long as its own is
 // valid, and no clock makes it accept one that expired before its own was issued.
-func (n *Node) checkTimes(own *x509.Certificate, peersStart, agreed time.Time) []time.Time {
+func (n *Node) checkTimes(own *credentials, peersStart, agreed time.Time) []time.Time {
 	times := []time.Time{n.clock.Wall(), n.startWall.Add(n.clock.Boot().Sub(n.startBoot))}
 	for i, t := range times {
 		if t.Before(agreed) {
 			t = agreed
 		}
-		if t.After(own.NotAfter) {
-			t = own.NotAfter
+		if t.After(own.expires) {
+			t = own.expires
 		}
-		times[i] = slices.MaxFunc([]time.Time{t, own.NotBefore, peersStart}, time.Time.Compare)
+		times[i] = slices.MaxFunc([]time.Time{t, own.cert.Leaf.NotBefore, peersStart}, time.Time.Compare)
 	}
 	return times
 }
@@ -242,15 +265,19 @@ func endOf(chain []*x509.Certificate, roots *x509.CertPool, times ...time.Time) 
 	return end
 }
 
-func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, at time.Time) (_ Identity, paths [][]*x509.Certificate, err error) {
+func optionsFor(chain []*x509.Certificate, roots *x509.CertPool, at time.Time, usage x509.ExtKeyUsage) x509.VerifyOptions {
 	options := x509.VerifyOptions{
 		Roots: roots, Intermediates: x509.NewCertPool(), CurrentTime: at,
-		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		KeyUsages: []x509.ExtKeyUsage{usage},
 	}
 	for _, c := range chain[1:] {
 		options.Intermediates.AddCert(c)
 	}
-	if paths, err = chain[0].Verify(options); err != nil {
+	return options
+}
+
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, at time.Time) (_ Identity, paths [][]*x509.Certificate, err error) {
+	if paths, err = chain[0].Verify(optionsFor(chain, roots, at, x509.ExtKeyUsageClientAuth)); err != nil {
 		return Identity{}, nil, err
 	}
 	id, err := IdentityOf(chain[0])

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"math/big"
 	"net"
 	"os"
 	"strings"
@@ -125,6 +126,25 @@ func TestANodeExpiresWithItsCA(t *testing.T) {
 	if must(n.Reload()); !n.Expires().Equal(shorter.NotAfter) {
 		t.Errorf("it expires at %v, and its CA at %v", n.Expires(), shorter.NotAfter)
 	}
+	n.clock.StepWall(year / 2)
+	n.Node = must(Load(FilesIn(n.dir), one, n.clock))
+	check(t, accepts(n, start(t, ca, two, 0, 0)))
+}
+
+func TestAnExpiredCertificateDoesNotReplaceAGoodOne(t *testing.T) {
+	ca := must(NewAuthority(t.TempDir(), "c", epoch))
+	n := start(t, ca, one, 0, year/2)
+	check(t, ca.Renew(n.dir, epoch, year/4))
+	if changed, err := n.Reload(); changed || err == nil {
+		t.Errorf("the reload gave %v, %v", changed, err)
+	}
+}
+
+func TestKnownBugTwoCAsWithOneSerialNumberShareARevocation(t *testing.T) {
+	of := func(issuer string) uint64 {
+		return Holder(Identity{Cluster: "c"}, &x509.Certificate{SerialNumber: big.NewInt(0x1000), RawIssuer: []byte(issuer), AuthorityKeyId: []byte(issuer)})
+	}
+	knownbug.Expect(t, of("old") == of("new"), "a new CA's gateway is barred for the serial number of an old CA's")
 }
 
 func TestReplacingTheCA(t *testing.T) {

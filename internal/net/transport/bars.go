@@ -36,7 +36,7 @@ type bars struct {
 	holders []uint64
 	// peers has who is at the other end of each connection, whichever node has dialled it.
 	peers map[io.Closer]*peer
-	// droppedCAs counts the reloads that have ended the trust in a CA. It changes under mu.
+	// droppedCAs counts the reloads that have ended the trust in a CA, or changed a gateway's holder. It changes under mu.
 	droppedCAs atomic.Uint64
 	// self says that another node has refused this one.
 	self atomic.Bool
@@ -68,6 +68,16 @@ func (n *Network) closeUntrusted() {
 		if n.config.TLS.VerifyPeer(who.chain) != nil {
 			go conn.Close()
 		}
+	}
+}
+
+// reconnect closes all connections, since the peers know them by a holder that an operator would no longer revoke.
+func (n *Network) reconnect() {
+	n.bars.mu.Lock()
+	defer n.bars.mu.Unlock()
+	n.bars.droppedCAs.Add(1) // which fails the handshakes that are under way
+	for conn := range n.bars.peers {
+		go conn.Close()
 	}
 }
 
