@@ -45,6 +45,9 @@ type View struct {
 	Members []*pb.Member
 	// MembersIndex is the committed entry that set Members, or 0 while they are only the seeds.
 	MembersIndex uint64
+	// Latest are the latest members that the server has heard of, whose majority could have a leader. They differ from Members
+	// if its log is empty or old.
+	Latest []*pb.Member
 	// ServesFrom is the entry that begins the latest recovery's epoch, or 0. An earlier state may have what that ends.
 	ServesFrom uint64
 	// Left says that the other servers have left this one's history, so that nothing in it can be relied on.

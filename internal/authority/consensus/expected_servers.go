@@ -34,6 +34,22 @@ func (s *recovery) expected(c *Core, best Message) []*pb.Member {
 	}))
 }
 
+// latestMembers returns those of the freshest log that this server has heard of, or of its record if that log is older.
+// A majority of any earlier list proves nothing, since the others can go on without all of it.
+func (c *Core) latestMembers() []*pb.Member {
+	members, recorded, heard := c.knownMembers(), c.record.members, &c.recovery.vouch.freshest
+	if recorded.GetIndex() > c.members.GetIndex() {
+		members = recorded.Members
+		if heard.end.index < recorded.Index || heard.end.term < c.trust.floorTerm { // a deposed leader's log can be long
+			return members
+		}
+	}
+	if heard.end.fresherThan(c.log.last()) {
+		return heard.voters
+	}
+	return members
+}
+
 // mayHaveReturned reports whether a removed server acts like one that an earlier release has added again:
 // it is recovering too, or campaigns with a fresher log.
 func (c *Core) mayHaveReturned(id uint64, end position) bool {

@@ -78,7 +78,7 @@ func (h *history) lapse(c *Core, why string) {
 
 // checkNeeded comes before each tick and message. It goes by the clock and not by the Core's age, since a pause counts too.
 func (h *history) checkNeeded(c *Core, now clock.Instant) {
-	if c.Vouched() != nil && now.Sub(h.markedAt) >= markLapses && !majority(c.knownMembers(), func(id uint64) bool {
+	if c.Vouched() != nil && now.Sub(h.markedAt) >= markLapses && !majority(c.latestMembers(), func(id uint64) bool {
 		return id == c.id || now.Sub(c.peer(id).leaderlessAt) < markLapses
 	}) {
 		h.lapse(c, "this server has not heard a majority that needs it")

@@ -86,6 +86,29 @@ func TestAVouchLastsWhileAMajorityWaitsForTheNext(t *testing.T) {
 	w.settle()
 }
 
+// Two of the first three servers hear each other, and have only a log from before there were five.
+func TestAVouchLapsesWithoutAMajorityOfTheRecordsVoters(t *testing.T) {
+	w := recordingWorld(t, 3)
+	behind, emptied := w.followers()[0], w.followers()[1]
+	behind.kill()
+	w.enlist()
+	w.enlist()
+	w.run(100 * ms)
+	each(w.all(), (*server).kill)
+	w.route = func(_ *server, m *Message) *server { // so that no election comes first
+		if m.Kind == KindVote {
+			return nil
+		}
+		return w.servers[m.To]
+	}
+	emptied.wipe()
+	each([]*server{behind, emptied}, (*server).start)
+	emptied.vouch()
+	if w.run(11 * time.Second); emptied.core.Vouched() != nil {
+		t.Error("the vouch lasts, though three of the five voters may have a leader")
+	}
+}
+
 // stopAtAnOpenEntry kills the servers once all have synced an entry that none has saved as committed, and returns its index.
 func (w *world) stopAtAnOpenEntry(servers []*server) uint64 {
 	each(servers, func(s *server) { s.delay = 20 * ms })

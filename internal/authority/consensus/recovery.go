@@ -57,6 +57,7 @@ func newRecovery() recovery {
 // restart forgets what servers of an earlier epoch have reported.
 func (s *recovery) restart() {
 	s.reports, s.source, s.earlier = nil, 0, map[uint64]bool{}
+	s.vouch.freshest = reportedLog{}
 	clear(s.vouch.ends)
 	clear(s.vouch.damaged)
 }
@@ -136,7 +137,7 @@ func (c *Core) answerRecovery(m *Message) {
 
 func (s *recovery) takeReport(c *Core, m *Message) {
 	if m.Echo == c.nonce && !m.Reject {
-		s.vouch.ends[m.From] = m.position()
+		s.vouch.noteReport(m)
 	}
 	switch {
 	case !s.runs(c) || s.reports == nil || s.source != 0 || m.Echo != c.nonce || m.Round != s.round:

@@ -30,8 +30,22 @@ type vouch struct {
 	asked *pb.Recovery
 	// ends has where each server's log ended in its latest report, of whatever round.
 	ends map[uint64]position
+	// freshest is the freshest log of those that have been reported with their voters.
+	freshest reportedLog
 	// damaged has the servers whose logs have been copied up to an entry that they cannot read.
 	damaged map[uint64]unreadable
+}
+
+type reportedLog struct {
+	end    position
+	voters []*pb.Member
+}
+
+func (v *vouch) noteReport(m *Message) {
+	v.ends[m.From] = m.position()
+	if voters := votersOf(m.Members); len(voters) > 0 && m.position().fresherThan(v.freshest.end) {
+		v.freshest = reportedLog{m.position(), voters}
+	}
 }
 
 type unreadable struct {

@@ -88,13 +88,18 @@ func (a asked) checkNeeded(others []keyCheck) error {
 	if s.Leader != 0 || s.Left || s.Sure {
 		return nil
 	}
-	voters, answers := 1, 1
+	answered := map[uint64]bool{a.cfg.ID: true}
 	for _, v := range others {
 		if v.GetLeader() != 0 {
 			return a.unavailable(fmt.Sprintf("needs no vouch, since server %d leads the others: check the network between the two", v.GetLeader()))
-		} else if v.member.GetLearner() {
+		}
+		answered[v.member.GetId()] = v.answered
+	}
+	var voters, answers int
+	for _, m := range s.Latest {
+		if m.GetLearner() {
 			continue
-		} else if voters++; v.answered {
+		} else if voters++; answered[m.GetId()] {
 			answers++
 		}
 	}
@@ -196,8 +201,9 @@ type keyCheck struct {
 func (a asked) askKeyChecks() (checks []keyCheck) {
 	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, keyCheckTimeout)
 	defer cancel()
-	for _, m := range a.raft.Load().Members {
-		if m.GetId() != a.cfg.ID {
+	s := a.raft.Load()
+	for _, m := range slices.Concat(s.Latest, s.Members) {
+		if m.GetId() != a.cfg.ID && !slices.ContainsFunc(checks, func(v keyCheck) bool { return v.member.GetId() == m.GetId() }) {
 			checks = append(checks, keyCheck{member: m})
 		}
 	}

@@ -59,7 +59,8 @@ type node struct {
 	data, witness *drive
 	record        *drive // a server's, which is never harmed, and which Unrecorded leaves unused
 	oldCopies     []*drive
-	issued        sync.Once // its certificate
+	issued        sync.Once    // its certificate
+	listed        []*pb.Member // in its config, if those are not the present servers
 
 	stop  func() error // nil unless it has started
 	ended chan struct{}
@@ -173,6 +174,11 @@ func (n *node) start(p *process, data, witness mount) (stop func() error, failed
 	w, s := n.c.w, n.c.w.setup
 	common := server.Node{Cluster: n.c.id, Members: n.c.members(), Listen: n.addr(doorPort), TLS: n.certificate(p), Clock: p, Sockets: p, Logger: w.logger(n.host, n.tempt)}
 	w.locked(func() { common.Program, s.WindowBytes = n.chooseProgram(), cmp.Or(n.c.windowBytes, s.WindowBytes) })
+	w.locked(func() {
+		if n.listed != nil {
+			common.Members = n.listed
+		}
+	})
 	if s.NamedZones {
 		common.Zone = n.zoneName()
 	}
