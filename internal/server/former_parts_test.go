@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"crypto/rand"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -67,9 +66,7 @@ func TestAFormerNodesPartOfAMergedRunGivesItsEventsBack(t *testing.T) {
 }
 
 func TestTheLossOfAnObjectIsRefusedWhileAFormerNodeHasItsBundles(t *testing.T) {
-	objects := t.TempDir()
-	c := startWithWindows(t, archive.Folder{FS: disk.Dir(objects)}, 256<<10)
-	c.useStorageNodes()
+	c, objects := archivingSet(t, 3)
 	former := c.holders[0]
 	c.stop(c.holders[1]) // so that an append needs the first node
 	c.check(c.write(10))
@@ -77,12 +74,7 @@ func TestTheLossOfAnObjectIsRefusedWhileAFormerNodeHasItsBundles(t *testing.T) {
 	c.awaitHealth()
 	c.stop(former)
 	c.replaceDead(former)
-	c.seal(4)
-	for _, n := range c.holders {
-		c.until("the run is archived", func() bool { return len(c.files(n, "*-80e-*.index")) > 0 })
-	}
-	lost, err := filepath.Glob(filepath.Join(objects, "*-80e-*.run"))
-	c.check(errors.Join(err, os.Remove(lost[0])))
+	c.archiveAndLose(objects, "*-80e-*")
 	c.start(former)
 	c.until("the refusal names the bundles", func() bool {
 		loss, err := c.acceptLoss()

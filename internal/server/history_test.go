@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/authority/replica"
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/archive"
@@ -65,13 +66,17 @@ func startHistoryCluster(t *testing.T, bucket archive.Bucket) *historyCluster {
 func startRoomyCluster(t *testing.T) *historyCluster { return startWithWindows(t, nil, 64<<10) }
 
 func startWithWindows(t *testing.T, bucket archive.Bucket, windowBytes int) *historyCluster {
+	return startSecureOrNot(t, bucket, windowBytes, false)
+}
+
+func startSecureOrNot(t *testing.T, bucket archive.Bucket, windowBytes int, secure bool) *historyCluster {
 	t.Parallel()
 	c := &historyCluster{t: t, options: storage.Options{FanIn: 3, Bucket: bucket, ScrubPause: time.Hour},
 		limits: replica.Limits{WindowBytes: windowBytes}, clock: new(steppedClock), running: map[*local.Node]interface{ Stop() error }{}}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(context.Background(), 2*time.Minute)
 	var err error
-	c.layout, err = local.Open(local.Config{Dir: t.TempDir(), Servers: 3})
+	c.layout, err = local.Open(local.Config{Dir: t.TempDir(), Servers: 3, Secure: secure})
 	c.check(err)
 	t.Cleanup(func() {
 		cancel()
@@ -109,10 +114,18 @@ func (c *historyCluster) until(what string, reached func() bool) {
 	}
 }
 
-func (c *historyCluster) start(n *local.Node) {
+func (c *historyCluster) start(n *local.Node) { c.startKnowing(n, c.layout.Servers) }
+
+// startKnowing takes the servers that the node's config names.
+func (c *historyCluster) startKnowing(n *local.Node, servers []*local.Node) {
 	node := server.Node{Cluster: c.layout.ID, Clock: c.clock, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Name)}
-	for _, s := range c.layout.Servers {
+	for _, s := range servers {
 		node.Members = append(node.Members, s.Member())
+	}
+	if ca := c.layout.CAFile; ca != "" {
+		var err error
+		node.TLS, err = security.Load(security.FilesIn(filepath.Join(filepath.Dir(ca), n.Name)), security.Identity{Cluster: c.layout.ID, Server: n.ID}, c.clock)
+		c.check(err)
 	}
 	var files disk.FS
 	if c.diskOf != nil {
@@ -149,6 +162,9 @@ func (c *historyCluster) stop(n *local.Node) {
 }
 
 func (c *historyCluster) dial(config driftproof.Config) *driftproof.Client {
+	if c.layout != nil && c.layout.CAFile != "" {
+		config.CAFile, config.Key = c.layout.CAFile, c.layout.Key
+	}
 	client, err := driftproof.Dial(c.ctx, config)
 	c.check(err)
 	c.t.Cleanup(func() { _ = client.Close() })

@@ -34,12 +34,11 @@ func (v View) hasCopiedFor(reports map[uint64]Report) func(*pb.SetReport) bool {
 	return func(s *pb.SetReport) bool { return v.hasCopied(s) || v.waitsOnlyForArchive(s) }
 }
 
-// onlyArchiveFails reports whether that is all of a node's trouble. An object that is lost is more.
+// onlyArchiveFails reports whether that is all of a node's trouble. A lost object is more while it keeps the node from being complete.
 func (v View) onlyArchiveFails(m *pb.SetMember, r Report) bool {
 	ofArchive := func(problem string) bool {
 		return strings.HasPrefix(problem, "cannot "+ReadArchive+":") || strings.HasPrefix(problem, "cannot "+WriteArchive+":")
 	}
 	own := r.Of(v.ID)
-	return ofArchive(r.GetProblem()) && ofArchive(own.GetProblem()) && v.HasCopy(m, r) &&
-		(v.waitsOnlyForArchive(own) || v.hasCopied(own) && strings.HasPrefix(own.GetProblem(), "cannot "+WriteArchive))
+	return ofArchive(r.GetProblem()) && ofArchive(own.GetProblem()) && v.HasCopy(m, r) && (v.waitsOnlyForArchive(own) || v.hasCopied(own))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/varint"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 func newPlaces(cfg *Config) (*archiver.Places, error) {
@@ -94,7 +95,18 @@ func (a archivedSet) ReportArchiving(err error) { _ = a.s.problems.report(archiv
 func (a archivedSet) ReportFetching(err error)  { _ = a.s.problems.report(fetching, err) }
 
 func (a archivedSet) AskToFind(ctx context.Context, peer *pb.Member, info run.Info) error {
-	err := a.s.node.peers.Do(ctx, peer, rpc.Call{Type: typeFind, Request: append(varint.Append(nil, uint64(a.s.id)), info.Name()...)})
+	return a.askAbout(ctx, peer, typeFind, info)
+}
+
+func (a archivedSet) AskIfLost(ctx context.Context, peer *pb.Member, info run.Info) error {
+	if a.s.cfg.Net.Versions().Current() < version.V6 {
+		return wire.ErrVersion
+	}
+	return a.askAbout(ctx, peer, typeCheckLost, info)
+}
+
+func (a archivedSet) askAbout(ctx context.Context, peer *pb.Member, t wire.Type, info run.Info) error {
+	err := a.s.node.peers.Do(ctx, peer, rpc.Call{Type: t, Request: append(varint.Append(nil, uint64(a.s.id)), info.Name()...)})
 	if err != nil {
 		return fmt.Errorf("node %d: %v", peer.GetId(), err) //nolint:errorlint // a peer's refusal is a problem here
 	}

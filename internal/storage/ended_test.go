@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/storage/salvage"
 )
 
 func TestAStandInIsFoundInARunThatItWasMergedInto(t *testing.T) {
@@ -30,5 +31,22 @@ func TestAStandInIsFoundInARunThatItWasMergedInto(t *testing.T) {
 	}
 	if got := lastStandIn(run.Extent{Through: 9, Level: topLevel}, nil); got != 0 {
 		t.Errorf("a merged run of format 1 gave %d", got)
+	}
+}
+
+func TestAStandInIsFoundAfterAMergeWithTheWindowBeforeIt(t *testing.T) {
+	t.Parallel()
+	h := newHistory(3, 40)
+	n := newNode(t, h, newMem(1), small)
+	for len(n.runs()) < 2 {
+		h.grow(5)
+		n.seal()
+	}
+	lost := n.runs()[1].Extent
+	must(t, n.node.StandIn(t.Context(), 0, salvage.Holding{Extent: lost}))
+	_, err := n.rewrite(t.Context(), n.runs()[:2], topLevel, nil)
+	must(t, err)
+	if found, err := n.lastEnded(&layout{runs: n.runs()}, lost.Through, 0, 0); err != nil || found.LostThrough != lost.Through {
+		t.Errorf("the search gave %+v (%v), and the stand-in ended at %d", found, err, lost.Through)
 	}
 }

@@ -130,7 +130,7 @@ func (m *merger) pass() (bool, error) {
 // dueGroups returns the groups that are to become runs of the next level.
 func (m *merger) dueGroups(runs catalog.Runs, unmerged int) (due []catalog.Runs) {
 	if m.level+1 == topLevel {
-		due = m.wholeGroups(runs)
+		due = append(m.remainsOfLostObject(runs), m.wholeGroups(runs)...)
 	}
 	saved, overdue := m.savedUp(runs), holdsUpThrough(runs, m.level+1)
 	for group := range runs.Groups(m.cfg.FanIn) {

@@ -51,6 +51,9 @@ const (
 	typeSurveyVerdicts // is a call, which takes a set, and sends typeBytes with a pb.NotedWindow in each. A large one takes several
 	typeTakeCopies     // is a call, which takes a set and a node's id and address, and sends an empty typeBytes if it has copied anything
 	typeCallIn         // is a call to a server, which takes the caller's address
+
+	// These calls came with version 6.
+	typeCheckLost // takes a set and a run's name, and fails unless the node has neither a copy nor the object
 )
 
 // Frames of the Ledger service.

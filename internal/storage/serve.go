@@ -55,7 +55,7 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 	if t == typeFindClaim {
 		return n.serveFindClaim(ctx, request)
 	}
-	if t == typeList || t == typeFind {
+	if t == typeList || t == typeFind || t == typeCheckLost {
 		return n.servePeer(ctx, t, request)
 	}
 	if t == typeSurvey || t == typeSurveyRuns || t == typeStandIn || t == typeSurveyBundles || t == typeStandInPart || t == typeSurveyVerdicts || t == typeTakeCopies {
@@ -88,11 +88,13 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 }
 
 func (n *Node) servePeer(ctx context.Context, t wire.Type, request []byte) ([]byte, error) {
-	if t == typeFind {
+	if t != typeList {
 		r := varint.Reader{Rest: request}
 		s, err := n.set(wire.SetID(r.Next()))
-		if info, ok := run.ParseName(string(r.Rest)); err == nil && ok {
+		if info, ok := run.ParseName(string(r.Rest)); err == nil && ok && t == typeFind {
 			return nil, s.archiver.FindForPeer(ctx, info)
+		} else if err == nil && ok {
+			return nil, s.archiver.CheckLost(ctx, info)
 		}
 		return nil, cmp.Or(err, fmt.Errorf("%q names no run", r.Rest))
 	}

@@ -73,6 +73,7 @@ func (s *set) tidy(ctx context.Context, sealed At, job Job, trims Trims) error {
 		return r.reclaim()
 	case JobMergeWindows:
 		r.repairer.TakeStandIns(ctx, r.through)
+		r.repairer.MendObjects(ctx)
 	}
 	return r.mergeAll(uint8(job - JobMergeWindows))
 }

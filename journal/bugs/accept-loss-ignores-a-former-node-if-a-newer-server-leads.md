@@ -22,4 +22,4 @@ None beyond that of that fix. It does not cover a node that left before version 
 
 ## Test
 
-`TestALossIsRefusedWhileAFormerNodeIsDown` in `internal/server` shows that the leader needs no call. This case itself was run only on real processes.
+`TestAFormerNodeThatDoesNotKnowTheLeaderGivesItsCopy` in `internal/server`.

@@ -22,6 +22,6 @@ None beyond that of that fix. It does not cover a node that left before version 
 
 ## Test
 
-`TestALossIsRefusedWhileAFormerNodeIsDown` in `internal/server` shows that the leader needs no call. This case itself was run only on real processes.
+`TestAFormerNodeWhoseCertificateIsBarredGivesItsCopy` in `internal/server`.
 
 An independent test of the core found it too, as `barred-former-node-cannot-give-the-last-copy`.

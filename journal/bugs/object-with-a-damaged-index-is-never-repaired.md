@@ -14,12 +14,16 @@ One bit of an object's index was flipped. `set accept-loss` found nothing to do,
 
 ## Fix
 
-It is open, and nothing has been tried. The node's index and the object's blocks give the original bytes, so the object could be written again.
+The scrub, `verify` and the survey of `set accept-loss` now check an object's own index, and note damage there for the status. A node that has noted it
+joins the object's blocks and its own index into a whole copy on its disk, and checks that. The archiver then puts it back, as it does any lost object of which a node has a copy.
+
+Writing the run again from its events was rejected, since that can give other bytes and another name, and would leave the damaged object behind. Uploading
+straight from the object was rejected too: a bad read in between would write over the only copy.
 
 ## Cost
 
-None yet.
+The node needs room for one run. The scrub and the survey also fetch each object's index.
 
 ## Test
 
-The trial of this name in `knownbugs`.
+`TestAnObjectWithADamagedIndexIsWrittenAgain` in `internal/storage`.

@@ -50,6 +50,8 @@ type Set interface {
 	// Peers returns the set's other nodes.
 	Peers() []*pb.Member
 	AskToFind(context.Context, *pb.Member, run.Info) error
+	// AskIfLost has a peer call CheckLost.
+	AskIfLost(context.Context, *pb.Member, run.Info) error
 	// AskErased returns the latest erasure that a peer knows to have ended on all disks.
 	AskErased(context.Context, *pb.Member) (uint64, error)
 

@@ -97,6 +97,7 @@ func (ar *Archiver) Verify(ctx context.Context, info run.Info) error {
 	if failed, ok := errors.AsType[*run.Error](err); ok && failed.InBlock {
 		ar.failedBlocks.Add(info, failed.Offset)
 	}
+	ar.noteIfInIndex(err)
 	return unsound(err)
 }
 

@@ -38,7 +38,7 @@ func (ar *Archiver) NoteUnread(r catalog.Run, failed *run.Error) {
 	if u.failures == nil {
 		u.failures = map[catalog.Run]*run.Error{}
 	}
-	if u.failures[r] == nil || failed.InBlock {
+	if noted := u.failures[r]; noted == nil || failed.InBlock || IsDamage(failed) && !IsDamage(noted) {
 		u.failures[r] = failed
 	}
 	ar.set.ReportFetching(failed)
@@ -68,18 +68,21 @@ func (ar *Archiver) RetryUnread(ctx context.Context) {
 	}
 }
 
-// Reach checks that the object of a current, archived run is there, and reads the block that last failed, if any.
+// Reach checks that the object of a current, archived run is there, and reads the block or the index that last failed, if any.
 func (ar *Archiver) Reach(ctx context.Context, r catalog.Run) error {
 	if current, _ := ar.set.Runs().Next(r.After); !r.Archived || current != r {
 		return nil
 	}
 	object := ar.Object(ctx, r.Info, oneStream)
 	_, err := run.Open(r.Info, object)
-	if err == nil {
+	if ar.noteIfInIndex(err); err == nil {
 		ar.opened.add(r.Info)
 	}
 	failed := ar.unread.failure(r)
-	if err != nil || failed == nil || !failed.InBlock {
+	if err == nil && isInIndex(failed) {
+		ar.cfg.Places.Forget() // another node may have mended it
+		return ar.verifyIndex(ctx, r.Info)
+	} else if err != nil || failed == nil || !failed.InBlock {
 		return err
 	}
 	h, err := ar.cfg.Catalog.Hold(r)
@@ -88,6 +91,43 @@ func (ar *Archiver) Reach(ctx context.Context, r catalog.Run) error {
 	}
 	defer h.Release()
 	return h.VerifyBlock(object, failed.Offset)
+}
+
+func isInIndex(failed *run.Error) bool { return failed != nil && !failed.InBlock && IsDamage(failed) }
+
+func (ar *Archiver) verifyIndex(ctx context.Context, info run.Info) error {
+	index, err := run.Open(info, ar.Object(ctx, info, scan))
+	if err != nil {
+		return err
+	}
+	return index.Verify(ctx, nil)
+}
+
+// CheckIndex notes any damage in an object's own index. No read of its events finds that, since those use the node's copy.
+func (ar *Archiver) CheckIndex(ctx context.Context, r catalog.Run) {
+	ar.noteIfInIndex(ar.verifyIndex(ctx, r.Info))
+}
+
+func (ar *Archiver) noteIfInIndex(read error) {
+	if failed, _ := errors.AsType[*run.Error](read); isInIndex(failed) {
+		if r := (catalog.Run{Info: failed.Run, Archived: true}); ar.cfg.Catalog.Has(r) {
+			ar.NoteUnread(r, failed)
+		}
+	}
+}
+
+// DamagedInIndex returns the committed runs whose objects are known to be damaged there, and not in a block.
+func (ar *Archiver) DamagedInIndex() (damaged catalog.Runs) {
+	u := &ar.unread
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for r, failed := range u.failures {
+		if isInIndex(failed) && slices.Contains(Counting(ar.state().GetArchived()), r) {
+			damaged = append(damaged, r)
+		}
+	}
+	slices.SortFunc(damaged, func(a, b catalog.Run) int { return run.Compare(a.Info, b.Info) })
+	return damaged
 }
 
 // putBack uploads a committed run again, of which this node still has all the bytes. The object may be lost or

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -18,6 +19,7 @@ import (
 
 // An index says nothing of whether its node can reach the object. So a node opens the object of each archived run once, after it has
 // started or copied the index. Until then it does not report those events as complete, and no change of the set's members ends on its word.
+// An object that is lost counts as opened once every peer has said that it has no copy, since no change can then drop the last one.
 
 const (
 	openEvery   = 500 * time.Millisecond
@@ -77,8 +79,9 @@ func (ar *Archiver) OpenObjects(ctx context.Context) {
 		}
 		ar.opened.keepOnly(ar.cfg.Catalog.Runs())
 		unopened := ar.opened.missingFrom(ar.set.Runs())
-		failed := slices.ContainsFunc(unopened, func(r catalog.Run) bool { return ar.unread.failure(r) != nil })
-		if ar.opened.outage.Store(failed && ar.checkAnswers(ctx) != nil); failed {
+		failed := slices.DeleteFunc(slices.Clone(unopened), func(r catalog.Run) bool { return ar.unread.failure(r) == nil })
+		if ar.opened.outage.Store(len(failed) > 0 && ar.checkAnswers(ctx) != nil); len(failed) > 0 {
+			ar.passOverLost(ctx, failed)
 			return
 		}
 		tasks, failing := errgroup.WithContext(ctx)
@@ -97,6 +100,26 @@ func (ar *Archiver) OpenObjects(ctx context.Context) {
 		}
 		_ = tasks.Wait() // each failure has been noted
 	})
+}
+
+func (ar *Archiver) passOverLost(ctx context.Context, failed catalog.Runs) {
+	for _, r := range failed {
+		mayHave := func(peer *pb.Member) bool { return ar.set.AskIfLost(ctx, peer, r.Info) != nil }
+		if ar.Down() || len(ar.state().GetNext()) == 0 || ar.CheckLost(ctx, r.Info) != nil || slices.ContainsFunc(ar.set.Peers(), mayHave) {
+			return
+		}
+		ar.opened.add(r.Info)
+	}
+}
+
+// CheckLost fails unless this node has only the index of a run, and the archive shows it that the object is missing or cannot be opened.
+func (ar *Archiver) CheckLost(ctx context.Context, info run.Info) error {
+	read := ar.Find(ctx, info)
+	if read == nil || !ar.cfg.Catalog.Has(catalog.Run{Info: info, Archived: true}) {
+		return errors.New("it may have that run's events")
+	}
+	_, err := ar.ConfirmLoss(ctx, read)
+	return err
 }
 
 // Down reports whether the objects that this node has not opened are out of reach with all the archive, and so not known to be lost.

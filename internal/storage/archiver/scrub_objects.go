@@ -56,6 +56,8 @@ func (ar *Archiver) scrubObject(ctx context.Context, r catalog.Run, pace func(in
 	err = h.Verify(ctx, pacedReader{ar.Object(ctx, r.Info, scan), pace})
 	if failed, ok := errors.AsType[*run.Error](err); ok && failed.InBlock && ctx.Err() == nil {
 		ar.set.Suspect(failed)
+	} else if err == nil {
+		ar.CheckIndex(ctx, r)
 	}
 }
 

@@ -32,6 +32,9 @@ func Merged(parts []*Reader, spans []Cursor, level uint8) Contents {
 	var sum uint64
 	for _, r := range parts {
 		sum += r.summary.EventSum
+		if n := len(cuts) - 1; n >= 0 && len(r.cuts) == 0 && r.info.chained() { // a stand-in is known by the levels of both its ends
+			cuts[n].Level = max(cuts[n].Level, r.info.Level)
+		}
 		cuts = append(append(cuts, r.cuts...), Cut{r.info.Through, r.info.Digest, r.footer.EndMilli, r.info.Level})
 	}
 	if slices.ContainsFunc(parts, func(r *Reader) bool { return r.summary.EventSum == 0 && r.info.Events > 0 }) {

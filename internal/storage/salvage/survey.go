@@ -85,7 +85,9 @@ func (s *Node) findDamage(ctx context.Context, r catalog.Run) error {
 	} else if s.Catalog.Verify(ctx, r, nil) != nil && ctx.Err() == nil {
 		s.Repairer.Suspect(&run.Error{Run: r.Info})
 		return nil
-	} else if !r.Archived || s.Archiver.Reach(ctx, r) != nil {
+	} else if !r.Archived {
+		return ctx.Err()
+	} else if s.Archiver.CheckIndex(ctx, r); s.Archiver.Reach(ctx, r) != nil {
 		return ctx.Err()
 	}
 	return s.Set.WithIndex(ctx, r, func(h *catalog.Handle) error {
