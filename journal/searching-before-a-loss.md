@@ -15,6 +15,7 @@ Eleven bugs came from the lack of that rule. In most, the runbook's own steps de
 | The same, if no node has the index | It ends at a known cut | It is copied whole. One that ends elsewhere is refused |
 | An old version in a bucket | It overlaps a committed object that is missing or damaged | Refused, since the keys may not be able to read it. No move or erasure deletes it |
 | Another folder of the cluster at the archive's address | The address is listed | Every attach, move and forget takes it over. A loss or an erasure waits for that |
+| A run in a member's `abandoned`, or an object that reaches past a fork | It has the missing run's digest, or a missing bundle's times | Its sound events go into the stand-ins |
 | A former node's sound run | The set remembers the node, or it calls in | It is copied, whatever erasures it has missed |
 | A former node's damaged run | The same | It is copied with its damage if that replaces nothing readable, and is otherwise refused |
 | A former node's part of a merged run | The same | Its events are read like those of another object |

@@ -16,7 +16,7 @@ type acceptLossCmd struct {
 func (acceptLossCmd) Help() string {
 	return `Use it only if most of a set's disks are lost for good, and the status says that a bundle or a run is missing. Every node must be running, if need be on an empty folder, unless ` + "`set replace`" + ` is replacing it.
 
-Lost events leave a gap, which readers are told of as if it had been trimmed. A stream that has no readable event before them is trimmed through them instead. It never deletes an event that can be read: where it can leave no gap, it is refused, and says what to do. Run it first without --accept-risk: the leader gives up only what it has listed. It reads all history, in the archive too, and has no timeout. It saves the events that it finds in other objects there, or on former nodes.
+Lost events leave a gap, which readers are told of as if it had been trimmed. A stream that has no readable event before them is trimmed through them instead. It never deletes an event that can be read: where it can leave no gap, it is refused, and says what to do. Run it first without --accept-risk: the leader gives up only what it has listed. It reads all history, in the archive too, and has no timeout. It saves the events that it finds in other objects there, on former nodes, or in the runs that a recovery has set aside.
 
 Example:
 

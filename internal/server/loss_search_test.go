@@ -91,15 +91,18 @@ func TestAnArchiveThatGoesBackToBeforeARewriteLosesNothing(t *testing.T) {
 	}
 }
 
-// saveDisks returns a function that puts the servers' disks back, and vouches for them.
-func (c *historyCluster) saveDisks() (goBack func()) {
+// saveDisks returns a function that puts the servers' disks back, starts any other nodes, and vouches.
+func (c *historyCluster) saveDisks() (goBack func(stopped ...*local.Node)) {
 	saved := c.t.TempDir()
 	c.whileStopped(func(n *local.Node) { c.check(os.CopyFS(filepath.Join(saved, n.Name), os.DirFS(n.Dir))) })
-	return func() {
+	return func(stopped ...*local.Node) {
 		c.check(c.client.Close())
 		c.whileStopped(func(n *local.Node) {
 			c.check(errors.Join(os.RemoveAll(n.Dir), os.CopyFS(n.Dir, os.DirFS(filepath.Join(saved, n.Name)))))
 		})
+		for _, n := range stopped {
+			c.start(n)
+		}
 		c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
 		c.until("the cluster has recovered", func() bool {
 			if status, err := c.client.Admin().Status(c.ctx); err == nil && status.Leader != 0 {

@@ -53,7 +53,9 @@ const (
 	typeCallIn         // is a call to a server, which takes the caller's address
 
 	// These calls came with version 6.
-	typeCheckLost // takes a set and a run's name, and fails unless the node has neither a copy nor the object
+	typeCheckLost       // takes a set and a run's name, and fails unless the node has neither a copy nor the object
+	typeListAbandoned   // takes a set, and gives the names of files, one a line
+	typeSurveyAbandoned // takes a set, and of each lost piece its two indexes and its digest. It sends what typeSurvey does
 )
 
 // Frames of the Ledger service.

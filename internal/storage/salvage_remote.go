@@ -36,6 +36,18 @@ func (r *Remote) SurveyRuns(ctx context.Context, id wire.SetID, listed []run.Ext
 	return r.survey(ctx, typeSurveyRuns, request, yield)
 }
 
+// SurveyAbandoned implements Salvager.
+func (r *Remote) SurveyAbandoned(ctx context.Context, id wire.SetID, lost []run.Extent, yield func(salvage.Holding)) (failure error) {
+	for len(lost) > 0 {
+		request := varint.Append(nil, uint64(id))
+		for ; len(lost) > 0 && len(request) < partBytes; lost = lost[1:] {
+			request = varint.Append(request, lost[0].After, lost[0].Through, lost[0].Digest)
+		}
+		failure = cmp.Or(failure, r.survey(ctx, typeSurveyAbandoned, request, yield))
+	}
+	return failure
+}
+
 func (r *Remote) survey(ctx context.Context, t wire.Type, request []byte, yield func(salvage.Holding)) error {
 	return r.do(ctx, rpc.Call{Type: t, Request: request, Frame: func(_ *rpc.Conn, _ wire.Type, body []byte) error {
 		h, err := salvage.ParseHolding(body)
@@ -76,6 +88,12 @@ func (n *Node) serveSalvage(ctx context.Context, c *rpc.Conn, t wire.Type, reque
 			_ = c.Send(typeBytes, nil)
 		}
 		return err
+	case typeSurveyAbandoned:
+		var lost []run.Extent
+		for len(r.Rest) > 0 && !r.Bad {
+			lost = append(lost, run.Extent{After: r.Next(), Through: r.Next(), Digest: r.Next()})
+		}
+		return n.SurveyAbandoned(ctx, id, lost, send)
 	case typeSurveyBundles:
 		verdicts, err := parseVerdicts(&r)
 		if err != nil {

@@ -21,6 +21,7 @@ type Salvager interface {
 	Survey(ctx context.Context, set wire.SetID, through At, yield func(salvage.Holding)) error
 	SurveyRuns(ctx context.Context, set wire.SetID, listed []run.Extent, yield func(salvage.Holding)) error
 	SurveyBundles(ctx context.Context, set wire.SetID, verdicts []*pb.Verdict, yield func(salvage.Holding)) error
+	SurveyAbandoned(ctx context.Context, set wire.SetID, lost []run.Extent, yield func(salvage.Holding)) error
 	StandIn(ctx context.Context, set wire.SetID, lost salvage.Holding) error
 	SurveyVerdicts(ctx context.Context, set wire.SetID, yield func(*pb.NotedWindow)) error
 	TakeCopies(ctx context.Context, set wire.SetID, from *pb.Member) (took bool, _ error)
@@ -50,6 +51,11 @@ func (s *set) awaitLedger(ctx context.Context, through At) error {
 func (n *Node) SurveyRuns(ctx context.Context, id wire.SetID, listed []run.Extent, yield func(salvage.Holding)) error {
 	n.archive.Forget() // the cache may have sound blocks of a damaged object
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error { return s.salvager.SurveyRuns(ctx, listed, yield) })
+}
+
+// SurveyAbandoned implements Salvager.
+func (n *Node) SurveyAbandoned(ctx context.Context, id wire.SetID, lost []run.Extent, yield func(salvage.Holding)) error {
+	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error { return s.salvager.SurveyAbandoned(ctx, lost, yield) })
 }
 
 // withFiles makes a call that needs no ledger, and so can go to a node that the set has dropped.

@@ -58,8 +58,11 @@ func (n *Node) serveCall(ctx context.Context, c *rpc.Conn, from uint64, t wire.T
 	if t == typeList || t == typeFind || t == typeCheckLost {
 		return n.servePeer(ctx, t, request)
 	}
-	if t == typeSurvey || t == typeSurveyRuns || t == typeStandIn || t == typeSurveyBundles || t == typeStandInPart || t == typeSurveyVerdicts || t == typeTakeCopies {
+	if t == typeSurvey || t == typeSurveyRuns || t == typeStandIn || t == typeSurveyBundles || t == typeStandInPart || t == typeSurveyVerdicts || t == typeTakeCopies || t == typeSurveyAbandoned {
 		return nil, n.serveSalvage(ctx, c, t, request)
+	}
+	if t == typeListAbandoned {
+		return n.serveListAbandoned(request)
 	}
 	if t == typeCallIn {
 		n.callers.note(from, string(request), n.cfg.Clock.Now())

@@ -81,6 +81,8 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool, gone []uin
 	found, err := c.surveyWithStrays(ctx, s)
 	if err != nil {
 		return nil, err
+	} else if err := c.findAbandoned(ctx, found); err != nil {
+		return nil, err
 	}
 	unheld := found.unheld() // before the plan fills that with gaps
 	plan := c.planLoss(ctx, found)
@@ -217,6 +219,9 @@ func (c *Controller) lostStream(ctx context.Context, v *survey, id wire.ShardID)
 	m, _ := c.server.RLock()
 	defer c.server.RUnlock()
 	return lostStream{id, m.Stays(id), func(set wire.SetID, in run.Extent, seq wire.Seq) (index uint64) {
+		if slices.ContainsFunc(v.lost, func(p lostPiece) bool { return p.is(setExtent{set, in}) }) {
+			return 0
+		}
 		_ = c.Nodes.Ask(ctx, v.sources[set], false, func(h storage.History) error {
 			return h.Read(ctx, storage.At{Index: in.Through, Digest: in.Digest}, id, seq, seq+1, in.Through, func(e storage.Event) bool {
 				index = e.Index
@@ -463,7 +468,7 @@ func (v *survey) markTrim(s lostStream) (before wire.Seq) {
 			continue
 		}
 		parts := s.lostIn(&p)
-		if len(parts) > 0 && parts[0].after+1 < index && v.fitsGap(p, s.id, whole.first) {
+		if len(parts) > 0 && (parts[0].after+1 < index || p.is(setExtent{whole.set, whole.in})) && v.fitsGap(p, s.id, whole.first) {
 			v.lost[i].Spans, before = append(p.Spans, run.Span{Shard: s.id, First: whole.first - 1, End: whole.first}), whole.first
 			marked[p.set] = true
 		}

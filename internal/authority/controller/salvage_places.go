@@ -68,10 +68,10 @@ func (v *survey) placesFor(s lostStream, gap run.Span) (places []place) {
 		if !earlier && held.first != gap.End {
 			continue
 		}
-		at := s.date(held, earlier, places)
+		in, at := s.date(held, earlier, places)
 		places = slices.DeleteFunc(places, func(p place) bool { return earlier && p.through <= at.after || !earlier && p.after >= at.through })
 		for _, p := range places {
-			if p.overlaps(at) {
+			if p.overlaps(at) && !p.is(setExtent{held.set, in}) { // a stand-in puts its own events and gaps in order
 				unsure = max(unsure, p.through)
 			}
 		}
@@ -83,9 +83,9 @@ func (v *survey) placesFor(s lostStream, gap run.Span) (places []place) {
 	return places
 }
 
-// date returns a period that has a stretch's last event, or else its first. It reads the event only if a place lies in the period,
+// date returns the piece and a period that have a stretch's last event, or else its first. It reads the event only if a place lies in the period,
 // which takes a stream that left a set and came back during one of its runs.
-func (s lostStream) date(held heldStretch, last bool, places []place) period {
+func (s lostStream) date(held heldStretch, last bool, places []place) (run.Extent, period) {
 	in, at, seq := held.in, period{held.in.After, held.in.Through}, held.first
 	if last {
 		in, at, seq = held.out, period{held.last, held.out.Through}, held.end-1
@@ -95,8 +95,8 @@ func (s lostStream) date(held heldStretch, last bool, places []place) period {
 	}
 	if slices.ContainsFunc(places, func(p place) bool { return p.overlaps(at) }) {
 		if index := s.indexOf(held.set, in, seq); index != 0 {
-			return period{index - 1, index}
+			return in, period{index - 1, index}
 		}
 	}
-	return at
+	return in, at
 }

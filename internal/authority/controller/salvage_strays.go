@@ -107,10 +107,12 @@ func (c *Controller) unaskedFor(v *survey, streams []wire.ShardID) (nodes []uint
 	return slices.Compact(nodes)
 }
 
+var errMustUpgrade = errors.New("its release cannot search for lost events, so it must be upgraded first")
+
 // onEachStray has a set's strays do something in turn. It goes on after a failure, and returns the first.
 func (c *Controller) onEachStray(v *survey, set wire.SetID, do func(*pb.SetMember, storage.Salvager) error) (failure error) {
 	for _, m := range v.strays.of[set] {
-		err := errors.New("it must be upgraded first")
+		err := errMustUpgrade
 		if v.strays.reports[m.GetId()].GetNewestVersion() >= version.V6 {
 			node := storage.Dial(c.cfg.Net, c.cfg.Clock, m)
 			err = do(m, node)
@@ -129,7 +131,7 @@ func (c *Controller) takeStrayCopies(ctx context.Context, v *survey) (_ bool, fa
 		var refusal atomic.Pointer[error] // which must not interrupt the other members
 		err := onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
 			if from.GetId() == 0 && v.strays.reports[m.GetId()].GetNewestVersion() < version.V6 {
-				return errors.New("its release cannot search the archive, so upgrade it")
+				return errMustUpgrade
 			}
 			some, err := c.salvager(m).TakeCopies(ctx, src.Set, from)
 			if took.CompareAndSwap(false, some); pb.CodeOf(err) != pb.Code_CODE_REFUSED {

@@ -48,7 +48,20 @@ func (c *Catalog) Hold(r Run) (*Handle, error) {
 
 // OpenUnchecked opens the file of a run that may be too damaged to hold.
 func (c *Catalog) OpenUnchecked(r Run) (_ *io.SectionReader, release func(), _ error) {
-	f, err := c.fs.Open(path.Join(Dir, r.File()))
+	return c.openIn(Dir, r)
+}
+
+// OpenAbandoned does the same in AbandonedDir. What the disk fails to read comes as zeros.
+func (c *Catalog) OpenAbandoned(r Run) (_ *io.SectionReader, release func(), _ error) {
+	file, release, err := c.openIn(AbandonedDir, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	return disk.ZerosForUnread(file), release, nil
+}
+
+func (c *Catalog) openIn(dir string, r Run) (_ *io.SectionReader, release func(), _ error) {
+	f, err := c.fs.Open(path.Join(dir, r.File()))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/run"
 )
 
-// AbandonedDir holds the runs that the log has lost, and those that were found wrong. The server never reads them.
+// AbandonedDir holds the runs that the log has lost, and those that were found wrong. Only a salvage reads them.
 const AbandonedDir = "abandoned"
 
 // wrongExt ends the name of a run that was found wrong. Its window has all of its events, so it is the last copy of none.

@@ -56,6 +56,11 @@ func (rp *Repairer) Spares(ctx context.Context, r catalog.Run) (Spares, error) {
 	return spares, err
 }
 
+// SpareOf reads one run, which is of this history through a log index.
+func SpareOf(index *run.Reader, blocks io.ReaderAt, through uint64) Spares {
+	return Spares{{Reader: index, blocks: blocks, through: through}}
+}
+
 // lastSharedCut returns the last log index at which two runs have the same digest, or 0.
 func lastSharedCut(a, b *run.Reader) (last uint64) {
 	digests := map[uint64]uint64{a.Header().Through: a.Header().Digest}

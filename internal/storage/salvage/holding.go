@@ -21,6 +21,8 @@ type Holding struct {
 	Object ObjectState
 	// Spans have only their Shard, First, End, Trimmed and Gap. A stand-in's gap also has its LastIndex.
 	Spans []run.Span
+	// Rescued are the events that a stand-in gets from abandoned runs. Each span lies within a block of one.
+	Rescued []run.Span
 	// Verdicts are those of a lost run that its stand-in is made from. Some node has each one's bundle.
 	Verdicts []*pb.Verdict
 }
@@ -52,6 +54,9 @@ const (
 // A node that the set does not list changes nothing, and refuses if it has any.
 const BundlesUnplaced ObjectState = 19
 
+// rescuedKind follows the kinds of the Spans, which are 1 for a trimmed one and 2 for a gap.
+const rescuedKind = 3
+
 func bit(set bool) uint64 {
 	if set {
 		return 1
@@ -68,6 +73,9 @@ func (h Holding) AppendTo(b []byte) []byte {
 			b = varint.Append(b, span.LastIndex)
 		}
 	}
+	for _, span := range h.Rescued {
+		b = varint.Append(b, uint64(span.Shard), uint64(span.First), uint64(span.End), rescuedKind)
+	}
 	return b
 }
 
@@ -78,7 +86,10 @@ func ParseHolding(b []byte) (h Holding, _ error) {
 	h.Sum, h.Bundle, h.Listed, h.Object = uint32(r.Next()), r.Next() == 1, r.Next() == 1, ObjectState(r.Next())
 	for len(r.Rest) > 0 && !r.Bad {
 		span, kind := run.Span{Shard: wire.ShardID(r.Next()), First: wire.Seq(r.Next()), End: wire.Seq(r.Next())}, r.Next()
-		if span.Trimmed, span.Gap = kind > 0, kind > 1; span.Gap {
+		if kind == rescuedKind {
+			h.Rescued = append(h.Rescued, span)
+			continue
+		} else if span.Trimmed, span.Gap = kind > 0, kind > 1; span.Gap {
 			span.LastIndex = r.Next()
 		}
 		h.Spans = append(h.Spans, span)

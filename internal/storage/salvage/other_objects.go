@@ -88,12 +88,20 @@ func (s *Node) takeObjects(ctx context.Context) (took bool, _ error) {
 		chosen[r.Info] = o
 		if end, known := digests[r.Through]; known && end == r.Digest && len(from.runs.Overlap(r.After, r.Through)) == 0 {
 			from.runs, digests[r.After] = slices.Insert(from.runs, 0, r), r.AfterDigest
-		} else {
+		} else if !s.fillsHoles(o, digests) {
 			unproven = from.refusal(r, "cannot be shown to be of this history")
 		}
 	}
 	took, err = s.takeRuns(ctx, from)
 	return took, cmp.Or(err, unproven)
+}
+
+// fillsHoles reports whether an object is of this history as far as the node needs it. SurveyAbandoned then finds those events.
+func (s *Node) fillsHoles(o archiver.Listed, digests map[uint64]uint64) bool {
+	own, through := s.Catalog.Runs(), min(o.Run.Through, s.Set.Layout().State.GetSealed())
+	index, err := run.Open(o.Run, o.Bytes)
+	return err == nil && o.Name == s.Archiver.ObjectName(o.Run) && !s.Repairer.Suspects(own.Overlap(o.Run.After, through)...) &&
+		slices.ContainsFunc(index.Cuts(), func(c run.Cut) bool { return digests[c.Index] == c.Digest && own.Reach(c.Index) >= through })
 }
 
 // needs reports whether an object reaches into a sealed stretch that the node lacks or has a damaged file of, and that no committed object gives.

@@ -44,6 +44,8 @@ type Set interface {
 	ListAll(context.Context, *pb.Member) (catalog.Runs, error)
 	// FetchAsItIs copies such a node's run, though it may be damaged or hold erased events.
 	FetchAsItIs(context.Context, *pb.Member, catalog.Run, io.Writer) error
+	// Abandoned opens the runs with events that a peer has set aside, or with nil this node. They stay open until the context ends.
+	Abandoned(context.Context, *pb.Member) ([]Abandoned, error)
 	// InstallUnerased is Install for runs that may hold erased events. The node then does the latest erasure again.
 	InstallUnerased(...*catalog.Draft) error
 	// IsMember reports whether the set is known to list the node.
