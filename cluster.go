@@ -304,6 +304,7 @@ type Loss struct {
 	// Absent has the storage nodes that were not asked, since they do not answer and are being replaced. Their disks may have the events.
 	Absent []uint64
 	// Former has the nodes that have left those streams' sets, and do not answer. Their disks may have the events too.
+	// A 0 stands for those that the cluster has no record of, such as any that left before cluster version 6.
 	Former []uint64
 	// Missing counts the runs and bundles that stay missing or damaged until AcceptLoss. Reads may wait for them even if Streams is 0.
 	Missing int

@@ -20,6 +20,7 @@ Eleven bugs came from the lack of that rule. In most, the runbook's own steps de
 | A former node's damaged run | The same | It is copied with its damage if that replaces nothing readable, and is otherwise refused |
 | A former node's part of a merged run | The same | Its events are read like those of another object |
 | A former node's bundles | The same | They make the run again if their verdicts are kept, and are otherwise refused |
+| A former server's Raft log | The set remembers the server | Refused |
 | A former node that is down | The set remembers it | Refused, until the operator says that its files are gone |
 
 ## Decisions
@@ -44,7 +45,7 @@ that claim. What that listing misses is now found by `set accept-loss`, which gi
 
 ## What is left
 
-- A node that left before version 6, or before the last 64 of its set, is asked only if it calls in.
+- A node that left before version 6, or before the last 64 of its set, is asked only if it calls in. The operator must [say that such nodes are gone](bugs/accept-loss-does-not-know-a-node-that-left-before-the-upgrade.md).
 - Reads wait until the operator runs `set accept-loss`, even if nothing is lost. The search reads whole objects, so it does not start by itself.
 
 The simulation puts the archive back from a copy in every run that has one. No event may be given up, and the last erasure must leave no byte in the copy.

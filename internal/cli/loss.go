@@ -10,7 +10,7 @@ import (
 
 type acceptLossCmd struct {
 	AcceptRisk bool     `help:"Go ahead. Without this, it only lists what would be given up."`
-	Gone       []uint64 `placeholder:"ID" help:"Former nodes whose files are gone for good, so that they need not answer."`
+	Gone       []uint64 `placeholder:"ID" help:"Former nodes whose files are gone for good, so that they need not answer. 0 stands for those that the cluster has no record of."`
 }
 
 func (acceptLossCmd) Help() string {
@@ -56,7 +56,11 @@ func (c acceptLossCmd) Run(a *app) error {
 			a.out.printf("Node %d does not answer, and may have the last copy of these events. If it can be started, it puts them back.\n", node)
 		}
 		for _, node := range loss.Former {
-			if !slices.Contains(c.Gone, node) {
+			switch {
+			case slices.Contains(c.Gone, node):
+			case node == 0:
+				a.out.printf("Former nodes that the cluster has no record of, as from before version 6, may have these events. Bring their files back as the runbook says, or if those are gone for good, add --gone 0.\n")
+			default:
 				a.out.printf("The former node %d does not answer, and may have these events. Start it, or if its files are gone for good, add --gone %[1]d.\n", node)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,10 +69,15 @@ func (c *historyCluster) loseFiles(pattern string) {
 	})
 }
 
-func TestAFormerServerGivesItsCopy(t *testing.T) {
+func unmergedServers(t *testing.T) *historyCluster {
 	c := startRoomyCluster(t)
 	c.options.FanIn = 1000
 	c.whileStopped(func(*local.Node) {})
+	return c
+}
+
+func TestAFormerServerGivesItsCopy(t *testing.T) {
+	c := unmergedServers(t)
 	c.writeRun(10, "*-80e-*")
 	former := c.holders[2]
 	c.addServer()
@@ -82,4 +88,28 @@ func TestAFormerServerGivesItsCopy(t *testing.T) {
 	c.start(former)
 	c.layout.Servers = c.holders // whose doors are read from
 	c.wantNothingLost()
+}
+
+func TestALossIsRefusedWhileAFormerServersLogHasTheEvents(t *testing.T) {
+	c := unmergedServers(t)
+	former := c.holders[2]
+	c.stop(c.holders[1]) // so that an append needs the other two
+	c.check(c.write(10))
+	c.start(c.holders[1])
+	c.awaitHealth()
+	c.stop(former)
+	c.addServer()
+	c.removeDead(former)
+	c.writeRun(0, "*-80e-*")
+	c.loseFiles("*-80e-*")
+	c.start(former)
+	c.until("the refusal names the log", func() bool {
+		loss, err := c.acceptLoss()
+		if err == nil {
+			t.Fatalf("it gave up %+v", loss)
+		}
+		return strings.Contains(err.Error(), "its Raft log has appends")
+	})
+	c.stop(former)
+	c.until("the loss is accepted without it", func() bool { _, err := c.acceptLoss(former.ID); return err == nil })
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -87,7 +88,7 @@ func (n *Node) SurveyVerdicts(_ context.Context, id wire.SetID, yield func(*pb.N
 
 // StandIn implements Salvager.
 func (n *Node) StandIn(ctx context.Context, id wire.SetID, lost salvage.Holding) error {
-	if lost.Object == salvage.BundlesUnplaced {
+	if lost.Object == salvage.BundlesUnplaced || lost.Object == salvage.FormerUnplaced {
 		return n.withFiles(id, func(s *set) error { return s.salvager.StandIn(ctx, lost) })
 	}
 	return local{n, id}.long(ctx, At{}, func(ctx context.Context, s *set) error { return s.salvager.StandIn(ctx, lost) })
@@ -192,10 +193,25 @@ func (v salvagedSet) InstallUnerased(drafts ...*catalog.Draft) error {
 	return v.s.installUnerased(drafts)
 }
 
-func (v salvagedSet) IsMember() bool { return v.s.layout.Load().state != nil && !v.s.unlisted.Load() }
+func (v salvagedSet) EachLogged(ctx context.Context, in run.Extent, read func(uint64, []byte) error) (err error) {
+	log := v.s.cfg.RaftLog
+	if log == nil || v.s.id != 0 {
+		return nil
+	}
+	var buf []byte
+	first, last := log.Bounds()
+	for index := max(first, in.After+1); index <= min(last, in.Through) && err == nil && ctx.Err() == nil; index++ {
+		if buf, err = log.ReadEntry(index, buf); !log.HasEntry(index) {
+			err = nil // it is damaged
+		} else if e, garbled := wire.ParseEntry(buf); err == nil && garbled == nil && e.Kind == wire.KindAppends {
+			err = read(index, e.Body)
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}
 
 func (v salvagedSet) LastCopies() (names []wire.BundleName) {
-	if !v.IsMember() {
+	if v.s.layout.Load().state == nil || v.s.unlisted.Load() {
 		return v.s.log.Names(bundlelog.Windows{End: math.MaxUint64})
 	}
 	v.s.mu.Lock()

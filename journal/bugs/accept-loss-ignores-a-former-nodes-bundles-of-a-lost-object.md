@@ -14,7 +14,7 @@ Former nodes were asked for bundles only if a whole run was missing, and not if 
 
 ## Fix
 
-They are now asked about every lost event, so the loss is [refused](accept-loss-ignores-the-bundles-of-a-former-node.md) until the operator has put those bundles aside. That gives no event back. A former server's Raft log is still not searched.
+They are now asked about every lost event, so the loss is [refused](accept-loss-ignores-the-bundles-of-a-former-node.md) until the operator has put those bundles aside. That gives no event back.
 
 ## Cost
 

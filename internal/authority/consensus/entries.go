@@ -12,6 +12,12 @@ import (
 // HasEntry reports whether the disk has a settled entry, and knows of no damage to it.
 func (n *Node) HasEntry(index uint64) bool { return n.disk.log.Has(index) }
 
+// LogBounds returns the indexes of the first entry on the disk and of the last.
+func (n *Node) LogBounds() (first, last uint64) {
+	last, _ = n.disk.log.Last()
+	return n.disk.log.First(), last
+}
+
 // ReadEntry returns the data of a settled entry, in buf if it fits.
 func (n *Node) ReadEntry(index uint64, buf []byte) ([]byte, error) {
 	data, err := n.disk.log.Read(index, buf)

@@ -114,20 +114,26 @@ func (v *survey) unheld() (spans []run.Span) {
 func (v *survey) unplacedRequests(unheld []run.Span) iter.Seq2[query.Source, salvage.Holding] {
 	return func(yield func(query.Source, salvage.Holding) bool) {
 		for _, src := range v.sources {
-			request, needed := salvage.Holding{Object: salvage.BundlesUnplaced, Spans: slices.Clone(unheld)}, false
+			request := salvage.Holding{Object: salvage.BundlesUnplaced, Spans: slices.Clone(unheld)}
+			need := func(in run.Extent) {
+				request.After, request.Through = min(cmp.Or(request.After, in.After), in.After), max(request.Through, in.Through)
+			}
 			for _, p := range v.lost {
 				if p.set == src.Set && !p.Bundle {
-					request.Verdicts, needed = append(request.Verdicts, p.Verdicts...), needed || !p.allSaved()
+					if request.Verdicts = append(request.Verdicts, p.Verdicts...); !p.allSaved() {
+						need(p.Extent)
+					}
 				}
 			}
 			for _, rw := range v.rewrites {
 				for _, span := range rw.lost {
 					if rw.set == src.Set && v.holes[span.Shard] != 0 && span.End > v.readable.firsts[span.Shard] {
-						request.Spans, needed = append(request.Spans, span), true
+						request.Spans = append(request.Spans, span)
+						need(rw.Extent)
 					}
 				}
 			}
-			if request.Spans = run.Join(request.Spans); needed && len(request.Spans) > 0 && !yield(src, request) {
+			if request.Spans = run.Join(request.Spans); request.Through != 0 && len(request.Spans) > 0 && !yield(src, request) {
 				return
 			}
 		}
@@ -149,6 +155,7 @@ func (c *Controller) setAsideUnplaced(ctx context.Context, v *survey, unheld []r
 // checkStraysUnplaced fails if a stray has any.
 func (c *Controller) checkStraysUnplaced(ctx context.Context, v *survey, unheld []run.Span) error {
 	for src, request := range v.unplacedRequests(unheld) {
+		request.Object = salvage.FormerUnplaced
 		if err := c.onEachStray(v, src.Set, func(_ *pb.SetMember, node storage.Salvager) error { return node.StandIn(ctx, src.Set, request) }); err != nil {
 			return err
 		}

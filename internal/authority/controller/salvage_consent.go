@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/driftproof/driftproof/internal/authority/query"
+	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -114,7 +115,12 @@ func (p *lossPlan) checkListed(listed *lossPlan, name func(wire.ShardID) string)
 // checkGone fails if a former node may have the lost events. It may have left long ago, so the operator must say that its files are gone.
 func (p *lossPlan) checkGone(gone []uint64) error {
 	for _, node := range p.former {
-		if !slices.Contains(gone, node) {
+		switch {
+		case slices.Contains(gone, node):
+		case node == state.UnnamedNodes:
+			return refused("former nodes that the cluster has no record of, as from before version 6, may have the last copy of some events: " +
+				"bring their files back as the runbook says, or if those are gone for good, add --gone 0")
+		default:
 			return refused("the former node %d does not answer, and may have the last copy of some events: start it, or if its files are gone for good, name it with --gone", node)
 		}
 	}

@@ -51,7 +51,9 @@ func (c *Controller) findStrays(ctx context.Context, s *RaftView) (found strays,
 	var former [sets.Max][]*pb.SetMember
 	if _, err := c.server.ViewAs(s, func(m *state.Machine) error {
 		for _, v := range polled.views {
-			former[v.ID] = m.FormerNodes(v.ID)
+			if v.ID != 0 || s.MembersIndex != state.Origin { // or else its only change was to list the founders
+				former[v.ID] = m.FormerNodes(v.ID)
+			}
 		}
 		return nil
 	}); err != nil {
@@ -59,7 +61,7 @@ func (c *Controller) findStrays(ctx context.Context, s *RaftView) (found strays,
 	}
 	nodes := c.unlistedCallers(polled.views)
 	for _, m := range slices.Concat(former[:]...) {
-		if sets.Find(nodes, m.GetId()) == nil && sets.Listing(polled.views, m.GetId()) == nil {
+		if m.GetId() != state.UnnamedNodes && sets.Find(nodes, m.GetId()) == nil && sets.Listing(polled.views, m.GetId()) == nil {
 			nodes = append(nodes, m)
 		}
 	}

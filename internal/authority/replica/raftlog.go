@@ -85,6 +85,13 @@ func (l raftLog) open() bool {
 	}
 }
 
+func (l raftLog) Bounds() (first, last uint64) {
+	if !l.open() {
+		return 1, 0
+	}
+	return l.r.node.LogBounds()
+}
+
 func (l raftLog) HasEntry(index uint64) bool { return l.open() && l.r.node.HasEntry(index) }
 
 func (l raftLog) ReadEntry(index uint64, buf []byte) ([]byte, error) {

@@ -27,6 +27,7 @@ func (m *Machine) parse(entry []byte) (wire.Entry, []*pb.Request, error) {
 // setVersion raises the cluster's version. The leader has checked that every node supports it.
 func (m *Machine) setVersion(to *pb.ClusterVersion) {
 	if v := wire.ClusterVersion(to.GetVersion()); v > m.version {
+		m.beginNotingFormer(v)
 		m.version, m.out.Raised = v, to
 	}
 }

@@ -63,7 +63,8 @@ var addedIn = map[protoreflect.FullName]uint8{
 
 	"driftproof.v1.MemberRequest.ACTION_REVOKE_CERTIFICATE": 5,
 
-	"driftproof.v1.ChangeSetsRequest.gone_nodes": 6,
+	// It is never logged, and an earlier release refuses it. A loss may have to be accepted before an upgrade can finish.
+	"driftproof.v1.ChangeSetsRequest.gone_nodes": 5,
 
 	"driftproof.v1.SetPoolStateRequest.for_resize": 6,
 

@@ -51,8 +51,10 @@ const (
 )
 
 // BundlesUnplaced asks a node to set aside the bundles that may hold some of the Spans, apart from those of the Verdicts.
-// A node that the set does not list changes nothing, and refuses if it has any.
 const BundlesUnplaced ObjectState = 19
+
+// FormerUnplaced asks a node that the set does not list to refuse if it has any. A server also searches the Extent of its Raft log.
+const FormerUnplaced ObjectState = 20
 
 // rescuedKind follows the kinds of the Spans, which are 1 for a trimmed one and 2 for a gap.
 const rescuedKind = 3

@@ -48,8 +48,6 @@ type Set interface {
 	Abandoned(context.Context, *pb.Member) ([]Abandoned, error)
 	// InstallUnerased is Install for runs that may hold erased events. The node then does the latest erasure again.
 	InstallUnerased(...*catalog.Draft) error
-	// IsMember reports whether the set is known to list the node.
-	IsMember() bool
 
 	// Holds reports whether the node has a verdict's bundle, and LoadLocal reads it. A Loader turns to the peers too.
 	Holds(*pb.Verdict) bool
@@ -63,6 +61,8 @@ type Set interface {
 	LoadFrom(context.Context, []*pb.Member, *pb.Verdict) ([]byte, error)
 	// LastCopies names the bundles that the node keeps because it lacks their runs. A node that is no member cannot tell, and names all.
 	LastCopies() []wire.BundleName
+	// EachLogged reads the set's bundles in a stretch of the Raft log, if the node has one.
+	EachLogged(_ context.Context, _ run.Extent, read func(index uint64, body []byte) error) error
 	// Sorted says that the memory for sorting has just been used.
 	Sorted()
 }

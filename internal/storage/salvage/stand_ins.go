@@ -15,12 +15,14 @@ import (
 )
 
 // StandIn stores something in the place of a lost piece. It holds only its Verdicts' events and the Rescued ones, and tells feeds of the Spans' ends.
-// With an Object, it writes a run that is lost in part again: see giveUp. With BundlesUnplaced, it stores no stand-in.
+// With an Object, it writes a run that is lost in part again: see giveUp. With BundlesUnplaced or FormerUnplaced, it stores no stand-in.
 func (s *Node) StandIn(ctx context.Context, lost Holding) error {
 	if lost.Bundle {
 		return s.standInForBundle(ctx, lost)
 	} else if lost.Object == BundlesUnplaced {
 		return s.setAsideUnplaced(ctx, lost)
+	} else if lost.Object == FormerUnplaced {
+		return s.checkNoneUnplaced(ctx, lost)
 	} else if lost.Object != NotArchived {
 		return s.giveUp(ctx, lost)
 	}
