@@ -221,3 +221,7 @@ That [skipped items](bugs/starred-cursor-skips-items-that-the-source-still-has.m
 | --- | --- |
 | `TestAWriterThatIsKilledLeavesNoHalfLine` gives `--complete` with `printf short` | It had demanded that a short pipe's half line be stored. It now demands the refusal |
 | `TestKnownBugARestartProlongsThePassesOfABarredNode` became two tests and a narrower expected failure | Its door was told nothing from which it could know the bar's age |
+## Replaced with the salvage of abandoned runs, and yet to be checked
+| Test | Change |
+| `TestKnownBugARecoverySetsAllOfADamagedRunAside` | It looked for the run's parts right after the recovery. `TestARunThatReachesPastAForkLosesOnlyItsDamagedBlocks` demands every sound event, but after `set accept-loss` |
+| The trial of a node that left before the upgrade | For its last run, the refusal had to speak of a former node, and not of node 13, whose id no state has. Its verdict was unchanged |

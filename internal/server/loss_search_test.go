@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
@@ -303,4 +305,30 @@ func TestAFormerNodesBundlesMakeALostRunAgainIfTheirVerdictsAreKept(t *testing.T
 	c.loseDisksBut(former)
 	c.start(away)
 	c.wantNothingLost()
+}
+
+func TestARecoveryEndsOnceAnArchiveThatIsGoneHasBeenGivenUp(t *testing.T) {
+	c, first, tape, store := startWithSettledArchive(t)
+	goBack := c.saveDisks()
+	store.off.Store(true)
+	var operator sync.WaitGroup
+	defer operator.Wait()
+	admin := c.dial(driftproof.Config{Addrs: c.layout.Addrs()}).Admin()
+	operator.Go(func() {
+		for _, step := range []func() bool{
+			func() bool {
+				status, _ := admin.Status(c.ctx)
+				return strings.Contains(strings.Join(status.Reasons, ""), "recovery") && strings.Contains(fmt.Sprint(status), errOff.Error())
+			},
+			func() bool { _, err := admin.MoveArchive(c.ctx, tape); return err == nil },
+			func() bool { _, err := admin.ForgetArchive(c.ctx, first); return err == nil },
+		} {
+			for c.ctx.Err() == nil && !step() {
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
+	})
+	goBack()
+	c.awaitHealth()
+	c.readBack()
 }

@@ -26,6 +26,10 @@ worked through on paper, and each breaks a stronger promise.
 
 The node already copies its peers' merged runs, the widest that fit, instead of merging by itself. So it catches up quickly once it has the room or the time.
 
+A later attempt had a node merge by itself once a MiB of a peer's merged run took 3 s. That passed a test with a slow peer, but the trial with a link of 800 kbit/s still ended with 274 runs beside
+its peers' 105. That node was also 120 windows behind with its unmerged runs. Groups are counted off from the oldest run, so it probably could merge nothing behind the runs that it had yet to copy.
+The change was dropped, since under overload it could also have every node do each merge.
+
 ## Cost
 
 None.

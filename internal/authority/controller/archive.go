@@ -162,12 +162,13 @@ func (v archiveView) mayMakeFolder(asked []sets.View) bool {
 	return len(v.runs) == 0 && slices.ContainsFunc(asked, func(set sets.View) bool { return len(sets.Nodes(set)) > 1 })
 }
 
-// findersOf returns the nodes that have answered lately.
+// findersOf returns the nodes that have answered lately. Only the first attach needs them to have the set's events, which they
+// look for there. A move must not, since a recovery keeps a node from that until it can list the archive.
 func (c *Controller) findersOf(v archiveView) map[uint64]archiver.Finder {
 	nodes := map[uint64]archiver.Finder{}
 	for _, set := range v.sets {
 		for _, m := range sets.Nodes(set) {
-			if set.HasCopy(m, v.reports[m.GetId()]) {
+			if r := v.reports[m.GetId()]; set.HasCopy(m, r) || v.places != nil && r.NodeReport != nil {
 				nodes[m.GetId()] = c.Nodes.Of(m)
 			}
 		}
