@@ -225,3 +225,4 @@ That [skipped items](bugs/starred-cursor-skips-items-that-the-source-still-has.m
 | Test | Change |
 | `TestKnownBugARecoverySetsAllOfADamagedRunAside` | It looked for the run's parts right after the recovery. `TestARunThatReachesPastAForkLosesOnlyItsDamagedBlocks` demands every sound event, but after `set accept-loss` |
 | The trial of a node that left before the upgrade | For its last run, the refusal had to speak of a former node, and not of node 13, whose id no state has. Its verdict was unchanged |
+| `TestALossDuringAnUpgradeCanBeAcceptedWhileAMachineIsGone` | It demands the new refusal, and then gives `--gone 0`. What may be lost is unchanged |

@@ -22,8 +22,8 @@ The leader still cannot dial those nodes. The operator puts a storage node back 
 ## Cost
 
 After a replacement under an earlier release, even a cancelled one, every loss in that set needs `--gone 0`. So does a loss in set 0 of a cluster that was restored under one. `--gone` is now allowed at version 5,
-since an upgrade may be unable to finish before the loss is accepted.
+so that the operator need not finish the upgrade first.
 
 ## Test
 
-`TestASetRemembersThatItHasDroppedNodesWhichItCannotName` in `internal/authority/state`. The refusal itself was run on real processes, from release 0.5.0.
+`TestASetRemembersThatItHasDroppedNodesWhichItCannotName` in `internal/authority/state`. `TestALossDuringAnUpgradeCanBeAcceptedWhileAMachineIsGone` in `internal/server` demands the refusal.

@@ -63,7 +63,7 @@ var addedIn = map[protoreflect.FullName]uint8{
 
 	"driftproof.v1.MemberRequest.ACTION_REVOKE_CERTIFICATE": 5,
 
-	// It is never logged, and an earlier release refuses it. A loss may have to be accepted before an upgrade can finish.
+	// It is never logged, and an earlier release refuses it. Accepting a loss must not force an operator to finish an upgrade.
 	"driftproof.v1.ChangeSetsRequest.gone_nodes": 5,
 
 	"driftproof.v1.SetPoolStateRequest.for_resize": 6,
