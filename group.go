@@ -120,31 +120,36 @@ type PageOptions struct {
 func (s *Share) Pages(o PageOptions) iter.Seq2[FeedPage, error] {
 	return iterate(func(yield func(FeedPage) bool) error {
 		if o.Position == nil {
-			return s.pages(s.saved, o, yield)
+			return s.pages(s.saved, false, o, yield)
 		}
 		own := reflect.ValueOf(o.Position) // it may have a named type, such as sql.RawBytes
 		if !own.Type().AssignableTo(reflect.TypeFor[[]byte]()) {
 			return invalid(fmt.Errorf("a position is a []byte, and not a %T", o.Position))
 		}
-		return s.pages(own.Bytes(), o, yield)
+		return s.pages(own.Bytes(), true, o, yield)
 	})
 }
 
 // PagesFrom is Pages for a consumer that stores each page's position in one transaction with the page's effects.
 // It goes on from that position, whatever the group has saved. An empty or nil position means the group's beginning.
 func (s *Share) PagesFrom(position []byte, o PageOptions) iter.Seq2[FeedPage, error] {
-	return iterate(func(yield func(FeedPage) bool) error { return s.pages(position, o, yield) })
+	return iterate(func(yield func(FeedPage) bool) error { return s.pages(position, true, o, yield) })
 }
 
-func (s *Share) pages(from []byte, o PageOptions, yield func(FeedPage) bool) error {
+func (s *Share) pages(from []byte, own bool, o PageOptions, yield func(FeedPage) bool) error {
 	if err := checkPageBound(o.MaxEvents); err != nil {
 		return err
 	}
 	draining := s.Draining()
 	r := &pb.FeedRequest{Group: s.group, Part: uint32(s.Index()), Position: from, Limit: uint32(o.MaxEvents)}
 	caughtUp := false // as the caller was last told
+	// Each grant goes back to a position of the consumer's own, so to pass empty pages from there is no progress.
+	progressed := !own
 	var unsaved error
 	save := func(position []byte) error {
+		if !progressed {
+			return nil
+		}
 		if _, unsaved = s.lease.Append(position); unsaved == nil {
 			s.saved = position
 		}
@@ -160,7 +165,7 @@ func (s *Share) pages(from []byte, o PageOptions, yield func(FeedPage) bool) err
 			return err
 		}
 		if len(page.Events)+len(page.Missed) > 0 || page.CaughtUp && !caughtUp {
-			if caughtUp = page.CaughtUp; !yield(page) {
+			if caughtUp, progressed = page.CaughtUp, true; !yield(page) {
 				return nil
 			}
 		}

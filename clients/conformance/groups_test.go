@@ -63,6 +63,18 @@ func anEmptyOwnPositionMeansTheBeginning(w *world) {
 	w.consumeThrough(command{Own: true}, "dock 1 a", "dock 2 b")
 }
 
+// A save would count as progress, and the share would stay with that consumer.
+func aFailingConsumerWithItsOwnPositionSavesNothing(w *world) {
+	add := w.dock()
+	add("a")
+	w.consumeThrough(command{}, "dock 1 a")
+	before := w.describe("billing/0")
+	add("b")
+	w.driver(longLease).start(command{Op: "consume", Pool: "billing", Own: true, Position: before.Cursor, Fail: 1000})
+	w.await("it has failed three times", func() bool { return w.describe("billing/0").Token > before.Token+3 })
+	w.equal("the saved position", w.describe("billing/0").Cursor, before.Cursor)
+}
+
 func aPageBeginsOnlyWhileItsShareIsHeld(w *world) {
 	add := w.dock()
 	d := w.driver(longLease)

@@ -165,6 +165,8 @@ export class Share extends Dealt {
     const ofGroup = { group: this.#group, part: this.index, limit, nsPerEvent: 0n };
     const pages = feed(this.#doors, feedOptions, ofGroup);
     let caughtUp = false; // as the caller was last told
+    // Each grant goes back to a position of the consumer's own, so to pass empty pages from there is no progress.
+    let progressed = !("position" in options);
     while (!this.draining) {
       const next = await pages.next().catch((error: unknown) => {
         if (!this.draining) throw error;
@@ -177,8 +179,10 @@ export class Share extends Dealt {
         caughtUp = page.caughtUp;
         const [events, began] = [page.events.length, process.hrtime.bigint()];
         yield page;
+        progressed = true;
         if (events > 0) ofGroup.nsPerEvent = (process.hrtime.bigint() - began) / BigInt(events) + 1n;
       }
+      if (!progressed) continue;
       await this.#grant.append([], { cursor });
       this.#saved = cursor;
     }

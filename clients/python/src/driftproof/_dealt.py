@@ -143,6 +143,8 @@ class Share(_Dealt):
         )
         feed = _reads.feed(self._doors, request, follow=True)
         caught_up = False  # as the caller was last told
+        # Each grant goes back to a position of the consumer's own, so to pass empty pages from there is no progress.
+        progressed = position is ...
         while not self.draining:
             async with self.until_draining():
                 page = await anext(feed)
@@ -153,7 +155,9 @@ class Share(_Dealt):
             if page.events or page.missed or (page.caught_up and not caught_up):
                 caught_up, events, began = page.caught_up, len(page.events), time.monotonic_ns()
                 yield page
+                progressed = True
                 if events:
                     request.ns_per_event = (time.monotonic_ns() - began) // events + 1
-            await self._lease.append(cursor=page.position)
-            self._saved = page.position
+            if progressed:
+                await self._lease.append(cursor=page.position)
+                self._saved = page.position

@@ -50,6 +50,9 @@ public final class Share extends Holding {
     whenDraining().thenRun(feed::close);
     try (var pages = new Results<>(feed)) {
       boolean toldCaughtUp = false;
+      // Each grant goes back to a position of the consumer's own, so to pass empty pages from there
+      // is no progress.
+      boolean progressed = !options.ownPosition;
       // During a suspension, another consumer may have the share.
       for (FeedPage page = pages.next(); page != null && grant.awaitHeld(); page = pages.next()) {
         int events = page.events().size();
@@ -57,13 +60,16 @@ public final class Share extends Holding {
           toldCaughtUp = page.caughtUp();
           long began = System.nanoTime();
           handler.handle(page);
+          progressed = true;
           if (events > 0) {
             feed.notePace((System.nanoTime() - began) / events + 1);
           }
         }
         // The next page travels while the position is saved, and is handed over only after that.
         feed.ask();
-        save(page.position());
+        if (progressed) {
+          save(page.position());
+        }
       }
     }
   }
