@@ -26,6 +26,8 @@ type command struct {
 	Events   []string       `json:"events,omitempty"`
 	From     driftproof.Seq `json:"from"`
 	Mark     string         `json:"mark"`
+	Subject  string         `json:"subject"`
+	SinceMs  int64          `json:"since_ms"`
 	Prefix   string         `json:"prefix"`
 	Position []byte         `json:"position,omitempty"`
 	Own      bool           `json:"own"`

@@ -162,7 +162,11 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, _ error) {
 	case "release":
 		err = lease.Release(ctx)
 	case "read", "follow", "slow_read":
-		for e, err := range client.Read(ctx, c.Shard, driftproof.ReadOptions{From: c.From, Mark: c.Mark, Follow: c.Op == "follow"}) {
+		options := driftproof.ReadOptions{From: c.From, Mark: c.Mark, Subject: c.Subject, Follow: c.Op == "follow"}
+		if c.SinceMs != 0 {
+			options.Since = time.UnixMilli(c.SinceMs)
+		}
+		for e, err := range client.Read(ctx, c.Shard, options) {
 			if err != nil {
 				return r, err
 			}

@@ -7,6 +7,7 @@ import json
 import os
 import sys
 import time
+from datetime import UTC, datetime
 from typing import Any
 
 import driftproof
@@ -162,7 +163,10 @@ class Driver:
                 await self.leases[shard].release()
             case "read" | "follow" | "slow_read":
                 events, mark, follow = [], c.get("mark", ""), c["op"] == "follow"
-                async for e in (await self.client()).read(shard, start=c.get("from", 0), mark=mark, follow=follow):
+                since = datetime.fromtimestamp(c["since_ms"] / 1000, UTC) if c.get("since_ms") else None
+                async for e in (await self.client()).read(
+                    shard, start=c.get("from", 0), mark=mark, since=since, subject=c.get("subject", ""), follow=follow
+                ):
                     events.append(e.data.decode())
                     mark = e.mark
                     if len(events) == c.get("items"):

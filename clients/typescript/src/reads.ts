@@ -117,6 +117,14 @@ export async function* read(
 
   const mark = options.mark ?? "";
   if (typeof mark !== "string") throw invalid(`a mark must be a string, not ${typeof mark}`);
+  if (since && subject) {
+    // The read may begin at an event of any subject.
+    const search = read(doors, shard, { ...options, subject: undefined });
+    const { value: first } = await search.next();
+    await search.return();
+    if (first) yield* read(doors, shard, { ...options, since: undefined, from: first.seq, mark: first.mark });
+    return;
+  }
   const request = create(ReadRequestSchema, { shard, subject, mark, stale, from, last, sinceUnixMs: since });
   let end = 0n;
   let epoch: string | undefined;

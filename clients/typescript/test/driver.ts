@@ -23,6 +23,8 @@ interface Command {
   events?: string[];
   from?: number;
   mark?: string;
+  subject?: string;
+  since_ms?: number;
   prefix?: string;
   position?: string;
   own: boolean;
@@ -57,7 +59,14 @@ function connect(): Promise<Client> {
 async function read(c: Command, follow: boolean): Promise<object> {
   const events = [];
   let { mark } = c;
-  for await (const event of (await connect()).read(c.shard, { from: c.from, mark, follow })) {
+  const since = c.since_ms ? new Date(c.since_ms) : undefined;
+  for await (const event of (await connect()).read(c.shard, {
+    from: c.from,
+    mark,
+    since,
+    subject: c.subject,
+    follow,
+  })) {
     mark = event.mark;
     if (events.push(event.data.toString()) === c.items) break;
     if (c.op !== "read") say({ stored: c.shard, seq: event.seq });

@@ -32,11 +32,19 @@ func (s service) Follow(ctx context.Context, req *pb.ReadRequest, pages *connect
 		return err
 	}
 	since, sent, behind := req.GetSinceUnixMs(), 0, false
+	subject := req.GetSubject()
+	if since != 0 && wire.CheckSubject(subject) == nil { // or else the server refuses it
+		req.Subject = "" // the read may begin at an event of any subject
+	}
 	send := func(page *pb.ReadResponse) error {
 		since, behind = page.DropBefore(since), page.GetNext() < page.GetEnd()
+		page.KeepAbout(subject)
 		sent = min(sent+proto.Size(page), math.MaxInt32)
 		req = &pb.ReadRequest{Shard: req.GetShard(), From: page.GetNext(), Mark: page.GetMark(), Limit: req.GetLimit(), Stale: req.GetStale(),
-			Subject: req.GetSubject(), WaitMs: uint32(wire.MaxWait.Milliseconds())}
+			WaitMs: uint32(wire.MaxWait.Milliseconds())}
+		if since == 0 {
+			req.Subject = subject
+		}
 		return pages.Send(page)
 	}
 	pause := func() {

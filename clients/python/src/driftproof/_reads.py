@@ -91,6 +91,13 @@ class ShardInfo:
 async def read(
     doors: Doors, request: pb.ReadRequest, follow: bool, after_page: Callable[[], Awaitable[None]] | None = None
 ) -> AsyncGenerator[MarkedEvent, None]:
+    if request.since_unix_ms and request.subject:  # the read may begin at an event of any subject
+        search = pb.ReadRequest(shard=request.shard, since_unix_ms=request.since_unix_ms, stale=request.stale)
+        async with contextlib.aclosing(read(doors, search, follow)) as events:
+            if not (first := await anext(events, None)):
+                return
+        request.since_unix_ms, request.mark = 0, first.mark
+        setattr(request, "from", first.seq)
     shard, since, end, mark = request.shard, request.since_unix_ms, 0, ""
     turn = Slice()
     async with contextlib.aclosing(stream_pages(doors, request)) as pages:

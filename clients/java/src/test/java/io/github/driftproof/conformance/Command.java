@@ -12,6 +12,8 @@ final class Command {
   String shard;
   boolean wait;
   String cursor;
+  String subject = "";
+  long sinceMs;
   List<String> events = List.of();
   long from;
   String mark;

@@ -22,6 +22,7 @@ import io.github.driftproof.Worker;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -158,6 +159,9 @@ public final class Driver {
         command.from == 0
             ? ReadOptions.fromStart()
             : ReadOptions.after(command.from - 1, command.mark);
+    if (command.sinceMs > 0) {
+      options = ReadOptions.since(Instant.ofEpochMilli(command.sinceMs)).subject(command.subject);
+    }
     List<String> texts = new ArrayList<>();
     String mark = command.mark;
     try (Results<Event> events =

@@ -17,6 +17,7 @@ public final class StreamRead implements Pull<Event> {
   private final Pager<ReadResponse> pager;
   private final boolean follow;
   private final String shard;
+  private final String subject;
   private ReadRequest request;
   private Iterator<io.github.driftproof.v1.Event> events = Collections.emptyIterator();
   private String mark;
@@ -36,6 +37,7 @@ public final class StreamRead implements Pull<Event> {
     this.follow = follow;
     pager = new Pager<>(doors, Rpc.READ);
     shard = request.getShard();
+    subject = request.getSubject();
     mark = request.getMark();
     since = request.getSinceUnixMs();
   }
@@ -53,7 +55,9 @@ public final class StreamRead implements Pull<Event> {
       var event = events.next();
       if ((follow || event.getSeq() < end) && (since == 0 || event.getTimeUnixMs() >= since)) {
         since = 0;
-        return toEvent(shard, event, mark);
+        if (subject.isEmpty() || subject.equals(event.getSubject())) {
+          return toEvent(shard, event, mark);
+        }
       }
     }
     return null;
@@ -71,6 +75,8 @@ public final class StreamRead implements Pull<Event> {
   }
 
   private void turnPage(long timeoutNanos) throws InterruptedException, TimeoutException {
+    // A read from a time may begin at an event of any subject.
+    request = request.toBuilder().setSubject(since == 0 ? subject : "").build();
     if (mayPush && Loop.now() - askedAt < Pager.QUICK && PushedPages.haveRoom()) {
       push = new Push(doors, request.toBuilder().clearWaitMs().build());
     }
