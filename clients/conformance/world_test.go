@@ -31,7 +31,6 @@ var rules = []struct {
 	{"ASubjectDoesNotMoveTheStartOfAReadFromATime", single, aSubjectDoesNotMoveTheStartOfAReadFromATime},
 	{"AFeedEndsBehindAFasterWriter", single, aFeedEndsBehindAFasterWriter},
 	{"ATrimDropsPushedPages", single, aTrimDropsPushedPages},
-	{"AQuickReaderGetsNoPageAfterItsTrim", single, aQuickReaderGetsNoPageAfterItsTrim},
 	{"LostRepliesStoreOnce", single, lostRepliesStoreOnce},
 	{"ALostLeaseSettlesItsAppends", single, aLostLeaseSettlesItsAppends},
 	{"AFlushCoversAnAppendThatWaits", single, aFlushCoversAnAppendThatWaits},

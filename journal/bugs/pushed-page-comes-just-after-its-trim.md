@@ -1,4 +1,4 @@
-# A pushed page came just after its trim
+# A pushed page comes just after its trim
 
 ## Found by
 
@@ -10,21 +10,20 @@ A reader trimmed its stream, went on at once, and got the next page.
 
 ## Cause
 
-It checked for a trim only after 10 to 40 ms of its own work. A trim takes less than that.
+It checks for a trim only after 10 to 40 ms of its own work. A trim takes less than that.
 
 ## Fix
 
-A page counts only on the strength of a request that was sent after the reader wanted it. So all four clients describe the stream before each pushed page.
+One was tried and undone, so this stays a known issue. In 3af80761, all four clients described the stream before each pushed page, and polled once they had caught up. The trial then passed.
+But `TestReadersAtADistanceGetManyPagesInARoundTrip` took 4.9 s where it allows 2. At one page for each round trip, a distant reader cannot follow a hot shard, which is the worse fault.
 
-At the end of a stream, small pages would then arrive faster than they could be checked. A push now ends there, and the reader polls. Go's stale reads get no push, as in the other
-clients, since the check needs a majority.
+No check by the reader avoids that, since only an answer to a request that it sent after it wanted the page can rule out a trim. The other way is for a trim to wait until all pushed pages have expired
+before it is confirmed. That needs a deadline for each page that holds however slow the link is, and was not built.
 
 ## Cost
 
-A backlog's pages still travel while the reader works, but each takes one more round trip. A follower of a busy stream gets its events about half a round trip later: at a round trip of 30 ms,
-pushes [had cut Python's delay](../features-in-other-languages.md) from 38 to 25 ms. We did not measure either again.
+None.
 
 ## Test
 
-`TestNoPushedPageComesAfterItsTrim` in internal/testing/client, and a test of pages with a made-up door in Python and in TypeScript. The conformance rule `AQuickReaderGetsNoPageAfterItsTrim`
-catches the old code only if it is quick enough, as it was with Java and Python.
+The expected failure `overload/pushed-page-comes-just-after-its-trim`.

@@ -18,7 +18,6 @@ class Service:
     def __init__(self) -> None:
         self.watch, self.left = self, mock.Mock(is_set=lambda: False)
         self.asked: list[str] = []
-        self.first = 1
 
     async def door(self) -> "Service":
         return self
@@ -31,13 +30,11 @@ class Service:
         if name == "Read":
             self.asked.append(f"Read {getattr(request, 'from')} {request.mark}")
             return self.page(getattr(request, "from"))
-        if name == "Describe":
-            return pb.ShardInfo(first=self.first).SerializeToString()
         at = int(request.position)
         self.asked.append(f"Feed {at}")
         return pb.FeedResponse(position=b"%d" % min(at + 1, 3), caught_up=at >= 2).SerializeToString()
 
-    async def call(self, name: str, request: Any, reply: Any, _: int = 0) -> Any:
+    async def call(self, name: str, request: Any, reply: Any, _: int) -> Any:
         return reply.FromString(await self.ask(self, name, request))
 
     @contextlib.asynccontextmanager
@@ -73,13 +70,6 @@ class Pages(unittest.IsolatedAsyncioTestCase):
             self.assertEqual((await anext(pages)).events[0].seq, seq)
             self.clock.return_value += seq == 5
         self.assertEqual(self.service.asked, ["Read 1 ", "Follow 2 m1", "Read 4 m3", "Follow 5 m4", "Read 6 m5"])
-
-    async def test_no_pushed_page_is_taken_after_its_trim(self) -> None:
-        pages = _pages.stream_pages(self.service, pb.ReadRequest.FromString(b"\x10\x01"))
-        for first in 1, 1, 9:
-            self.service.first = first
-            await anext(pages)
-        self.assertEqual(self.service.asked, ["Read 1 ", "Follow 2 m1", "Read 3 m2"])
 
     async def test_a_feed_asks_for_no_page_that_a_trim_could_overtake(self) -> None:
         pages = _pages.feed_pages(self.service, pb.FeedRequest(position=b"0"))

@@ -1,4 +1,4 @@
-// A stream's reader that is behind and is quick has the door push the next pages. Anything may end a push, and
+// A stream's reader that gets events and is quick has the door push the next pages. Anything may end a push, and
 // the reader then asks for its next page. So only that request meets errors, and only it tells a door that has failed.
 // See journal/features-in-other-languages.md.
 
@@ -18,6 +18,10 @@ const POLL_GAP_MS = 3;
 // Pushed pages grow old while they wait for the reader, and no header comes with them.
 const QUICK_MS = 250;
 const LONGEST_PUSH_MS = 3000;
+// A reader that has spent half a round trip on its pages, within these bounds, checks that those which were pushed
+// meanwhile are not trimmed. A reply to a request would be as old.
+const LEAST_UNCHECKED_MS = 10;
+const MOST_UNCHECKED_MS = 40;
 
 function after({ shard, subject, stale, from, mark }: ReadRequest, page: ReadResponse): ReadRequest {
   page.mark ||= mark;
@@ -28,6 +32,7 @@ function after({ shard, subject, stale, from, mark }: ReadRequest, page: ReadRes
 
 async function* pushed(doors: Doors, request: ReadRequest, signal?: AbortSignal): AsyncGenerator<ReadResponse, void> {
   const door = await doors.watch.door(signal);
+  let untilCheckMs = LEAST_UNCHECKED_MS;
   const push = new AbortController();
   const end = () => push.abort();
   const listeners = [signal, door.left].map((cause) => onAbort(cause, end));
@@ -38,12 +43,16 @@ async function* pushed(doors: Doors, request: ReadRequest, signal?: AbortSignal)
       const came = performance.now();
       silence.refresh();
       yield page;
-      if (push.signal.aborted || page.next >= page.end || performance.now() - came > QUICK_MS) return;
-      // The next page may have been sent before a trim.
-      const { first } = await doors.call((service, call) => service.describe({ shard: request.shard }, call), {
-        signal: push.signal,
-      });
-      if (first > page.next) return;
+      const back = performance.now();
+      if (push.signal.aborted || back - came > QUICK_MS) return;
+      untilCheckMs -= back - came;
+      if (untilCheckMs < 0) {
+        const { first } = await doors.call((service, call) => service.describe({ shard: request.shard }, call), {
+          signal: push.signal,
+        });
+        if (first > page.next) return;
+        untilCheckMs = Math.min(Math.max((performance.now() - back) / 2, LEAST_UNCHECKED_MS), MOST_UNCHECKED_MS);
+      }
     }
   } catch {
     // The next request meets the cause again, if it lasts.
@@ -68,7 +77,7 @@ export async function* streamPages(
     const polled = after(request, page);
     request = polled;
     yield page;
-    if (page.events.length > 0 && page.next < page.end && !request.stale && performance.now() - asked < QUICK_MS) {
+    if (page.events.length > 0 && !request.stale && performance.now() - asked < QUICK_MS) {
       for await (const more of pushed(doors, request, signal)) {
         request = after(request, more);
         yield more;

@@ -6,7 +6,7 @@ import { type ReadRequest, ReadRequestSchema } from "../src/gen/driftproof/v1/dr
 import { feedPages, streamPages } from "../src/pages.js";
 
 /** A push breaks after two pages, and the feed has three. The clock stands still. */
-function madeUp(t: TestContext, first = 1n) {
+function madeUp(t: TestContext) {
   const asked: string[] = [];
   const clock = { ms: 0 };
   t.mock.method(performance, "now", () => clock.ms);
@@ -16,7 +16,6 @@ function madeUp(t: TestContext, first = 1n) {
       asked.push(`Read ${from} ${mark}`);
       return page(from);
     },
-    describe: () => ({ first }),
     *follow({ from, mark }: ReadRequest) {
       asked.push(`Follow ${from} ${mark}`);
       yield* [page(from), page(from + 1n)];
@@ -40,13 +39,6 @@ test("a reader asks again after a push breaks, or it has been slow", async (t) =
     if (seq === 5n) clock.ms += 1000;
   }
   assert.deepEqual(asked, ["Read 1 ", "Follow 2 m1", "Read 4 m3", "Follow 5 m4", "Read 6 m5"]);
-});
-
-test("no pushed page is taken after its trim", async (t) => {
-  const { doors, asked } = madeUp(t, 9n);
-  const pages = streamPages(doors, create(ReadRequestSchema, { from: 1n }));
-  for (let count = 0; count < 3; count++) await pages.next();
-  assert.deepEqual(asked, ["Read 1 ", "Follow 2 m1", "Read 3 m2"]);
 });
 
 test("a feed asks for no page that a trim could overtake", async (t) => {

@@ -1,6 +1,6 @@
 """Gets the consecutive pages of a stream or a feed.
 
-A stream's reader that is behind and is quick has the door push the next pages. Anything may end a push, and the
+A stream's reader that gets events and is quick has the door push the next pages. Anything may end a push, and the
 reader then asks for its next page. So only that request meets errors, and only it tells a door that has failed.
 See journal/features-in-other-languages.md.
 """
@@ -18,6 +18,9 @@ from .v1 import driftproof_pb2 as pb
 _POLL_GAP = 0.003  # lets events gather between the polls of a reader that has caught up
 # Pushed pages grow old while they wait for the reader, and no header comes with them.
 _QUICK, _LONGEST_PUSH = 0.25, 3.0
+# A reader that has spent half a round trip on its pages, within these bounds, checks that those which were pushed
+# meanwhile are not trimmed. A reply to a request would be as old.
+_LEAST_UNCHECKED, _MOST_UNCHECKED = 0.01, 0.04
 
 
 def _after(request: pb.ReadRequest, page: pb.ReadResponse) -> pb.ReadRequest:
@@ -30,7 +33,7 @@ def _after(request: pb.ReadRequest, page: pb.ReadResponse) -> pb.ReadRequest:
 
 async def _pushed(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[pb.ReadResponse, None]:
     door = await doors.watch.door()
-    end = now() + _LONGEST_PUSH
+    end, until_check = now() + _LONGEST_PUSH, _LEAST_UNCHECKED
     with contextlib.suppress(NoAnswerError, DriftproofError, TimeoutError):
         async with door.follow(request, _LONGEST_PUSH + _QUICK) as stream:
             while now() < end and not door.left.is_set():
@@ -38,12 +41,14 @@ async def _pushed(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[pb.Re
                     page = pb.ReadResponse.FromString(await stream.read())
                 came = now()
                 yield page
-                if page.next >= page.end or now() - came > _QUICK:
+                back = now()
+                if back - came > _QUICK:
                     return
-                # The next page may have been sent before a trim.
-                info = await doors.call("Describe", pb.DescribeRequest(shard=request.shard), pb.ShardInfo)
-                if info.first > page.next:
-                    return
+                if (until_check := until_check - (back - came)) < 0:
+                    info = await doors.call("Describe", pb.DescribeRequest(shard=request.shard), pb.ShardInfo)
+                    if info.first > page.next:
+                        return
+                    until_check = min(max((now() - back) / 2, _LEAST_UNCHECKED), _MOST_UNCHECKED)
 
 
 async def stream_pages(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[pb.ReadResponse, None]:
@@ -53,7 +58,7 @@ async def stream_pages(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[
         page = await doors.call("Read", request, pb.ReadResponse, request.wait_ms)
         request = polled = _after(request, page)
         yield page
-        if page.events and page.next < page.end and not request.stale and now() - asked < _QUICK:
+        if page.events and not request.stale and now() - asked < _QUICK:
             async with contextlib.aclosing(_pushed(doors, request)) as pushed:
                 async for page in pushed:
                     request = _after(request, page)

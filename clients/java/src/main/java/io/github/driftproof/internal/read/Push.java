@@ -25,14 +25,22 @@ final class Push {
 
   private static final long SILENCE_NANOS = 500_000_000;
 
+  /**
+   * A reader that has spent half a round trip on its pages, within these bounds, checks that those
+   * which were pushed meanwhile are not trimmed. A reply to a request would be as old.
+   */
+  private static final double LEAST_UNCHECKED = 0.01;
+
+  private static final double MOST_UNCHECKED = 0.04;
+
   private final Pager<ShardInfo> checks;
   private final String shard;
   private final PushedPages pages = new PushedPages();
   private final CompletableFuture<Void> running;
   private double takenAt = Loop.now();
-  private boolean atEnd;
-
-  /** This is 0 until a page is taken. */
+  private double untilCheck = LEAST_UNCHECKED;
+  private double checkedAt;
+  private boolean handed;
   private long next;
 
   Push(Doors doors, ReadRequest request) {
@@ -64,7 +72,7 @@ final class Push {
   /** Returns the next page, or null once the push has ended. */
   ReadResponse take(long timeoutNanos) throws InterruptedException, TimeoutException {
     byte[] page =
-        atEnd || Loop.now() - takenAt > Pager.QUICK || isTrimmed(timeoutNanos)
+        Loop.now() - takenAt > Pager.QUICK || isTrimmed(timeoutNanos)
             ? PushedPages.END
             : pages.poll(Math.min(timeoutNanos, SILENCE_NANOS));
     if (page == null && timeoutNanos <= SILENCE_NANOS) {
@@ -75,21 +83,26 @@ final class Push {
       return null;
     }
     takenAt = Loop.now();
+    handed = true;
     ReadResponse parsed = Rpc.FOLLOW.parse(page);
     next = parsed.getNext();
-    atEnd = next >= parsed.getEnd();
     return parsed;
   }
 
-  /** Any page but the first may have been sent before the reader wanted it. */
   private boolean isTrimmed(long timeoutNanos) throws InterruptedException, TimeoutException {
-    if (next == 0) {
+    if (handed) {
+      handed = false;
+      untilCheck -= Loop.now() - takenAt;
+    }
+    if (untilCheck >= 0) {
       return false;
     }
     if (!checks.isAsking()) {
+      checkedAt = Loop.now();
       checks.ask(DescribeRequest.newBuilder().setShard(shard).build(), 0);
     }
     ShardInfo info = checks.take(timeoutNanos);
+    untilCheck = Math.min(Math.max((Loop.now() - checkedAt) / 2, LEAST_UNCHECKED), MOST_UNCHECKED);
     return info == null || info.getFirst() > next;
   }
 

@@ -104,8 +104,7 @@ public final class StreamRead implements Pull<Event> {
     if (lastPage && push != null) {
       push.close();
     }
-    mayPush =
-        push == null && events.hasNext() && page.getNext() < page.getEnd() && !request.getStale();
+    mayPush = push == null && events.hasNext() && !request.getStale();
     // The request after a push does not wait, so that it soon shows whether the door has failed.
     int waitMs = push == null && page.getNext() >= page.getEnd() ? Rpc.POLL_MS : 0;
     // A stale server's end may lie before the position that another has reached.
