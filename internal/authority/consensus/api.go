@@ -78,7 +78,8 @@ type Proposer interface {
 	// Propose is called inside the consensus loop, only while leading and able to take proposals:
 	// after Wake, after apply progress and on each tick, but under a steady load only once in a round.
 	// What it returns enters the log at once, in order, in this term. It must not block or call the Node. No entry may be empty.
-	Propose(term uint64, now clock.Instant) [][]byte
+	// outran is the total by which this server's clock has run ahead of a majority's while it led. That time must not count.
+	Propose(term uint64, now clock.Instant, outran time.Duration) [][]byte
 	// Changed is called inside the loop whenever the View changes. It must not block or call the Node.
 	Changed(View)
 	// NeededAfter returns an index after which the log must keep every entry, even if a snapshot covers it.

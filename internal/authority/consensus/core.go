@@ -127,6 +127,7 @@ func (c *Core) Step(m Message, now clock.Instant) {
 		c.fromFollower(&m)
 	case KindHeartbeatReply:
 		c.peer(m.From).stranded, c.peer(m.From).doors = m.Hint, m.Matched
+		c.peer(m.From).backing.take(&m)
 		c.handover.progress.takePieces(c, &m)
 		c.fromFollower(&m)
 	case KindPreVote, KindVote:
@@ -218,6 +219,7 @@ func (c *Core) send(m Message) {
 		m.Snapshot = c.snapshot.index
 	}
 	if m.Kind == KindHeartbeatReply {
+		m.Echo = uint64(c.speed.elapsed)
 		place := c.handover.places[c.id]
 		m.Hint, m.Beat, m.Matched = c.repair.stranded, c.peer(m.To).arriving, uint64(place.OldDoors)<<32|uint64(place.Doors)
 	}

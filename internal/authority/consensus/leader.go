@@ -35,6 +35,7 @@ type follower struct {
 	// restarts counts the large appends that have begun to arrive afresh since it last took entries.
 	restarts  int
 	lagSample lagSample
+	backing   backing
 }
 
 func (c *Core) beginLeading() {
@@ -119,7 +120,7 @@ func (c *Core) propose(now clock.Instant) {
 		return
 	}
 	c.woken = false
-	proposed := c.proposer.Propose(c.state.Term, now)
+	proposed := c.proposer.Propose(c.state.Term, now, c.time.outran)
 	if len(proposed) > 0 {
 		c.rounds.begin(c, now)
 	}

@@ -113,6 +113,7 @@ type Message struct {
 	// Reject refuses an append or a vote. In a KindVote it marks a handover, which no voter may ignore.
 	Reject bool
 	// Echo is the boot nonce of the server that asked, and Round its number for the question.
+	// In the answer to a heartbeat, Echo is instead the time on the sender's clock.
 	Echo, Round uint64
 	// Beat counts the heartbeats that the leader's own clock has called for.
 	// Matched is the last index that every member has.

@@ -244,7 +244,7 @@ func (a *testApp) submit(size int) uint64 {
 	return 0
 }
 
-func (a *testApp) Propose(uint64, clock.Instant) (entries [][]byte) {
+func (a *testApp) Propose(uint64, clock.Instant, time.Duration) (entries [][]byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	entries, a.queue = a.queue, nil

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -34,6 +35,7 @@ type timekeeper struct {
 	// batch share a reading, also on a sound clock.
 	pulsed   bool
 	upkeepAt time.Duration
+	outran   time.Duration // as in Proposer
 }
 
 func (t *timekeeper) since(age time.Duration) time.Duration { return t.age - age }
@@ -43,11 +45,13 @@ func (c *Core) Tick(now clock.Instant) {
 	c.speed.read(now)
 	c.history.checkNeeded(c, now)
 	t := &c.time
-	passed := min(max(now.Sub(t.tickedAt), 0), maxTick)
+	moved := now.Sub(t.tickedAt)
 	t.tickedAt = now
-	if passed > 0 {
-		t.frozen = false
-		c.pass(passed)
+	if moved > 0 {
+		if t.frozen = false; c.leading() {
+			c.spend(min(moved, wire.TickCap))
+		}
+		c.pass(min(moved, maxTick))
 	}
 }
 

@@ -457,7 +457,7 @@ func (s *server) expectProblem(want string) {
 
 func entryLabel(index uint64) []byte { return fmt.Appendf(nil, "<entry %d>", index) }
 
-func (s *server) Propose(uint64, clock.Instant) (entries [][]byte) {
+func (s *server) Propose(uint64, clock.Instant, time.Duration) (entries [][]byte) {
 	// Clients wait for their answers, so a leader that commits nothing is offered little.
 	for last := s.core.log.last().index; s.wanted > 0 && last < s.core.state.Commit+500; s.wanted-- {
 		last++

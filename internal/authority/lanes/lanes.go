@@ -43,6 +43,8 @@ type Lanes struct {
 
 	// ShortestLease is at most that of any session, or 0 if there are none. Lead clears it.
 	ShortestLease time.Duration
+	// Outran is the total of the clock's moves that no tick may count.
+	Outran time.Duration
 }
 
 // Lead drops everything and starts afresh in a term, or in none if it is 0. Doors send again what was dropped.
@@ -109,7 +111,7 @@ func (l *Lanes) Next(now clock.Instant, dealing bool) [][]byte {
 	}
 	var out [][]byte
 	l.asked = now
-	l.ticks.measure(now, &l.depth)
+	l.ticks.measure(now, l.Outran, &l.depth)
 	if !l.renewals.heldUp() { // no tick passes them, since it might end their sessions
 		out = l.ticks.take(out, now, l.ShortestLease, l.appendBytes)
 	}

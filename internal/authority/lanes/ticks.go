@@ -25,6 +25,8 @@ type tickLane struct {
 	// last is when the last tick entered the log, or else when next was first called in this term.
 	last    clock.Instant
 	started bool
+	// outran is Lanes.Outran as of the last call. What is added to it moves last on.
+	outran time.Duration
 	// proposed are the ticks that have not been measured, oldest first. So many of them have been applied.
 	proposed []tick
 	applied  int
@@ -39,11 +41,12 @@ type tick struct {
 }
 
 // measure tells d of the ticks that were applied since the last call, and forgets them.
-func (l *tickLane) measure(now clock.Instant, d *depth) {
+func (l *tickLane) measure(now clock.Instant, outran time.Duration, d *depth) {
 	for _, t := range l.proposed[:l.applied] {
 		d.measure(max(now.Sub(t.at), 0), t.ahead)
 	}
 	l.proposed, l.applied = slices.Delete(l.proposed, 0, l.applied), 0
+	l.last, l.outran = l.last.Add(outran-l.outran), outran
 	if !l.started || now < l.last {
 		l.started, l.last = true, now
 	}

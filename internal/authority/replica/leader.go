@@ -64,7 +64,7 @@ func (a app) Changed(v consensus.View) {
 }
 
 // Propose implements consensus.App.
-func (a app) Propose(term uint64, now clock.Instant) [][]byte {
+func (a app) Propose(term uint64, now clock.Instant, outran time.Duration) [][]byte {
 	l := &a.leader
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -74,7 +74,7 @@ func (a app) Propose(term uint64, now clock.Instant) [][]byte {
 	if wait, entries := a.inquire(term, now); wait {
 		return entries
 	}
-	l.lanes.ShortestLease = time.Duration(l.shortestLease.Load())
+	l.lanes.ShortestLease, l.lanes.Outran = time.Duration(l.shortestLease.Load()), outran
 	next := l.lanes.Next(now, l.dealing.Load())
 	if first := a.firstEpoch(term); first != nil {
 		return append(first, next...)

@@ -1,0 +1,29 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyALeadersClockThatOutrunsAMajorityIsDiscounted(t *testing.T) {
+	const length = 20 * time.Second
+	for name, c := range map[string]struct {
+		fault       func(leader *server, followers []*server)
+		least, most time.Duration
+	}{
+		"a fast leader":              {func(l *server, _ []*server) { l.drift = 8 * ms }, length, length + length/rateSlack + longestLead + time.Second},
+		"drift within the bound":     {func(l *server, f []*server) { l.drift, f[0].drift, f[1].drift = ms/10, -ms/10, -ms/10 }, 22 * time.Second, 23 * time.Second},
+		"a slow follower":            {func(_ *server, f []*server) { f[0].drift = -ms / 2 }, length, length + time.Second},
+		"a frozen and a cut-off one": {func(_ *server, f []*server) { f[0].frozen, f[1].cut = true, true }, length, length + time.Second},
+	} {
+		w := newWorld(t, 3, 1)
+		w.load = 0
+		leader := w.leader()
+		began := leader.clock
+		c.fault(leader, w.followers())
+		w.run(length)
+		if counted := leader.clock.Sub(began) - leader.core.time.outran; w.leader() != leader || counted < c.least || counted > c.most {
+			t.Errorf("with %s, %v counted as %v, or the lead moved", name, length, counted)
+		}
+	}
+}
