@@ -1,4 +1,4 @@
-# The audit failed whenever it drew a vouch
+# The audit failed after its own vouch
 
 ## Found by
 
