@@ -224,7 +224,7 @@ func (l *benchLeader) run(entries [benchDoors][][]byte) (logged int) {
 	for index := l.index; ; {
 		last := sending.Load() == 0
 		var batch []consensus.Entry
-		for _, data := range (app{l.Replica}).Propose(1, l.cfg.Clock.Now()) {
+		for _, data := range (app{l.Replica}).Propose(1, l.cfg.Clock.Now(), 0) {
 			index++
 			batch, logged = append(batch, consensus.Entry{Index: index, Term: 1, Data: data}), logged+len(data)
 			if kind := must(wire.ParseEntry(data)).Kind; kind != wire.KindTick && kind != wire.KindDeal {
