@@ -188,7 +188,7 @@ The reader wrote these, so they still need another's check.
 
 | Change | What it has lost | Why it stays |
 | --- | --- | --- |
-| `TestAFollowerWhoseLogFillsItsDisk…` went from 3 MiB and 150 events to 4 MiB and 140 after it had failed | A log with less room than one window | With the first figures it still hung in 2 runs of 28. The cause is not known, so [that fault](bugs/follower-whose-log-fills-its-disk-stays-stuck.md) may be only partly fixed |
+| `TestAFollowerWhoseLogFillsItsDisk…` went from 3 MiB and 150 events to 4 MiB and 140 after it had failed | A log with less room than one window | With the first figures it still hung in 2 runs of 28. [That stall](bugs/follower-with-less-room-than-one-write-stays-stuck.md) has since been fixed, and the test has its first figures again |
 | Two stories of a deposed leader in `sources.json` (f2f448c2) | An outdated answer stopped no partition. Their old forms now fail | That answer looks like [a source that has used its numbers again](bugs/source-that-reuses-numbers-and-drops-them-is-resumed.md). The trial `one-outdated-answer-stops-a-quiet-partition` shows it, and [no check of the cursor can tell the two apart](clients-that-cannot-tell.md#an-outdated-answer-of-a-source) |
 | The operators of the simulation and the audit state the longest lease | That overrides the wait which the servers work out, so no seed tries it | Without every witness it is now an hour. Two stories check the two cases |
 | The audit's HTTP and gRPC readers give each page's mark | They would not notice a wrong refusal of a read with no mark | It [has been undone](bugs/audit-fails-after-any-vouch.md) |

@@ -10,11 +10,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/sys/disk"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 // crampedDisk reports no free space, and has room for only so many bytes of the log.
@@ -60,34 +58,12 @@ func (f crampedSegment) WriteAt(b []byte, offset int64) (int, error) {
 }
 
 func TestAFollowerWhoseLogFillsItsDiskGoesOnOnceItsPeersHaveSealed(t *testing.T) {
-	c, goesOn := fillFollowersLog(t, 4<<20, 140)
-	c.until("its log has filled the disk, and has then taken the last event", goesOn)
-}
-
-func TestKnownBugAFollowerWithLessRoomThanAWindowStaysStuck(t *testing.T) {
-	if os.Getenv("DRIFTPROOF_RACES") == "" {
-		t.Skip("it is a slow race, so it runs only with DRIFTPROOF_RACES=1")
-	}
-	stuck := false
-	try := func(t *testing.T) {
-		_, goesOn := fillFollowersLog(t, 3<<20, 150)
-		for began := time.Now(); !goesOn() && !stuck; time.Sleep(50 * time.Millisecond) {
-			stuck = time.Since(began) > 30*time.Second
-		}
-	}
-	for tries := 0; tries < 100 && !stuck; tries++ {
-		t.Run("", func(t *testing.T) { t.Run("", try) }) // the outer one waits for the parallel inner one
-	}
-	knownbug.Expect(t, stuck, "a follower whose log has less room than a window stays stuck")
-}
-
-func fillFollowersLog(t *testing.T, room int64, events int) (_ *historyCluster, goesOn func() bool) {
 	c := startWithWindows(t, nil, 4<<20)
 	cramped, filled := c.layout.Servers[2], new(atomic.Bool)
 	c.limits.SnapshotBytes, c.limits.Log.SegmentBytes = 64<<10, 128<<10
 	c.diskOf = func(n *local.Node) disk.FS {
 		if n == cramped {
-			return crampedDisk{disk.Dir(n.Dir), filepath.Join(n.Dir, "log"), room, filled}
+			return crampedDisk{disk.Dir(n.Dir), filepath.Join(n.Dir, "log"), 3 << 20, filled}
 		}
 		return disk.Dir(n.Dir)
 	}
@@ -95,16 +71,16 @@ func fillFollowersLog(t *testing.T, room int64, events int) (_ *historyCluster, 
 	lease, err := c.client.Acquire(c.ctx, "large")
 	c.check(err)
 	noise := make([]byte, 32<<10)
-	for range events {
+	for range 150 {
 		_, _ = rand.Read(noise)
 		_, err := lease.Append(nil, noise)
 		c.check(err)
 	}
-	return c, func() bool {
+	c.until("its log has filled the disk, and has then taken the last event", func() bool {
 		segments, _ := filepath.Glob(filepath.Join(cramped.Dir, "log", "*.seg"))
 		return filled.Load() && slices.ContainsFunc(segments, func(name string) bool {
 			data, _ := os.ReadFile(name)
 			return bytes.Contains(data, noise[1000:1016]) || bytes.Contains(data, noise[1100:1116]) // a sector may end inside one
 		})
-	}
+	})
 }

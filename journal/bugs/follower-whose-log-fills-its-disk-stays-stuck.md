@@ -32,11 +32,7 @@ Cutting windows early had been tried before, and failed. Resetting the log from 
 
 The trial passed with the first of these fixes, and fails with all of them. The follower then has no lag, but its disk of 380 MiB cannot hold two whole segments beside the reserve, so the status stays degraded. That depends on where in a segment the log ends. It is a known issue, and the trial is kept under a new name.
 
-## What is still open
-
-The test first had 3 MiB of room and 150 events. It was eased to 4 MiB and 140 after it failed, and that hides a stall. With the first figures it hung in 2 of a second helper's 28 runs, and in 5 of 21 when six ran at once.
-
-The disks of two hung runs were looked at. The follower had freed its old segments, and one segment had grown to over 2.6 MB and filled the room again. So it seems that one write of missed entries is larger than all that can be freed. Splitting that write has not been tried.
+The test first had 3 MiB of room and 150 events. It was eased to 4 MiB and 140 after it failed, which hid [three more causes](follower-with-less-room-than-one-write-stays-stuck.md).
 
 ## Cost
 

@@ -164,6 +164,10 @@ func (c *Core) Written(job *Write, err error) {
 			c.logger.Error("the disk is full", "err", err)
 		}
 		w.full, w.retryAt = err, c.time.age+fullPause
+		if w.split() {
+			w.retryAt = c.time.age
+		}
+		c.settleSynced()
 		return
 	case err != nil:
 		c.fail(fmt.Errorf("writing the log: %w", err))

@@ -24,6 +24,8 @@ func (a app) Apply(entries []consensus.Entry) {
 	case <-a.started:
 	case <-a.ctx.Done():
 	}
+	a.snapshots.between.Lock()
+	defer a.snapshots.between.Unlock()
 	a.applying.Store(true)
 	a.applyLoad.begin(a.cfg.Clock.Now())
 	grew, unhurried := false, trailingRenewals(entries)
@@ -136,7 +138,7 @@ func (r *Replica) applyBatch(entries []consensus.Entry, waiting int) (grew bool)
 		}
 		r.countLogged(e, &outcomes[i])
 	}
-	r.maybeSnapshot(last, now)
+	r.maybeSnapshot(last.Index, now)
 	return grew
 }
 
@@ -155,6 +157,9 @@ func (a app) Restore(index uint64, snapshot io.Reader) error {
 	if err := a.noteVersion(machine.Version(), ""); err != nil {
 		return err
 	}
+	a.snapshots.between.Lock()
+	a.snapshots.applied = 0
+	a.snapshots.between.Unlock()
 	a.mu.Lock()
 	a.machine, a.index = machine, index
 	a.noteEpochs()

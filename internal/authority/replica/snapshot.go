@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,9 +45,11 @@ const (
 type snapshots struct {
 	every int64 // takes the place of snapshotEvery, unless it is zero
 
-	// The apply goroutine has these: the bytes since the last one began, and the service time then.
-	logged int64
-	began  time.Duration
+	// between is held by apply, so that whoever else holds it finds the state between two entries. It guards the next three lines.
+	between    sync.Mutex
+	logged     int64         // the bytes since the last one began
+	applied    uint64        // the last entry, or 0 if the state is that of a snapshot
+	began, now time.Duration // the service time of the last one, and of that entry
 
 	size    atomic.Int64
 	writing atomic.Bool
@@ -107,14 +110,31 @@ func (r *Replica) countLogged(e consensus.Entry, out *state.Outcome) {
 	}
 }
 
-// maybeSnapshot starts a snapshot at e, the last entry applied, if one is due.
-func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration) {
+// snapshotAllApplied starts a snapshot without waiting for the next entry, unless the last one covers all that was applied.
+func (r *Replica) snapshotAllApplied() {
 	s := &r.snapshots
+	if !s.between.TryLock() {
+		return
+	}
+	defer s.between.Unlock()
+	if s.applied == 0 {
+		return
+	}
+	if s.logged > 0 {
+		r.space.freeLog.Store(true)
+	}
+	r.maybeSnapshot(s.applied, s.now)
+}
+
+// maybeSnapshot starts a snapshot at the last entry applied, if one is due. It needs snapshots.between.
+func (r *Replica) maybeSnapshot(index uint64, now time.Duration) {
+	s := &r.snapshots
+	s.applied, s.now = index, now
 	if !s.due(now, hasTurn(r.cfg.ID, r.raft.Load().Members, now)) && !r.space.freeLog.Load() || !s.writing.CompareAndSwap(false, true) {
 		return
 	}
 	s.logged, s.began = 0, now
-	r.logNeededAfter.Store(r.machine.LogNeededAfter()) // only this goroutine changes the machine
+	r.logNeededAfter.Store(r.machine.LogNeededAfter()) // only apply changes the machine
 	if wanted := r.space.freeLog.Swap(false); !wanted && r.raft.Load().Leading {
 		r.tasks.Go(r.copySnapshot)
 		return
@@ -126,7 +146,7 @@ func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration) {
 	r.tasks.Go(func() {
 		defer s.writing.Store(false)
 		defer r.abort(snapshot)
-		err := r.node.SaveSnapshot(e.Index, func(w io.Writer) error {
+		err := r.node.SaveSnapshot(index, func(w io.Writer) error {
 			size, err := r.stream(snapshot, w)
 			if err == nil {
 				s.size.Store(size)
@@ -135,7 +155,7 @@ func (r *Replica) maybeSnapshot(e consensus.Entry, now time.Duration) {
 		})
 		if r.noteSnapshot(err); err != nil && r.ctx.Err() == nil {
 			r.space.appended.Add(covered)
-			r.cfg.Logger.Warn("cannot save a snapshot; the log grows until the next one", "index", e.Index, "error", err)
+			r.cfg.Logger.Warn("cannot save a snapshot; the log grows until the next one", "index", index, "error", err)
 		}
 	})
 }

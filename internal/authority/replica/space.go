@@ -69,6 +69,7 @@ func (r *Replica) watchSpace() {
 	})
 	r.tasks.Go(func() {
 		ballast := monitor.Ballast{FS: r.cfg.FS, LogStuck: func() bool { return r.node.Status().StuckFor > 0 }}
+		_ = r.node.SpareSpace(r.lacking()) // a log that catches up can fill the disk before the first round, which reports any failure
 		clock.Every(r.ctx, r.cfg.Clock, monitor.BallastEvery, func() {
 			if err := errors.Join(r.node.SpareSpace(r.lacking()), ballast.Adjust()); err != nil && r.ctx.Err() == nil {
 				r.cfg.Logger.Warn("cannot manage the disk's spare space", "error", err)
@@ -84,8 +85,14 @@ func (r *Replica) watchSpace() {
 // askForSeals goes by the peers only while the server is sure and follows a leader, so that its log is a beginning of theirs.
 func (r *Replica) askForSeals() {
 	var through uint64
-	if s := r.raft.Load(); r.diskFull() && s.Sure && s.Leader != 0 && !s.Leading && r.node.Status().StuckFor > 0 {
-		through = r.storage.LeaveToPeers()
+	if s := r.raft.Load(); r.diskFull() && s.Sure && s.Leader != 0 && !s.Leading {
+		stuckFor := r.node.Status().StuckFor
+		if stuckFor > 0 {
+			through = r.storage.LeaveToPeers()
+		}
+		if stuckFor > 2*monitor.BallastEvery { // the ballast has not helped, so no entry will come to start a snapshot
+			r.snapshotAllApplied()
+		}
 	}
 	r.space.sealedElsewhere.Store(through)
 	r.space.outrun.Store(through != 0 || r.space.outrun.Load() && r.diskFull())
