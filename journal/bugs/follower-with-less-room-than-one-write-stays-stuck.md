@@ -32,5 +32,5 @@ A large write is coded again for each halving, and a stuck follower may save one
 
 ## Test
 
-`TestAFollowerWhoseLogFillsItsDiskGoesOnOnceItsPeersHaveSealed` in `internal/server` has its first figures again, and passed 96 of 96 runs in the same setting.
+`TestAFollowerWhoseLogFillsItsDiskGoesOnOnceItsPeersHaveSealed` in `internal/server` has its first figures again.
 `TestAFollowerAppliesAsMuchOfAWriteAsFitsItsDisk` in `internal/authority/consensus` has no race.

@@ -222,10 +222,10 @@ func (l *Log) drop(s *segment) error {
 	if err = errors.Join(err, s.file.Close()); err != nil {
 		return err
 	}
-	// A segment that was never prepared is shorter than planned, and one huge write makes it longer.
+	// A segment that was never prepared is shorter than planned, and one that has outgrown its plan would only hold on to the rest.
 	free := freeSegment{fmt.Sprintf(freeFormat, s.id), min(size, l.opts.MaxSegment)}
 	shorter := slices.IndexFunc(l.free, func(f freeSegment) bool { return f.size < free.size })
-	if s.tainted || len(l.free) >= maxFree && shorter < 0 {
+	if s.tainted || size > 2*l.opts.MaxSegment || len(l.free) >= maxFree && shorter < 0 {
 		return l.fs.Remove(segmentName(s.id))
 	}
 	if len(l.free) >= maxFree { // short ones are never used, and would otherwise come to fill the list

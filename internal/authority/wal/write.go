@@ -123,7 +123,8 @@ func (l *Log) commit(s summary, entries []Entry, publish func(place)) error {
 	}
 	seal := 2 * sectorsFor(len(l.header))
 	if l.active == nil || l.tail > 0 && sectorOffset(l.tail+count+seal) > l.active.size {
-		if err := l.roll(false); err != nil {
+		// With no block or no inode for another segment, this one takes the write after all, as far as its format allows.
+		if err := l.roll(false); err != nil && (!errors.Is(err, syscall.ENOSPC) || l.active == nil || l.tail+count+seal > maxSectors) {
 			return err
 		}
 	}
@@ -131,13 +132,31 @@ func (l *Log) commit(s summary, entries []Entry, publish func(place)) error {
 	if !errors.Is(err, syscall.ENOSPC) || l.tail == 0 {
 		return err
 	}
-	// This segment was never prepared, and cannot grow. The next one may have its blocks already.
-	if _, _, next := l.following(); next == nil {
+	// This segment was never prepared, and cannot grow. The next one may have its blocks already, or get those of this one.
+	if _, _, next := l.following(); next == nil && !l.activeIsSpent() {
 		return err
 	} else if err := l.roll(true); err != nil {
 		return err
 	}
 	return l.write(s, entries, publish)
+}
+
+// activeIsSpent reports whether the active segment has entries and all are compacted, so that leaving it would free it.
+func (l *Log) activeIsSpent() bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.active.highest > 0 && l.active.highest <= l.terms.base
+}
+
+// takeRoom gives the next segment the blocks for a write with no entries. On a full disk they come from the end of a spent one.
+func (l *Log) takeRoom(next *segment, s summary) error {
+	sectors := sectorsOfWrite(appendHeader(nil, s, nil), nil)
+	room := make([]byte, sectorOffset(sectors))
+	_, err := next.file.WriteAt(room, 0)
+	if errors.Is(err, syscall.ENOSPC) && l.activeIsSpent() && l.active.file.Truncate(sectorOffset(l.tail+sectors)) == nil {
+		_, err = next.file.WriteAt(room, 0)
+	}
+	return err
 }
 
 // roll moves on to the next segment. It first says so in the old one, so that the loss of the
@@ -161,8 +180,7 @@ func (l *Log) roll(afterFailure bool) error {
 		s := l.summary()
 		s.sealed = true
 		if l.cramped.Load() { // the room for a write with no entries must come along
-			room := make([]byte, sectorOffset(sectorsOfWrite(appendHeader(nil, s, nil), nil)))
-			if _, err := next.file.WriteAt(room, 0); errors.Is(err, syscall.ENOSPC) {
+			if err := l.takeRoom(next, s); errors.Is(err, syscall.ENOSPC) {
 				return fmt.Errorf("wal: free some space on the disk: %w", err)
 			}
 		}
@@ -199,8 +217,10 @@ func (l *Log) write(s summary, entries []Entry, publish func(place)) error {
 		header: uint32(len(l.header)), version: formatVersion, digest: crc32.Checksum(l.header, castagnoli),
 	}
 	l.buffer = encodeWrite(l.buffer, t, l.header, entries)
-	if len(entries) > 0 && l.cramped.Load() { // zeros take the room for the write that frees the log, or ends the segment
-		l.buffer = append(l.buffer, make([]byte, sectorOffset(sectorsOfWrite(l.header, nil)))...)
+	if len(entries) > 0 && l.cramped.Load() {
+		// Zeros take the room for the writes that record a compaction and end the segment, and a block to begin the next.
+		const block = 4 << 10
+		l.buffer = append(l.buffer, make([]byte, 2*sectorOffset(sectorsOfWrite(l.header, nil))+block)...)
 	}
 	if _, err := l.active.file.WriteAt(l.buffer, sectorOffset(l.tail)); errors.Is(err, syscall.ENOSPC) {
 		return fmt.Errorf("wal: free some space on the disk: %w", err)
