@@ -129,7 +129,7 @@ func (e *election) retime(c *Core, term, leader uint64) {
 
 // await leaves time for the election under way to finish.
 func (e *election) await(c *Core) {
-	trip, _ := c.distanceToMajority()
+	trip, _ := c.toMajority(c.trip)
 	e.campaignAt = max(e.campaignAt, c.time.age+2*trip+e.timeout()+e.jitter+e.turn(c))
 }
 

@@ -144,7 +144,7 @@ func (c *Core) eligible(id uint64) bool {
 
 func (h *handover) start(c *Core, to uint64, cause health.Cause) {
 	h.to, h.cause, h.startedAt = to, cause, c.time.age
-	h.trip = c.distance(to) + min(c.peer(to).speed.meter.Latest(), awayAfter/2)
+	h.trip = c.trip(to)
 	c.raft.TransferLeader(to)
 	c.drain()
 }
@@ -176,7 +176,7 @@ func (c *Core) Transfer(id uint64) error {
 // TransferEnded reports whether the handover that Transfer or Retire began is over, and who leads.
 func (c *Core) TransferEnded() (leader uint64, ended bool) {
 	h := &c.handover
-	trip, _ := c.distanceToMajority()
+	trip, _ := c.toMajority(c.trip)
 	return c.leader, h.to == 0 && (c.leader != 0 || c.time.since(h.startedAt) >= 2*(handoverLimit+2*trip))
 }
 

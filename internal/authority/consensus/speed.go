@@ -84,13 +84,18 @@ func (c *Core) SetDistance(id uint64, trip time.Duration) { c.peer(id).speed.dis
 
 func (c *Core) distance(id uint64) time.Duration { return c.peer(id).speed.distance }
 
-// distanceToMajority returns the round trip to the farthest of the other voters that this server needs, and how many
+// trip is the distance and the latest delay. An answer takes that long now, even if the distance is of better times.
+func (c *Core) trip(id uint64) time.Duration {
+	return c.distance(id) + min(c.peer(id).speed.meter.Latest(), awayAfter/2)
+}
+
+// toMajority returns the distance or the trip to the farthest of the other voters that this server needs, and how many
 // more it could turn to. It leaves out those that are away.
-func (c *Core) distanceToMajority() (_ time.Duration, spare int) {
+func (c *Core) toMajority(to func(id uint64) time.Duration) (_ time.Duration, spare int) {
 	others, distances := c.otherVoters(), []time.Duration{0}
 	for _, id := range others {
 		if c.peer(id).speed.meter.Latest() > 0 {
-			distances = append(distances, c.distance(id))
+			distances = append(distances, to(id))
 		}
 	}
 	slices.Sort(distances)
@@ -195,7 +200,7 @@ func (s *speed) endBeat(c *Core) {
 		}
 	}
 	s.lateItself = voters.Compare(&s.overhead)
-	near, spare := c.distanceToMajority()
+	near, spare := c.toMajority(c.distance)
 	for _, id := range others {
 		p := &c.peer(id).speed
 		p.ours = health.Rating{Late: p.meter.Late(), Slow: p.meter.Slow(), Far: spare > 0 && health.Farther(c.distance(id), near)}
