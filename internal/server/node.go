@@ -198,6 +198,7 @@ func (n *Node) openDoor(network *transport.Network, server uint64, r *replica.Re
 	d := door.Start(config)
 	pages := n.siteConfig(d, d.Metrics())
 	if r != nil {
+		r.SetRelay(d.Relay)
 		pages = n.siteConfig(d, d.Metrics(), r.Metrics())
 		pages.Backup, pages.Parts = r.Backup, []web.Part{{Name: "consensus", Pass: r.PassConsensus}, {Name: "apply", Pass: r.PassApply}}
 	}

@@ -55,6 +55,10 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 		if err != nil || wire.ParseMessage(body, req) != nil {
 			return
 		}
+		if req.GetRenew() != nil {
+			r.relayRenewal(out, id, req)
+			continue
+		}
 		if wire.AllowsMore(req) {
 			if a, ok := running.Load(id); ok {
 				a.(*asked).push.Allow(req.GetPushBytes())

@@ -108,6 +108,7 @@ type Replica struct {
 	leader            leader
 	balancing         balancing
 	doors             doors
+	relay             atomic.Pointer[Relay]
 	passes            *passSecrets
 	raft              atomic.Pointer[controller.RaftView]
 	free              atomic.Uint64 // bytes on the disk, less what accepted appends will take

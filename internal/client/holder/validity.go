@@ -145,7 +145,10 @@ func (c *Core) keepRenewal(list []renewal, r renewal) []renewal {
 func (s *Session) confirmConnected(r renewal, u *pb.SessionUpdate) {
 	c, v := s.core, &s.validity
 	v.bypass.connectedAt = c.now
-	if c.led(); !c.Rerouted() {
+	if !c.watch.leaderless || c.window.inFlight == 0 { // a door that is cut off relays renewals, but not appends
+		c.led()
+	}
+	if !c.Rerouted() {
 		c.delay.answered(r.sentAt, c.now)
 	}
 	s.noteAnswerTo(r.sentAt)

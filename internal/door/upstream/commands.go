@@ -55,7 +55,15 @@ type command struct {
 	reply    Reply
 	size     int
 	renewer  renewer // only in a RenewalQueue
+	relayed  bool    // likewise, and guarded by its mutex
 	answered atomic.Bool
+}
+
+// answer passes on the first response only.
+func (c *command) answer(response []byte) {
+	if !c.answered.Swap(true) {
+		c.reply(response)
+	}
 }
 
 func newCommandQueue(u *Upstream, kind wire.Kind) *CommandQueue {
@@ -181,8 +189,8 @@ func (b *commandBundle) Answered(responses []byte) (err error) {
 			err = fmt.Errorf("%w: too few responses for %d commands", wire.ErrGarbled, len(b.commands))
 			response = wire.Failure(pb.Code_CODE_UNAVAILABLE, "the leader's answer was cut short")
 		}
-		if !bytes.Equal(response, awaitsCommit) && !c.answered.Swap(true) {
-			c.reply(response)
+		if !bytes.Equal(response, awaitsCommit) {
+			c.answer(response)
 		}
 	}
 	return err

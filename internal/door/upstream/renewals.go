@@ -31,7 +31,7 @@ const (
 )
 
 // RenewalQueue is a CommandQueue that only renewals use, so that no other request can fill it. A session
-// has one place in it for its connection and one for its datagrams, so that retries cannot fill it either.
+// has one place in it for each way by which they come, so that retries cannot fill it either.
 type RenewalQueue struct {
 	CommandQueue
 	clock clock.Clock // a steady one, since leases depend on its timer
@@ -46,8 +46,17 @@ type RenewalQueue struct {
 // renewer says whose place in the queue a renewal takes.
 type renewer struct {
 	key, secret, opened uint64
-	datagram            bool
+	way                 way
 }
+
+// way says how a renewal came to the door.
+type way uint8
+
+const (
+	connected way = iota
+	byDatagram
+	relayed
+)
 
 func newRenewalQueue(u *Upstream) *RenewalQueue {
 	q := &RenewalQueue{clock: clock.Steady(u.cfg.Clock), waiting: map[renewer]*command{}}
@@ -58,7 +67,7 @@ func newRenewalQueue(u *Upstream) *RenewalQueue {
 // Add takes a renewal that came on a connection.
 func (q *RenewalQueue) Add(from net.Conn, req *pb.Request, reply Reply) {
 	defer q.mu.UnlockLow(q.mu.LockLow())
-	q.place(from, false, req, reply)
+	q.place(from, connected, req, reply)
 }
 
 // AddDatagram is called by the one goroutine that reads them all, so it locks at high priority.
@@ -66,22 +75,22 @@ func (q *RenewalQueue) AddDatagram(from datagram.Ticket, req *pb.Request, reply 
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.inFlight == 0 || q.upstream.beats.Load() <= q.movedAt+stalledBeats {
-		q.place(from, true, req, reply)
+		q.place(from, byDatagram, req, reply)
 	}
 }
 
 var superseded = wire.Failure(pb.Code_CODE_UNAVAILABLE, "a later renewal of the session has taken this one's place")
 
-func (q *RenewalQueue) place(from any, isDatagram bool, req *pb.Request, reply Reply) {
+func (q *RenewalQueue) place(from any, came way, req *pb.Request, reply Reply) {
 	size, renewal := proto.Size(req), req.GetRenew()
 	if size > MaxRenewalBytes {
 		reply(wire.Failure(pb.Code_CODE_INVALID, "a renewal is at most %d bytes, and this one has %d", MaxRenewalBytes, size))
 		return
 	}
-	who := renewer{req.GetKeyId(), renewal.GetSession().GetSecret(), renewal.GetSession().GetOpened(), isDatagram}
+	who := renewer{req.GetKeyId(), renewal.GetSession().GetSecret(), renewal.GetSession().GetOpened(), came}
 	if old := q.waiting[who]; old != nil {
 		if renewal.GetNumber() >= old.request.GetRenew().GetNumber() {
-			old.request, old.reply, reply = req, reply, old.reply
+			old.request, old.reply, old.relayed, reply = req, reply, false, old.reply
 		}
 		reply(superseded)
 		return

@@ -91,6 +91,7 @@ type Upstream struct {
 	sentTo       *link       // the last leader, even then
 	inFlight     []sent      // in the order sent
 	turn         int         // spreads queries over the servers
+	cutOffBeats  int         // in a row, in which no leader was heard
 }
 
 // Bundle is what waits for the results of an entry.
@@ -257,7 +258,11 @@ func (u *Upstream) OnBeat(now int64) {
 	for _, l := range u.links {
 		l.onBeat()
 	}
+	relayServer := u.relayServer()
 	u.mu.Unlock()
+	if relayServer != 0 {
+		u.Renewals.relay(relayServer)
+	}
 	u.askForProofs()
 	u.Queries.onBeat(now)
 }
