@@ -39,7 +39,7 @@ connections that are within the share B, so that one client's flood does not shu
 | Unanswered appends for each storage set. Each event counts as 32 bytes more than its size | 32 MiB freely, which Go clients are given as credit; then an even share of 64 MiB; 128 MiB in all | unavailable |
 | Unanswered tiny events for each storage set: those in batches of 1,024 or more that average under 32 bytes | 65,536 | unavailable |
 | Requests waiting for the leader, in each of three queues: renewals, opens and closes of sessions, and others. Connections take turns | 16 MiB freely; then an even share of 16 MiB; 64 MiB in all, which is some 200,000 renewals | unavailable |
-| One session's renewals in that queue | one from a connection, and one datagram | the earlier one is answered unavailable |
+| One session's renewals in that queue | one from a connection, one datagram, and one that another door has relayed | the earlier one is answered unavailable |
 | A door's unanswered entries of renewals | 128 KiB, and 16 unless they are full | renewals wait in that queue |
 | Datagrams | 1,200 bytes each, in a socket buffer of 4 MiB or `net.core.rmem_max`. None is taken while the leader has answered no renewal for 2 s | dropped; the client tries another door |
 | Requests on a path that wait for an earlier one | 32 for each of 256 paths, for 15 ms | taken as they come |

@@ -1,4 +1,4 @@
-# A handover fails once the round trip has grown
+# A handover failed once the round trip had grown
 
 ## Found by
 
@@ -10,16 +10,16 @@ After the round trip had grown from 2 to 260 ms, `member transfer` failed, and c
 
 ## Cause
 
-It was not traced. `election.await` seems to allow only for the earlier round trip, so the others campaign before they hear of the successor.
+`election.await` allowed for the distance, which is the best round trip of up to an hour. So the voters campaigned before they could hear that the successor had won.
 
 ## Fix
 
-It is open, and nothing has been tried.
+An election gets the same round trip as a handover already did: the distance, and the delay of the latest probe up to 0.6 s. Which server counts as far still goes by the distance alone.
 
 ## Cost
 
-None yet.
+While probes are slow, as under overload, the next try follows a failed election up to 1.2 s later. The first campaign after a leader is lost begins no later than before.
 
 ## Test
 
-`TestKnownBugAHandoverFailsOnceTheRoundTripHasGrown` in `internal/testing/nodesim`.
+`TestAHandoverTakesOneElectionOnceTheRoundTripHasGrown` in `internal/testing/nodesim`.

@@ -22,7 +22,7 @@ design.
 
 ## Cost
 
-The gateways' appends wait about 4.5 s, so a lease shorter than that can still be lost. One door that lacks the leader now causes
+The gateways' appends wait about 4.5 s, so a lease shorter than that could still be lost, until [renewals were relayed](short-lease-ends-before-a-cut-off-leader-hands-over.md). One door that lacks the leader now causes
 a handover. The count uses a spare field of the reply, from cluster version 6.
 
 ## Test

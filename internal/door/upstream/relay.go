@@ -18,11 +18,12 @@ func (u *Upstream) relayServer() uint64 {
 	if u.cutOffBeats++; u.leader != nil && u.leader.alive() {
 		u.cutOffBeats = 0
 	}
-	if u.cutOffBeats < relayBeats || u.cfg.Net.Versions().Current() < version.V6 {
+	if u.cutOffBeats < relayBeats {
 		return 0
 	}
 	for i := range u.links {
-		if l := u.links[(i+u.cutOffBeats)%len(u.links)]; l.id != u.cfg.Server && l.ready() && !u.hasLeft(l.topology) {
+		l := u.links[(i+u.cutOffBeats)%len(u.links)]
+		if l.id != u.cfg.Server && l.ready() && !u.hasLeft(l.topology) && u.cfg.Net.Versions().Current() >= version.V6 {
 			return l.id
 		}
 	}

@@ -1,0 +1,17 @@
+package holder
+
+import (
+	"testing"
+	"time"
+)
+
+func TestARelayedRenewalDoesNotKeepWaitingAppendsAtACutOffDoor(t *testing.T) {
+	h := newHarness(t)
+	l := h.acquire("a")
+	renewal := h.nextRenewal()
+	h.send(l, 1)
+	h.want("cut off", h.passAnswering(time.Second, false) == DoorCutOff)
+	h.reply(renewal, 9*time.Second)
+	h.pass(time.Millisecond)
+	h.want("still cut off", h.core.Door() == DoorCutOff)
+}
