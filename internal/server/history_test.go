@@ -238,9 +238,12 @@ func (c *historyCluster) readBack() {
 }
 
 func (c *historyCluster) verify() driftproof.Verification {
-	v, err := c.client.Admin().Verify(c.ctx)
-	c.check(err)
-	return v
+	for {
+		v, err := c.client.Admin().Verify(c.ctx)
+		if c.check(err); len(v.Servers) > 0 || !strings.Contains(fmt.Sprint(v.Problems), "still taking over") {
+			return v
+		}
+	}
 }
 
 func (c *historyCluster) wantAgreement() {

@@ -350,6 +350,9 @@ func TestACrashAtAnyStepOfTheUpgradeLosesNothing(t *testing.T) {
 			}
 			c.revive(step%3 != 0)
 			c.check(c.startAll())
+			if v, _ := c.door(0, c.Admin).Admin().Verify(c.ctx); strings.Contains(fmt.Sprint(v.Problems), "differs") {
+				t.Errorf("verifying at once gave %v", v.Problems)
+			}
 			c.wantWhole()
 		})
 	}

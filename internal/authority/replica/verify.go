@@ -53,7 +53,7 @@ func (r *Replica) beginVerification() {
 		old.cancel()
 	}
 	release, snapshot, sources := r.controller.HoldTrimmed(), r.machine.BeginSnapshot(), query.AllSources(r.machine)
-	streams := new(state.StreamTable)
+	streams, tooEarly := new(state.StreamTable), r.machine.KeepsVersion1()
 	snapshot.OnShard = streams.Add
 	checkpoints := make([]storage.Checkpoint, len(sources))
 	for i, src := range sources {
@@ -66,6 +66,9 @@ func (r *Replica) beginVerification() {
 		defer cancel()
 		defer r.abort(snapshot)
 		if v.err = r.awaitQuestion(ctx, v); v.err != nil {
+			return
+		} else if tooEarly {
+			v.err = errors.New("it was still taking over the data of cluster version 1: verify again")
 			return
 		}
 		sum := sha256.New()

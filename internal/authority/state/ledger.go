@@ -242,6 +242,11 @@ func (m *Machine) cutVersion1(e wire.Entry, size int) {
 	m.cutAll()
 }
 
+// KeepsVersion1 reports whether those verdicts have yet to be sealed. Until then, sound servers' states may differ.
+func (m *Machine) KeepsVersion1() bool {
+	return m.released != nil || slices.ContainsFunc(m.ledgers[0].verdicts, func(v *pb.Verdict) bool { return v.Cut && v.Index == m.upgraded })
+}
+
 // weigh adds a verdict to the open window, and makes it a cut if that is full.
 func (m *Machine) weigh(s *step, l *ledger, v *pb.Verdict) {
 	w := l.open()
