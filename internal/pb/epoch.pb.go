@@ -147,6 +147,9 @@ type Recovery struct {
 	KeepKeys      []uint64 `protobuf:"varint,5,rep,packed,name=keep_keys,json=keepKeys,proto3" json:"keep_keys,omitempty"`
 	KeepAllKeys   bool     `protobuf:"varint,6,opt,name=keep_all_keys,json=keepAllKeys,proto3" json:"keep_all_keys,omitempty"`
 	KeepRetention bool     `protobuf:"varint,7,opt,name=keep_retention,json=keepRetention,proto3" json:"keep_retention,omitempty"`
+	// Only a server's own files have this: a state of the same floor that has reached this index has all that known_lease_ms rests on.
+	// With 0, no state may lower it.
+	KnownAsOf     uint64 `protobuf:"varint,10,opt,name=known_as_of,json=knownAsOf,proto3" json:"known_as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +245,13 @@ func (x *Recovery) GetKeepRetention() bool {
 		return x.KeepRetention
 	}
 	return false
+}
+
+func (x *Recovery) GetKnownAsOf() uint64 {
+	if x != nil {
+		return x.KnownAsOf
+	}
+	return 0
 }
 
 // History says which epochs a log belongs to. It is on each server's disk, in its messages and in the entry that begins an epoch.
@@ -511,7 +521,7 @@ const file_driftproof_internal_epoch_proto_rawDesc = "" +
 	"tokenFloor\x12\x1c\n" +
 	"\tcommitted\x18\a \x01(\x04R\tcommitted\x12\x1f\n" +
 	"\vneeds_marks\x18\b \x01(\bR\n" +
-	"needsMarks\"\xcc\x02\n" +
+	"needsMarks\"\xec\x02\n" +
 	"\bRecovery\x12\x18\n" +
 	"\avouches\x18\x01 \x03(\x06R\avouches\x12\x1f\n" +
 	"\vtoken_floor\x18\x02 \x01(\x04R\n" +
@@ -523,7 +533,9 @@ const file_driftproof_internal_epoch_proto_rawDesc = "" +
 	"\x10longest_lease_ms\x18\x04 \x01(\rH\x00R\x0elongestLeaseMs\x88\x01\x01\x12\x1b\n" +
 	"\tkeep_keys\x18\x05 \x03(\x04R\bkeepKeys\x12\"\n" +
 	"\rkeep_all_keys\x18\x06 \x01(\bR\vkeepAllKeys\x12%\n" +
-	"\x0ekeep_retention\x18\a \x01(\bR\rkeepRetentionB\x13\n" +
+	"\x0ekeep_retention\x18\a \x01(\bR\rkeepRetention\x12\x1e\n" +
+	"\vknown_as_of\x18\n" +
+	" \x01(\x04R\tknownAsOfB\x13\n" +
 	"\x11_longest_lease_ms\"\xb4\x01\n" +
 	"\aHistory\x122\n" +
 	"\x06epochs\x18\x01 \x03(\v2\x1a.driftproof.internal.EpochR\x06epochs\x12<\n" +

@@ -1,4 +1,4 @@
-# A recovery waits for an hour that `reopen` had ended
+# A recovery waited for an hour that `reopen` had ended
 
 ## Found by
 
@@ -10,16 +10,20 @@ A restore waited for an hour, and `reopen` ended that. A later vouch, with every
 
 ## Cause
 
-So that a recovery does not cut that wait short, the hour counts as the longest lease. The record and the witness copy it, and lower nothing within one epoch.
+So that a recovery does not cut that wait short, the hour counts as the longest lease. The record and the witness copied it, and lowered nothing within one epoch.
 
 ## Fix
 
-It is open. Letting a `reopen` lower them is not safe as it stands, since a server on an old disk would replay it, and forget a long lease from afterward. The record would have to tell an unknown lease from a real one. We keep the fix that caused this, since without it two workers could hold a shard.
+Letting any `reopen` lower them is unsafe, since a server on an old disk would replay it, and forget a long lease from afterward. So both now note the log index
+of what they know, and only a state that has reached it may take the hour back. Once sessions can be opened under the hour, it may be a real lease, and stays.
+
+The first attempt still failed the test. A restart replayed the hour, which raised the record again, and the old disk never reached the index that would have lowered it.
+A replayed wait now raises nothing that a later state has written.
 
 ## Cost
 
-A second `reopen`, which the status asks for.
+One more field in the file, which 0.5.0 ignores. A server that missed the `reopen` still brings the hour to a recovery.
 
 ## Test
 
-The trial of this name in `knownbugs`.
+`TestARecoveryDoesNotWaitForAnHourThatReopenHasEnded` in `internal/testing/nodesim`, which failed before. `TestAReplayedReopenEndsNoWaitForALaterLeaseOfAnHour` guards the other side.

@@ -23,8 +23,8 @@ type epochs struct {
 	// remembered is what remembered.go keeps, or nil. unsaved rings when it changes.
 	remembered atomic.Pointer[pb.Recovery]
 	unsaved    wake.Bell
-	// witnessed is the copy of that which lay beside the witness at the start, or nil.
-	witnessed *pb.Recovery
+	// witnessed is the copy of that which lay beside the witness at the start, brought up to date. It stays nil if there was none.
+	witnessed atomic.Pointer[pb.Recovery]
 }
 
 // noteEpochs follows each change of the machine's epochs. It needs r.mu.

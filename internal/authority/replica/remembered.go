@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
@@ -58,13 +59,14 @@ func writeRemembered(folder disk.FS, r *pb.Recovery) error {
 
 // loadRemembered must come before the first entry is applied.
 func (r *Replica) loadRemembered() error {
-	r.epochs.witnessed, _ = readRemembered(r.cfg.Witness) // or else it is as after a reboot
+	witnessed, _ := readRemembered(r.cfg.Witness) // or else it is as after a reboot
+	r.epochs.witnessed.Store(witnessed)
 	defer r.epochs.unsaved.Ring()
 	if r.cfg.Record == nil {
 		return nil
 	}
 	remembered, err := readRemembered(r.cfg.Record)
-	if err != nil && !errors.Is(err, wire.ErrGarbled) && r.epochs.witnessed == nil { // the server would soon write over the only copy
+	if err != nil && !errors.Is(err, wire.ErrGarbled) && witnessed == nil { // the server would soon write over the only copy
 		return fmt.Errorf("the record of tokens and leases cannot be read: %w: start the server again once it can", err)
 	} else if err != nil {
 		r.cfg.Logger.Warn("cannot read the record of tokens and leases, so a vouch must rely on the other servers' records", "err", err)
@@ -74,24 +76,53 @@ func (r *Replica) loadRemembered() error {
 	return nil
 }
 
-// remember follows each apply, and needs r.mu. An old state lowers nothing, but a later recovery has the last word on leases.
+// remember follows each apply, and needs r.mu.
 func (r *Replica) remember(m *state.Machine) {
-	last := r.epochs.remembered.Load()
-	floor, lease := uint64(m.RecoveryFloor()), uint32(m.LongestLease().Milliseconds())
-	if floor > last.GetTokenFloor() || floor == last.GetTokenFloor() && lease > last.GetKnownLeaseMs() {
-		r.epochs.remembered.Store(&pb.Recovery{TokenFloor: floor, KnownLeaseMs: lease})
-		r.epochs.unsaved.Ring()
+	update := func(memory *atomic.Pointer[pb.Recovery]) {
+		if next := revise(memory.Load(), m); next != nil {
+			memory.Store(next)
+			r.epochs.unsaved.Ring()
+		}
 	}
+	if update(&r.epochs.remembered); r.epochs.witnessed.Load() != nil {
+		update(&r.epochs.witnessed)
+	}
+}
+
+// revise returns what a state makes of a memory, or nil if it changes nothing. An old state lowers nothing, but a later recovery
+// has the last word on leases, and so has a later `reopen` on the hour that stood for an unknown one.
+func revise(last *pb.Recovery, m *state.Machine) *pb.Recovery {
+	floor, lease, asOf := uint64(m.RecoveryFloor()), uint32(m.LongestLease().Milliseconds()), m.Log().Index
+	known, hour := last.GetKnownLeaseMs(), anyLease.GetKnownLeaseMs()
+	unknown, later := lease == hour && m.OpensIn() > 0, asOf >= last.GetKnownAsOf()
+	switch {
+	case floor < last.GetTokenFloor():
+		return nil
+	case floor > last.GetTokenFloor():
+	case lease > known && (later || !unknown):
+		asOf = max(asOf, last.GetKnownAsOf())
+	case known != hour, last.GetKnownAsOf() == 0, !later, unknown:
+		return nil
+	}
+	if lease == hour && !unknown { // sessions can be opened, so it may be a real one
+		asOf = 0
+	}
+	return &pb.Recovery{TokenFloor: floor, KnownLeaseMs: lease, KnownAsOf: asOf}
 }
 
 // recalled returns all that this server knows of tokens and leases, or nil. The copy beside the witness may be of an earlier cluster
 // with the same id, so it can only make a recovery more careful, and never halts the cluster.
 func (r *Replica) recalled() *pb.Recovery {
-	remembered := r.epochs.remembered.Load()
-	if remembered.GetTokenFloor() > r.epochs.witnessed.GetTokenFloor() {
+	remembered, witnessed := r.epochs.remembered.Load(), r.epochs.witnessed.Load()
+	switch {
+	case witnessed == nil, remembered.GetTokenFloor() > witnessed.GetTokenFloor():
+		return remembered
+	case remembered.GetTokenFloor() < witnessed.GetTokenFloor():
+		return epoch.Merge(remembered, witnessed)
+	case remembered.GetKnownLeaseMs() > witnessed.GetKnownLeaseMs():
 		return remembered
 	}
-	return epoch.Merge(remembered, r.epochs.witnessed)
+	return witnessed
 }
 
 // anyLease stands for the memory of a server that may have granted a lease which nobody remembers.
@@ -102,13 +133,13 @@ func (r *Replica) recalledForVouch() *pb.Recovery {
 	forgetful := r.epochs.halt.unwitnessed.Load() && r.epochs.halt.unproven.Load()
 	_, _ = r.view(func(m *state.Machine) error {
 		// A folder that was only founded needs no witness to start, though it may be an old image.
-		forgetful = forgetful || m.Halted() != nil || len(m.Epochs()) == 0 && r.epochs.witnessed == nil
+		forgetful = forgetful || m.Halted() != nil || len(m.Epochs()) == 0 && r.epochs.witnessed.Load() == nil
 		return nil
 	})
 	if forgetful {
 		return epoch.Merge(r.recalled(), anyLease)
 	}
-	return r.recalled()
+	return epoch.Merge(r.recalled(), new(pb.Recovery)) // which leaves out what is only for the files
 }
 
 func (r *Replica) keepRemembered() {

@@ -151,3 +151,53 @@ func TestTheWitnessesKeepTokensRisingIfTheRecordsAndTheClocksGoBack(t *testing.T
 		}
 	})
 }
+
+func TestARecoveryDoesNotWaitForAnHourThatReopenHasEnded(t *testing.T) {
+	recoverAfterReopen(t, 2*time.Minute, "2m")
+}
+
+func TestAReplayedReopenEndsNoWaitForALaterLeaseOfAnHour(t *testing.T) {
+	recoverAfterReopen(t, time.Hour, "1h")
+}
+
+// recoverAfterReopen ends a wait of an hour, grants a lease, and then recovers from disks that lack the grant.
+func recoverAfterReopen(t *testing.T, lease time.Duration, wait string) {
+	tellWith(t, func(s *setup) { s.Servers, s.Gateways = 3, 0 }, func(w *world, _ dice) {
+		servers := w.cluster.serversNow()
+		recoverAndExpect := func(wait string) {
+			w.sleep(time.Second)
+			for _, n := range servers {
+				w.must(w.vouch(n, keepAll), "a vouch")
+			}
+			w.sleep(time.Second)
+			w.awaitStatus("opens no session for another " + wait)
+		}
+		restart := func(change func()) {
+			w.locked(func() {
+				witnesses := map[*node]*drive{}
+				for _, n := range servers {
+					n.kill(false)
+					witnesses[n] = n.witness
+				}
+				change()
+				for _, n := range servers {
+					n.witness = witnesses[n]
+				}
+			})
+		}
+		putBack := w.imageServers(false)
+		w.must(w.putPool("lost"), "making a pool")
+		w.sleep(time.Second)
+		w.locked(putBack)
+		recoverAndExpect("1h")
+		restart(func() {})
+		w.sleep(time.Second)
+		w.must(w.cluster.connectTo(servers[0]).Admin().Reopen(context.Background(), 0), "reopening")
+		w.sleep(time.Second)
+		putBack = w.imageServers(false)
+		w.nextHolder(lease, 1)
+		w.sleep(time.Second)
+		restart(putBack)
+		recoverAndExpect(wait)
+	})
+}
