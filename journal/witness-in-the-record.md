@@ -15,14 +15,14 @@ what the copy names, the server counts as one that has lost writes, and the copy
 The copy is evidence in one direction only. It never makes a disk trusted, and it does not stand in for the witness where that shows that an entry was never
 acknowledged. It can therefore be out of date, and it only takes steps away from `models/unsure.pml`, which needed no change.
 
-One goroutine writes the copy after each write of the log, and another syncs it every 100 ms. A stop syncs it at once. So a loss goes unnoticed only if the records
-go back too, or if all machines lose power within about 100 ms of the image.
+At first the copy was synced in the background, every 100 ms, so a loss went unnoticed if all machines lost power that soon after the image.
+It is [now synced before each acknowledgement](bugs/power-cut-takes-the-last-commits-from-the-records.md).
 
 ## Options
 
 | Option | Why not |
 | --- | --- |
-| Sync the copy before each acknowledgement | It closes the last 100 ms, but every append then waits for two disks |
+| Sync the copy in the background | No append waits for two disks, but a power cut takes the last commits from the copy |
 | Write it, unsynced, in the log's own goroutine | The default record is in the home folder. One hung network share would stop all servers |
 | Save the witness at shutdown, and trust it | An image of a whole machine would then vote at once |
 | Have the state machine record its mark, and halt as for a storage node | Only the leader's record would count, and a halt first elects a leader on the wrong log |
@@ -38,5 +38,5 @@ draining a set that is gone takes an entry in the log.
 
 ## Cost
 
-Each write of the log is followed by one small write in the background, and the record's disk gets up to ten syncs a second. Neither has been measured.
+Each write of the log is followed by one small write and sync of the record, for which a commit waits.
 After all servers have rebooted, service resumes 3 s later than it did, or up to a minute later if every storage set is down. Service time stands still meanwhile, so no session ends.

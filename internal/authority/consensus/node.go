@@ -24,7 +24,7 @@ import (
 // There is no loop goroutine to pass inputs to: whichever goroutine has an input runs the Core under
 // the mutex, and then sends the messages that its connections take without waiting. Only jobs change hands.
 type Node struct {
-	// Writes has the time that each write to the log took, with its sync.
+	// Writes has the time that each write to the log took, with its sync and the record's.
 	Writes metrics.Durations
 
 	config Config
@@ -39,8 +39,7 @@ type Node struct {
 	writes  chan *Write
 	applies chan *Apply
 
-	ticks, maintenance          wake.Bell
-	ackedChanged, ackedUnsynced wake.Bell
+	ticks, maintenance, ackedChanged wake.Bell
 
 	mu       sync.Mutex
 	core     *Core
@@ -74,7 +73,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{
 		config: cfg, remotes: map[uint64]*remote{}, offers: offers{open: map[uint64]*offer{}},
 		writes: make(chan *Write, 1), applies: make(chan *Apply, 1),
-		ticks: wake.NewBell(), maintenance: wake.NewBell(), ackedChanged: wake.NewBell(), ackedUnsynced: wake.NewBell(),
+		ticks: wake.NewBell(), maintenance: wake.NewBell(), ackedChanged: wake.NewBell(),
 	}
 	var err error
 	n.core, n.disk, err = Open(CoreConfig{
@@ -107,10 +106,7 @@ func Start(cfg Config) (*Node, error) {
 	n.group.Go(func() { consume(n.ctx, n.applies, n.apply) })
 	n.group.Go(func() { consume(n.ctx, n.maintenance, n.maintain) })
 	n.group.Go(n.reread)
-	if cfg.Record != nil {
-		n.group.Go(func() { consume(n.ctx, n.ackedChanged, n.writeAcked) })
-		n.group.Go(func() { consume(n.ctx, n.ackedUnsynced, n.syncAcked) })
-	}
+	n.group.Go(func() { consume(n.ctx, n.ackedChanged, n.saveAcked) })
 	return n, nil
 }
 
@@ -209,8 +205,8 @@ func (n *Node) tick(struct{}) {
 func (n *Node) write(job *Write) {
 	began := n.config.Clock.Now()
 	err := n.disk.Write(job)
+	n.awaitAcked()
 	n.Writes.Observe(n.config.Clock.Now().Sub(began), 1)
-	n.ackedChanged.Ring()
 	n.run(func(clock.Instant) { n.core.Written(job, err) })
 	if n.disk.NeedsMaintenance() {
 		n.maintenance.Ring()

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"sync/atomic"
@@ -8,25 +9,30 @@ import (
 
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 // A reboot takes the witness away, and an old image of the data folder then looks like a power cut. So the record has a copy of
-// the witness's first two lines. It is written in the background, since no append may wait for a second disk. It may therefore
-// be out of date: it can show that a disk has lost writes, but never that it is current. See journal/witness-in-the-record.md.
+// the witness, which is synced after each write of the log, and before the server acknowledges that. A server goes on without
+// a record that fails or hangs, so the copy can show that a disk has lost writes, but never that it is current.
+// See journal/witness-in-the-record.md.
 const (
 	ackedName      = "acknowledged"
-	syncAckedEvery = 100 * time.Millisecond
+	ackedRetry     = 100 * time.Millisecond
 	ackedHungAfter = 5 * time.Second
 )
 
 var errAckedHung = errors.New("the disk does not finish a write")
 
-// ackedFile is that copy. One goroutine may write it while another syncs it.
+// ackedFile is that copy. It has a goroutine of its own, so that the log's can stop waiting for it.
 type ackedFile struct {
-	folder  disk.FS // nil if the server keeps no record
-	latest  atomic.Pointer[witnessRecord]
-	written *witnessRecord
-	file    atomic.Pointer[disk.File]
+	folder        disk.FS // nil if the server keeps no record
+	file          disk.File
+	latest, saved atomic.Pointer[witnessRecord]
+	// failing is set only while the status says so.
+	failing atomic.Bool
+	// tried fires when saved or failing may have changed.
+	tried wake.Signal
 }
 
 // readAcked returns nil if the record has no copy of the witness.
@@ -40,21 +46,22 @@ func readAcked(folder disk.FS) (*witnessRecord, error) {
 	return nil, err
 }
 
-func (a *ackedFile) write() error {
-	latest := a.latest.Load()
-	if a.folder == nil || latest == a.written {
-		return nil
-	}
-	if a.file.Load() == nil {
+func (a *ackedFile) isBehind() bool { return a.folder != nil && a.saved.Load() != a.latest.Load() }
+
+func (a *ackedFile) save() error {
+	if a.file == nil {
 		if err := a.open(); err != nil {
 			return err
 		}
 	}
-	_, err := (*a.file.Load()).WriteAt(latest.code(), 0)
-	if err == nil {
-		a.written = latest
+	latest := a.latest.Load()
+	if _, err := a.file.WriteAt(latest.code(), 0); err != nil {
+		return err
+	} else if err := a.file.Sync(); err != nil {
+		return err
 	}
-	return err
+	a.saved.Store(latest)
+	return nil
 }
 
 func (a *ackedFile) open() error {
@@ -67,53 +74,65 @@ func (a *ackedFile) open() error {
 	} else if err := a.folder.SyncDir("."); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	a.file.Store(&file)
-	return nil
-}
-
-func (a *ackedFile) sync() error {
-	if file := a.file.Load(); file != nil {
-		return (*file).Sync()
-	}
+	a.file = file
 	return nil
 }
 
 // close saves the last word. The server has done without the copy whenever that failed, and so it does here.
 func (a *ackedFile) close() {
-	_ = errors.Join(a.write(), a.sync())
-	if file := a.file.Load(); file != nil {
-		_ = (*file).Close()
+	if a.isBehind() {
+		_ = a.save()
+	}
+	if a.file != nil {
+		_ = a.file.Close()
 	}
 }
 
-func (n *Node) writeAcked(struct{}) {
-	if n.keepTrying(n.disk.acked.write) {
-		n.ackedUnsynced.Ring()
+// awaitAcked returns once the record knows of the log's last write, or the status says that it cannot be kept.
+func (n *Node) awaitAcked() {
+	a := &n.disk.acked
+	if !a.isBehind() {
+		return
+	}
+	n.ackedChanged.Ring()
+	for tried := a.tried.Wait(); a.isBehind() && !a.failing.Load(); tried = a.tried.Wait() {
+		select {
+		case <-tried:
+		case <-n.ctx.Done():
+			return
+		}
 	}
 }
 
-func (n *Node) syncAcked(struct{}) {
-	n.keepTrying(n.disk.acked.sync) // after a failure, the next write puts the bytes back
-	_ = clock.Sleep(n.ctx, n.config.Clock, syncAckedEvery)
-}
-
-// keepTrying repeats work on the record until it succeeds or the node stops. The status shows the failure meanwhile.
-func (n *Node) keepTrying(work func() error) bool {
-	for failed := false; ; failed = true {
+// saveAcked tries until it has succeeded in good time, or the node stops.
+func (n *Node) saveAcked(struct{}) {
+	a := &n.disk.acked
+	report := func(failure error) { // it needs n.mu
+		n.core.record.ackedFailure = failure
+		a.failing.Store(failure != nil)
+		a.tried.Fire()
+	}
+	for {
 		ended := false // it needs n.mu
 		watch := n.config.Clock.AfterFunc(ackedHungAfter, func() {
 			n.run(func(clock.Instant) {
 				if !ended {
-					n.core.record.ackedFailure = errAckedHung
+					report(errAckedHung)
 				}
 			})
 		})
-		err := work()
-		if hung := !watch.Stop(); hung || err != nil || failed {
-			n.run(func(clock.Instant) { n.core.record.ackedFailure, ended = err, true })
+		err := a.save()
+		if a.tried.Fire(); !watch.Stop() {
+			err = cmp.Or(err, errAckedHung)
 		}
-		if err == nil || clock.Sleep(n.ctx, n.config.Clock, syncAckedEvery) != nil {
-			return err == nil
+		if err != nil || a.failing.Load() {
+			n.run(func(clock.Instant) {
+				ended = true
+				report(err)
+			})
+		}
+		if err == nil || clock.Sleep(n.ctx, n.config.Clock, ackedRetry) != nil {
+			return
 		}
 	}
 }

@@ -254,7 +254,9 @@ func (s *server) step() {
 	if job := s.write; job != nil && w.now >= s.writeAt+s.syncTime {
 		s.write = nil
 		s.core.Written(job, s.disk.Write(job))
-		_ = errors.Join(s.disk.Maintain(), s.disk.acked.write())
+		if _ = s.disk.Maintain(); s.disk.acked.isBehind() {
+			_ = s.disk.acked.save()
+		}
 	}
 	if job := s.fetch; job != nil && w.now >= s.fetchAt {
 		s.stepFetch(job)

@@ -78,6 +78,38 @@ func TestOnlyTheRecordsKnowThatAllDisksWentBack(t *testing.T) {
 	})
 }
 
+func TestTheRecordsKnowOfACommitAsSoonAsItIsConfirmed(t *testing.T) {
+	tellWith(t, func(s *setup) { s.Gateways = 0 }, func(w *world, _ dice) {
+		admin := w.cluster.connectTo(w.leader()).Admin()
+		w.must(admin.PutPool(context.Background(), driftproof.Pool{Name: "kept", Shards: 1}), "making a pool")
+		w.sleep(10 * time.Millisecond)
+		putBack := w.imageServers(false)
+		w.must(admin.PutPool(context.Background(), driftproof.Pool{Name: "lost", Shards: 1}), "making a pool")
+		w.locked(putBack)
+		w.sleep(time.Second)
+		w.expectNoCommit()
+		w.awaitStatus("vouch for the disks that went back")
+		w.sleep(5 * time.Second)
+	})
+}
+
+func TestServersGoOnWhileAllTheirRecordsHang(t *testing.T) {
+	tell(t, func(w *world, _ dice) {
+		for _, n := range w.cluster.serversNow() {
+			w.locked(func() { n.record.syncDelay = 8 * time.Second })
+		}
+		w.must(w.putPool("new"), "making a pool")
+		w.awaitStatus("cannot write its record")
+		w.sleep(5 * time.Second)
+		for range 20 {
+			began := w.observer.Now()
+			w.must(w.putPool("new"), "making a pool")
+			w.assert(w.observer.Now().Sub(began) < time.Second, "a command waited for a record that is known to hang")
+			w.sleep(time.Second)
+		}
+	})
+}
+
 func TestTheStatusNamesARecordThatHangs(t *testing.T) {
 	tell(t, func(w *world, _ dice) {
 		n := w.leader()
