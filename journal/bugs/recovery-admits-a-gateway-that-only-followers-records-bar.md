@@ -1,4 +1,4 @@
-# A recovery admits a gateway that only the followers' records bar
+# A recovery admitted a gateway that only the followers' records barred
 
 ## Found by
 
@@ -14,12 +14,13 @@ Only a leader acts on the bars in its own record.
 
 ## Fix
 
-It is open, and nothing has been tried. The votes of a recovery could carry each server's bars, as they carry its token floor.
+Each server puts a bar from its record back in the roster, if that says nothing of the holder. Every message carries the roster, so the others have it before they elect a leader. The entry has the
+lowest rank, so it cannot undo a leader's lifting of the bar.
 
 ## Cost
 
-None yet.
+None.
 
 ## Test
 
-The trial of this name in `knownbugs`, whose set-up fails if another server wins the election.
+`TestARecoveryHeedsABarThatOnlyAFollowersRecordHas` in `internal/testing/nodesim`, which failed before.

@@ -75,6 +75,16 @@ func (n *Node) SetBar(holder uint64, barred bool) (err error) {
 	return err
 }
 
+// RecallBar enters a bar that the roster has lost. Any server can do this, and whatever a leader has said of the holder outranks it.
+func (n *Node) RecallBar(holder uint64) {
+	n.run(func(clock.Instant) {
+		if c := n.core; c.incarnations.of(barOf(holder)).Server == 0 && len(c.bars()) < maxBars {
+			c.incarnations.put(Incarnation{Server: barOf(holder), Serial: 1, Name: holder})
+			c.incarnations.save(c)
+		}
+	})
+}
+
 // MayLeave notes a storage node in the roster before a command that may take it out of its set. The state forgets such a
 // node, and so a later leader could not otherwise know to bar it.
 func (n *Node) MayLeave(id uint64) {

@@ -15,14 +15,15 @@ import (
 // record lists the barred holders too, each as a u64. Damage can only add a holder that does not exist, or lose one.
 const recordedBarsName = "barred"
 
-// recordedBars is that list. Its server bars them again when it leads.
+// recordedBars is that list. Its server puts them back in the roster, which takes them to the others.
 type recordedBars struct {
 	holders atomic.Pointer[[]uint64]
 	unsaved wake.Bell
+	recall  func(holder uint64)
 }
 
 func (r *Replica) keepRecordedBars() *recordedBars {
-	b := &recordedBars{unsaved: wake.NewBell()}
+	b := &recordedBars{unsaved: wake.NewBell(), recall: r.node.RecallBar}
 	var holders []uint64
 	if b.holders.Store(&holders); r.cfg.Record == nil {
 		return b
@@ -62,6 +63,11 @@ func (b *recordedBars) update(barred []uint64, isListed func(uint64) bool) []uin
 	if now = slices.Compact(now); !slices.Equal(now, was) {
 		b.holders.Store(&now)
 		b.unsaved.Ring()
+	}
+	for _, holder := range now {
+		if !slices.Contains(barred, holder) {
+			b.recall(holder)
+		}
 	}
 	return now
 }

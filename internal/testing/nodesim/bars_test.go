@@ -175,3 +175,29 @@ func TestAConfirmedBarOutlivesItsLeader(t *testing.T) {
 func certificateOf(c *driftproof.Client, id uint64) *x509.Certificate {
 	return &x509.Certificate{URIs: []*url.URL{{Scheme: "driftproof", Host: "server", Path: fmt.Sprintf("/%d/%s", id, c.Cluster())}}}
 }
+
+func TestARecoveryHeedsABarThatOnlyAFollowersRecordHas(t *testing.T) {
+	tellWithTLS(t, func(w *world, d dice) {
+		c, stranger, putBack := w.cluster.connectTo(w.leader()), w.cluster.storageMachine(new(set)), w.imageServers(false)
+		w.must(c.Admin().RevokeCertificate(context.Background(), certificateOf(c, stranger.id)), "barring a certificate")
+		w.sleep(time.Second)
+		servers := w.cluster.serversNow()
+		knowing := pick(d, servers...)
+		var err error
+		w.locked(func() {
+			putBack()
+			for _, n := range servers {
+				if n != knowing {
+					err = errors.Join(err, n.record.Remove("barred"))
+				}
+			}
+		})
+		w.must(err, "taking the bar out of the other records")
+		w.sleep(time.Second)
+		for _, n := range servers {
+			w.must(w.vouch(n, w.knowingVouch()), "a vouch")
+		}
+		w.sleep(time.Second)
+		w.assertBarred(stranger, true)
+	})
+}
