@@ -19,8 +19,10 @@ type Disk struct {
 	witness *witness
 	record  disk.FS
 	acked   ackedFile
-	written []wal.Entry // Write's buffer
-	applied []Entry     // Apply's buffer
+	// patience, if set, does the writes of the members, and gives up on one that hangs.
+	patience func(write func() error) error
+	written  []wal.Entry // Write's buffer
+	applied  []Entry     // Apply's buffer
 }
 
 // errReplaced means that an entry has left the log since it was asked for.
@@ -73,7 +75,7 @@ func (d *Disk) Write(w *Write) error {
 		}
 	}
 	if w.members != nil {
-		w.recordErr = writeRecord(d.record, w.members)
+		w.recordErr = d.recordMembers(w.members)
 	}
 	acked := describe(d.log, w.history)
 	d.acked.latest.Store(&acked)

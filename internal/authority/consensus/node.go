@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/metrics"
@@ -40,6 +41,7 @@ type Node struct {
 	applies chan *Apply
 
 	ticks, maintenance, ackedChanged wake.Bell
+	recording                        atomic.Bool // the members are being written to the record
 
 	mu       sync.Mutex
 	core     *Core
@@ -83,6 +85,7 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.disk.patience = n.unlessHung
 	n.core.upgrading = true // until the first tick
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.stop = sync.OnceValue(n.shutDown)

@@ -12,6 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/wal"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -26,7 +27,11 @@ const (
 	recordHeader  = 5
 	// recordRetry is the pause after a write of the record has failed. The server goes on meanwhile.
 	recordRetry = 10 * time.Second
+	// recordHungAfter is how long the log waits for a write of the record.
+	recordHungAfter = 5 * time.Second
 )
+
+var errRecordHung = errors.New("the disk does not finish a write")
 
 type record struct {
 	kept bool
@@ -72,6 +77,35 @@ func writeRecord(folder disk.FS, members *pb.Membership) error {
 		_, err := w.Write(b)
 		return err
 	})
+}
+
+func (d *Disk) recordMembers(members *pb.Membership) error {
+	write := func() error { return writeRecord(d.record, members) }
+	if d.patience == nil {
+		return write()
+	}
+	return d.patience(write)
+}
+
+// unlessHung does a write of the record, and fails if that hangs, or the last one still does.
+func (n *Node) unlessHung(write func() error) error {
+	if !n.recording.CompareAndSwap(false, true) {
+		return errRecordHung
+	}
+	ctx, cancel := clock.WithTimeout(n.ctx, n.config.Clock, recordHungAfter)
+	defer cancel()
+	written := make(chan error, 1)
+	n.group.Go(func() {
+		err := write()
+		n.recording.Store(false)
+		written <- err
+	})
+	select {
+	case err := <-written:
+		return err
+	case <-ctx.Done():
+		return errRecordHung
+	}
 }
 
 // open reads the record, and notes in the Core what it proves that a disk in doubt has lost. A read that fails proves

@@ -17,12 +17,9 @@ import (
 // a record that fails or hangs, so the copy can show that a disk has lost writes, but never that it is current.
 // See journal/witness-in-the-record.md.
 const (
-	ackedName      = "acknowledged"
-	ackedRetry     = 100 * time.Millisecond
-	ackedHungAfter = 5 * time.Second
+	ackedName  = "acknowledged"
+	ackedRetry = 100 * time.Millisecond
 )
-
-var errAckedHung = errors.New("the disk does not finish a write")
 
 // ackedFile is that copy. It has a goroutine of its own, so that the log's can stop waiting for it.
 type ackedFile struct {
@@ -114,16 +111,16 @@ func (n *Node) saveAcked(struct{}) {
 	}
 	for {
 		ended := false // it needs n.mu
-		watch := n.config.Clock.AfterFunc(ackedHungAfter, func() {
+		watch := n.config.Clock.AfterFunc(recordHungAfter, func() {
 			n.run(func(clock.Instant) {
 				if !ended {
-					report(errAckedHung)
+					report(errRecordHung)
 				}
 			})
 		})
 		err := a.save()
 		if a.tried.Fire(); !watch.Stop() {
-			err = cmp.Or(err, errAckedHung)
+			err = cmp.Or(err, errRecordHung)
 		}
 		if err != nil || a.failing.Load() {
 			n.run(func(clock.Instant) {

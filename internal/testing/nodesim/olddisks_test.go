@@ -233,3 +233,17 @@ func TestATokenThatWasGrantedTwiceSettlesNoAppendAsStored(t *testing.T) {
 		w.assert(errors.Is(err, driftproof.ErrOutcomeUnknown), "the first holder's append gave %v", err)
 	})
 }
+
+func TestTheMembersChangeWhileAllRecordsHang(t *testing.T) {
+	tellWith(t, func(s *setup) { s.Servers = 5 }, func(w *world, _ dice) {
+		leader, servers := w.leader(), w.cluster.serversNow()
+		for _, n := range servers {
+			w.locked(func() { n.record.syncDelay = 100 * time.Second })
+		}
+		w.must(w.putPool("new"), "making a pool")
+		w.sleep(10 * time.Second)
+		began := w.observer.Now()
+		w.must(w.cluster.connectTo(leader).Admin().RemoveMember(context.Background(), leader.id%5+1), "removing a server")
+		w.assert(w.observer.Now().Sub(began) < 20*time.Second, "the change waited for the records")
+	})
+}
