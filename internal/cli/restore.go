@@ -47,12 +47,12 @@ type restoreCmd struct {
 }
 
 func (restoreCmd) Help() string {
-	return `Makes a new cluster, with a new id, whose tokens are above any that the old one could have issued. Run it once, on one machine, and copy the folders to the servers. The backup is checked in full before anything is written. Stop the old cluster for good before the new one serves workers. With --server or --member, the restore is refused while an old server answers, and the default of --longest-lease is the limit of 1h.
+	return `Makes a new cluster, with a new id, whose tokens are above any that the old one could have issued. Run it once, on one machine, and copy the folders to the servers. The backup is checked in full before anything is written. Stop the old cluster for good before the new one serves workers. With --server or --member, the restore is refused while an old server answers. Without --longest-lease, the new cluster serves reads at once, but opens no session for an hour.
 
 Examples:
 
     driftproof restore --check monday.backup
-    driftproof restore monday.backup trial && driftproof dev --dir trial
+    driftproof restore monday.backup trial --longest-lease 0s && driftproof dev --dir trial
     driftproof restore monday.backup harborline2 --server db1,db2,db3,db4,db5 --gateway gw1,gw2 --keep-keys 2,5 --retention keep
     driftproof restore /mnt/backups large2 --backup 1-16798 --server db1,db2,db3 --storage-set st1,st2,st3 --storage-set st4,st5,st6`
 }
@@ -142,8 +142,7 @@ func (c restoreCmd) restore(a *app, b *backup.Backup, beside backup.Notes) error
 	if err := c.decideRules(a, b); err != nil || c.Check {
 		return err
 	}
-	replaces := len(c.Server)+len(c.Member) > 0
-	if replaces && !c.BesideOld {
+	if len(c.Server)+len(c.Member) > 0 && !c.BesideOld {
 		if err := a.checkOldStopped(b); err != nil {
 			return err
 		}
@@ -151,7 +150,7 @@ func (c restoreCmd) restore(a *app, b *backup.Backup, beside backup.Notes) error
 	if err := c.renew(a, b, beside); err != nil {
 		return err
 	}
-	if b.State.AwaitLeases(0, c.LongestLease); replaces && c.LongestLease == nil {
+	if b.State.AwaitLeases(0, c.LongestLease); c.LongestLease == nil {
 		b.State.AwaitAnyLease()
 	}
 	if b.State.OpensIn() > 0 {

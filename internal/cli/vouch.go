@@ -13,7 +13,7 @@ import (
 
 // leaseFlag is for the commands after which workers may still believe in leases that the log does not have.
 type leaseFlag struct {
-	LongestLease *time.Duration `env:"DRIFTPROOF_LONGEST_LEASE" placeholder:"DURATION" help:"The longest lease that a worker may still believe in, or 0s if all workers are stopped. No session opens until it has run out. The default is an hour, which no lease exceeds. If every server still has its witness, or the restore is for dev, it is the longest that is known."`
+	LongestLease *time.Duration `env:"DRIFTPROOF_LONGEST_LEASE" placeholder:"DURATION" help:"The longest lease that a worker may still believe in, or 0s if all workers are stopped. No session opens until it has run out. The default is an hour, which no lease exceeds. In a recovery in which every server still has its witness, it is the longest that is known."`
 }
 
 func (f leaseFlag) check() error {

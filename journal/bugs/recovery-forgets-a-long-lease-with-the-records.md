@@ -20,7 +20,7 @@ for the longest lease that there can be, as a restore does. The command and the 
 
 A record that is ahead of its data folder has not gone back with it, and we considered trusting that. But snapshots of two disks are seldom taken at one instant.
 
-A restore for `dev` still goes by the backup, since a rehearsal would otherwise wait an hour.
+A restore for `dev` [at first](restore-for-dev-forgets-a-long-lease.md) still went by the backup, so that a rehearsal would not wait an hour.
 
 ## Cost
 

@@ -42,7 +42,7 @@ func restoreWithKeys(t *testing.T, file string) cluster {
 	data, err := os.ReadFile(file)
 	file, dir := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "restored") // a restore leaves a record beside its file
 	check(t, errors.Join(err, os.WriteFile(file, data, 0o600)))
-	succeeds(t, command(nil, "restore", file, dir, "--port", fmt.Sprint(freePort(t)), "--keep-keys", "all", "--retention", "keep"))
+	succeeds(t, command(nil, "restore", file, dir, "--port", fmt.Sprint(freePort(t)), "--keep-keys", "all", "--retention", "keep", "--longest-lease", "10s"))
 	c := open(t, local.Config{Dir: dir})
 	c.Key = grownRootKey
 	check(t, c.Start(deadline(t)))

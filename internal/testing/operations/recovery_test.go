@@ -110,15 +110,16 @@ func TestARecoveryGrantsNothingWhileALostLeaseIsHeld(t *testing.T) {
 func TestARestoreGrantsNothingWhileAnOldLeaseIsHeld(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Servers: 1})
-	config := c.config()
+	config, file := c.config(), c.backup()
 	config.Lease = 15 * time.Second
 	old, err := dial(t, config).Acquire(deadline(t), "dock")
 	check(t, err)
 	dir := filepath.Join(t.TempDir(), "restored")
-	check(t, contains(succeeds(t, command(nil, "restore", c.backup(), dir, "--port", fmt.Sprint(freePort(t)))), "opens no session in its first 17s"))
+	check(t, contains(succeeds(t, command(nil, "restore", file, dir, "--port", fmt.Sprint(freePort(t)))), "opens no session in its first 1h"))
 	c.Servers[0].Kill()
 	restored := open(t, local.Config{Dir: dir})
 	check(t, restored.Start(deadline(t)))
+	check(t, restored.client().Admin().Reopen(deadline(t), config.Lease))
 	if _, err = restored.client().Acquire(deadline(t), "dock"); err != nil || old.Held() {
 		t.Errorf("the acquire gave %v, and the old lease is held: %v", err, old.Held())
 	}

@@ -187,7 +187,7 @@ func TestRestoreRevivesNoKey(t *testing.T) {
 
 	for keep, want := range map[string]string{"": "[]", "2": "[2]", "all": "[1 2 3]"} {
 		dir := filepath.Join(t.TempDir(), "new")
-		succeeds(t, command(nil, "restore", file, dir, "--port", fmt.Sprint(freePort(t)), "--keep-keys="+keep))
+		succeeds(t, command(nil, "restore", file, dir, "--port", fmt.Sprint(freePort(t)), "--keep-keys="+keep, "--longest-lease", "10s"))
 		c := open(t, local.Config{Dir: dir})
 		if c.Key = old.Key; keep != "all" {
 			secret, err := os.ReadFile(filepath.Join(dir, "admin.key"))
