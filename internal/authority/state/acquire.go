@@ -41,7 +41,7 @@ func (m *Machine) acquire(s *session, r *pb.AcquireRequest) error {
 		m.refuse(s, "", "", errTooManyShards(n))
 		return nil
 	}
-	if err := m.checkSurplus(s, len(r.GetShards())); err != nil {
+	if err := m.checkSurplus(s, r); err != nil {
 		return err
 	}
 	if m.awaitsRollCall(s, r) {
@@ -181,7 +181,7 @@ func (m *Machine) release(s *session, r *pb.ReleaseRequest) error {
 		m.refuse(s, "", "", errTooManyShards(n))
 		return nil
 	}
-	if err := m.checkSurplus(s, min(len(r.GetWithdraw()), s.places)+min(len(r.GetLeases()), len(s.log.changes))); err != nil {
+	if err := m.checkSurplus(s, r); err != nil {
 		return err
 	}
 	for i, name := range r.GetWithdraw() {

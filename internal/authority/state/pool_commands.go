@@ -202,7 +202,7 @@ func (m *Machine) joinPool(s *session, r *pb.JoinPoolRequest) error {
 		m.refuse(s, "", r.GetPool(), err)
 		return nil
 	}
-	if err := m.checkSurplus(s, one(!r.GetLeave())*maxChanges); err != nil {
+	if err := m.checkSurplus(s, r); err != nil {
 		return err
 	}
 	h := s.holdingIn(p)

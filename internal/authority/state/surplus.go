@@ -1,9 +1,12 @@
 package state
 
-import "github.com/driftproof/driftproof/internal/pb"
+import (
+	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/pb"
+)
 
 // A session's surplus is how many more unapplied changes it has than shards. The limit on shards bounds the rest, so a fleet
-// may be granted any number at once. From version 6 on, the surplus of all the sessions of a key is bounded.
+// may be granted any number at once. The surplus of all the sessions of a key is bounded.
 const (
 	// From roomySurplus on, a session with any surplus must apply its changes before it asks for more.
 	// From maxSurplus on, the others may add only fewChanges at a time, which take less memory than a session does.
@@ -11,8 +14,9 @@ const (
 	fewChanges               = 4
 )
 
-func (s *session) surplus() int {
-	n := len(s.log.changes)
+func (s *session) surplus() int { return s.surplusOf(len(s.log.changes)) }
+
+func (s *session) surplusOf(n int) int {
 	for i := 0; n > 0 && i < len(s.holdings); i++ {
 		n -= len(s.holdings[i].shards)
 	}
@@ -29,16 +33,44 @@ func (ss *sessionTable) countSurplus(s *session) {
 	}
 }
 
-// checkSurplus comes before a request that may add so much to a session's surplus.
-func (m *Machine) checkSurplus(s *session, adds int) error {
-	if !m.has(boundedSurplus) || adds == 0 {
+// mayAdd returns the most that a request can add to the session's surplus.
+func (s *session) mayAdd(r countedRequest) int {
+	switch r := r.(type) {
+	case *pb.AcquireRequest:
+		return len(r.GetShards())
+	case *pb.ReleaseRequest:
+		return min(len(r.GetWithdraw()), s.places) + min(len(r.GetLeases()), len(s.log.changes))
+	case *pb.JoinPoolRequest:
+		return one(!r.GetLeave()) * maxChanges
+	}
+	return 0
+}
+
+// checkSurplus comes before a request is applied.
+func (m *Machine) checkSurplus(s *session, r countedRequest) error {
+	if !m.has(boundedSurplus) {
 		return nil
 	}
-	switch m.countSurplus(s); {
-	case m.surplus[s.key] >= roomySurplus && s.countedSurplus > 0:
+	return m.judgeSurplus(s, s.surplus(), s.mayAdd(r))
+}
+
+// ScreenSurplus is checkSurplus for a request that has yet to be logged. It changes nothing, and leaves other faults to apply.
+func (m *Machine) ScreenSurplus(req *pb.Request) error {
+	for _, r := range []countedRequest{req.GetAcquire(), req.GetRelease(), req.GetJoinPool()} {
+		if s := m.bySecret[wire.Secret(r.GetSession().GetSecret())]; s != nil && !s.barred && r.GetCounter() > s.counter {
+			unapplied := s.log.version() - min(r.GetHave(), s.log.version())
+			return m.judgeSurplus(s, s.surplusOf(int(min(unapplied, uint64(len(s.log.changes))))), s.mayAdd(r))
+		}
+	}
+	return nil
+}
+
+func (m *Machine) judgeSurplus(s *session, own, adds int) error {
+	switch all := m.surplus[s.key] - s.countedSurplus + own; {
+	case all >= roomySurplus && own > 0 && adds > 0:
 		return errUnapplied(s)
-	case m.surplus[s.key] >= maxSurplus && adds > fewChanges:
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "other sessions of this key have left %d changes unapplied: stop the client that opened them, or revoke the key", m.surplus[s.key])
+	case all >= maxSurplus && adds > fewChanges:
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "other sessions of this key have left %d changes unapplied: stop the client that opened them, or revoke the key", all)
 	}
 	return nil
 }

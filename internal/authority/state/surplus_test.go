@@ -7,8 +7,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 func TestUnappliedChangesOfAKeyAreBounded(t *testing.T) {
@@ -56,16 +54,4 @@ func TestUnappliedChangesOfAKeyAreBounded(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A server of 0.5.0 would accept what a later one refused, so the bound cannot begin before version 6.
-func TestKnownBugUnappliedChangesAreUnboundedAtVersion5(t *testing.T) {
-	r, same := newRig(t), slices.Repeat([]string{"held"}, wire.MaxShardsPerCall)
-	r.m.BeginAt(version.V5)
-	var refusal *pb.Error
-	for secret := uint64(1); refusal == nil && secret <= 2+1<<20/wire.MaxShardsPerCall; secret++ {
-		s := r.must(&pb.OpenSessionRequest{Secret: secret, LeaseMs: 10_000}).GetUpdate().GetSession()
-		refusal = r.do(request(&pb.AcquireRequest{Session: s, Counter: 1, Shards: same}))[0].GetError()
-	}
-	knownbug.Expect(t, refusal == nil, "one key can leave a million changes unapplied at version 5")
 }
