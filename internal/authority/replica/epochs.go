@@ -69,14 +69,30 @@ func (r *Replica) firstEpoch(term uint64) [][]byte {
 	return nil
 }
 
-// raiseForEpochs returns the entry that comes before a recovery or a halt, since no earlier version has either.
-func (r *Replica) raiseForEpochs() []byte {
-	return r.ownCommand(&pb.Request{Body: &pb.Request_SetVersion{SetVersion: &pb.ClusterVersion{Version: version.V5, Release: r.versions().Program.Release}}})
+// raiseForEpochs returns the entry that comes before a halt, since no earlier version has one.
+func (r *Replica) raiseForEpochs() []byte { return r.raiseTo(version.V5) }
+
+func (r *Replica) raiseTo(v uint32) []byte {
+	return r.ownCommand(&pb.Request{Body: &pb.Request_SetVersion{SetVersion: &pb.ClusterVersion{Version: v, Release: r.versions().Program.Release}}})
+}
+
+// recoveryVersion is the first that keeps readers, producers and trims from passing a recovery unaware.
+const recoveryVersion = version.V6
+
+// checkReleases refuses a vouch beside a server that could lead the recovery at an earlier version.
+func checkReleases(others []keyCheck) error {
+	for _, v := range others {
+		if v.answered && v.GetNewestVersion() < recoveryVersion {
+			return pb.Errorf(pb.Code_CODE_REFUSED, "server %d does not say that it supports version %d, to which a recovery takes the cluster: "+
+				"start it on this release, and vouch again", v.member.GetId(), recoveryVersion)
+		}
+	}
+	return nil
 }
 
 // BeginEpoch implements consensus.App.
 func (a app) BeginEpoch(h *pb.History) [][]byte {
-	return [][]byte{a.raiseForEpochs(), a.ownCommand(&pb.Request{Body: &pb.Request_BeginEpoch{BeginEpoch: h}})}
+	return [][]byte{a.raiseTo(recoveryVersion), a.ownCommand(&pb.Request{Body: &pb.Request_BeginEpoch{BeginEpoch: h}})}
 }
 
 // Epochs implements consensus.App.

@@ -39,7 +39,7 @@ func (a asked) vouch(stamp uint64, options *pb.VouchOptions) error {
 		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d has restarted since the vouch was given: check its disk, and vouch again", a.cfg.ID)
 	}
 	others := a.askKeyChecks()
-	if err := a.checkVouch(options, others); err != nil {
+	if err := cmp.Or(a.checkVouch(options, others), checkReleases(others)); err != nil {
 		return err
 	}
 	wanted := a.recoveryFor(options, others)
