@@ -68,9 +68,12 @@ func (c Chain) Keeps(id, index uint64) bool {
 // UnmarkedEnd returns the last index that a read with no mark may resume after. It reports false if there is no such bound.
 func (c Chain) UnmarkedEnd() (index uint64, bounded bool) {
 	index = math.MaxUint64
-	for _, e := range c {
+	for i, e := range c {
 		if IsRecovery(e) {
 			index, bounded = min(index, e.GetFork()), true
+		}
+		if e.GetForkIsGuess() {
+			index = min(index, c[:i].Last().GetFork())
 		}
 	}
 	return index, bounded
@@ -110,6 +113,7 @@ func (c Chain) With(e *pb.Epoch) Chain {
 		third := proto.CloneOf(c[2])
 		third.Fork, third.Term = min(third.GetFork(), c[1].GetFork()), min(third.GetTerm(), c[1].GetTerm())
 		third.Committed = min(third.GetCommitted(), c[1].GetCommitted())
+		third.ForkIsGuess = third.GetForkIsGuess() || c[1].GetForkIsGuess()
 		c = slices.Replace(c, 1, 3, third)
 	}
 	return c

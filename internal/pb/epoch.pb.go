@@ -40,7 +40,9 @@ type Epoch struct {
 	// The last index that its first leader knew to be committed. The entries from there to the fork may differ from those that were.
 	Committed uint64 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"`
 	// Only the state has this: the epoch follows a recovery or a restore, so a read that resumes past its fork must give a mark.
-	NeedsMarks    bool `protobuf:"varint,8,opt,name=needs_marks,json=needsMarks,proto3" json:"needs_marks,omitempty"`
+	NeedsMarks bool `protobuf:"varint,8,opt,name=needs_marks,json=needsMarks,proto3" json:"needs_marks,omitempty"`
+	// Only the state has this: the epoch follows a halt that could not tell where the logs had parted, which may be before the fork.
+	ForkIsGuess   bool `protobuf:"varint,9,opt,name=fork_is_guess,json=forkIsGuess,proto3" json:"fork_is_guess,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *Epoch) GetCommitted() uint64 {
 func (x *Epoch) GetNeedsMarks() bool {
 	if x != nil {
 		return x.NeedsMarks
+	}
+	return false
+}
+
+func (x *Epoch) GetForkIsGuess() bool {
+	if x != nil {
+		return x.ForkIsGuess
 	}
 	return false
 }
@@ -510,7 +519,7 @@ var File_driftproof_internal_epoch_proto protoreflect.FileDescriptor
 
 const file_driftproof_internal_epoch_proto_rawDesc = "" +
 	"\n" +
-	"\x1fdriftproof/internal/epoch.proto\x12\x13driftproof.internal\"\xcf\x01\n" +
+	"\x1fdriftproof/internal/epoch.proto\x12\x13driftproof.internal\"\xf3\x01\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12\x14\n" +
@@ -521,7 +530,8 @@ const file_driftproof_internal_epoch_proto_rawDesc = "" +
 	"tokenFloor\x12\x1c\n" +
 	"\tcommitted\x18\a \x01(\x04R\tcommitted\x12\x1f\n" +
 	"\vneeds_marks\x18\b \x01(\bR\n" +
-	"needsMarks\"\xec\x02\n" +
+	"needsMarks\x12\"\n" +
+	"\rfork_is_guess\x18\t \x01(\bR\vforkIsGuess\"\xec\x02\n" +
 	"\bRecovery\x12\x18\n" +
 	"\avouches\x18\x01 \x03(\x06R\avouches\x12\x1f\n" +
 	"\vtoken_floor\x18\x02 \x01(\x04R\n" +

@@ -77,6 +77,8 @@ func (m *Machine) beginEpoch(h *pb.History) {
 			e.TokenFloor, e.NeedsMarks = uint64(m.recoveryFloor), m.has(runningSums)
 			if m.halt != nil {
 				e.Fork, e.Committed = min(e.Fork, m.halt.GetFork()), min(e.Committed, m.halt.GetFork())
+				_, known := m.lineage.lastWith(m.halt.GetSeen().GetLineage())
+				e.ForkIsGuess = !known && m.has(markedReads)
 			}
 			m.epochs = m.epochs.With(e)
 		}

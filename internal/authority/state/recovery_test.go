@@ -56,3 +56,26 @@ func TestASkipFromBeforeARecoveryIsNotToBeSentAgain(t *testing.T) {
 		t.Errorf("the answer is %v", failure)
 	}
 }
+
+func TestAGuessedForkLetsNoUnmarkedReadPass(t *testing.T) {
+	for _, guessed := range []bool{false, true} {
+		r := newRigWithEpoch(t)
+		r.must(&pb.ClusterVersion{Version: version.V6})
+		var seen *pb.LogMark
+		for term := range uint64(3) {
+			r.m.NoteTerm(r.m.index+1, term+5)
+			r.must(&pb.PoolSpec{Name: "p", Shards: 1})
+			if term == 0 {
+				seen = r.m.Mark()
+			}
+		}
+		if seen.Index += 100; guessed {
+			seen.Lineage++
+		}
+		r.m.haltFor(&pb.Halt{Seen: seen})
+		r.recover(nil)
+		if fork, _ := r.m.Log().UnmarkedEnd(); guessed != (fork <= r.m.epochs[0].GetFork()) {
+			t.Errorf("a read may resume after entry %d, and the fork is a guess: %v", fork, guessed)
+		}
+	}
+}
