@@ -1,6 +1,7 @@
 package driftproof
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,10 +22,13 @@ import (
 type Admin struct {
 	client  *Client
 	anyZone bool
+	// recoveryFloor names the last recovery before Client.Admin, or is nil if the door was too old to say.
+	recoveryFloor *uint64
 }
 
-// Admin returns the calls of operators.
-func (c *Client) Admin() Admin { return Admin{client: c} }
+// Admin returns the calls of operators. After a recovery, which may give numbers to other events, an Admin from before it gets ErrRefused
+// from Trim, SkipEvent and a Seek to a cursor. So get a new one each time, before you learn the number.
+func (c *Client) Admin() Admin { return Admin{client: c, recoveryFloor: c.finder.RecoveryFloor()} }
 
 func (a Admin) do(ctx context.Context, r *pb.Request) error {
 	_, err := a.command(ctx, r)
@@ -332,10 +336,14 @@ func ceilMillis(d time.Duration) int64 {
 // command sends an administrative command. Every copy that reaches a door carries a stamp that was
 // taken during this call, so none can undo a command that begins after the call has returned.
 func (a Admin) command(ctx context.Context, r *pb.Request) (*pb.Response, error) {
+	began := cmp.Or(a.recoveryFloor, a.client.finder.RecoveryFloor())
 	for {
 		reply, err := a.client.call(ctx, wire.StampRequestFor(r), 0)
 		if err != nil {
 			return nil, err
+		}
+		if wire.NamesNumber(r) && began != nil && reply.GetRecoveryFloor() > *began {
+			return nil, public(wire.Lapsed())
 		}
 		stamped := proto.CloneOf(r)
 		stamped.Stamp = reply.GetStamp().GetStamp()

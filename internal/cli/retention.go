@@ -27,6 +27,7 @@ Example:
 
 func (c trimCmd) Run(a *app) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
+		admin := client.Admin() // from before any recovery that the description waits for
 		s, err := client.Describe(ctx, c.Shard)
 		before := driftproof.Seq(c.Before)
 		switch {
@@ -37,7 +38,7 @@ func (c trimCmd) Run(a *app) error {
 		case before > s.Next:
 			return fmt.Errorf("--before %d is past the end of %q, which keeps %s; to delete all of it, use --all", before, c.Shard, kept(s))
 		}
-		if s, err = client.Admin().Trim(ctx, c.Shard, before); err == nil {
+		if s, err = admin.Trim(ctx, c.Shard, before); err == nil {
 			a.out.printf("%s now keeps %s.\n", c.Shard, kept(s))
 			noteGroupsOf(ctx, client, c.Shard)
 		}

@@ -124,7 +124,8 @@ func (c poolSeekCmd) Run(a *app) error {
 		return &exitError{exitUsage, errors.New("the cursor is empty: to clear it, use --start")}
 	}
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		if info, err := client.Admin().Pool(ctx, c.Name); info.Group != nil {
+		admin := client.Admin() // from before any recovery that the lookups wait for
+		if info, err := admin.Pool(ctx, c.Name); info.Group != nil {
 			return fmt.Errorf("%q is a consumer group: see `driftproof group seek`", c.Name)
 		} else if err != nil && !errors.Is(err, driftproof.ErrNotFound) {
 			return err
@@ -133,7 +134,7 @@ func (c poolSeekCmd) Run(a *app) error {
 		if err != nil {
 			return err
 		}
-		if err = client.Admin().Seek(ctx, c.Name, driftproof.SeekOptions{Start: c.Start, Cursor: cursor}); err == nil {
+		if err = admin.Seek(ctx, c.Name, driftproof.SeekOptions{Start: c.Start, Cursor: cursor}); err == nil {
 			a.out.printf("Moved the cursor of %s from %s to %s.\n", c.Name, strconv.Quote(string(old.Cursor)), strconv.Quote(string(cursor)))
 		}
 		return err

@@ -97,16 +97,17 @@ type Door struct {
 	load     load
 	lastCall atomic.Uint64 // numbers the calls that come without an id
 
-	mu        sync.Mutex
-	conns     map[*conn]struct{}
-	overflow  []*conn   // those of conns that came while the door was full, oldest first
-	keyless   list.List // those of the others that have shown no key, oldest first
-	standbys  list.List // those that their clients have yet to use, likewise
-	places    keyPlaces
-	welcome   *pb.Welcome
-	slowDoors []string
-	slowFor   time.Duration // how long this door has been among them
-	untold    []*conn       // those that have yet to be sent the latest welcome
+	mu            sync.Mutex
+	conns         map[*conn]struct{}
+	overflow      []*conn   // those of conns that came while the door was full, oldest first
+	keyless       list.List // those of the others that have shown no key, oldest first
+	standbys      list.List // those that their clients have yet to use, likewise
+	places        keyPlaces
+	welcome       *pb.Welcome
+	recoveryFloor uint64 // as in a Welcome
+	slowDoors     []string
+	slowFor       time.Duration // how long this door has been among them
+	untold        []*conn       // those that have yet to be sent the latest welcome
 	// toldSpreadMs is the least spread that a client may have been told last.
 	toldSpreadMs uint32
 	calledSlow   atomic.Bool   // by the leader
@@ -129,7 +130,7 @@ func Start(cfg Config) *Door {
 	d.poller = socket.NewPoller(socket.PollerConfig{Period: bundler.RoundPeriod, AfterRound: d.bundler.SendDue})
 	d.keys, d.claims.Claims = &keys{door: d}, remote.NewClaims(cfg.Net, cfg.Clock)
 	d.announce(&pb.Topology{Members: cfg.Seeds})
-	d.upstream.Start(cfg.Seeds, upstream.Events{Topology: d.learnPassSecrets, Members: d.announce, Leader: d.onLeader, Epoch: d.onEpoch,
+	d.upstream.Start(cfg.Seeds, upstream.Events{Topology: d.onAnyTopology, Members: d.announce, Leader: d.onLeader, Epoch: d.onEpoch,
 		Notices: d.sessions.notify, Shed: d.shed})
 	d.tasks.Go(func() { clock.Every(d.ctx, cfg.Clock, beat, d.onBeat) })
 	return d
@@ -182,6 +183,11 @@ func (d *Door) Close() {
 	d.tasks.Wait()
 	d.upstream.Wait()
 	d.poller.Close()
+}
+
+func (d *Door) onAnyTopology(t *pb.Topology) {
+	d.learnPassSecrets(t)
+	d.noteRecovery(t.GetEpochs())
 }
 
 func (d *Door) onLeader(t *pb.Topology) {

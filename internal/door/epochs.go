@@ -3,6 +3,7 @@ package door
 import (
 	"context"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -22,6 +23,17 @@ func (d *Door) onEpoch(lost bool) {
 		if chain.FoundedAfter(c.founding.Load()) { // it came before the door could tell
 			_ = c.raw.Close()
 		}
+	}
+}
+
+// noteRecovery tells clients of the latest recovery that any server has applied. It needs no leader, since a client that comes during an outage must know which history it began in.
+func (d *Door) noteRecovery(chain epoch.Chain) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if floor := chain.Last().GetTokenFloor(); floor > d.recoveryFloor {
+		d.recoveryFloor = floor
+		d.tellAll()
+		d.tellSome(len(d.untold)) // before any answer of the new epoch
 	}
 }
 

@@ -119,6 +119,8 @@ type Welcome struct {
 	MoveTo string `protobuf:"bytes,9,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	// The cluster's first epoch, which tells it from one that is founded again under its id. It is 0 while the door knows of none.
 	Founding uint64 `protobuf:"fixed64,10,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The token floor of the latest recovery that the door has heard of, or 0. A door of an earlier release than 6 gives none.
+	RecoveryFloor *uint64 `protobuf:"varint,70,opt,name=recovery_floor,json=recoveryFloor,proto3,oneof" json:"recovery_floor,omitempty"`
 	// The zone of each of `doors` and `servers` that has one.
 	Zones map[string]string `protobuf:"bytes,40,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The cluster's version. A door of an earlier release than 5 gives none.
@@ -226,6 +228,13 @@ func (x *Welcome) GetMoveTo() string {
 func (x *Welcome) GetFounding() uint64 {
 	if x != nil {
 		return x.Founding
+	}
+	return 0
+}
+
+func (x *Welcome) GetRecoveryFloor() uint64 {
+	if x != nil && x.RecoveryFloor != nil {
+		return *x.RecoveryFloor
 	}
 	return 0
 }
@@ -1657,7 +1666,9 @@ type Response struct {
 	// Numbers the pages of a push from 1. The call goes on until a reply without it, which then only means "ask again".
 	Pushed uint64 `protobuf:"varint,98,opt,name=pushed,proto3" json:"pushed,omitempty"`
 	// What such a page counts for against Request.push_bytes.
-	PushedBytes   uint32 `protobuf:"varint,99,opt,name=pushed_bytes,json=pushedBytes,proto3" json:"pushed_bytes,omitempty"`
+	PushedBytes uint32 `protobuf:"varint,99,opt,name=pushed_bytes,json=pushedBytes,proto3" json:"pushed_bytes,omitempty"`
+	// With a stamp from the log: the token floor of the last recovery before it, or 0.
+	RecoveryFloor uint64 `protobuf:"varint,61,opt,name=recovery_floor,json=recoveryFloor,proto3" json:"recovery_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1937,6 +1948,13 @@ func (x *Response) GetPushed() uint64 {
 func (x *Response) GetPushedBytes() uint32 {
 	if x != nil {
 		return x.PushedBytes
+	}
+	return 0
+}
+
+func (x *Response) GetRecoveryFloor() uint64 {
+	if x != nil {
+		return x.RecoveryFloor
 	}
 	return 0
 }
@@ -4255,7 +4273,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\x06R\bfounding\x12\x18\n" +
-	"\astandby\x18\x04 \x01(\bR\astandby\"\xf4\x03\n" +
+	"\astandby\x18\x04 \x01(\bR\astandby\"\xb3\x04\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05doors\x18\x02 \x03(\tR\x05doors\x12\x18\n" +
@@ -4267,7 +4285,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\tslot_sets\x18\b \x01(\fR\bslotSets\x12\x17\n" +
 	"\amove_to\x18\t \x01(\tR\x06moveTo\x12\x1a\n" +
 	"\bfounding\x18\n" +
-	" \x01(\x06R\bfounding\x12=\n" +
+	" \x01(\x06R\bfounding\x12*\n" +
+	"\x0erecovery_floor\x18F \x01(\x04H\x00R\rrecoveryFloor\x88\x01\x01\x12=\n" +
 	"\x05zones\x18( \x03(\v2'.driftproof.internal.Welcome.ZonesEntryR\x05zones\x12\x18\n" +
 	"\aversion\x18* \x01(\rR\aversion\x12\x1f\n" +
 	"\vno_standbys\x18+ \x01(\bR\n" +
@@ -4276,7 +4295,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x11\n" +
+	"\x0f_recovery_floor\"@\n" +
 	"\x04Shed\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xd2%\n" +
@@ -4389,8 +4409,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompare\x12\x19\n" +
 	"\x06screen\x18\x84\x01 \x01(\fH\x00R\x06screen\x12&\n" +
 	"\rconfirm_epoch\x18\xfa\x01 \x01(\x06H\x00R\fconfirmEpochB\x06\n" +
-	"\x04body\"\xfa\n" +
-	"\n" +
+	"\x04body\"\xa1\v\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -4420,7 +4439,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06credit\x18\x0e \x01(\fR\x06credit\x129\n" +
 	"\x06packed\x18\\ \x01(\v2!.driftproof.internal.PackedEventsR\x06packed\x12\x16\n" +
 	"\x06pushed\x18b \x01(\x04R\x06pushed\x12!\n" +
-	"\fpushed_bytes\x18c \x01(\rR\vpushedBytesB\x06\n" +
+	"\fpushed_bytes\x18c \x01(\rR\vpushedBytes\x12%\n" +
+	"\x0erecovery_floor\x18= \x01(\x04R\rrecoveryFloorB\x06\n" +
 	"\x04body\"D\n" +
 	"\x10FindInboxRequest\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x1a\n" +
@@ -4854,6 +4874,7 @@ func file_driftproof_internal_protocol_proto_init() {
 	file_driftproof_internal_pools_proto_init()
 	file_driftproof_internal_sets_proto_init()
 	file_driftproof_v1_driftproof_proto_init()
+	file_driftproof_internal_protocol_proto_msgTypes[1].OneofWrappers = []any{}
 	file_driftproof_internal_protocol_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_OpenSession)(nil),
 		(*Request_Renew)(nil),

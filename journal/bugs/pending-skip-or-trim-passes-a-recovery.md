@@ -14,7 +14,7 @@ The rule did not count a skip among the commands that name a number.
 
 ## Fix
 
-It does now. The same test held up a trim before it had taken any stamp, and that still runs in the new history. Taking the epoch earlier would only move that window, since a command can be paused before its first message, and then cannot be told from a new one.
+It does now. The same test held up a trim before it had taken any stamp, and we first thought that this could not be helped. It [could](trim-held-up-before-its-stamp-passes-a-recovery.md).
 
 ## Cost
 

@@ -57,6 +57,19 @@ func TestASkipFromBeforeARecoveryIsNotToBeSentAgain(t *testing.T) {
 	}
 }
 
+func TestATrimNeedsItsCallersStampAfterARecovery(t *testing.T) {
+	r := newRigWithEpoch(t)
+	r.must(&pb.ClusterVersion{Version: version.V6})
+	r.must(&pb.PoolSpec{Name: "p", Shards: 1})
+	for _, want := range []pb.Code{pb.Code_CODE_UNSPECIFIED, pb.Code_CODE_REFUSED} {
+		trim := r.stamped(&pb.TrimRequest{Shard: "p/0", Before: 1})
+		if trim.StampedByDoor = true; r.do(trim)[0].GetError().GetCode() != want {
+			t.Errorf("the answer is not %v", want)
+		}
+		r.recover(nil)
+	}
+}
+
 func TestAGuessedForkLetsNoUnmarkedReadPass(t *testing.T) {
 	for _, guessed := range []bool{false, true} {
 		r := newRigWithEpoch(t)

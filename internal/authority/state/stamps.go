@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -73,7 +74,7 @@ func (m *Machine) takeStamp(key uint64) (*pb.Response, error) {
 		return nil, err
 	}
 	m.stamps.issued++
-	return &pb.Response{Body: &pb.Response_Stamp{Stamp: &pb.StampResponse{Stamp: m.stamps.issued}}}, nil
+	return &pb.Response{Body: &pb.Response_Stamp{Stamp: &pb.StampResponse{Stamp: m.stamps.issued}}, RecoveryFloor: m.epochs.Last().GetTokenFloor()}, nil
 }
 
 // adminCommand is an administrative command, as far as its order is concerned.
@@ -133,8 +134,12 @@ func (m *Machine) inOrder(r *pb.Request, c adminCommand) (*pb.Response, error) {
 		return nil, err
 	}
 	// A client answers superseded with a new stamp, but these commands' numbers may now belong to other events.
-	if numbered := r.GetTrim() != nil || len(r.GetSeek().GetCursor()) > 0 || r.GetSkip().GetEvent() != nil; numbered && m.has(lapsedTrims) && stamp <= m.epochs.Last().GetTokenFloor() {
-		return nil, refused("the cluster has been recovered since this command was given, and it may or may not have taken effect: check the stream's events before you repeat it")
+	if floor := m.epochs.Last().GetTokenFloor(); floor != 0 && wire.NamesNumber(r) && m.has(lapsedTrims) {
+		if stamp <= floor {
+			return nil, wire.Lapsed()
+		} else if r.GetStampedByDoor() {
+			return nil, needsStamp("a recovery may have given this command's number to another event")
+		}
 	}
 	if !m.has(strictStamps) {
 		c.follows, c.marks, c.content = nil, nil, nil

@@ -44,8 +44,9 @@ type Config struct {
 
 // Finder remembers a cluster's doors. It is safe for concurrent use.
 type Finder struct {
-	config  Config
-	version atomic.Uint32 // the highest that a door has told
+	config        Config
+	version       atomic.Uint32          // the highest that a door has told
+	recoveryFloor atomic.Pointer[uint64] // the same, or nil
 
 	mu       sync.Mutex
 	cluster  string
@@ -93,6 +94,9 @@ func (f *Finder) Cluster() string {
 // Version returns the cluster's version, as far as it is known.
 func (f *Finder) Version() uint8 { return wire.ClusterVersion(f.version.Load()) }
 
+// RecoveryFloor names the latest recovery that a door has told of. It is 0 if there was none, and nil if no door has said.
+func (f *Finder) RecoveryFloor() *uint64 { return f.recoveryFloor.Load() }
+
 func (f *Finder) hello(standby bool) *pb.Hello {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -114,6 +118,9 @@ func (f *Finder) Learn(c *Conn, w *pb.Welcome, active bool) {
 func (f *Finder) learn(w *pb.Welcome, now clock.Instant) {
 	f.cluster, f.founding = cmp.Or(f.cluster, w.Cluster), cmp.Or(w.Founding, f.founding)
 	f.version.Store(max(f.version.Load(), w.Version))
+	if known := f.RecoveryFloor(); known == nil || *known < w.GetRecoveryFloor() {
+		f.recoveryFloor.Store(w.RecoveryFloor)
+	}
 	f.plan.learn(w, now)
 	if slices.Contains(f.plan.listed, w.Self) { // any other does not know yet how many have fled to it
 		f.plan.spread = 0

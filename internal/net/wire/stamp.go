@@ -13,6 +13,16 @@ func IsStamped(r *pb.Request) bool {
 	return false
 }
 
+// NamesNumber reports whether a command names an event by its number, which a recovery may give to another.
+func NamesNumber(r *pb.Request) bool {
+	return r.GetTrim() != nil || len(r.GetSeek().GetCursor()) > 0 || r.GetSkip().GetEvent() != nil
+}
+
+// Lapsed refuses such a command if it is from before a recovery.
+func Lapsed() error {
+	return pb.Errorf(pb.Code_CODE_REFUSED, "the cluster has been recovered since this command was given, and it may or may not have taken effect: check the stream's events before you repeat it")
+}
+
 // IsVouch reports whether a request is a vouch.
 func IsVouch(r *pb.Request) bool { return r.GetMember().GetAction() == pb.MemberRequest_ACTION_VOUCH }
 
