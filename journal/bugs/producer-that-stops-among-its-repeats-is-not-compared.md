@@ -20,6 +20,9 @@ The publish of `X` itself is still confirmed, so this stays a known issue. It ca
 is confirmed. To judge `X` alone the inbox needs a checksum for each number. In the state that has no bound, and beside the events it would change the format of runs and go with
 each trim. Refusing repeats that cannot be compared would end going on after a crash. A producer that begins after 1 is not reported, since repeating one old call is its ordinary use.
 
+That refusal was tried later, in `inbox.Skip`. It stopped correct programs: `TestALaterProcessGoesOnUnderAProducersID` and `AllRepeatedEventsAreCompared` failed, and so did seed 4 of the simulation.
+Their only way on would be `Resume`, which compares nothing at all. Reading the stored events back fails too, since they may have been trimmed, and do not name their producer.
+
 ## Cost
 
 A program that is stopped while it replays the right events gets this error too.
