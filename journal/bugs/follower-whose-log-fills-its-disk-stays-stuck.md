@@ -32,6 +32,9 @@ Cutting windows early had been tried before, and failed. Resetting the log from 
 
 The trial passed with the first of these fixes, and fails with all of them. The follower then has no lag, but its disk of 380 MiB cannot hold two whole segments beside the reserve, so the status stays degraded. That depends on where in a segment the log ends. It is a known issue, and the trial is kept under a new name.
 
+Giving back the prepared segments too would cure that, and was rejected without being built. A disk that another program fills slowly passes through the same state, and
+its log would then have no blocks left for renewals.
+
 The test first had 3 MiB of room and 150 events. It was eased to 4 MiB and 140 after it failed, which hid [four more causes](follower-with-less-room-than-one-write-stays-stuck.md).
 
 ## Cost

@@ -30,6 +30,10 @@ path of every entry, so it was not kept.
 
 A fix probably needs the bursts and also a way to send an entry only once, such as storing large bundles of set 0 beside the log.
 
+The trial's control, at 2 Mbit/s, is unsteady too. With ten run at once, it took 85, 113, 132, 166 and over 170 s before doors
+[relayed renewals](short-lease-ends-before-a-cut-off-leader-hands-over.md) and elections followed the present round trip. It took 67, 77, 106, 154 and 160 s afterward, and
+over 170 s in one separate run. Those two fixes do not cure the fault at 1 Mbit/s.
+
 ## Cost
 
 None, since nothing was kept.

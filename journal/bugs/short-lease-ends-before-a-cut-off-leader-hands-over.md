@@ -29,3 +29,4 @@ twice. The other three clients judge a door by its probes, and are unchanged.
 ## Test
 
 `TestAShortLeaseOutlastsItsGatewaysCutFromTheLeader` in `internal/testing/nodesim`, and `TestACutOffDoorRelaysEachRenewalOnce` in `internal/door/upstream`.
+On real processes, a lease of 2 s outlasted the cut in two runs of two, and its append was confirmed after 4.5 s.
