@@ -52,9 +52,10 @@ func (a *ackedFile) save() error {
 		}
 	}
 	latest := a.latest.Load()
-	if _, err := a.file.WriteAt(latest.code(), 0); err != nil {
-		return err
-	} else if err := a.file.Sync(); err != nil {
+	_, err := a.file.WriteAt(latest.code(), 0)
+	if err = cmp.Or(err, a.file.Sync()); err != nil {
+		_ = a.file.Close() // its disk may be mounted anew
+		a.file = nil
 		return err
 	}
 	a.saved.Store(latest)

@@ -16,6 +16,7 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
+	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 // A recovery must outdo the tokens and outwait the leases of a history that it may not have. So a server keeps the latest
@@ -142,20 +143,28 @@ func (r *Replica) recalledForVouch() *pb.Recovery {
 	return epoch.Merge(r.recalled(), new(pb.Recovery)) // which leaves out what is only for the files
 }
 
+// keepRemembered writes each copy in a goroutine of its own, so that a record that hangs keeps nothing out of the witness.
 func (r *Replica) keepRemembered() {
-	for r.epochs.unsaved.Wait(r.ctx) {
-		remembered := r.epochs.remembered.Load()
-		if remembered == nil {
+	unrecorded := wake.NewBell()
+	if r.cfg.Record != nil {
+		r.tasks.Go(func() { r.keepCopy(r.cfg.Record, unrecorded, r.epochs.remembered.Load) })
+	}
+	r.keepCopy(r.cfg.Witness, r.epochs.unsaved, func() *pb.Recovery {
+		unrecorded.Ring()
+		return r.recalled()
+	})
+}
+
+func (r *Replica) keepCopy(folder disk.FS, unsaved wake.Bell, latest func() *pb.Recovery) {
+	for unsaved.Wait(r.ctx) {
+		memory := latest()
+		if memory == nil {
 			continue
 		}
-		err := writeRemembered(r.cfg.Witness, r.recalled())
-		if r.cfg.Record != nil {
-			err = errors.Join(err, writeRemembered(r.cfg.Record, remembered))
-		}
-		if err != nil {
+		if err := writeRemembered(folder, memory); err != nil {
 			r.cfg.Logger.Error("cannot write the record of tokens and leases", "err", err)
 			_ = clock.Sleep(r.ctx, r.cfg.Clock, rememberRetry)
-			r.epochs.unsaved.Ring()
+			unsaved.Ring()
 		}
 	}
 }

@@ -124,17 +124,7 @@ func TestTheWitnessesKeepTokensRisingIfTheRecordsAndTheClocksGoBack(t *testing.T
 		var highest driftproof.Token
 		for i, putBack := range []func(){w.imageServers(true), w.imageServers(true)} {
 			w.sleep(time.Second)
-			w.locked(func() {
-				witnesses := map[*node]*drive{}
-				for _, n := range servers {
-					n.kill(false)
-					witnesses[n] = n.witness
-				}
-				putBack()
-				for _, n := range servers {
-					n.witness = witnesses[n]
-				}
-			})
+			w.restartWithWitnesses(putBack)
 			w.sleep(time.Second)
 			for _, n := range servers {
 				w.locked(func() { n.wallError = -time.Duration(i) * time.Hour })
@@ -172,32 +162,54 @@ func recoverAfterReopen(t *testing.T, lease time.Duration, wait string) {
 			w.sleep(time.Second)
 			w.awaitStatus("opens no session for another " + wait)
 		}
-		restart := func(change func()) {
-			w.locked(func() {
-				witnesses := map[*node]*drive{}
-				for _, n := range servers {
-					n.kill(false)
-					witnesses[n] = n.witness
-				}
-				change()
-				for _, n := range servers {
-					n.witness = witnesses[n]
-				}
-			})
-		}
 		putBack := w.imageServers(false)
 		w.must(w.putPool("lost"), "making a pool")
 		w.sleep(time.Second)
 		w.locked(putBack)
 		recoverAndExpect("1h")
-		restart(func() {})
+		w.restartWithWitnesses(func() {})
 		w.sleep(time.Second)
 		w.must(w.cluster.connectTo(servers[0]).Admin().Reopen(context.Background(), 0), "reopening")
 		w.sleep(time.Second)
 		putBack = w.imageServers(false)
 		w.nextHolder(lease, 1)
 		w.sleep(time.Second)
-		restart(putBack)
+		w.restartWithWitnesses(putBack)
 		recoverAndExpect(wait)
+	})
+}
+
+func TestAHungRecordKeepsNoLeaseOutOfTheWitness(t *testing.T) {
+	tellWith(t, func(s *setup) { s.Servers, s.Gateways = 3, 0 }, func(w *world, _ dice) {
+		c, servers, putBack := w.cluster.connectTo(w.leader()), w.cluster.serversNow(), w.imageServers(true)
+		for _, n := range servers {
+			w.locked(func() { n.record.syncDelay = time.Minute })
+		}
+		for _, lease := range []time.Duration{time.Minute, 2 * time.Minute} {
+			_, err := w.newSession(c, driftproof.SessionConfig{Lease: lease})
+			w.must(err, "opening a session")
+			w.sleep(time.Second)
+		}
+		w.restartWithWitnesses(putBack)
+		w.sleep(time.Second)
+		for _, n := range servers {
+			w.must(w.vouch(n, keepAll), "a vouch")
+		}
+		w.awaitStatus("opens no session for another 2m")
+	})
+}
+
+// restartWithWitnesses stops the servers for a change of their disks, which leaves their witnesses as they are.
+func (w *world) restartWithWitnesses(change func()) {
+	w.locked(func() {
+		witnesses := map[*node]*drive{}
+		for _, n := range w.cluster.servers() {
+			n.kill(false)
+			witnesses[n] = n.witness
+		}
+		change()
+		for n, witness := range witnesses {
+			n.witness = witness
+		}
 	})
 }

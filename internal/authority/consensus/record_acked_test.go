@@ -1,0 +1,22 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/sys/disk"
+)
+
+func TestTheRecordIsOpenedAgainAfterAFailure(t *testing.T) {
+	a := &ackedFile{folder: disk.Dir(t.TempDir())}
+	defer a.close()
+	a.latest.Store(new(witnessRecord))
+	if err := a.save(); err != nil {
+		t.Fatal(err)
+	} else if errors.Join(a.file.Close(), a.save()) == nil {
+		t.Fatal("a closed file was written")
+	}
+	if err := a.save(); err != nil {
+		t.Errorf("the next try gave %v", err)
+	}
+}
