@@ -226,3 +226,8 @@ That [skipped items](bugs/starred-cursor-skips-items-that-the-source-still-has.m
 | `TestKnownBugARecoverySetsAllOfADamagedRunAside` | It looked for the run's parts right after the recovery. `TestARunThatReachesPastAForkLosesOnlyItsDamagedBlocks` demands every sound event, but after `set accept-loss` |
 | The trial of a node that left before the upgrade | For its last run, the refusal had to speak of a former node, and not of node 13, whose id no state has. Its verdict was unchanged |
 | `TestALossDuringAnUpgradeCanBeAcceptedWhileAMachineIsGone` | It demands the new refusal, and then gives `--gone 0`. What may be lost is unchanged |
+
+## The tests of repeats that are not compared
+
+`ACloseReportsRepeatsThatWereNotCompared`, `TestPublishCountsOnlyLinesThatAreStoredOrCompared`, `TestAPublishThatStopsEarlyCountsNoUncomparedLine` and their trial now have a header of 16 events in place of one.
+The inbox [compares so many one by one](bugs/producer-that-stops-among-its-repeats-is-not-compared.md), so the shorter inputs no longer reach what they test. Their demands are the same.

@@ -1,6 +1,8 @@
 package conformance
 
 import (
+	"slices"
+
 	"github.com/driftproof/driftproof"
 )
 
@@ -29,10 +31,25 @@ func allRepeatedEventsAreCompared(w *world) {
 	w.equal("the inbox", w.text("arrivals/0"), "[header a b footer more]")
 }
 
+func aDifferentEventAfterTheSameHeaderIsRefused(w *world) {
+	d, early := w.producer(longLease), w.producer(longLease)
+	open := command{Op: "producer", Pool: "arrivals", Shard: "scans.csv"}
+	early.do(open) // which does not know that its events are repeats
+	d.do(open)
+	d.publish("header", "a").succeeds()
+	d.publish("b", "c", "d").succeeds()
+	d.do(open)
+	for _, d := range []*driver{d, early} {
+		d.publish("header", "a").succeeds()
+		w.equal("the different event", d.publish("other").outcome().Error, "conflict")
+	}
+}
+
 func aCloseReportsRepeatsThatWereNotCompared(w *world) {
 	for _, run := range []struct{ events, want string }{{"abcd", ""}, {"aX", "conflict"}, {"abcd", ""}} {
 		d := w.producer(longLease)
 		d.do(command{Op: "producer", Pool: "arrivals", Shard: "scans.csv"})
+		d.publish(slices.Repeat([]string{"header"}, 16)...).succeeds() // the inbox compares so many one by one
 		for _, event := range run.events {
 			d.publish(string(event)).succeeds()
 		}

@@ -47,6 +47,7 @@ var rules = []struct {
 	{"ACloseReportsLostAppends", single, aCloseReportsLostAppends},
 	{"ACloseReportsAStoppedProducer", driftprooftest.Options{Servers: 1, Secure: true}, aCloseReportsAStoppedProducer},
 	{"AllRepeatedEventsAreCompared", single, allRepeatedEventsAreCompared},
+	{"ADifferentEventAfterTheSameHeaderIsRefused", single, aDifferentEventAfterTheSameHeaderIsRefused},
 	{"ACloseReportsRepeatsThatWereNotCompared", single, aCloseReportsRepeatsThatWereNotCompared},
 	{"ARecoveryStopsNamedProducers", single, aRecoveryStopsNamedProducers},
 	{"AHandlerMayClose", single, aHandlerMayClose},

@@ -74,6 +74,7 @@ type Head struct {
 	// the publish adds to it.
 	Epoch         uint32
 	Before, Added uint64
+	Opening       Opening
 }
 
 func (h *Head) appendTo(b []byte) []byte {
@@ -83,6 +84,7 @@ func (h *Head) appendTo(b []byte) []byte {
 	}
 	if le := binary.LittleEndian; h.Epoch != 0 {
 		b = le.AppendUint64(le.AppendUint64(le.AppendUint32(b, h.Epoch), h.Before), h.Added)
+		b = append(b, h.Opening...)
 	}
 	return b
 }
@@ -97,7 +99,8 @@ func ParseHead(b []byte) (_ Head, ok bool) {
 			return h, false
 		}
 	}
-	return h, !r.Bad && len(r.Rest) == 0
+	h.Opening = Opening(r.Rest)
+	return h, !r.Bad && len(h.Opening)%sumBytes == 0 && (h.Opening == "" || h.Producer.Birth == 0)
 }
 
 func sum(m wire.Message) uint32 { return uint32(wire.MessageSum(m)) }
@@ -131,6 +134,9 @@ func (c *Coder) Code(buf []byte, erasure wire.ErasureMark, at Mark, messages []w
 	slices.SortStableFunc(items, func(a, b wire.Item) int { return cmp.Compare(a.Shard, b.Shard) })
 	c.head.FirstSum, c.head.LastSum = sum(messages[0]), sum(messages[len(messages)-1])
 	c.head.Before, c.head.Added = at.Sum, added(at.Number, messages)
+	if c.head.Producer.Birth == 0 {
+		c.head.Opening = openingOf(at.Number, messages)
+	}
 	a := wire.Save{Number: at.Number, Cursor: c.head.appendTo(c.headRoom[:0])}.Head(c.save[:0], items)
 	a.Shard, a.Token = c.first, Token
 	const mostBeforeCursor = wire.MarkSize + 48

@@ -28,7 +28,11 @@ func FuzzPublish(f *testing.F) {
 			t.Fatalf("a door would refuse the publish: %v, %v", err, a.CheckEvents(events))
 		}
 		s, _ := a.Save()
-		if h, ok := ParseHead(s.Cursor); !ok || s.Number != 4 || h != (Head{9, from, 5, sum(messages[0]), sum(messages[1]), 2, 7, after.Sum - 7}) {
+		var opening Opening
+		if from.Birth == 0 {
+			opening = openingOf(4, messages)
+		}
+		if h, ok := ParseHead(s.Cursor); !ok || s.Number != 4 || h != (Head{9, from, 5, sum(messages[0]), sum(messages[1]), 2, 7, after.Sum - 7, opening}) {
 			t.Fatalf("the publish reads back as %+v with %+v", s, h)
 		}
 	})

@@ -84,7 +84,7 @@ var ErrNoEpoch = conflict("the cluster has been recovered or restored, and nothi
 
 // Skip moves a sender past those of its next events that the inbox has already, or says why it will never take them.
 //
-// The producer's first and latest event are compared by themselves. All are compared together when a sender that knows its
+// The producer's first event, its Opening and its latest event are compared by themselves. All are compared together when a sender that knows its
 // running checksum reaches the latest. That catches a process that uses an earlier one's id for other events.
 func Skip(in *pb.Inbox, id Producer, at Mark, messages []wire.Message) (Mark, error) {
 	next := in.GetNext()
@@ -97,13 +97,19 @@ func Skip(in *pb.Inbox, id Producer, at Mark, messages []wire.Message) (Mark, er
 		return at, conflict("the inbox expects this producer's number %d, and not %d: send its events in order, with no gap", next, at.Number)
 	}
 	stored := messages[:min(next-at.Number, uint64(len(messages)))]
+	another := func(number uint64) error {
+		return conflict("this producer has already published another event as number %d: give new events a new id, or the numbers from %d on", number, next)
+	}
 	for _, known := range [...]struct {
 		number uint64
 		sum    uint32
 	}{{1, in.GetFirstSum()}, {next - 1, in.GetLastSum()}} {
 		if i := known.number - at.Number; i < uint64(len(stored)) && sum(stored[i]) != known.sum {
-			return at, conflict("this producer has already published another event as number %d: give new events a new id, or the numbers from %d on", known.number, next)
+			return at, another(known.number)
 		}
+	}
+	if number := Opening(in.GetOpening()).Mismatch(at.Number, openingOf(at.Number, stored)); number != 0 {
+		return at, another(number)
 	}
 	after := at.plus(len(stored), added(at.Number, stored))
 	if after.Epoch = in.GetEpoch(); after.Number == next && Differ(after.Sum, in.GetRunningSum()) {

@@ -2169,8 +2169,10 @@ type Inbox struct {
 	LastSum  uint32 `protobuf:"fixed32,8,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
 	// These are 0 before version 6. The epoch changes with each recovery. The running checksum covers all of the producer's
 	// events, and is 0 too if some were published without one.
-	Epoch         uint32 `protobuf:"fixed32,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	RunningSum    uint64 `protobuf:"fixed64,10,opt,name=running_sum,json=runningSum,proto3" json:"running_sum,omitempty"`
+	Epoch      uint32 `protobuf:"fixed32,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RunningSum uint64 `protobuf:"fixed64,10,opt,name=running_sum,json=runningSum,proto3" json:"running_sum,omitempty"`
+	// An inbox.Opening. It is empty before version 6.
+	Opening       []byte `protobuf:"bytes,11,opt,name=opening,proto3" json:"opening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2273,6 +2275,13 @@ func (x *Inbox) GetRunningSum() uint64 {
 		return x.RunningSum
 	}
 	return 0
+}
+
+func (x *Inbox) GetOpening() []byte {
+	if x != nil {
+		return x.Opening
+	}
+	return nil
 }
 
 // PackedEvents are the events of a page of the feed, compressed. wire/packed.go has the layout.
@@ -4444,7 +4453,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04body\"D\n" +
 	"\x10FindInboxRequest\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x1a\n" +
-	"\bproducer\x18\x02 \x01(\tR\bproducer\"\x8e\x02\n" +
+	"\bproducer\x18\x02 \x01(\tR\bproducer\"\xa8\x02\n" +
 	"\x05Inbox\x12\x1f\n" +
 	"\vfirst_shard\x18\x01 \x01(\rR\n" +
 	"firstShard\x12\x1e\n" +
@@ -4460,7 +4469,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x05epoch\x18\t \x01(\aR\x05epoch\x12\x1f\n" +
 	"\vrunning_sum\x18\n" +
 	" \x01(\x06R\n" +
-	"runningSum\"\xbe\x01\n" +
+	"runningSum\x12\x18\n" +
+	"\aopening\x18\v \x01(\fR\aopening\"\xbe\x01\n" +
 	"\fPackedEvents\x12\x14\n" +
 	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
 	"\bpayloads\x18\x02 \x03(\fR\bpayloads\x123\n" +

@@ -23,10 +23,15 @@ each trim. Refusing repeats that cannot be compared would end going on after a c
 That refusal was tried later, in `inbox.Skip`. It stopped correct programs: `TestALaterProcessGoesOnUnderAProducersID` and `AllRepeatedEventsAreCompared` failed, and so did seed 4 of the simulation.
 Their only way on would be `Resume`, which compares nothing at all. Reading the stored events back fails too, since they may have been trimmed, and do not name their producer.
 
+The fault was narrowed instead. Sources that get one name by mistake mostly share only a header, so the inbox keeps a checksum for each of a named producer's first 16 events. A publish that differs
+in one of those is refused at once. More would not fit in a publish's head.
+
 ## Cost
+
+The state has up to 60 more bytes of checksums for each named producer.
 
 A program that is stopped while it replays the right events gets this error too.
 
 ## Test
 
-`ACloseReportsRepeatsThatWereNotCompared` in clients/conformance, for all four clients.
+`ACloseReportsRepeatsThatWereNotCompared` and `ADifferentEventAfterTheSameHeaderIsRefused` in clients/conformance, for all four clients.

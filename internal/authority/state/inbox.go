@@ -125,6 +125,8 @@ func (m *Machine) judgePublish(p *pool, a *wire.Append) (s wire.Save, h inbox.He
 		return s, h, wire.OutOfOrder
 	case end > known.next, end == known.next && h.LastSum != known.lastSum, s.Number == 1 && h.FirstSum != known.firstSum:
 		return s, h, wire.Conflict
+	case p.inbox.openings[h.Producer].Mismatch(s.Number, h.Opening) != 0:
+		return s, h, wire.Conflict
 	case end == known.next && h.Before != 0 && inbox.Differ(h.Before+h.Added, known.sum):
 		return s, h, wire.Conflict
 	}
@@ -182,7 +184,7 @@ func (m *Machine) findInbox(key uint64, r *pb.FindInboxRequest) (*pb.Response, e
 		}
 		found.Next, found.FirstSum, found.LastSum = known.next, known.firstSum, known.lastSum
 		if m.has(runningSums) {
-			found.RunningSum = known.sum
+			found.RunningSum, found.Opening = known.sum, []byte(p.inbox.openings[id])
 		}
 	}
 	return &pb.Response{Body: &pb.Response_Inbox{Inbox: found}}, nil

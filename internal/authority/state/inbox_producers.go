@@ -21,6 +21,8 @@ type producers struct {
 	records []producer
 	places  map[inbox.Producer]uint32
 	named   int
+
+	openings map[inbox.Producer]inbox.Opening // only named producers have one, so none is ever forgotten
 }
 
 // producer has no pointers, so the garbage collector passes over the table.
@@ -33,7 +35,7 @@ type producer struct {
 }
 
 func newProducers() producers {
-	return producers{records: make([]producer, 1), places: map[inbox.Producer]uint32{}}
+	return producers{records: make([]producer, 1), places: map[inbox.Producer]uint32{}, openings: map[inbox.Producer]inbox.Opening{}}
 }
 
 var newProducer = &producer{next: 1, sum: inbox.EmptySum}
@@ -66,6 +68,9 @@ func (ps *producers) advance(h *inbox.Head, next uint64) {
 		ps.linkNewest(place)
 	}
 	p := &ps.records[place]
+	if h.Opening != "" {
+		ps.openings[p.id] = ps.openings[p.id].With(p.next, h.Opening)
+	}
 	if p.next, p.lastSum = next, h.LastSum; h.Epoch == 0 {
 		p.sum = 0
 	} else if p.sum != 0 {
@@ -132,10 +137,10 @@ func (ps *producers) read(d *decoder) {
 }
 
 // allProducers yields the records of all inboxes.
-func (m *Machine) allProducers(yield func(*producer) bool) {
+func (m *Machine) allProducers(yield func(*inboxState, *producer) bool) {
 	for _, p := range m.pools {
 		for i := 1; p.inbox != nil && i < len(p.inbox.records); i++ {
-			if !yield(&p.inbox.records[i]) {
+			if !yield(p.inbox, &p.inbox.records[i]) {
 				return
 			}
 		}
@@ -143,14 +148,18 @@ func (m *Machine) allProducers(yield func(*producer) bool) {
 }
 
 func (m *Machine) appendRunningSums(b []byte) []byte {
-	for p := range m.allProducers {
-		b = varint.Append(b, p.sum)
+	for in, p := range m.allProducers {
+		opening := in.openings[p.id]
+		b = append(varint.Append(b, p.sum, uint64(len(opening))), opening...)
 	}
 	return b
 }
 
 func (m *Machine) readRunningSums(d *decoder) {
-	for p := range m.allProducers {
+	for in, p := range m.allProducers {
 		p.sum = d.any()
+		if opening := d.bytes(inbox.MaxOpeningBytes); len(opening) > 0 {
+			in.openings[p.id] = inbox.Opening(opening)
+		}
 	}
 }

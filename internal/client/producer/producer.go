@@ -108,7 +108,7 @@ func (p *Producer) Add(messages []wire.Message) {
 
 // skipStored confirms those of the events below end that the inbox has.
 func (p *Producer) skipStored(end uint64) {
-	from, next := p.stored.Number, p.known.GetNext()
+	from, next, early := p.stored.Number, p.known.GetNext(), inbox.Opening(p.known.GetOpening()).End()
 	to, err := inbox.Skip(p.known, p.id, p.stored, p.unconfirmed.all()[:end-from])
 	switch {
 	case err != nil:
@@ -116,8 +116,8 @@ func (p *Producer) skipStored(end uint64) {
 		return
 	case p.Sole, to.Number == next && to.Sum != 0 && to.Sum == p.known.GetRunningSum():
 		p.uncompared = 0
-	case max(from, 2) < min(to.Number, next-1): // the first and the latest are compared by themselves
-		p.uncompared += min(to.Number, next-1) - max(from, 2)
+	case max(from, early) < min(to.Number, next-1): // the earliest and the latest are compared by themselves
+		p.uncompared += min(to.Number, next-1) - max(from, early)
 	}
 	if to.Number > from {
 		p.confirm(to)

@@ -64,6 +64,9 @@ func TestPublishingOverHTTPAndOnTheCommandLine(t *testing.T) {
 	check(t, contains(succeeds(t, restored.command("inbox", "list", "--json")), `"partitions":7,"producers":4,"named_producers":2`))
 }
 
+// The inbox compares so many events one by one.
+var longHeader = strings.Repeat("header\n", 16)
+
 func TestPublishCountsOnlyLinesThatAreStoredOrCompared(t *testing.T) {
 	c := startSets(t, local.Config{Servers: 1})
 	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
@@ -72,14 +75,14 @@ func TestPublishCountsOnlyLinesThatAreStoredOrCompared(t *testing.T) {
 		fails       bool
 		want        string
 	}{
-		{"1", "header a b c footer", false, "Lines published: 5\n"},
+		{"1", "header a b c footer", false, "Lines published: 20\n"},
 		{"1", "header x y", true, "cannot be compared"},
 		{"1", "header a x c footer more", true, "other events"},
-		{"1", "header a b c footer more", false, "Lines published: 6\n"},
-		{"4", "c footer more last", false, "Lines published: 2\nLines left out"},
+		{"1", "header a b c footer more", false, "Lines published: 21\n"},
+		{"19", "c footer more last", false, "Lines published: 2\nLines left out"},
 	} {
 		cmd := c.command("publish", "in", "--producer", "scans.csv", "--from", run.from)
-		cmd.Stdin = strings.NewReader(strings.ReplaceAll(run.input+" ", " ", "\n"))
+		cmd.Stdin = strings.NewReader(strings.NewReplacer("header ", longHeader, " ", "\n").Replace(run.input + " "))
 		if out, err := cmd.CombinedOutput(); (err != nil) != run.fails || !strings.Contains(string(out), run.want) {
 			t.Errorf("%+v gave %v: %s", run, err, out)
 		}
@@ -90,7 +93,7 @@ func TestAPublishThatStopsEarlyCountsNoUncomparedLine(t *testing.T) {
 	c := startSets(t, local.Config{Servers: 1})
 	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
 	whole, other := c.command("publish", "in", "--producer", "log"), c.command("publish", "in", "--producer", "log")
-	whole.Stdin, other.Stdin = strings.NewReader("header\na\nb\nc\nd\n"), strings.NewReader("header\nx\ny\nhal")
+	whole.Stdin, other.Stdin = strings.NewReader(longHeader+"a\nb\nc\nd\n"), strings.NewReader(longHeader+"x\ny\nhal")
 	succeeds(t, whole)
 	fails(t, other, "the inbox has their numbers: 2")
 }

@@ -1,5 +1,5 @@
-// A named producer stores four events. Another process gives that name the same first event and a different second one.
-// In the control it goes on to the fourth.
+// A named producer stores 20 events. Another process gives that name the same first 16, and a different 17th.
+// In the control it goes on to the last.
 package main
 
 import (
@@ -13,7 +13,7 @@ func main() {
 	cli("inbox", "create", "arrivals", "--partitions", "1")
 	publish := func(events string) error {
 		producer := must(dial(driftproof.Config{}).NewProducer(bg, "arrivals", driftproof.ProducerOptions{ID: "scans"}))
-		for _, event := range []byte(events) {
+		for _, event := range []byte("0123456789abcdef" + events) {
 			if err := producer.Publish(bg, driftproof.Message{Data: []byte{event}}); err != nil {
 				return err
 			}
