@@ -85,3 +85,13 @@ Refusing both means refusing every cursor that is a number, which is right for a
 
 A client hears a stranger at one address, and nothing at the other two. In one run its cluster is gone. In the other it is cut off from two sound servers, and a rehearsal
 of a restore has the third's address. Giving up in both would let an outage end leases, so the client waits and logs the stranger. A restore at new addresses looks like an outage in any case.
+
+## A removed server that reaches nobody
+
+In one run it is a member whose peers are down. In the other it was removed, and a key was then revoked. Its disk and its messages are the same. Refusing both takes the status and the metrics away in every
+outage, and leaves no key that may vouch. Once it reaches any server that bars it, it refuses every key.
+
+## A new client with one address and no key
+
+In one run its user means the cluster at that address. In the other that cluster has taken the address over. The client's inputs are the same, unless it has kept something from an earlier run, which a container has not.
+Refusing both means that no command works against `dev` without an id.

@@ -36,7 +36,8 @@ type doors struct {
 	diskHangs atomic.Bool // see tellOfHang
 	reached   atomic.Pointer[reached]
 
-	revocations atomic.Pointer[pb.Revocations] // see tellClients
+	revocations atomic.Pointer[pb.Revocations]   // see tellClients
+	slowSince   atomic.Pointer[map[string]int64] // see noteSlow
 
 	serverZones map[uint64]string // see noteZone
 }
