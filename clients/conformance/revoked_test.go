@@ -61,6 +61,13 @@ func (w *world) serve(l net.Listener, handle func(net.Conn)) {
 	}()
 }
 
+func relayTo(conn net.Conn, addr string) {
+	if far, err := net.Dial("tcp", addr); err == nil {
+		go func() { _, _ = io.Copy(far, conn); _ = far.Close() }()
+		_, _ = io.Copy(conn, far)
+	}
+}
+
 func aRevokedNodeGetsNoKey(w *world) {
 	sound := w.cluster.Servers()[0]
 	nodes := []*revokedNode{w.revokedNode(9, false), w.revokedNode(0, false), w.revokedNode(0, true)}
@@ -80,17 +87,28 @@ func aRevokedNodeGetsNoKey(w *world) {
 		w.equal("the requests that a new client sent to a revoked node", n.trusted.Load(), 0)
 	}
 
+	// Two revoked nodes that answer first do not end the asking.
+	addrs := []string{nodes[0].addr, nodes[1].addr}
+	for range 2 {
+		late, err := net.Listen("tcp", "127.0.0.1:0")
+		w.must(err)
+		w.serve(late, func(conn net.Conn) {
+			time.Sleep(200 * time.Millisecond)
+			relayTo(conn, sound)
+		})
+		addrs = append(addrs, late.Addr().String())
+	}
+	crowded := w.driver(longLease, "DRIFTPROOF_ADDR="+strings.Join(addrs, ","))
+	crowded.acquire("yard")
+	crowded.Kill()
+	w.equal("the requests that went to two revoked nodes", nodes[0].trusted.Load()+nodes[1].trusted.Load(), 0)
+
 	// A running client remembers it when its only address passes to that node.
 	var target atomic.Value
 	target.Store(sound)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	w.must(err)
-	w.serve(l, func(conn net.Conn) {
-		if far, err := net.Dial("tcp", target.Load().(string)); err == nil {
-			go func() { _, _ = io.Copy(far, conn); _ = far.Close() }()
-			_, _ = io.Copy(conn, far)
-		}
-	})
+	w.serve(l, func(conn net.Conn) { relayTo(conn, target.Load().(string)) })
 	d := w.driver(longLease, "DRIFTPROOF_ADDR="+l.Addr().String(), "DRIVER_NO_UDP=1")
 	d.acquire("dock")
 	n := nodes[1]

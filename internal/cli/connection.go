@@ -43,7 +43,7 @@ type connection struct {
 func (c connection) config() (config driftproof.Config, err error) {
 	config = driftproof.Config{
 		Addrs: strings.Split(cmp.Or(c.Addr, driftproof.DefaultAddr), ","), Cluster: c.ExpectCluster, NoDiscovery: c.NoDiscovery,
-		Key: os.Getenv("DRIFTPROOF_KEY"), CAFile: c.CA, AllowCleartextKey: c.AllowCleartextKey, IgnoreEnv: true,
+		Key: strings.TrimSpace(os.Getenv("DRIFTPROOF_KEY")), CAFile: c.CA, AllowCleartextKey: c.AllowCleartextKey, IgnoreEnv: true,
 		Zone: string(c.Zone), Logger: slog.New(noteHandler{}),
 		IdentityDir: c.identityDir,
 	}

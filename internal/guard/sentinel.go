@@ -63,6 +63,8 @@ func (s *sentinel) watch(guard int) error {
 	if err := setMark(guard, s.mark); err != nil {
 		return err
 	}
+	fmt.Fprintln(os.Stderr, "driftproof: the command has no cgroup, so a process group that it starts through su could outlive the lease "+
+		"if this program and its guard are both paused or killed")
 	_, err := unix.Write(s.lifeline, fmt.Appendln(nil, s.mark))
 	return os.NewSyscallError("write", err)
 }

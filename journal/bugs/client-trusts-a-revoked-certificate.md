@@ -15,7 +15,7 @@ Only nodes knew the bars. We had argued that a list must reach a client before i
 ## Fix
 
 The rule is that a client sends nothing to a holder that any door has called revoked. From version 6 on, servers give their doors the bars. A door passes them on in each
-Welcome, in the status that lists the doors, and at `/revoked`, which needs no key. A new client asks until two addresses have answered, since one may be the thief's.
+Welcome, in the status that lists the doors, and at `/revoked`, which needs no key. A new client asks until most of its addresses or three have answered, since some may be the thief's.
 
 | Choice | Why |
 | --- | --- |
@@ -23,6 +23,11 @@ Welcome, in the status that lists the doors, and at `/revoked`, which needs no k
 | Only `readmitted` ends a refusal, and only from a door that has let the client in | A server is barred if its addition is lost with a leader, and can then be added again |
 | A name includes the cluster | One CA may serve two clusters, which both have a server 3 |
 | A client goes on after 2 s with one answer | Otherwise no command could reach the last server in an outage |
+
+## Faults of the first version
+
+An independent test found four. Any two answers ended the asking, even those of two revoked nodes, or of a door that had heard no server, which now answers 503. The 404 of release 0.5.0 counted as no answer, so one silent
+address cost 2 s. Python's own handshake looked names up on the loop's threads, which a worker may keep busy, and waited at a name's silent first address. Both stopped the worker.
 
 ## What is left
 
@@ -33,9 +38,9 @@ certificates have, such as a load balancer's, can lead the two connections to di
 
 ## Cost
 
-A new client with TLS and several addresses makes two more handshakes. It waits 0.1 s for a silent address, and 2 s if all but one are silent. Once any node has left, each connection
+A new client with TLS and several addresses makes two or three more handshakes. It waits 0.1 s for a silent address, and 2 s if half or more are silent. Once any node has left, each connection
 of a Python client takes two handshakes. A thief at one of the addresses can stop a new client by calling the sound nodes revoked, where he used to get its key.
 
 ## Test
 
-`ARevokedNodeGetsNoKey` in `clients/conformance`, which failed for each of the four clients.
+`ARevokedNodeGetsNoKey` in `clients/conformance`, which failed for each of the four clients, and `test_revoked.py`.

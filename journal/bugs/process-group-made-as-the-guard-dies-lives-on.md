@@ -20,7 +20,7 @@ descendant, and those [change what a command can do](../run-guard.md). But the p
 So the cgroup's sentinel now runs without a cgroup too. `run` gives the guard a random soft limit on file locks, which Linux does not enforce, and which every descendant inherits.
 Once the guard is gone, the sentinel kills each process whose `/proc/PID/limits` has that value. A variable in the environment would not do, since `env -i` drops it and some daemons overwrite it.
 
-A process can still escape on purpose by setting that limit, as it can by leaving a cgroup. A `run` within a `run` sets it too.
+A process still escapes if that limit is set anew. An independent test found that `su` does so through `pam_limits`. A `run` within a `run` does too. That stays a known issue, and the warning stays.
 
 ## Cost
 

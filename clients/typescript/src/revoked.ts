@@ -5,8 +5,8 @@ import { names } from "./names.js";
 import { contextTrusting } from "./trust.js";
 import { pause, sharedController } from "./waiting.js";
 
-// A new client asks its addresses until so many have answered, since one may be the revoked node.
-const ENOUGH_ANSWERS = 2;
+// A new client asks its addresses until most have answered, or MOST_ANSWERS, since some may be revoked nodes.
+const MOST_ANSWERS = 3;
 const ASK_GAP_MS = 100;
 const ASK_LIMIT_MS = 2000;
 const LONGEST_ANSWER = 256 << 10;
@@ -34,7 +34,8 @@ export class Revoked extends Set<string> {
 
   /** Asks the addresses, with no key, which nodes are revoked. */
   async ask(addrs: readonly string[], ca: string | undefined): Promise<void> {
-    if (addrs.length < ENOUGH_ANSWERS) return;
+    if (addrs.length < 2) return;
+    const enough = Math.min(Math.floor(addrs.length / 2) + 1, MOST_ANSWERS);
     const asking = sharedController();
     const options = {
       agent: false,
@@ -46,6 +47,7 @@ export class Revoked extends Set<string> {
     const fetch = (addr: string) =>
       new Promise<string>((resolve, reject) => {
         const request = get(`https://${addr}/revoked`, options, (response) => {
+          if (response.statusCode === 404) resolve(""); // its release has no list, and so neither has its cluster
           let text = "";
           response.on("data", (more) => {
             text += more;
@@ -59,9 +61,9 @@ export class Revoked extends Set<string> {
     const timer = setTimeout(() => asking.abort(), ASK_LIMIT_MS);
     await Promise.allSettled(
       [...addrs.slice(first), ...addrs.slice(0, first)].map(async (addr, i) => {
-        await pause(Math.max(i + 1 - ENOUGH_ANSWERS, 0) * ASK_GAP_MS, asking.signal);
+        await pause(Math.max(i + 1 - enough, 0) * ASK_GAP_MS, asking.signal);
         for (const holder of (await fetch(addr)).match(/\S+/g) ?? []) this.add(holder);
-        if (++answers === ENOUGH_ANSWERS) asking.abort();
+        if (++answers === enough) asking.abort();
       }),
     );
     clearTimeout(timer);

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// A new client asks its addresses which certificates are revoked until so many have answered, since one may be the revoked node.
-	enoughAnswers = 2
+	// A new client asks its addresses which certificates are revoked until most have answered, or mostAnswers, since some may be revoked nodes.
+	mostAnswers = 3
 	// It asks one more after each failure or askGap, and gives up after askLimit.
 	askGap, askLimit = 100 * time.Millisecond, 2 * time.Second
 	maxAnswer        = 256 << 10
@@ -72,9 +72,10 @@ func (a *Access) LearnRevoked(ctx context.Context, clk clock.Clock, addrs []stri
 	if a.revoked == nil {
 		a.revoked = new(revocations)
 	}
-	if addrs = slices.Compact(slices.Sorted(slices.Values(addrs))); !a.usesTLS() || len(addrs) < enoughAnswers {
+	if addrs = slices.Compact(slices.Sorted(slices.Values(addrs))); !a.usesTLS() || len(addrs) < 2 {
 		return
 	}
+	enoughAnswers := min(len(addrs)/2+1, mostAnswers)
 	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
 	ctx, cancel := clock.WithTimeout(ctx, clk, askLimit)
 	defer cancel()
@@ -124,7 +125,9 @@ func (a Access) askRevoked(ctx context.Context, addr string) error {
 		return err
 	}
 	head, body, _ := strings.Cut(string(answer), "\r\n\r\n")
-	if _, status, _ := strings.Cut(head, " "); !strings.HasPrefix(status, "200") {
+	if _, status, _ := strings.Cut(head, " "); strings.HasPrefix(status, "404") { // its release has no list, and so neither has its cluster
+		return nil
+	} else if !strings.HasPrefix(status, "200") {
 		return errors.New("the door does not say which certificates are revoked")
 	}
 	a.revoked.learn(&pb.Revocations{Revoked: strings.Fields(body)})

@@ -45,7 +45,11 @@ func Start(c Config) *Site {
 	mux.Handle(apiPath, newAPI(service{door: c.Door, clock: c.Clock}))
 	mux.Handle("POST "+backup.Path, whileValid(c.Door.AuthenticateAfresh, c.Clock, adminOnly(http.HandlerFunc(c.serveBackup))))
 	mux.HandleFunc("GET /revoked", func(w http.ResponseWriter, _ *http.Request) { // clients ask before they send a key
-		for _, name := range c.Door.Revocations().GetRevoked() {
+		known := c.Door.Revocations().GetRevoked()
+		if len(known) == 0 && !c.Door.ReachesAServer() {
+			http.Error(w, "the door hears no server", http.StatusServiceUnavailable)
+		}
+		for _, name := range known {
 			_, _ = w.Write([]byte(name + "\n"))
 		}
 	})

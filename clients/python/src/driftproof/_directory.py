@@ -26,7 +26,7 @@ class Directory:
         self.servers: set[str] = set()
         self.zones: dict[str, str] = {}
         self._ca = access.read_ca()
-        self.revoked = Revoked(self.read_ca)
+        self.revoked = Revoked(self.read_ca, self.names)
 
     @property
     def metadata(self) -> tuple[tuple[str, str], ...]:

@@ -14,7 +14,6 @@ from google.protobuf.unknown_fields import UnknownFieldSet
 
 from ._directory import Directory
 from ._errors import DriftproofError, InvalidError, WrongClusterError, exception_for
-from ._names import first_ip
 from ._tasks import Tasks, now
 from .v1 import driftproof_pb2 as pb
 
@@ -116,8 +115,7 @@ class Door:
         """Look at the certificate before gRPC makes a connection. A call on one that is open does not wait for that."""
 
         async def look() -> None:
-            target = await self._directory.names.target(self.addr)
-            self._holder = await self._directory.revoked.holder_at(self.addr, first_ip(target))
+            self._holder = await self._directory.revoked.holder_at(self.addr)
 
         self._check_open()
         connects = not channel or channel.get_state() == grpc.ChannelConnectivity.IDLE

@@ -11,11 +11,6 @@ _NUMERIC = re.compile(r"([0-9.]+|\[.*]):[0-9]+")
 _FRESH_WAIT = 0.05  # a sound name server is quicker, so a door that has moved is found at the first try
 
 
-def first_ip(target: str) -> str:
-    """Return the first IP address in a result of Names.target, or "" if it leaves the lookup to gRPC."""
-    return found[1] if (found := re.match(r"ipv6:\[(?:::ffff:)?(.*?)]", target)) else ""
-
-
 class Names:
     """A lookup runs to its end whoever waits, and meanwhile the last answer serves."""
 
@@ -32,6 +27,14 @@ class Names:
         if not (lookup := self._look_up(addr)).done() and addr in self._known:
             await asyncio.wait([asyncio.wrap_future(lookup)], timeout=_FRESH_WAIT)
         return (not lookup.done() and self._known.get(addr)) or f"dns:///{addr}"
+
+    async def ips(self, addr: str) -> list[str]:
+        """Return a name's addresses, with no help from the loop's threads."""
+        if _NUMERIC.fullmatch(addr):
+            return [addr.rpartition(":")[0].strip("[]")]
+        lookup = asyncio.wrap_future(self._look_up(addr))
+        await asyncio.wait([lookup], timeout=_FRESH_WAIT if addr in self._known else None)
+        return re.findall(r"\[(?:::ffff:)?(.*?)]", self._known.get(addr, ""))
 
     def _look_up(self, addr: str) -> Future[None]:
         if (lookup := self._lookups.get(addr)) and not lookup.done():

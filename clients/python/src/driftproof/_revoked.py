@@ -10,10 +10,11 @@ import ssl
 from collections.abc import AsyncIterator, Callable, Collection
 from typing import Any
 
+from ._names import Names
 from ._tasks import Tasks
 
-# A new client asks its addresses until so many have answered, since one may be the revoked node.
-_ENOUGH_ANSWERS, _ASK_GAP, _ASK_LIMIT = 2, 0.1, 2.0
+# A new client asks its addresses until most have answered, or _MOST_ANSWERS, since some may be revoked nodes.
+_MOST_ANSWERS, _ASK_GAP, _ASK_LIMIT = 3, 0.1, 2.0
 _HANDSHAKE_LIMIT = 20.0
 _LONGEST_ANSWER = 256 << 10
 
@@ -42,33 +43,50 @@ def _context_trusting(ca: bytes | None) -> ssl.SSLContext:
 class Revoked:
     """A door that leaves a node out may only be behind, so the node stays until a door says that it is readmitted."""
 
-    def __init__(self, read_ca: Callable[[], bytes | None]) -> None:
+    def __init__(self, read_ca: Callable[[], bytes | None], names: Names) -> None:
         self.holders: set[str] = set()
-        self._read_ca = read_ca
+        self._read_ca, self._names = read_ca, names
 
     @contextlib.asynccontextmanager
-    async def _connect(
-        self, addr: str, ip: str = ""
-    ) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
+    async def _connect(self, addr: str) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
+        """Like gRPC, try a name's next address while the last is silent."""
         host, _, port = addr.rpartition(":")
-        host, context = host.strip("[]"), _context_trusting(self._read_ca())
-        reader, writer = await asyncio.open_connection(ip or host, port, ssl=context, server_hostname=host.rstrip("."))
-        try:
-            yield reader, writer
-        finally:
-            writer.transport.abort()
+        host, context = host.strip("[]").rstrip("."), _context_trusting(self._read_ca())
+        dials, failure = Tasks(), OSError(f"cannot look up {host}")
+        made: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
 
-    async def holder_at(self, addr: str, ip: str) -> str | Exception:
+        async def dial(ip: str, delay: float) -> None:
+            nonlocal failure
+            await asyncio.sleep(delay)
+            try:
+                made.append(await asyncio.open_connection(ip, int(port), ssl=context, server_hostname=host))
+                dials.cancel()
+            except OSError as error:
+                failure = error
+
+        try:
+            for i, ip in enumerate(await self._names.ips(addr)):
+                dials.start(dial(ip, i * _ASK_GAP))
+            await dials.wait()
+            if not made:
+                raise failure
+            yield made[0]
+        finally:
+            dials.cancel()
+            for _, writer in made:
+                writer.transport.abort()
+
+    async def holder_at(self, addr: str) -> str | Exception:
         """gRPC shows a client no certificate, so this takes a handshake of its own."""
         try:
-            async with asyncio.timeout(_HANDSHAKE_LIMIT), self._connect(addr, ip) as (_, writer):
+            async with asyncio.timeout(_HANDSHAKE_LIMIT), self._connect(addr) as (_, writer):
                 return holder_of(writer.get_extra_info("peercert"))
         except (OSError, ValueError) as error:
             return error
 
     async def ask(self, addrs: Collection[str]) -> None:
         """Ask the addresses, with no key, which nodes are revoked."""
-        asking, answers = Tasks(), 0
+        asking, answers, enough = Tasks(), 0, min(len(addrs) // 2 + 1, _MOST_ANSWERS)
 
         async def ask_one(addr: str, delay: float) -> None:
             nonlocal answers
@@ -83,14 +101,15 @@ class Revoked:
                         answer += more
                 if re.match(rb"\S+ 200", answer):
                     self.holders.update(answer.partition(b"\r\n\r\n")[2].decode().split())
-                    if (answers := answers + 1) == _ENOUGH_ANSWERS:
-                        asking.cancel()
+                # With a 404 its release has no list, and so neither has its cluster.
+                if re.match(rb"\S+ (200|404)", answer) and (answers := answers + 1) == enough:
+                    asking.cancel()
 
-        if len(addrs) < _ENOUGH_ANSWERS:
+        if len(addrs) <= 1:
             return
         try:
             for i, addr in enumerate(random.sample(sorted(addrs), len(addrs)), 1):
-                asking.start(ask_one(addr, (i - _ENOUGH_ANSWERS) * _ASK_GAP))
+                asking.start(ask_one(addr, (i - enough) * _ASK_GAP))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_ASK_LIMIT):
                     await asking.wait()

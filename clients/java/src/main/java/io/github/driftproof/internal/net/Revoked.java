@@ -37,15 +37,15 @@ import javax.security.auth.x500.X500Principal;
 public final class Revoked {
   static final String OBSTACLE = "its certificate has been revoked";
 
-  /** A new client asks until so many have answered, since one may be the revoked node. */
-  private static final int ENOUGH_ANSWERS = 2;
+  /** A new client asks until most have answered, or so many, since some may be revoked nodes. */
+  private static final int MOST_ANSWERS = 3;
 
   private static final double ASK_GAP = 0.1;
   private static final int ASK_LIMIT_MS = 2000;
   private static final int LONGEST_ANSWER = 256 << 10;
   private static final Pattern NODE =
       Pattern.compile("driftproof://(?:server/(\\d+)|gateway)/(.+)");
-  private static final Pattern ANSWER = Pattern.compile("(?s)\\S+ 200.*?\r\n\r\n(.*)");
+  private static final Pattern ANSWER = Pattern.compile("(?s)\\S+ (200|404).*?\r\n\r\n(.*)");
 
   private final Set<String> holders = ConcurrentHashMap.newKeySet();
 
@@ -93,10 +93,11 @@ public final class Revoked {
   /** Asks the given addresses, with no key, which nodes are revoked. */
   public void ask(Network network, Scope within, Runnable then) {
     List<String> addrs = new ArrayList<>(new HashSet<>(network.access().addrs()));
-    if (!network.access().tls() || addrs.size() < ENOUGH_ANSWERS) {
+    if (!network.access().tls() || addrs.size() < 2) {
       then.run();
       return;
     }
+    int enough = Math.min(addrs.size() / 2 + 1, MOST_ANSWERS);
     Collections.shuffle(addrs);
     Scope scope = within.child();
     Runnable end = () -> scope.run(() -> scope.finish(then));
@@ -106,11 +107,9 @@ public final class Revoked {
         addrs,
         (addr, done) -> {
           Consumer<Boolean> ended =
-              well ->
-                  (well && answered.add(addr) && answered.size() == ENOUGH_ANSWERS ? end : done)
-                      .run();
+              well -> (well && answered.add(addr) && answered.size() == enough ? end : done).run();
           scope.after(
-              Math.max(addrs.indexOf(addr) + 1 - ENOUGH_ANSWERS, 0) * ASK_GAP,
+              Math.max(addrs.indexOf(addr) + 1 - enough, 0) * ASK_GAP,
               () -> askOne(network, scope, addr, ended));
         },
         end);
@@ -143,7 +142,10 @@ public final class Revoked {
       if (!answer.matches()) {
         return false;
       }
-      answer.group(1).lines().forEach(holders::add);
+      // With a 404 its release has no list, and so neither has its cluster.
+      if (answer.group(1).equals("200")) {
+        answer.group(2).lines().forEach(holders::add);
+      }
       return true;
     } catch (IOException | GeneralSecurityException unreachable) {
       return false;
