@@ -86,7 +86,7 @@ func objectsIn(archive interface{ Files() []string }) []string {
 	return slices.DeleteFunc(archive.Files(), isClaim)
 }
 
-func (n *node) tryEndErasure() error { return n.archiver.EndErasure(n.t.Context(), 1) }
+func (n *node) tryEndErasure() error { return n.archiver.EndErasure(n.t.Context(), 1, n.history.first) }
 
 type record struct{ runs []string }
 

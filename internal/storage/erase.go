@@ -190,7 +190,7 @@ func (r round) erase() error {
 		for _, stray := range r.archiver.UnsoundStrays() {
 			failure = cmp.Or(failure, r.supersede(index, stray, trims()))
 		}
-		failure = cmp.Or(failure, r.archiver.EndErasure(r.ctx, index))
+		failure = cmp.Or(failure, r.archiver.EndErasure(r.ctx, index, r.First))
 	}
 	return r.problems.report(erasingRuns, failure)
 }

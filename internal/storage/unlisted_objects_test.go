@@ -228,7 +228,7 @@ func TestAnErasureKeepsTheOldVersionThatADamagedObjectWasMadeFrom(t *testing.T) 
 	store.name = n.archiver.ObjectName(n.runs()[0].Info)
 	for _, damaged := range []bool{true, false} {
 		store.overwrite()
-		if err := n.archiver.EndErasure(t.Context(), n.voter.erasure.GetIndex()); store.kept.Load() != damaged {
+		if err := n.archiver.EndErasure(t.Context(), n.voter.erasure.GetIndex(), n.history.first); store.kept.Load() != damaged {
 			t.Fatalf("with damage: %v, the erasure gave %v, and the version is kept: %v", damaged, err, store.kept.Load())
 		}
 	}

@@ -92,6 +92,8 @@ type Archiver struct {
 	collector collector
 	// strays are the objects of this history that an erasure has found, and that were never committed.
 	strays []run.Info
+	// unopened are those of them whose index that erasure could not compare with the trims.
+	unopened []run.Info
 	// unsound are those of them that cannot be committed, since they do not read back.
 	unsound []run.Info
 }

@@ -1,12 +1,14 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
@@ -41,7 +43,8 @@ func (ar *Archiver) CheckUnattached(ctx context.Context) error {
 
 // EndErasure notes that an erasure has ended in object storage, if all of the set's objects are known to be clean.
 // It leaves whole objects to the collector, since it cannot tell one that a later leader has committed.
-func (ar *Archiver) EndErasure(ctx context.Context, index uint64) error {
+// first returns a stream's first kept number, or 0 while trims are held back.
+func (ar *Archiver) EndErasure(ctx context.Context, index uint64, first func(wire.ShardID) wire.Seq) error {
 	defer ar.Pause()()
 	if ar.cfg.Places.Known() == nil && !ar.hasEarlierObjects() { // see CheckUnattached
 		ar.erased.Store(&erasedAt{index: index})
@@ -69,7 +72,7 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64) error {
 	if err == nil {
 		err = ar.checkOwn(at, names)
 	}
-	ar.collector.listedAt, ar.strays = nil, nil // so that it sees what was uploaded late
+	ar.collector.listedAt, ar.strays, ar.unopened = nil, nil, nil // so that it sees what was uploaded late
 	for _, name := range names {
 		info, ours := ar.ParseObject(name)
 		a, covered := archived.Next(info.After)
@@ -80,11 +83,18 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64) error {
 		case covered && (a.Info == info || ar.replaces(a.Info, info)):
 			clean = false
 		case (!covered || !a.Supersedes(info)) && ar.IsOfThisHistory(info):
-			clean, ar.strays = false, append(ar.strays, info)
-		case covered && !slices.Contains(names, ar.ObjectName(a.Info)):
-			err = fmt.Errorf("the archive lacks %s, whose events may be in %s: run `driftproof set accept-loss`, which saves those", ar.ObjectName(a.Info), name)
+			switch lacksKept, hasTrimmed, failed := ar.compareTrims(ctx, info, first); {
+			case errors.Is(failed, errTrimsHeld):
+				clean = false
+			case failed != nil:
+				clean, ar.strays, ar.unopened = false, append(ar.strays, info), append(ar.unopened, info)
+			case !lacksKept || slices.Contains(ar.set.Runs(), catalog.Run{Info: info}):
+				clean, ar.strays = false, append(ar.strays, info)
+			case hasTrimmed: // or else it may stay
+				err = ar.errGivenUp(ctx, name, needed)
+			}
 		default:
-			err = fmt.Errorf("the archive holds %s, which is of a history that was given up: delete it", name)
+			err = ar.errGivenUp(ctx, name, needed)
 		}
 	}
 	ar.unsound = slices.DeleteFunc(ar.unsound, func(info run.Info) bool { return !slices.Contains(ar.strays, info) })
@@ -105,6 +115,38 @@ func (ar *Archiver) EndErasure(ctx context.Context, index uint64) error {
 		ar.erased.Store(&erasedAt{index, at.GetClaim()})
 	}
 	return err
+}
+
+var errTrimsHeld = errors.New("trims are held back")
+
+// compareTrims reads the index of an object that the ledger does not name. One that lacks kept events was written after
+// a trim that the log has lost, and must never take the place of a run.
+func (ar *Archiver) compareTrims(ctx context.Context, info run.Info, first func(wire.ShardID) wire.Seq) (lacksKept, hasTrimmed bool, _ error) {
+	index, err := run.Open(info, ar.Object(ctx, info, scan))
+	if err != nil {
+		return false, false, err
+	}
+	spans := index.Seek(nil, 0, 0)
+	defer spans.Close()
+	for spans.Next() && ctx.Err() == nil {
+		switch span, kept := spans.Span(), first(spans.Span().Shard); {
+		case kept == 0:
+			return false, false, errTrimsHeld
+		case !span.Trimmed:
+			hasTrimmed = hasTrimmed || span.First < kept
+		case !span.Gap:
+			lacksKept = lacksKept || max(span.First, kept) < span.End
+		}
+	}
+	return lacksKept, hasTrimmed, cmp.Or(spans.Err(), ctx.Err())
+}
+
+// errGivenUp says what to do with a lost history's object. It may go only if every needed object that it overlaps reads back.
+func (ar *Archiver) errGivenUp(ctx context.Context, name string, needed []string) error {
+	if lost := ar.unsoundBeside(ctx, needed, []string{name}); len(lost) > 0 {
+		return fmt.Errorf("%s is missing or does not read back, and its events may be in %s: run `driftproof set accept-loss`, which saves those", lost[0], name)
+	}
+	return fmt.Errorf("the archive holds %s, which is of a history that was given up: delete it", name)
 }
 
 // isOfLostHistory reports whether an object that begins after an erasure is none of this history's. Its indexes then say nothing.
@@ -141,8 +183,9 @@ func (ar *Archiver) nextStray(ctx context.Context, committed []string) (string, 
 					ar.unsound = append(ar.unsound, info)
 				}
 				return "", fmt.Errorf("an erasure waits for %s, which was never committed: %w", ar.ObjectName(info), err)
+			} else if !slices.Contains(ar.unopened, info) {
+				return info.Name(), nil
 			}
-			return info.Name(), nil
 		}
 	}
 	return "", nil
