@@ -231,3 +231,9 @@ That [skipped items](bugs/starred-cursor-skips-items-that-the-source-still-has.m
 
 `ACloseReportsRepeatsThatWereNotCompared`, `TestPublishCountsOnlyLinesThatAreStoredOrCompared`, `TestAPublishThatStopsEarlyCountsNoUncomparedLine` and their trial now have a header of 16 events in place of one.
 The inbox [compares so many one by one](bugs/producer-that-stops-among-its-repeats-is-not-compared.md), so the shorter inputs no longer reach what they test. Their demands are the same.
+
+## Not yet checked by a second reader: missing objects
+
+| Change | Why |
+| --- | --- |
+| The fake stores of `TestReadsSurviveErrorsAndShortBodies` and `TestAnObjectThatADeleteMarkerCoversIsNotListed` answer `NoSuchKey` for a missing object | They had sent a bare 404, [which may be a proxy's](bugs/bare-404-passes-for-a-missing-object.md). The tests demand the same as before |

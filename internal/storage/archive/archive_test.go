@@ -33,7 +33,7 @@ func TestReadsSurviveErrorsAndShortBodies(t *testing.T) {
 		case hang.Load():
 			<-r.Context().Done()
 		case r.URL.Path != "/bucket/prefix/c/object":
-			w.WriteHeader(http.StatusNotFound)
+			refuse(w, http.StatusNotFound, "NoSuchKey")
 		case n == 1:
 			w.WriteHeader(http.StatusServiceUnavailable)
 		case n == 2:

@@ -103,9 +103,8 @@ func refusalIn(err error) refusal {
 	return r
 }
 
-func (r refusal) noObject() bool {
-	return r.status == http.StatusNotFound && (r.code == "NoSuchKey" || r.code == "NotFound")
-}
+// noObject needs the store's own code, since a proxy that has lost its route answers 404 too. The reply to a HEAD has no code.
+func (r refusal) noObject() bool { return r.status == http.StatusNotFound && r.code == "NoSuchKey" }
 
 // blamesKeys goes by the code too, since temporary keys that have expired are refused with status 400.
 func (r refusal) blamesKeys() bool {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -39,8 +40,8 @@ func TestAnObjectThatADeleteMarkerCoversIsNotListed(t *testing.T) {
 		case r.URL.Query().Has("versions"):
 			fmt.Fprint(w, "<ListVersionsResult><DeleteMarker><Key>old</Key><IsLatest>true</IsLatest></DeleteMarker>",
 				"<Version><Key>old</Key><VersionId>null</VersionId><IsLatest>true</IsLatest></Version></ListVersionsResult>")
-		case r.Method == http.MethodHead:
-			w.WriteHeader(http.StatusNotFound)
+		case strings.HasSuffix(r.URL.Path, "/old"):
+			refuse(w, http.StatusNotFound, "NoSuchKey")
 		default:
 			fmt.Fprint(w, "<ListBucketResult><Contents><Key>old</Key></Contents></ListBucketResult>")
 		}

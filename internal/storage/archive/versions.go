@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"slices"
 	"strings"
@@ -42,13 +43,15 @@ func (s *s3) eachVersion(ctx context.Context, after string, visit func(name stri
 			}
 		}
 		for _, v := range page.Versions {
+			name := strings.TrimPrefix(aws.ToString(v.Key), s.prefix)
 			if aws.ToBool(v.IsLatest) && marked[aws.ToString(v.Key)] { // SeaweedFS may call both the latest
-				_, err := request(ctx, s.s3Client, s.HeadObject, &sdk.HeadObjectInput{Bucket: &s.bucket, Key: v.Key})
-				if v.IsLatest = new(err == nil); err != nil && !refusalIn(err).noObject() {
+				if err := s.Get(ctx, name, make([]byte, 1), 0); errors.Is(err, fs.ErrNotExist) {
+					v.IsLatest = new(false)
+				} else if err != nil && !errors.Is(err, ErrShort) {
 					return err
 				}
 			}
-			visit(strings.TrimPrefix(aws.ToString(v.Key), s.prefix), v)
+			visit(name, v)
 		}
 		query.KeyMarker, query.VersionIdMarker = page.NextKeyMarker, page.NextVersionIdMarker
 	}
@@ -60,21 +63,22 @@ func listsNoVersions(err error) bool {
 	return errors.Is(err, errWrongReply) || refusalIn(err).status != 0 && !refusalIn(err).passes()
 }
 
-// OldVersions returns the names of the objects of which a bucket keeps any, if it lists them.
+// OldVersions returns the names of the objects of which a bucket keeps any. It fails if there may be some that it cannot list.
 func (a *Archive) OldVersions(ctx context.Context) (names []string, _ error) {
 	b, ok := a.bucket.(*s3)
 	if !ok {
 		return nil, nil
 	}
 	err := a.call(ctx, "listing old versions", quickTries, 10*callTimeout, func(ctx context.Context) error {
-		if err := b.eachVersion(ctx, "", func(name string, v types.ObjectVersion) {
+		err := b.eachVersion(ctx, "", func(name string, v types.ObjectVersion) {
 			if !aws.ToBool(v.IsLatest) {
 				names = append(names, name)
 			}
-		}); !listsNoVersions(err) {
-			return err
+		})
+		if listsNoVersions(err) {
+			return b.unlessUnversioned(ctx, err)
 		}
-		return nil
+		return err
 	})
 	return names, err
 }
@@ -130,6 +134,9 @@ func (s *s3) deleteVersions(ctx context.Context, match func(name string) bool) e
 			old = append(old, &sdk.DeleteObjectInput{Bucket: &s.bucket, Key: v.Key, VersionId: v.VersionId})
 		}
 	}); err != nil {
+		if r := refusalIn(err); r.code != "AccessDenied" && r.code != "Forbidden" && !r.unsupported() {
+			return err
+		}
 		return s.unlessUnversioned(ctx, err)
 	}
 	for _, version := range old {
@@ -142,9 +149,6 @@ func (s *s3) deleteVersions(ctx context.Context, match func(name string) bool) e
 
 // unlessUnversioned returns a failure to list versions, unless the bucket has none. Its keys need no right to list them then.
 func (s *s3) unlessUnversioned(ctx context.Context, failure error) error {
-	if r := refusalIn(failure); r.code != "AccessDenied" && r.code != "Forbidden" && !r.unsupported() {
-		return failure
-	}
 	if !s.versioned.Load() {
 		versioned, err := s.probeVersioning(ctx)
 		if err != nil {
@@ -170,7 +174,7 @@ func (s *s3) probeVersioning(ctx context.Context) (versioned bool, _ error) {
 	ctx = context.WithValue(ctx, versionSignKey{}, &versioned) // only now, since some stores with no versions give every upload an id
 	look := func() error {
 		_, err := request(ctx, s.s3Client, s.HeadObject, &sdk.HeadObjectInput{Bucket: &s.bucket, Key: s.key(versionProbe)})
-		if refusalIn(err).noObject() { // this probe or another has deleted it
+		if refusalIn(err).status == http.StatusNotFound { // this probe or another has deleted it
 			return nil
 		}
 		return err

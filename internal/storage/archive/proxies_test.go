@@ -1,0 +1,57 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"testing"
+)
+
+func TestAProxysOwn404IsNoMissingObject(t *testing.T) {
+	for _, page := range []string{"", "<html><body>no such route</body></html>"} {
+		a := archiveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Has("versions") {
+				fmt.Fprint(w, "<ListVersionsResult><DeleteMarker><Key>run</Key><IsLatest>true</IsLatest></DeleteMarker>",
+					"<Version><Key>run</Key><VersionId>7</VersionId><IsLatest>true</IsLatest></Version></ListVersionsResult>")
+				return
+			}
+			w.WriteHeader(http.StatusNotFound)
+			fmt.Fprint(w, page)
+		})
+		if err := a.Find(t.Context(), "run"); err == nil || errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("with the page %q, a read gave %v", page, err)
+		}
+		if a.Delete(t.Context(), "run") == nil {
+			t.Errorf("with the page %q, a deletion has succeeded", page)
+		}
+		if old, err := a.OldVersions(t.Context()); err == nil {
+			t.Errorf("with the page %q, the old versions are %v", page, old)
+		}
+	}
+}
+
+func TestAFailureToListOldVersionsDoesNotPassForNone(t *testing.T) {
+	for name, c := range map[string]struct {
+		list    func(http.ResponseWriter)
+		lasting bool
+	}{
+		"expired keys": {func(w http.ResponseWriter) { refuse(w, http.StatusBadRequest, "ExpiredToken") }, false},
+		"cut short":    {func(w http.ResponseWriter) { fmt.Fprint(w, `<?xml version="1.0"?><Li`) }, false},
+		"denied":       {func(w http.ResponseWriter) { refuse(w, http.StatusForbidden, "AccessDenied") }, true},
+		"unknown call": {func(w http.ResponseWriter) { refuse(w, http.StatusMethodNotAllowed, "MethodNotAllowed") }, true},
+	} {
+		for _, versioned := range []bool{true, false} {
+			a := archiveBehind(t, func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Query().Has("versions") {
+					c.list(w)
+				} else if r.Method == http.MethodDelete {
+					w.Header().Set("X-Amz-Delete-Marker", fmt.Sprint(versioned))
+				}
+			})
+			if _, err := a.OldVersions(t.Context()); versioned && err == nil || !versioned && c.lasting && err != nil {
+				t.Errorf("%s, versioned=%v: the listing gave %v", name, versioned, err)
+			}
+		}
+	}
+}
