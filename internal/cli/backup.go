@@ -153,7 +153,7 @@ func (c backupCmd) toFile(a *app, doors []string) (err error) {
 				return backup.Relay(os.Stdout, stream, scratchIn(""), a.checkNoneLost)
 			})
 		}
-		if err == nil || began && c.File == "-" || a.ctx.Err() != nil {
+		if err == nil || began && c.File == "-" || errors.Is(err, fs.ErrExist) || a.ctx.Err() != nil {
 			break
 		}
 	}
@@ -266,7 +266,7 @@ func (w watched) Read(p []byte) (int, error) {
 	return w.src.Read(p)
 }
 
-// writeWhole makes a file that only its owner can read, and that appears only once it is whole and synced.
+// writeWhole makes a file that only its owner can read, and that appears only once it is whole and synced. It replaces none.
 func writeWhole(path string, write func(*os.File) error) error {
 	dir := filepath.Dir(path)
 	f, err := os.CreateTemp(dir, filepath.Base(path)+".*.partial")
@@ -276,11 +276,14 @@ func writeWhole(path string, write func(*os.File) error) error {
 	if err = write(f); err == nil {
 		err = f.Sync()
 	}
+	whole := disk.Candidate(filepath.Base(path))
 	if err = errors.Join(err, f.Close()); err == nil {
-		err = os.Rename(f.Name(), path)
+		err = os.Rename(f.Name(), filepath.Join(dir, whole))
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
+	} else if err := disk.RenameNew(disk.WriteOnce{Dir: disk.Dir(dir)}, whole, filepath.Base(path)); err != nil {
+		return fmt.Errorf("%s was not written: %w", path, err)
 	}
 	return disk.Dir(dir).SyncDir(".")
 }

@@ -174,7 +174,7 @@ func MainWithRuns(args []string, shape RunShape) int {
 }
 
 func newParser(c *commands) *kong.Kong {
-	options := []kong.Option{kong.Name("driftproof"), kong.Description(description), kong.ExplicitGroups(groups),
+	options := []kong.Option{kong.Name("driftproof"), kong.Description(description), kong.ExplicitGroups(groups), kong.PostBuild(unsetEmptyVariables),
 		kong.Vars{"version": fmt.Sprintf("driftproof %s %s %s/%s", version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH)}, kong.Help(printHelp), kong.KindMapper(reflect.String, kong.MapperFunc(exactString)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110})}
 	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {

@@ -42,6 +42,20 @@ func (clusterFlags) BeforeResolve(parsed *kong.Context) error {
 	return nil
 }
 
+// unsetEmptyVariables makes a flag's empty variable count as unset. Kong would parse it as the value.
+func unsetEmptyVariables(parser *kong.Kong) error {
+	return kong.Visit(parser.Model, func(v kong.Visitable, next kong.Next) (err error) {
+		if flag, ok := v.(*kong.Flag); ok {
+			for _, name := range flag.Envs {
+				if os.Getenv(name) == "" {
+					err = errors.Join(err, os.Unsetenv(name))
+				}
+			}
+		}
+		return next(err)
+	})
+}
+
 func configFlag(command *kong.Node) *kong.Flag {
 	for _, flag := range command.Flags {
 		if flag.Target.Type() == reflect.TypeFor[configFile]() {
@@ -116,6 +130,9 @@ func (path configFile) flagText(flag *kong.Flag, value any) (string, error) {
 	text := strings.Join(words, " ")
 	isURL := flag.Tag.Get("file") == "or URL" && archive.IsURL(text)
 	if flag.Tag.Has("file") && !isURL && text != "" && !filepath.IsAbs(text) {
+		if text[0] == '~' || text[0] == '$' {
+			return "", fmt.Errorf("%q is not expanded as in a shell: give the full path, or %q if that is really its name", text, "./"+text)
+		}
 		text = filepath.Join(filepath.Dir(string(path)), text)
 	}
 	trial := *flag.Value // parsing marks a value as set

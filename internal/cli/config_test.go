@@ -38,6 +38,15 @@ func TestFlagsOverEnvironmentOverFile(t *testing.T) {
 	}
 }
 
+func TestAnEmptyVariableCountsAsUnset(t *testing.T) {
+	for _, name := range []string{"ID", "DIR", "MEMBER", "LOG_LEVEL", "LOG_FORMAT", "ARCHIVE_AFTER", "INSECURE", "TIMEOUT"} {
+		t.Setenv("DRIFTPROOF_"+name, "")
+	}
+	if c, err := parseServer(t, baseConfig); err != nil || c.ID != 1 || c.LogFormat != "text" {
+		t.Errorf("the id is %d, and the format %q: %v", c.ID, c.LogFormat, err)
+	}
+}
+
 func TestBadConfig(t *testing.T) {
 	for config, want := range map[string]string{
 		baseConfig + "witnes_dir = 'w'":   `unknown key "witnes_dir"; the nearest is "witness_dir"`,
@@ -49,6 +58,8 @@ func TestBadConfig(t *testing.T) {
 		baseConfig + "insecure = 'maybe'": "node.toml: insecure: ",
 		baseConfig + "listen = 'open":     "node.toml:5:",
 		baseConfig + "id = 2":             "node.toml",
+		baseConfig + "record_dir = '~/r'": "is not expanded",
+		baseConfig + "archive = '$HOME'":  "is not expanded",
 		"id = -1":                         "node.toml: id: ",
 		"member = ['1=a']":                "is not ID=PEER_ADDR,DOOR_ADDR",
 		"\xff\xfei\x00d\x00":              "node.toml:1:",
