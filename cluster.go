@@ -318,7 +318,7 @@ func (a Admin) FindLoss(ctx context.Context) (Loss, error) {
 
 // AcceptLoss gives up the events that are gone from every disk of their set, so that the set goes on. They leave a gap, at which
 // a read ends with a TrimmedError, unless their stream is in Loss.Trimmed. It fails with ErrRefused if it would have to delete
-// an event that can be read, as FindLoss then does, or give up any event that this leader's last FindLoss has not listed.
+// an event that can be read, as FindLoss then does, or give up any event that this key's last FindLoss at this leader has not listed.
 // So call FindLoss first, and both again after a failure. It is also refused while a node is in Loss.Former: start that node, or
 // name it in gone if its files are gone for good.
 func (a Admin) AcceptLoss(ctx context.Context, gone ...uint64) (Loss, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/storage/archive"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func (c *historyCluster) findLoss() (loss driftproof.Loss) {
@@ -61,6 +62,45 @@ func TestNoMoreIsGivenUpThanWasListed(t *testing.T) {
 		t.Fatalf("with the runs lost too, the loss is %+v", loss)
 	}
 	if _, err := c.client.Admin().AcceptLoss(c.ctx); err != nil || c.first(0) != 121 {
+		t.Fatalf("the stream begins at %d (%v)", c.first(0), err)
+	}
+}
+
+// listToTwo has one operator list a loss, and another list it once it has grown. They have the keys of the given numbers, 0 or 1.
+func listToTwo(t *testing.T, keys [2]int) (*historyCluster, [2]*driftproof.Client) {
+	c := startRoomyCluster(t)
+	c.useStorageNodes()
+	c.check(c.write(100))
+	c.check(c.client.Admin().Erase(c.ctx)) // which seals
+	c.check(c.write(20))
+	var operators [2]*driftproof.Client
+	var secrets [2]string
+	for i, name := range []string{"first", "second"} {
+		_, key, err := c.client.Admin().CreateKey(c.ctx, driftproof.Key{Name: name, Role: driftproof.RoleAdmin})
+		c.check(err)
+		secrets[i] = key
+		c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs(), Key: secrets[keys[i]]})
+		operators[i] = c.client
+	}
+	for i, folder := range []string{"bundles", "runs"} {
+		c.client = operators[i]
+		c.loseFolders(folder)
+		c.findLoss()
+	}
+	c.client = operators[0]
+	return c, operators
+}
+
+func TestKnownBugADryRunWidensTheConsentOfAllWhoShareItsKey(t *testing.T) {
+	c, _ := listToTwo(t, [2]int{0, 0})
+	_, err := c.client.Admin().AcceptLoss(c.ctx)
+	knownbug.Expect(t, err == nil && c.first(0) != 1, "the first operator gave up events that only the second was shown")
+}
+
+func TestAnotherKeysDryRunWidensNoConsent(t *testing.T) {
+	c, operators := listToTwo(t, [2]int{0, 1})
+	c.wantLossRefused("more than was last listed")
+	if _, err := operators[1].Admin().AcceptLoss(c.ctx); err != nil || c.first(0) != 121 {
 		t.Fatalf("the stream begins at %d (%v)", c.first(0), err)
 	}
 }

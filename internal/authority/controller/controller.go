@@ -80,8 +80,8 @@ type Config struct {
 type Controller struct {
 	Nodes *Nodes
 
-	// listedLoss is what the latest dry run of AcceptLoss has found, until a loss is accepted.
-	listedLoss atomic.Pointer[lossPlan]
+	// listedLoss has the *lossPlan of each API key's latest dry run of AcceptLoss, until a loss is accepted.
+	listedLoss sync.Map
 
 	cfg    Config
 	server Server

@@ -98,10 +98,10 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool, gone []uin
 	} else if err := c.checkStraysUnplaced(ctx, found, unheld); err != nil {
 		return nil, err
 	} else if dryRun {
-		c.listedLoss.Store(plan)
+		c.listedLoss.Store(key, plan)
 		// A run that can be made again in full gives nothing up, and the operator would see no reason to go on.
 		return answer, c.storeStandIns(ctx, found, (*lostPiece).allSaved)
-	} else if err := plan.checkListed(c.listedLoss.Load(), c.nameOf); err != nil {
+	} else if err := plan.checkListed(c.listedTo(key), c.nameOf); err != nil {
 		return nil, err
 	} else if err := plan.checkGone(gone); err != nil {
 		return nil, err
@@ -148,7 +148,7 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool, gone []uin
 	if err := c.rewriteRuns(ctx, found); err != nil {
 		return nil, err
 	}
-	c.listedLoss.Store(nil)
+	c.listedLoss.Clear()
 	return answer, nil
 }
 

@@ -83,7 +83,14 @@ func (v *survey) lostEvents(unheld []run.Span) []run.Span {
 	return run.Join(all)
 }
 
-// checkListed fails if the plan goes beyond that of this leader's latest dry run. With no dry run, nothing has been listed.
+// listedTo returns the plan of a key's latest dry run, or nil.
+func (c *Controller) listedTo(key uint64) *lossPlan {
+	listed, _ := c.listedLoss.Load(key)
+	plan, _ := listed.(*lossPlan)
+	return plan
+}
+
+// checkListed fails if the plan goes beyond that of a dry run under this leader. With no dry run, nothing has been listed.
 func (p *lossPlan) checkListed(listed *lossPlan, name func(wire.ShardID) string) error {
 	refuse := func(format string, args ...any) error {
 		return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because %s: run `driftproof set accept-loss` without --accept-risk, and read what it lists", fmt.Sprintf(format, args...))
@@ -106,7 +113,7 @@ func (p *lossPlan) checkListed(listed *lossPlan, name func(wire.ShardID) string)
 	}
 	for _, id := range p.ids() {
 		if now, then := p.streams[id], listed.streams[id]; now.whole > then.whole || now.trim > then.trim || unlisted[id] {
-			return refuse("%q would lose more than was last listed by the present leader", name(id))
+			return refuse("%q would lose more than was last listed by the present leader to this key", name(id))
 		}
 	}
 	return nil
