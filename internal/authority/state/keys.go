@@ -83,14 +83,28 @@ func (kr *keyring) useKey(id uint64, role pb.Role) (*pb.Key, error) {
 	return k, nil
 }
 
-func (kr *keyring) addKey(k *pb.Key) *pb.Key {
-	k = &pb.Key{Id: kr.lastKey() + 1, Name: k.GetName(), Role: k.GetRole(), Prefix: k.GetPrefix(), Hash: bytes.Clone(k.GetHash()), Limits: k.GetLimits()}
+func (kr *keyring) addKey(k *pb.Key) *pb.Key { return kr.addKeyAbove(0, k) }
+
+func (kr *keyring) addKeyAbove(id uint64, k *pb.Key) *pb.Key {
+	k = &pb.Key{Id: max(id, kr.lastKey()) + 1, Name: k.GetName(), Role: k.GetRole(), Prefix: k.GetPrefix(), Hash: bytes.Clone(k.GetHash()), Limits: k.GetLimits()}
 	kr.insertKey(k)
 	return k
 }
 
+// lastLostKey is at least the id of any key that a recovery has lost, which the servers' outage_keys may still name.
+// The floor of the tokens serves, since it rises faster than keys are created.
+func (m *Machine) lastLostKey() uint64 {
+	if !m.has(freshKeyIDs) {
+		return 0
+	}
+	return uint64(m.recoveryFloor)
+}
+
+// forgets reports whether each new key takes the place of a revoked one. Once it does, it always will.
+func (kr *keyring) forgets() bool { return len(kr.keys) >= 2*maxKeys }
+
 func (kr *keyring) insertKey(k *pb.Key) {
-	if len(kr.keys) >= 2*maxKeys && kr.living < len(kr.keys) {
+	if kr.forgets() && kr.living < len(kr.keys) {
 		oldest := slices.IndexFunc(kr.keys, isRevoked)
 		delete(kr.keyIDs, string(kr.keys[oldest].GetHash()))
 		kr.keys = slices.Delete(kr.keys, oldest, oldest+1)
@@ -172,8 +186,8 @@ func (kr *keyring) BarredSecret(hash []byte) error {
 	return nil
 }
 
-// KeyOf returns the id of the key that a request was sent with. A vouch can lose a key, and its id then goes to the
-// next one that is created. A door may still hold the lost key, whose requests count as having none.
+// KeyOf returns the id of the key that a request was sent with. A vouch can lose a key, and before version 6 its id then
+// goes to the next one that is created. A door may still hold the lost key, whose requests count as having none.
 func (kr *keyring) KeyOf(r *pb.Request) uint64 {
 	id, binding := r.GetKeyId(), wire.Binding(r.GetKeyBinding())
 	if k := kr.remembered(id); binding != 0 && k != nil && wire.BindingOf(k) != binding {
@@ -223,7 +237,7 @@ func (m *Machine) createKey(by uint64, k *pb.Key) (*pb.Response, error) {
 	if creator := m.key(by); !isRoot(creator) {
 		k.Limits = creator.GetLimits()
 	}
-	k, m.out.Limited = m.addKey(k), m.out.Limited || k.GetLimits() != nil
+	k, m.out.Limited = m.addKeyAbove(m.lastLostKey(), k), m.out.Limited || k.GetLimits() != nil
 	if first {
 		m.barSessions(0)
 	}
@@ -237,11 +251,10 @@ func (m *Machine) revokeKey(by, id uint64) error {
 	if _, err := m.useKey(by, pb.Role_ROLE_ADMIN); err != nil {
 		return err
 	}
-	if id == 0 || id > m.lastKey() {
-		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no key with the id %d", id)
-	}
 	k := m.remembered(id)
-	if k == nil {
+	if id == 0 || id > m.lastKey() || k == nil && !m.forgets() {
+		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "there is no key with the id %d", id)
+	} else if k == nil {
 		return nil // it was revoked long ago
 	}
 	if err := m.AuthorizePrefix(by, pb.Role_ROLE_ADMIN, reachOf(k)); err != nil {

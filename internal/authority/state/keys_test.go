@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 func adminKey(name, prefix string) *pb.Key {
@@ -56,5 +57,28 @@ func TestALostKeyDoesNotPassForTheOneThatHasItsID(t *testing.T) {
 	}
 	if code := r.as(1, root, pool); code != 0 {
 		t.Errorf("the id's own key got %v", code)
+	}
+}
+
+// The servers' outage_keys names keys by id, and outlasts a recovery.
+func TestARecoveryDoesNotGiveALostKeysIDToAnotherKey(t *testing.T) {
+	root := adminKey("root", "")
+	history := func() *rig {
+		r := newRigWithEpoch(t)
+		r.must(&pb.ClusterVersion{Version: version.V6})
+		r.must(root)
+		return r
+	}
+	lost, r := history(), history()
+	lost.as(1, root, adminKey("trusted", ""))
+	r.recover(nil)
+	if code := r.as(1, root, adminKey("other", "")); code != 0 || r.m.lastKey() <= lost.m.lastKey() {
+		t.Fatalf("the lost key had the id %d, and a new one got %d (%v)", lost.m.lastKey(), r.m.lastKey(), code)
+	}
+	if code := r.as(1, root, &pb.RevokeKeyRequest{Id: r.m.lastKey() / 10}); code != pb.Code_CODE_NOT_FOUND {
+		t.Errorf("revoking a mistyped id gave %v", code)
+	}
+	if code := r.as(1, root, &pb.RevokeKeyRequest{Id: r.m.lastKey()}); code != 0 || len(r.m.ValidKeys()) != 1 {
+		t.Errorf("revoking the new key gave %v", code)
 	}
 }

@@ -49,6 +49,7 @@ const (
 	strictStamps     applyRule = version.V4 // a command that may be a late copy overrides nothing
 	distinctGroups   applyRule = version.V4 // a new group's "scans" and "scans*" differ
 	keyLimits        applyRule = version.V5 // a key may create only so many streams, and a revoked one leaves room for another
+	freshKeyIDs      applyRule = version.V6 // a key that is created after a recovery gets no id that a lost one may have had
 	partsFollowPools applyRule = version.V6 // a seek or a skip takes turns with the deletion and the shrinking of its pool
 	lapsedTrims      applyRule = version.V6 // a trim, a skip of an event or a seek to a cursor from before a recovery is refused, where its sender took a new stamp
 
