@@ -58,6 +58,8 @@ func (d *delivery) endAtLine(resuming bool, endNote string) error {
 	info, err := d.file.Stat()
 	if err != nil || !d.mode.IsRegular() {
 		return err
+	} else if _, err := d.file.Seek(0, io.SeekEnd); err != nil { // it need not have been opened for appending
+		return err
 	}
 	d.reading, err = os.Open(fmt.Sprint("/dev/fd/", d.file.Fd())) // the output itself is open only for writing
 	if err != nil {                                               // as when another user has opened it for this process

@@ -50,3 +50,21 @@ func TestNoPositionIsSavedIfTheOutputCannotBeSynced(t *testing.T) {
 		t.Errorf("looking for the position gave %v", err)
 	}
 }
+
+// That is how systemd's StandardOutput=file: opens it.
+func TestAFeedResumesAtTheEndOfAFileThatIsOpenAtItsStart(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "out")
+	for _, page := range []string{"one\n", "two\n"} {
+		file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			t.Fatal(err)
+		} else if err := deliveryTo(t, file).endAtLine(true, name+".end"); err != nil {
+			t.Fatal(err)
+		} else if _, err := file.WriteString(page); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got, _ := os.ReadFile(name); string(got) != "one\ntwo\n" {
+		t.Errorf("the file has %q", got)
+	}
+}
