@@ -40,6 +40,12 @@ func TestABundleOutlastsAFailedRead(t *testing.T) {
 			l := open(t, fs)
 			return l, drop(l, 1, false) == nil
 		},
+		"at a start that a purge follows": func(fs *flaky) (*Log, bool) {
+			fs.failing.Store(true)
+			l := open(t, fs)
+			fs.failing.Store(false)
+			return l, purge(t, l, 1) == nil
+		},
 		"during a purge": func(fs *flaky) (*Log, bool) {
 			l := open(t, fs)
 			fs.failing.Store(true)

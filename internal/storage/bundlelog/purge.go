@@ -87,6 +87,9 @@ func (l *Log) moveOut(ctx context.Context, s *segment, below uint64, needed func
 	var batch []stored
 	var inherited []wire.BundleName
 	defer func() { l.disown(slices.Values(inherited)) }() // a move does not make them this process's own
+	if s.unread {
+		l.scanAgain(s)
+	}
 	size := 0
 	for _, name := range s.names {
 		p, _ := l.find(name, AnySum)
@@ -113,6 +116,21 @@ func (l *Log) moveOut(ctx context.Context, s *segment, below uint64, needed func
 		}
 	}
 	return l.storeAll(batch)
+}
+
+// scanAgain takes in the bundles that a failed read hid at the start, if they can be read now.
+func (l *Log) scanAgain(s *segment) {
+	seen := map[wire.BundleName]bool{} // one that has proved damaged must stay missing, or every purge would fail on it
+	for _, name := range s.names {
+		seen[name] = true
+	}
+	s.scan(func(h header, offset int64) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if _, known := l.places[h.name]; !known && !seen[h.name] {
+			l.publish(s, h, offset, false)
+		}
+	})
 }
 
 func (l *Log) storeAll(bundles []stored) (err error) {

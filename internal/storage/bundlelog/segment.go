@@ -43,6 +43,8 @@ type segment struct {
 	size, written, synced int64
 	// syncFailed says that synced can never grow again.
 	syncFailed bool
+	// unread says that a read failed at the start, so that it may have bundles besides those in names.
+	unread bool
 	// These are the lowest and the highest in the names of its bundles.
 	firstWindow, lastWindow uint64
 	names                   []wire.BundleName
@@ -81,19 +83,15 @@ func openSegment(fsys disk.FS, salt uint64, found func(*segment, header, int64))
 	if s.size, err = s.file.Size(); err != nil {
 		return nil, errors.Join(err, s.file.Close())
 	}
-	var b [headerSize]byte
-	for at := int64(0); at+headerSize <= s.size; {
-		n := s.scan(b[:], at)
-		if h, ok := parseHeader(&b, salt); ok && n == headerSize && at+headerSize+int64(h.size) <= s.size {
-			found(s, h, at+headerSize)
-			at += headerSize + int64(h.size)
-			s.written = at
-		} else {
-			at = s.findSalt(at + 1)
-		}
+	// The bundles that a failed read hides come from a peer. A later read may show them, and their windows are unknown, so Drop leaves the segment.
+	if s.unread = !s.scan(func(h header, offset int64) {
+		found(s, h, offset)
+		s.written = offset + int64(h.size)
+	}); s.unread {
+		s.lastWindow = math.MaxUint64
 	}
 	if s.writeAgain() == nil && s.file.Sync() == nil {
-		s.synced = s.size
+		s.synced = s.written
 	}
 	return s, nil
 }
@@ -113,21 +111,32 @@ func (s *segment) writeAgain() error {
 	return nil
 }
 
-// scan reads what it can. The bundles that it misses come from a peer. The next start may read them, and
-// their windows are unknown, so the segment is not dropped until then.
-func (s *segment) scan(b []byte, at int64) int {
-	n, err := s.file.ReadAt(b, at)
-	if err != nil && !errors.Is(err, io.EOF) {
-		s.lastWindow = math.MaxUint64
+// scan gives found each record that it can read, with the offset of its body. It reports whether every read succeeded.
+func (s *segment) scan(found func(header, int64)) (whole bool) {
+	whole = true
+	read := func(b []byte, at int64) int {
+		n, err := s.file.ReadAt(b, at)
+		whole = whole && (err == nil || errors.Is(err, io.EOF))
+		return n
 	}
-	return n
+	var b [headerSize]byte
+	for at := int64(0); at+headerSize <= s.size; {
+		n := read(b[:], at)
+		if h, ok := parseHeader(&b, s.salt); ok && n == headerSize && at+headerSize+int64(h.size) <= s.size {
+			found(h, at+headerSize)
+			at += headerSize + int64(h.size)
+		} else {
+			at = s.findSalt(at+1, read)
+		}
+	}
+	return whole
 }
 
 // findSalt returns the next offset at which a record may start.
-func (s *segment) findSalt(at int64) int64 {
+func (s *segment) findSalt(at int64, read func([]byte, int64) int) int64 {
 	salt := le.AppendUint64(nil, s.salt)
 	for buf := make([]byte, min(s.size-at, 1<<20)); at+headerSize <= s.size; at += int64(len(buf) - len(salt)) {
-		n := s.scan(buf, at)
+		n := read(buf, at)
 		if i := bytes.Index(buf[:n], salt); i >= 0 {
 			return at + int64(i)
 		}
