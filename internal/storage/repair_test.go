@@ -4,11 +4,13 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/catalog"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 func fileOf(r catalog.Run) string { return path.Join(catalog.Dir, r.File()) }
@@ -149,4 +151,49 @@ func TestTheFirstCheckOfTheRunsComesSoon(t *testing.T) {
 	n.open()
 	n.apply()
 	eventually(t, "the damage is found", func() bool { return n.repairer.Suspects(r) })
+}
+
+// scrubClock counts the scrub's pauses within runs, and holds them until released is closed. It lets the scrub make one pass.
+type scrubClock struct {
+	clock.System
+	released chan struct{}
+	pauses   atomic.Int32
+	passed   atomic.Bool
+}
+
+const oneScrub = 1234 * time.Hour
+
+func (c *scrubClock) AfterFunc(d time.Duration, f func()) clock.Timer {
+	switch d {
+	case oneScrub / 20:
+		d = 100 * time.Millisecond
+	case oneScrub:
+		if c.pauses.Load() == 0 { // the node had no ledger yet
+			d = 100 * time.Millisecond
+		} else {
+			c.passed.Store(true)
+		}
+	case time.Second / 16:
+		c.pauses.Add(1)
+		return c.System.AfterFunc(0, func() { <-c.released; f() })
+	}
+	return c.System.AfterFunc(d, f)
+}
+
+// Its open file would keep the space of a replaced run, and its erased bytes.
+func TestTheScrubLetsGoOfARunThatIsReplaced(t *testing.T) {
+	t.Parallel()
+	n, c := newNode(t, newHistory(1, 8), newMem(1), small), &scrubClock{released: make(chan struct{})}
+	n.addRun(slices.Repeat([]int{900 << 10}, 8)...)
+	n.shut()
+	n.clock, n.options.ScrubPause = c, oneScrub
+	n.open()
+	n.until("the scrub has begun", func() bool { return c.pauses.Load() > 0 })
+	n.history.trimAll()
+	n.reclaim(true)
+	close(c.released)
+	eventually(t, "the scrub has ended", c.passed.Load)
+	if pauses := c.pauses.Load(); pauses > 1 || n.repairer.Busy() {
+		t.Errorf("the scrub paused %d times in a run that was gone after the first, and suspects one: %v", pauses, n.repairer.Busy())
+	}
 }

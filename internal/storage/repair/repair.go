@@ -261,10 +261,7 @@ func (rp *Repairer) scrub(ctx context.Context) {
 		runs := rp.Set.Runs()
 		start := rand.IntN(len(runs) + 1)
 		for _, r := range slices.Concat(runs[start:], runs[:start]) {
-			if rp.Catalog.Verify(ctx, r, pace) != nil {
-				rp.Suspect(&run.Error{Run: r.Info})
-			}
-			if ctx.Err() != nil {
+			if rp.scrubRun(ctx, r, pace); ctx.Err() != nil {
 				return
 			}
 			if failed, ok := errors.AsType[*run.Error](rp.Archiver.Reach(ctx, r)); ok {
@@ -272,6 +269,20 @@ func (rp *Repairer) scrub(ctx context.Context) {
 			}
 		}
 		rp.Archiver.RetryUnread(ctx)
+	}
+}
+
+// scrubRun stops once the run is replaced, since its open file would keep its space and its erased bytes.
+func (rp *Repairer) scrubRun(ctx context.Context, r catalog.Run, pace func(int)) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	err := rp.Catalog.Verify(ctx, r, func(n int) {
+		if pace(n); !rp.Catalog.Has(r) {
+			stop()
+		}
+	})
+	if err != nil && ctx.Err() == nil {
+		rp.Suspect(&run.Error{Run: r.Info})
 	}
 }
 
