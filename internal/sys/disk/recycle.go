@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/driftproof/driftproof/internal/sys/priority"
 )
@@ -298,6 +299,8 @@ func (f *tracked) Close() error {
 type reused struct {
 	File
 	cleaned func() // called once the old bytes are gone for good
+	// failed says that a write or a sync has failed. Old bytes may then be left, in a block that can never be written.
+	failed atomic.Bool
 
 	mu   sync.Mutex
 	size int64
@@ -324,7 +327,16 @@ func (f *reused) WriteAt(p []byte, offset int64) (int, error) {
 	}
 	n, err := f.File.WriteAt(p, offset)
 	f.size = max(f.size, offset+int64(n))
-	return n, err
+	return n, f.note(err)
+}
+
+func (f *reused) Sync() error { return f.note(f.File.Sync()) }
+
+func (f *reused) note(err error) error {
+	if err != nil {
+		f.failed.Store(true)
+	}
+	return err
 }
 
 func (f *reused) Truncate(size int64) error {
@@ -340,7 +352,7 @@ func (f *reused) Truncate(size int64) error {
 func (f *reused) Close() error {
 	size, _ := f.Size()
 	err := errors.Join(shrink(f.File, size, priority.NewPacer(nil)), f.Sync(), f.File.Close())
-	if err == nil {
+	if err == nil && !f.failed.Load() {
 		f.cleaned()
 	}
 	return err

@@ -167,3 +167,58 @@ func TestAFileServersHiddenFoldersAreLeftAlone(t *testing.T) {
 		t.Errorf("the start gave %v, and the folder lists %v", err, names)
 	}
 }
+
+// worn is a disk on which a file can be written only when it is new.
+type worn struct {
+	*roomy
+	failsAtSync bool
+}
+
+type wornFile struct {
+	File
+	failsAtSync, dirty bool
+}
+
+func (w worn) Open(name string) (File, error) {
+	f, err := w.roomy.Open(name)
+	return &wornFile{File: f, failsAtSync: w.failsAtSync}, err
+}
+
+func (f *wornFile) WriteAt(p []byte, offset int64) (int, error) {
+	if f.dirty = f.failsAtSync; f.dirty {
+		return f.File.WriteAt(p, offset)
+	}
+	return len(p) - 1, io.ErrShortWrite
+}
+
+// Sync reports a failure only once, as Linux does.
+func (f *wornFile) Sync() error {
+	if f.dirty {
+		f.dirty = false
+		return io.ErrShortWrite
+	}
+	return f.File.Sync()
+}
+
+func TestASpareThatFailedAWriteIsNotUsedAgain(t *testing.T) {
+	for _, failsAtSync := range []bool{false, true} {
+		fs, err := Recycle(worn{&roomy{NewMem(rand.New(rand.NewPCG(1, 1))), roomForSpares}, failsAtSync}, "runs")
+		if err != nil {
+			t.Fatal(err)
+		}
+		draft := func(name string) error {
+			f, err := fs.Create(name)
+			if err != nil {
+				return err
+			}
+			_, err = f.WriteAt(make([]byte, 2*minSpare), 0)
+			return errors.Join(err, f.Sync(), f.Close(), fs.Remove(name))
+		}
+		if err := errors.Join(fs.MkdirAll("runs"), draft("runs/a")); err != nil || draft("runs/b") == nil {
+			t.Fatalf("no write to a spare has failed: %v", err)
+		}
+		if err := draft("runs/c"); err != nil {
+			t.Errorf("the sync fails: %v, and the next draft gave %v", failsAtSync, err)
+		}
+	}
+}
