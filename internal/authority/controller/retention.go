@@ -37,6 +37,7 @@ const (
 
 // retention is a leader's sweeps for one version of the rules. Each set has some by age and one by size, and one more
 // compares the sizes of streams that lie in several sets. None waits for another, and new rules start them all afresh.
+// The sweeps of one earlier version run to their ends, or rules that change often would let none do so.
 type retention struct {
 	*Controller
 	leading *RaftView
@@ -44,6 +45,17 @@ type retention struct {
 	stop    context.CancelFunc
 	rules   []*pb.RetentionRule
 	version uint64
+	// floor changes with a recovery.
+	floor wire.Token
+	// counted says that no other rules have this version, so that a change cannot go unnoticed.
+	counted bool
+
+	// Once repeating has ended, no sweep begins again. running counts those that may, or are under way.
+	repeating context.Context
+	finish    context.CancelFunc
+	running   atomic.Int32
+	// earlier, unless nil, is the version whose sweeps may still be running to their ends. It belongs to updateSweeps.
+	earlier *retention
 
 	sets int // how many have their sweeps
 	// failing counts each set's sweeps whose last try failed.
@@ -55,22 +67,27 @@ func (c *Controller) updateSweeps() {
 	s := c.server.Raft()
 	var rules []*pb.RetentionRule
 	var version uint64
+	var floor wire.Token
+	var counted bool
 	var sources []query.Source
 	if _, err := c.server.ViewAs(s, func(m *state.Machine) error {
-		if sources = query.AllSources(m); s.Leading {
+		if sources, floor, counted = query.AllSources(m), m.RecoveryFloor(), m.CountsRules(); s.Leading {
 			rules, version = m.Rules()
 		}
 		return nil
 	}); err != nil {
 		return
 	}
+	var earlier *retention
 	if t := c.retention; t != nil && (t.ctx.Err() != nil || t.version != version || !slices.Equal(t.rules, rules)) {
-		t.stop()
-		c.retention = nil
+		if c.retention, earlier = nil, t.giveWay(); len(rules) == 0 || !earlier.counted {
+			earlier.stop()
+		}
 	}
 	if c.retention == nil && len(rules) > 0 {
-		c.retention = &retention{Controller: c, leading: s, rules: rules, version: version}
+		c.retention = &retention{Controller: c, leading: s, rules: rules, version: version, floor: floor, counted: counted, earlier: earlier}
 		c.retention.ctx, c.retention.stop = context.WithCancel(s.Ctx)
+		c.retention.repeating, c.retention.finish = context.WithCancel(c.retention.ctx)
 	}
 	for _, src := range sources {
 		if c.retention == nil || c.retention.failing[src.Set].Load() == 0 {
@@ -80,6 +97,19 @@ func (c *Controller) updateSweeps() {
 	if c.retention != nil {
 		c.retention.start(len(sources))
 	}
+}
+
+// giveWay returns the version whose sweeps run to their ends: the earlier one if it is still at work, and otherwise this one. It stops the other.
+func (t *retention) giveWay() *retention {
+	earlier := t.earlier
+	if t.earlier = nil; earlier != nil && earlier.running.Load() > 0 {
+		t.stop()
+		return earlier
+	} else if earlier != nil {
+		earlier.stop()
+	}
+	t.finish()
+	return t
 }
 
 // clearExpiry ends the failures to apply the rules that the managed nodes report. A node reports its last one until it is next asked.
@@ -142,11 +172,13 @@ type sweep struct {
 
 // repeat sweeps over and over. A sweep passes over what the last whole one has seen to.
 func (t *retention) repeat(failing *atomic.Int32, bySize bool, longestRest time.Duration, do func(*sweep) error) {
+	t.running.Add(1)
 	t.tasks.Go(func() {
+		defer t.running.Add(-1)
 		var since uint64
 		var sinceTime time.Duration
 		failed := false
-		for rest := time.Duration(0); clock.Sleep(t.ctx, t.cfg.Clock, rest) == nil; {
+		for rest := time.Duration(0); clock.Sleep(t.repeating, t.cfg.Clock, rest) == nil; {
 			began, s := t.cfg.Clock.Now(), &sweep{retention: t, since: since, batch: new(pb.TrimMany)}
 			s.commits, s.ctx = errgroup.WithContext(t.ctx)
 			s.commits.SetLimit(trimsAtOnce)
@@ -197,12 +229,43 @@ func (s *sweep) trim(id wire.ShardID, before wire.Seq) error {
 
 func (s *sweep) commit() {
 	if trims := s.batch; len(trims.ShardIds) > 0 {
-		// A sweep may be long, and an operator who has lifted a rule must not see it go on deleting.
-		s.batch, trims.RulesVersion = new(pb.TrimMany), &s.version
-		s.commits.Go(func() error {
-			return s.server.Submit(s.ctx, s.leading, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: trims}})
-		})
+		s.batch = new(pb.TrimMany)
+		s.commits.Go(func() error { return s.submit(trims) })
 	}
+}
+
+// submit commits those of some trims that still hold. The state machine refuses them if the rules change on their way.
+func (s *sweep) submit(found *pb.TrimMany) error {
+	for s.ctx.Err() == nil {
+		var trims *pb.TrimMany
+		if _, err := s.server.ViewAs(s.leading, func(m *state.Machine) error {
+			trims = s.stillDue(m, found)
+			return nil
+		}); err != nil || len(trims.GetShardIds()) == 0 {
+			return err
+		}
+		if err := s.server.Submit(s.ctx, s.leading, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: trims}}); pb.CodeOf(err) != pb.Code_CODE_SUPERSEDED {
+			return err
+		}
+	}
+	return s.ctx.Err()
+}
+
+// stillDue leaves out the streams whose limits have changed. A sweep may be long, and an operator who has lifted a rule
+// must not see it go on deleting. After a recovery it leaves out all, since the numbers may be those of other events.
+func (t *retention) stillDue(m *state.Machine, found *pb.TrimMany) *pb.TrimMany {
+	due := &pb.TrimMany{RulesVersion: new(m.RulesVersion())}
+	if m.RulesVersion() == t.version {
+		due.ShardIds, due.Before = found.ShardIds, found.Before
+	} else if m.RecoveryFloor() == t.floor {
+		for i, id := range found.ShardIds {
+			then, now := m.RetentionAmong(t.rules, wire.ShardID(id)), m.Retention(wire.ShardID(id))
+			if then.GetMaxAgeMs() == now.GetMaxAgeMs() && then.GetMaxBytes() == now.GetMaxBytes() {
+				due.ShardIds, due.Before = append(due.ShardIds, id), append(due.Before, found.Before[i])
+			}
+		}
+	}
+	return due
 }
 
 func ageOf(rule *pb.RetentionRule) time.Duration {
@@ -242,7 +305,7 @@ func (s *sweep) byAge(set wire.SetID, ages []time.Duration) error {
 		return nil
 	}
 	return s.expire(set, s.limits(set, func(m *state.Machine, id wire.ShardID) storage.Limit {
-		if age := ageOf(m.Retention(id)); slices.Contains(ages, age) {
+		if age := ageOf(m.RetentionAmong(s.rules, id)); slices.Contains(ages, age) {
 			return storage.Limit{Age: age}
 		}
 		return storage.Limit{}
@@ -266,5 +329,5 @@ func (s *sweep) sizeOf(m *state.Machine, id wire.ShardID) uint64 {
 	if s.since > 0 && m.LastAppend(id) <= s.since {
 		return 0
 	}
-	return m.Retention(id).GetMaxBytes()
+	return m.RetentionAmong(s.rules, id).GetMaxBytes()
 }

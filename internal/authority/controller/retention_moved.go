@@ -109,7 +109,7 @@ func (s *sweep) shareLimits(bySet []stretches) []map[wire.ShardID]limitShare {
 	}
 	for id, list := range all {
 		m, _ := s.server.RLock()
-		limit := m.Retention(id).GetMaxBytes()
+		limit := m.RetentionAmong(s.rules, id).GetMaxBytes()
 		s.server.RUnlock()
 		// With none elsewhere, the set has seen to it. A share of 0 would mean no limit, so it is given as under 1.
 		if last, elsewhere, found := overflow(list, limit); found && elsewhere > 0 {

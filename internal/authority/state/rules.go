@@ -29,6 +29,12 @@ func (rb *ruleBook) Rules() (rules []*pb.RetentionRule, version uint64) {
 	return slices.Clone(rb.rules), rb.rulesVersion
 }
 
+// RulesVersion returns the version that Rules does.
+func (rb *ruleBook) RulesVersion() uint64 { return rb.rulesVersion }
+
+// CountsRules reports whether that version differs after every change of the rules.
+func (m *Machine) CountsRules() bool { return m.has(countedRules) }
+
 // scopeOf returns the names that a rule matches. For an exact name, it also has those under it, which no key tells apart.
 func scopeOf(r *pb.RetentionRule) prefix.Prefix {
 	if r.GetIsPrefix() {
@@ -150,16 +156,19 @@ func (rb *ruleBook) ruleAround(r *pb.RetentionRule) *pb.RetentionRule {
 }
 
 // Retention returns the rule for a stream, or nil if it keeps everything. The caller must not change it.
-func (m *Machine) Retention(id wire.ShardID) *pb.RetentionRule {
-	if len(m.rules) == 0 {
+func (m *Machine) Retention(id wire.ShardID) *pb.RetentionRule { return m.RetentionAmong(m.rules, id) }
+
+// RetentionAmong is Retention by the rules that an earlier call of Rules has returned.
+func (m *Machine) RetentionAmong(rules []*pb.RetentionRule, id wire.ShardID) *pb.RetentionRule {
+	if len(rules) == 0 {
 		return nil
 	}
 	var buf [wire.MaxNameBytes]byte
-	name := m.AppendName(buf[:0], id)
-	if r := lastRuleUpTo(m.rules[:m.exactRules()], name); r != nil && r.Name == string(name) {
+	name, book := m.AppendName(buf[:0], id), ruleBook{rules: rules}
+	if r := lastRuleUpTo(rules[:book.exactRules()], name); r != nil && r.Name == string(name) {
 		return r
 	}
-	return m.prefixRule(name, len(name))
+	return book.prefixRule(name, len(name))
 }
 
 func (rb *ruleBook) exactRules() int {
