@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -60,7 +61,20 @@ func (r *Replica) reportProgress(sink metrics.Sink, pool string) {
 	for share, lag := range lags {
 		sink.Gauge("share_lag_seconds", "The age of a share's saved position.", float64(lag)/1000, "pool", pool, "share", strconv.Itoa(share))
 	}
-	for block, age := range ages {
-		sink.Gauge("block_cursor_age_seconds", "The time since a block's cursor was last stored.", age.Seconds(), "pool", pool, "block", strconv.Itoa(block))
+	for _, block := range oldestBlocks(ages) {
+		sink.Gauge("block_cursor_age_seconds", "The time since a block's cursor was last stored.", ages[block].Seconds(), "pool", pool, "block", strconv.Itoa(block))
 	}
+}
+
+// maxBlockSeries bounds what one pool adds to a scrape, since it may have millions of blocks.
+const maxBlockSeries = 4096
+
+// oldestBlocks returns those that get a series.
+func oldestBlocks(ages []time.Duration) []int {
+	blocks := make([]int, len(ages))
+	for i := range blocks {
+		blocks[i] = i
+	}
+	slices.SortFunc(blocks, func(a, b int) int { return cmp.Or(cmp.Compare(ages[b], ages[a]), a-b) })
+	return blocks[:min(len(blocks), maxBlockSeries)]
 }
