@@ -28,6 +28,8 @@ type View struct {
 	Host, Holder wire.SetID
 	// Removing is as the function of that name says.
 	Removing bool
+	// Backlogged says that so much is unsealed that the set's bundles are refused.
+	Backlogged bool
 	// Slots counts those whose appends the set takes.
 	Slots int
 	// Kept are the sealed windows whose verdicts the state still has, oldest first.

@@ -6,6 +6,7 @@ import "github.com/driftproof/driftproof/internal/pb"
 const (
 	NoMajority = "it has no majority, so its shards take no appends"
 	NoSpace    = "too few of its nodes have disk space, so its shards take no appends"
+	CannotSeal = "too few of its nodes can seal its events, so its shards take no appends"
 	// Unreadable stands for NoMajority in a set that takes no appends in any case.
 	Unreadable = "it has no majority, so reads of its events, feeds and backups may have to wait"
 	changing   = "its members are changing"
@@ -43,5 +44,5 @@ func (v View) stage() string {
 
 // Stopped reports whether a set has shards and cannot take their appends.
 func Stopped(set *pb.StorageSet) bool {
-	return set.GetProblem() == NoMajority || set.GetProblem() == NoSpace
+	return set.GetProblem() == NoMajority || set.GetProblem() == NoSpace || set.GetProblem() == CannotSeal
 }

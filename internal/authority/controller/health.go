@@ -70,6 +70,11 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 			set.Problem = sets.NoMajority
 			h.Reasons = append(h.Reasons, fmt.Sprintf("set %d: %s", v.ID, set.Problem))
 			continue
+		case v.Backlogged && v.Slots > 0 && h.Spare[i] < 0:
+			// Sound nodes work off a backlog in seconds. Doors need not be told, since the state machine refuses their bundles.
+			set.Problem = sets.CannotSeal
+			h.Reasons = append(h.Reasons, fmt.Sprintf("set %d: %s", v.ID, set.Problem))
+			continue
 		case len(v.GetNext()) > 0 || v.OnServers && !sets.SameNodes(v.GetMembers(), voters):
 			set.Problem = v.DescribeChange(reports)
 		default:

@@ -59,3 +59,21 @@ func TestSpareNodesGoByBothListsOfMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestASetThatCannotSealIsCalledStoppedOnceItRefusesAppends(t *testing.T) {
+	for _, backlogged := range []bool{false, true} {
+		for failed, stuck := range []bool{false, false, true} {
+			v, reports := sets.View{ID: 1, SetState: new(pb.SetState), Slots: 1, Backlogged: backlogged}, map[uint64]sets.Report{}
+			for i := range 3 {
+				id, report := uint64(i+1), &pb.NodeReport{Incarnation: 1, FreeBytes: 1 << 40, Sets: []*pb.SetReport{{Set: 1}}}
+				if i < failed {
+					report.Sets[0].Problem = "cannot sort a window: permission denied"
+				}
+				v.Members, reports[id] = append(v.Members, &pb.SetMember{Id: id, Incarnation: 1}), sets.Report{NodeReport: report}
+			}
+			if got := sets.Stopped(judgeSets([]sets.View{v}, nil, reports).Sets[0]); got != (stuck && backlogged) {
+				t.Errorf("%d nodes fail, and appends are refused: %v, but stopped is %v", failed, backlogged, got)
+			}
+		}
+	}
+}

@@ -253,7 +253,7 @@ func (m *Machine) Sets() []sets.View {
 	for set, l := range m.ledgers {
 		v := sets.View{ID: wire.SetID(set), SetState: l.State, Added: l.Added, ChangeBegan: l.ChangeBegan, Due: m.Due(wire.SetID(set)), Drained: l.Drained, Removing: m.removing(l), Latest: l.latest().Index}
 		v.Host, v.Holder = wire.SetID(l.Host), wire.SetID(slices.Index(m.ledgers, m.holder(l)))
-		v.OnServers, v.Kept = v.Holder == 0, slices.Clip(l.KeptWindows)
+		v.OnServers, v.Kept, v.Backlogged = v.Holder == 0, slices.Clip(l.KeptWindows), !l.hasRoom()
 		if v.Slots = bytes.Count(m.slotOwners(), []byte{byte(set)}); len(m.owners) == 0 {
 			v.Slots = sets.Slots
 		}
