@@ -155,6 +155,6 @@ func (h *Health) Collect(m metrics.Sink) {
 		m.Gauge("set_needed_zones", "Zones whose loss would leave a set without a majority.", float64(len(set.GetNeededZones())), "set", id)
 		m.Gauge("set_slots", "How many of the 256 slots send their appends to a set.", float64(set.GetSlots()), "set", id)
 		m.Gauge("set_sealed_bytes", "Size of one copy of a set's sealed history.", float64(bytes), "set", id)
-		m.Flag("set_stopped", "1 if a set cannot take its shards' appends, for lack of nodes or of disk space.", sets.Stopped(set), "set", id)
+		m.Flag("set_stopped", "1 if a set cannot take its shards' appends, for lack of working nodes or of disk space.", sets.Stopped(set), "set", id)
 	}
 }

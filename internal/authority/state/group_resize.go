@@ -106,15 +106,18 @@ func (m *Machine) splitGroup(key uint64, r *pb.SplitGroup) error {
 	if p.group.firstShares == 0 {
 		p.group.firstShares = p.group.Shares
 	}
-	p.group.Shares, p.group.Earlier = shares, latestCursors(append([][][]byte{old}, p.group.Earlier...))
+	p.group.Shares, p.group.Earlier = shares, m.latestCursors(append([][][]byte{old}, p.group.Earlier...))
 	return nil
 }
 
-// latestCursors drops the oldest resizes, so that a group keeps no more old cursors than it may have shares.
-func latestCursors(earlier [][][]byte) [][][]byte {
+// leastResizes are always remembered, which takes at most 2 MiB of cursors.
+const leastResizes = 16
+
+// latestCursors drops the resizes before those, once a group has more old cursors than it may have shares.
+func (m *Machine) latestCursors(earlier [][][]byte) [][][]byte {
 	room := maxShares
 	for i, cursors := range earlier {
-		if room -= len(cursors); room < 0 {
+		if room -= len(cursors); room < 0 && (i >= leastResizes || !m.has(keptResizes)) {
 			return earlier[:i]
 		}
 	}

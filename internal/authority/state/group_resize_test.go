@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -37,4 +38,28 @@ func TestAPauseForAResizeEndsByItself(t *testing.T) {
 		pause(forResize)
 	}
 	after(20*time.Second, false)
+}
+
+// remembersResizes reports whether a group of about 1,000 shares keeps its cursors from before so many resizes.
+// Without them, it reports as missed the trimmed events that an earlier share had handled.
+func remembersResizes(t *testing.T, resizes int) bool {
+	r := newRig(t)
+	r.m.BeginAt(version.V6)
+	r.must(&pb.PoolSpec{Name: "g", Shards: 1000, Group: &pb.GroupSpec{}})
+	for i := range resizes {
+		resize := &pb.ResizeGroupRequest{Name: "g", Shares: uint32(1001 + i)}
+		old, _ := r.m.CheckResize(0, resize)
+		r.must(&pb.SplitGroup{Resize: resize, OldPositions: old, Positions: make([][]byte, resize.Shares)})
+	}
+	return len(reload(t, snapshotOf(r.m)).poolsBy["g"].group.Earlier) == resizes
+}
+
+func TestALargeGroupKeepsItsCursorsOverSeveralResizes(t *testing.T) {
+	if !remembersResizes(t, 2) || !remembersResizes(t, 16) {
+		t.Error("it has forgotten some")
+	}
+}
+
+func TestKnownBugALargeGroupForgetsItsCursorsAfterManyResizes(t *testing.T) {
+	knownbug.Expect(t, !remembersResizes(t, 17), "a group forgets the cursors from before its last 16 resizes")
 }

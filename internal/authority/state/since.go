@@ -26,6 +26,7 @@ const (
 	toldRetirements applyRule = version.V6 // the members of a pool are told when it is retired
 	shortTurnovers  applyRule = version.V6 // a turnover lasts no longer than a deploy, where departures kept it going for an hour
 	keptTrials      applyRule = version.V6 // rebalancing leaves a block alone that has just been moved away from where it failed
+	keptResizes     applyRule = version.V6 // a group keeps its cursors from before its last resizes, however many shares it had
 	ownSplits       applyRule = version.V6 // a new group is split by a pool that it reads, where any pool counted
 	undoneAdoptions applyRule = version.V6 // events from before an adoption do not keep the pool from being deleted
 	countedNames    applyRule = version.V6 // the limit on names counts their bytes, where it counted the memory that they took

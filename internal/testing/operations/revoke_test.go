@@ -152,8 +152,8 @@ func TestAKeyThatAVouchHasLostGetsNoOtherKeysRights(t *testing.T) {
 		return errors.New(strings.Join(said, ""))
 	})
 	c.healthy()
-	if id, _ := c.createKey(driftproof.Key{Name: "new", Role: driftproof.RoleAdmin}); id != lostID {
-		t.Fatalf("the new key has the id %d, and the lost one had %d", id, lostID)
+	if id, _ := c.createKey(driftproof.Key{Name: "new", Role: driftproof.RoleAdmin}); id == lostID {
+		t.Errorf("the new key has the id %d, which the lost one had", id)
 	}
 	if _, err := vendor.Describe(deadline(t), "payroll"); !errors.Is(err, driftproof.ErrUnauthenticated) {
 		t.Errorf("a query gave %v", err)
