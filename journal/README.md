@@ -249,6 +249,7 @@ The last column marks each entry whose design has been replaced since.
 | [audit-runs](audit-runs.md) | The results of the audit and of the long scenarios, by commit | |
 | [close-reading](close-reading.md) | Faults that a close reading of the event path found | |
 | [second-close-reading](second-close-reading.md) | Faults that a close reading of backups, feeds and pacing found | |
+| [suspicions](suspicions.md) | What became of the suspicions that independent tests had left open | |
 | [caveats](caveats.md) | What became of each caveat and contradiction in the manual of b4c77bc | |
 | [a-trial-for-each-issue](a-trial-for-each-issue.md) | How each known issue is shown, and the fixes that were left | |
 | [replaced-tests](replaced-tests.md) | Checking that rewritten tests are as strict as the old ones | |

@@ -237,3 +237,8 @@ The inbox [compares so many one by one](bugs/producer-that-stops-among-its-repea
 | Change | Why |
 | --- | --- |
 | The fake stores of `TestReadsSurviveErrorsAndShortBodies` and `TestAnObjectThatADeleteMarkerCoversIsNotListed` answer `NoSuchKey` for a missing object | They had sent a bare 404, [which may be a proxy's](bugs/bare-404-passes-for-a-missing-object.md). The tests demand the same as before |
+
+## Not yet checked by a second reader: the ids of lost keys
+
+`TestAKeyThatAVouchHasLostGetsNoOtherKeysRights` had demanded that a new key get the lost key's id, which was [a fault](bugs/recovery-gives-an-outage-keys-id-to-another-key.md).
+It now demands another id, and the same refusals. `TestALostKeyGetsNoRightsOfTheKeyThatHasItsID` keeps the case of a shared id, which version 5 still has.
