@@ -69,7 +69,7 @@ type Status struct {
 	// Reasons say why the cluster is not healthy.
 	Reasons []string
 	// Slow names the nodes that are much slower than their peers, such as "server 2". Work has moved
-	// away from them. One makes the cluster degraded if its own disk or CPU is the cause, or after 20 s.
+	// away from them. One makes the cluster degraded if its own disk or CPU is the cause, and not if its network may be.
 	Slow []string
 	// FailingShards sums up PoolInfo.Failing over the active pools. They do not make the cluster degraded either.
 	FailingShards uint64

@@ -8,7 +8,7 @@ the system could keep it instead.
 | The promise | Outcome |
 | --- | --- |
 | Readers use at most half of a server's cores | Restored, by an estimate that rests on single runs |
-| "Degraded" means that something needs attention | Restored for slow disks and for servers' CPUs, and later for slow links and doors |
+| "Degraded" means that something needs attention | Restored for slow disks and for servers' CPUs, and not for slow links or doors |
 | `group peek` shows the event that a share keeps failing on | It holds as first worded. No system that hands out whole pages can do it after one failure |
 | A trimmed event is unreadable at once | Holds for every key but an outage key, and not in a cluster that has no keys. No system can do more |
 | A recall that goes unanswered for one lease time is revoked | Holds. One that waits for the service cannot be, under promise 8 |
@@ -51,8 +51,6 @@ storage node is blamed if its write took twice as long as the leader's poll. Eit
 
 A storage node or a gateway that is short of CPU shows only in its round trip, like a far one. That could be told apart if such a node reported how long a request waited in it,
 which is not built.
-
-Distance has since been taken out of the measure, so now [any node that stays slow](bugs/status-is-healthy-beside-a-slow-door.md) makes the cluster degraded.
 
 ## `group peek`
 

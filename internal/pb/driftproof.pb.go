@@ -6063,7 +6063,7 @@ type ClusterStatus struct {
 	Totals string        `protobuf:"bytes,12,opt,name=totals,proto3" json:"totals,omitempty"`
 	Sets   []*StorageSet `protobuf:"bytes,13,rep,name=sets,proto3" json:"sets,omitempty"`
 	// The nodes that are much slower than their peers, such as "server 2". Work has moved away from them,
-	// and one makes the cluster degraded if its own disk or CPU is the cause, or after 20 s.
+	// and one makes the cluster degraded only if its own disk or CPU is the cause.
 	Slow []string `protobuf:"bytes,14,rep,name=slow,proto3" json:"slow,omitempty"`
 	// The sum of PoolInfo.failing over the active pools. These shards do not make the cluster degraded.
 	FailingShards uint64 `protobuf:"varint,39,opt,name=failing_shards,json=failingShards,proto3" json:"failing_shards,omitempty"`

@@ -10,16 +10,15 @@ A gateway's network became 100 ms slower. The status listed it as slow, and said
 
 ## Cause
 
-A slow node was left out of the health because a far one also counted as slow. That has not been so since the measure began to allow for distance.
+A slow node is left out of the health unless its own disk or CPU is the cause, since a route that has become longer looks the same. It takes up to an hour until the measure takes such a delay for distance.
 
 ## Fix
 
-Any node that has been slow for 20 s makes the cluster degraded. The delay keeps a burst of load from failing a check of the health.
+It is not fixed, and is a known issue. One attempt made the cluster degraded once any node had been slow for 20 s. The trial passed, but a rolling restart or upgrade goes by `status --wait`,
+so a route that had become longer for good could have held it up for that hour. That is worse than a slow door that is only listed, and the change was undone.
 
-## Cost
-
-`status --wait` waits for such a node. If a route has become longer for good, that lasts until the delay is taken for distance, which is up to an hour. A new leader begins the 20 s again.
+To let `status --wait` pass over that reason alone, the status would have to say which reasons matter to a restart. Scripts that wait for "healthy" by themselves would still be held up.
 
 ## Test
 
-`TestADoorThatStaysSlowMakesTheClusterDegraded` in `internal/authority/replica`.
+The trial `overload/status-is-healthy-beside-a-slow-door`.

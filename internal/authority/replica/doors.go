@@ -36,8 +36,7 @@ type doors struct {
 	diskHangs atomic.Bool // see tellOfHang
 	reached   atomic.Pointer[reached]
 
-	revocations atomic.Pointer[pb.Revocations]   // see tellClients
-	slowSince   atomic.Pointer[map[string]int64] // see noteSlow
+	revocations atomic.Pointer[pb.Revocations] // see tellClients
 
 	serverZones map[uint64]string // see noteZone
 }

@@ -12,7 +12,6 @@ import (
 // While the log is the bottleneck, trips only show which doors have bundles to send. Clients that left those would
 // gain nothing, and their appends would be logged twice.
 func (r *Replica) judgeDoors() {
-	r.noteSlow()
 	r.leader.mu.Lock()
 	backlogged := r.leader.lanes.Backlogged()
 	r.leader.mu.Unlock()

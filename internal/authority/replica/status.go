@@ -58,18 +58,6 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 	if node.Leading {
 		health.Reasons = append(health.Reasons, r.controller.SlowDisks()...)
 	}
-	for _, name := range r.describeSlow(node.View) {
-		const why = "has stayed much slower than its peers: check its network and CPU"
-		switch {
-		case r.beats.Load()-r.slowSince(name) < slowTooLong:
-		case name == fmt.Sprint("server ", r.cfg.ID):
-			own.Problem = cmp.Or(own.GetProblem(), why)
-		case !slices.ContainsFunc(health.Reasons, func(reason string) bool {
-			return strings.HasPrefix(reason, name+":") || strings.HasPrefix(reason, name+" ")
-		}):
-			health.Reasons = append(health.Reasons, name+": "+why)
-		}
-	}
 	members := []*pb.MemberStatus{own}
 	if node.Leading {
 		for _, m := range node.Members {
