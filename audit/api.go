@@ -77,7 +77,8 @@ func (a api) call(method string, request object) reply {
 		}
 		if got.status != 0 || json.Unmarshal(got.body, &r) != nil {
 			r.refusal, r.code = fmt.Sprintf("%d %q %s", got.status, got.code, got.body), got.code
-			expected := got.status != 0 && refusals[a.protocol][r.code] == got.status && (r.code != "OUT_OF_ORDER" || request["seq"] == farAhead)
+			expected := got.status != 0 && refusals[a.protocol][r.code] == got.status && (r.code != "OUT_OF_ORDER" || request["seq"] == farAhead) &&
+				(r.code != "WRONG_CLUSTER" || method == "Read" && request["mark"] == nil)
 			a.rec.probe(a.protocol+"-errors", expected, "%s: %s", method, r.refusal)
 		}
 		return r
