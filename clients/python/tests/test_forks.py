@@ -5,7 +5,7 @@ import sys
 import unittest
 
 PROGRAM = """
-import asyncio, driftproof, multiprocessing, time
+import asyncio, driftproof, gc, multiprocessing, time
 
 async def connect():
     try:
@@ -19,8 +19,9 @@ def in_child(work, stop):
     child.start()
     if stop:
         child.terminate()
-    child.join()
+    child.join(30)
     print(child.exitcode, flush=True)
+    child.kill()
 
 async def terminate():
     stop = driftproof.stop_on_signals()
@@ -40,3 +41,6 @@ class Forks(unittest.TestCase):
     def test_a_child_connects_or_is_told_why_not(self) -> None:
         child = "in_child(lambda: asyncio.run(connect()), False)\n"
         self.assertRegex(run(child + "asyncio.run(connect())\n" + child), r"^0\nthis process was forked.*\n0\n$")
+
+    def test_a_child_does_not_hang_on_a_closed_client_of_its_parent(self) -> None:
+        self.assertEqual(run("gc.disable()\nasyncio.run(connect())\nin_child(gc.collect, False)"), "0\n")

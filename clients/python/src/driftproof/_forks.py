@@ -1,5 +1,6 @@
 """What a forked child inherits and must not use: gRPC's state, and the event loop's handlers of signals."""
 
+import gc
 import os
 import signal
 import threading
@@ -19,6 +20,9 @@ def claim_grpc() -> None:
             "this process was forked from one that had used a client, and gRPC does not work after a fork: "
             'start it with multiprocessing.get_context("spawn"), or fork before any client connects'
         )
+    if _user_of_grpc is None and hasattr(os, "register_at_fork"):
+        # A child that collected its parent's last channel would wait for that thread for ever.
+        os.register_at_fork(after_in_child=gc.freeze)
     _user_of_grpc = os.getpid()
 
 
