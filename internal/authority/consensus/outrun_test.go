@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func TestOnlyALeadersClockThatOutrunsAMajorityIsDiscounted(t *testing.T) {
@@ -26,4 +28,13 @@ func TestOnlyALeadersClockThatOutrunsAMajorityIsDiscounted(t *testing.T) {
 			t.Errorf("with %s, %v counted as %v, or the lead moved", name, length, counted)
 		}
 	}
+}
+
+func TestKnownBugOneSlowClockHoldsTimeBackWhileAServerIsDown(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	w.load = 0
+	leader, followers := w.leader(), w.followers()
+	followers[0].drift, followers[1].cut = -ms*3/4, true
+	w.run(20 * time.Second)
+	knownbug.Expect(t, leader.core.time.outran > 5*time.Second, "a sound leader's time is discounted for one follower's slow clock")
 }
