@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -49,4 +50,22 @@ func aSubjectDoesNotMoveTheStartOfAReadFromATime(w *world) {
 	add(0, "parcel", "b")
 	w.equal("a read", d.do(read).Events, "[a b]")
 	w.equal("a follower", following.succeeds().Events, "[a b]")
+}
+
+// The whole read fits its first page, so no trim can overtake it.
+func aSubjectsReadFromATimeOutlastsATrim(w *world) {
+	const events = 200
+	lease, err := w.client.Acquire(w.ctx, "dock")
+	w.must(err)
+	_, err = lease.AppendMessages(nil, slices.Repeat([]driftproof.Message{{Subject: "parcel", Data: []byte("scan")}}, events)...)
+	w.must(err)
+	d := w.driver(longLease)
+	read := command{Op: "read", Shard: "dock", Subject: "parcel", SinceMs: time.Now().Add(-time.Hour).UnixMilli()}
+	w.equal("the events before any trim", len(d.do(read).Events), events)
+	for trimmed := 1; trimmed <= events/2; trimmed++ {
+		reading := d.start(read)
+		_, err := w.client.Admin().Trim(w.ctx, "dock", driftproof.Seq(trimmed+1))
+		w.must(err)
+		w.equal("the read has all that is kept", len(reading.succeeds().Events) >= events-trimmed, true)
+	}
 }

@@ -29,6 +29,7 @@ var rules = []struct {
 	{"BadAppendsTakeNoNumber", single, badAppendsTakeNoNumber},
 	{"ReadsAndTheFeedResume", single, readsAndTheFeedResume},
 	{"ASubjectDoesNotMoveTheStartOfAReadFromATime", single, aSubjectDoesNotMoveTheStartOfAReadFromATime},
+	{"ASubjectsReadFromATimeOutlastsATrim", single, aSubjectsReadFromATimeOutlastsATrim},
 	{"AFeedEndsBehindAFasterWriter", single, aFeedEndsBehindAFasterWriter},
 	{"ATrimDropsPushedPages", single, aTrimDropsPushedPages},
 	{"LostRepliesStoreOnce", single, lostRepliesStoreOnce},

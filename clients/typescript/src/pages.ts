@@ -70,7 +70,16 @@ export async function* streamPages(
   first: ReadRequest,
   signal?: AbortSignal,
 ): AsyncGenerator<ReadResponse> {
-  for (let request = first; ; ) {
+  let request = first;
+  if (first.sinceUnixMs && first.subject) {
+    // The read may begin at an event of any subject.
+    for await (const page of streamPages(doors, { ...first, subject: "" }, signal)) {
+      request = after(request, page);
+      yield page;
+      if (page.events.some((event) => event.timeUnixMs >= first.sinceUnixMs)) break;
+    }
+  }
+  for (;;) {
     const asked = performance.now();
     const { waitMs } = request;
     const page = await doors.call((service, call) => service.read(request, call), { signal, waitMs, traffic: "reads" });

@@ -117,14 +117,7 @@ export async function* read(
 
   const mark = options.mark ?? "";
   if (typeof mark !== "string") throw invalid(`a mark must be a string, not ${typeof mark}`);
-  if (since && subject) {
-    // The read may begin at an event of any subject.
-    const search = read(doors, shard, { ...options, subject: undefined });
-    const { value: first } = await search.next();
-    await search.return();
-    if (first) yield* read(doors, shard, { ...options, since: undefined, from: first.seq, mark: first.mark });
-    return;
-  }
+  const only = since ? subject : ""; // the first pages of a read from a time have all subjects
   const request = create(ReadRequestSchema, { shard, subject, mark, stale, from, last, sinceUnixMs: since });
   let end = 0n;
   let epoch: string | undefined;
@@ -136,6 +129,7 @@ export async function* read(
       if (!follow && event.seq >= end) return;
       if (event.timeUnixMs < since) continue;
       since = 0n;
+      if (only && event.subject !== only) continue;
       const turn = turnIfDue();
       if (turn) await turn;
       signal?.throwIfAborted();

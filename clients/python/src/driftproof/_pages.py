@@ -53,6 +53,16 @@ async def _pushed(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[pb.Re
 
 async def stream_pages(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[pb.ReadResponse, None]:
     """Yield pages for ever. Each has a mark, if any so far had."""
+    if (since := request.since_unix_ms) and request.subject:  # the read may begin at an event of any subject
+        search = pb.ReadRequest()
+        search.CopyFrom(request)
+        search.subject = ""
+        async with contextlib.aclosing(stream_pages(doors, search)) as pages:
+            async for page in pages:
+                request = _after(request, page)
+                yield page
+                if any(e.time_unix_ms >= since for e in page.events):
+                    break
     while True:
         asked = now()
         page = await doors.call("Read", request, pb.ReadResponse, request.wait_ms)

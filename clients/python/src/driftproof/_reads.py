@@ -91,14 +91,8 @@ class ShardInfo:
 async def read(
     doors: Doors, request: pb.ReadRequest, follow: bool, after_page: Callable[[], Awaitable[None]] | None = None
 ) -> AsyncGenerator[MarkedEvent, None]:
-    if request.since_unix_ms and request.subject:  # the read may begin at an event of any subject
-        search = pb.ReadRequest(shard=request.shard, since_unix_ms=request.since_unix_ms, stale=request.stale)
-        async with contextlib.aclosing(read(doors, search, follow)) as events:
-            if not (first := await anext(events, None)):
-                return
-        request.since_unix_ms, request.mark = 0, first.mark
-        setattr(request, "from", first.seq)
     shard, since, end, mark = request.shard, request.since_unix_ms, 0, ""
+    only = request.subject if since else ""  # the first pages of a read from a time have all subjects
     turn = Slice()
     async with contextlib.aclosing(stream_pages(doors, request)) as pages:
         async for page in pages:
@@ -112,6 +106,8 @@ async def read(
                     since = 0
                     if monotonic() >= turn.end and turn.is_over():
                         await asyncio.sleep(0)
+                    if only and e.subject != only:
+                        continue
                     event = _make(MarkedEvent, (shard, seq, e.token, e.time_unix_ms, e.data))
                     event.__dict__ = {"mark": mark, "subject": e.subject}
                     yield event
