@@ -114,7 +114,8 @@ func (n *Node) Reload() (changed bool, err error) {
 		return false, err
 	}
 	old := n.current.Load()
-	if err := next.checkAsClient(n.clock.Wall()); err != nil && old != nil && next.trustsAllOf(old) && old.checkAsClient(n.clock.Wall()) == nil {
+	now := slices.MaxFunc([]time.Time{n.clock.Wall(), time.Unix(n.agreed.Load(), 0)}, time.Time.Compare) // the clock may be behind
+	if err := next.checkAsClient(now); err != nil && old != nil && next.trustsAllOf(old) && old.checkAsClient(now) == nil {
 		return false, fmt.Errorf("clients would refuse %s: %w", n.files.Cert, err)
 	}
 	if n.current.Store(next); old != nil && !next.trustsAllOf(old) {
@@ -130,9 +131,8 @@ func (n *Node) Reload() (changed bool, err error) {
 	return true, nil
 }
 
-// checkAsClient excuses a certificate that has yet to begin, since the clock may be behind.
 func (c *credentials) checkAsClient(now time.Time) error {
-	_, err := c.chain[0].Verify(optionsFor(c.chain, c.roots, slices.MaxFunc([]time.Time{now, c.chain[0].NotBefore}, time.Time.Compare), x509.ExtKeyUsageServerAuth))
+	_, err := c.chain[0].Verify(optionsFor(c.chain, c.roots, now, x509.ExtKeyUsageServerAuth))
 	return err
 }
 

@@ -140,6 +140,24 @@ func TestAnExpiredCertificateDoesNotReplaceAGoodOne(t *testing.T) {
 	}
 }
 
+func TestANewCertificateWaitsUntilItHasBegun(t *testing.T) {
+	for name, begin := range map[string]func(testNode){
+		"by its own clock": func(n testNode) { n.clock.StepWall(year / 2) },
+		"for most servers": func(n testNode) { n.RefuseExpired(epoch.Add(year / 2).Unix()) },
+	} {
+		ca := must(NewAuthority(t.TempDir(), "c", epoch))
+		n := start(t, ca, one, 0, 0)
+		check(t, ca.Renew(n.dir, epoch.Add(year/2), year))
+		if changed, err := n.Reload(); changed || err == nil {
+			t.Errorf("before it had begun, the reload gave %v, %v", changed, err)
+		}
+		begin(n)
+		if changed, err := n.Reload(); !changed {
+			t.Errorf("it has begun %s, and was not loaded: %v", name, err)
+		}
+	}
+}
+
 func TestKnownBugTwoCAsWithOneSerialNumberShareARevocation(t *testing.T) {
 	of := func(issuer string) uint64 {
 		return Holder(Identity{Cluster: "c"}, &x509.Certificate{SerialNumber: big.NewInt(0x1000), RawIssuer: []byte(issuer), AuthorityKeyId: []byte(issuer)})
