@@ -191,7 +191,7 @@ func (m *Machine) recallSurplus(p *pool) (shards int) {
 			break
 		} else if p.admitsOnProbation(m.clock.now) {
 			id := h.shards[scatter(p.grants+uint64(shards))%uint64(h.kept)]
-			if _, index := m.poolOf(id); !p.isHeavy(index/p.block) && m.moves(p, id) < 2 {
+			if _, index := m.poolOf(id); !p.isHeavy(index/p.block) && !m.beingTried(p, index/p.block) && m.moves(p, id) < 2 {
 				block = index / p.block
 			}
 		}

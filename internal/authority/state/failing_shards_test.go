@@ -79,6 +79,30 @@ func TestShardsThatFailAtOneWorkerDoNotSendEachOtherBack(t *testing.T) {
 	}
 }
 
+func TestAPoolWithProbationSendsNoShardBackToWhereItFails(t *testing.T) {
+	c := newCrew(t, 2)
+	c.m.BeginAt(version.V6)
+	c.must(&pb.PoolSpec{Name: "p", Shards: 6})
+	c.join(0)
+	c.join(1)
+	for round := range 12 {
+		c.run(time.Minute, nothingFails)
+		p := c.m.poolsBy["p"]
+		p.probationUntil = c.m.clock.now + time.Minute // as after a young member's crash
+		p.grants += uint64(round)                      // which varies the block that is picked
+		c.twin = reload(t, snapshotOf(c.m))
+		bad, failures := c.session(0).holdingIn(p).shards[0], 0
+		c.run(20*time.Second, func(i int, id wire.ShardID) bool {
+			fails := i == 0 && id == bad
+			failures += one(fails)
+			return fails
+		})
+		if failures > suspectStrikes {
+			t.Errorf("in round %d, shard %d failed %d times at one worker", round, bad, failures)
+		}
+	}
+}
+
 func TestBalancingByLoadDoesNotSendAShardStraightBackToWhereItFails(t *testing.T) {
 	c := newCrew(t, 2)
 	c.m.BeginAt(version.V6)
