@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/client/private"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/version"
 )
@@ -38,18 +39,19 @@ func (a Admin) PutGroup(ctx context.Context, g Group) error {
 		&pb.GroupSpec{Prefix: g.Prefix, FromNow: g.FromNow})
 }
 
-// PauseForResize is PausePool for a group, which goes on by itself once ResizeGroup has succeeded, or has not been called for 15 s.
-// In a cluster of version 5 it stays paused, so call ResumePool afterward.
-func (a Admin) PauseForResize(ctx context.Context, name string) error {
-	if err := checkNames(name); err != nil {
-		return err
+func init() {
+	private.PauseForResize = func(ctx context.Context, admin any, name string) (func(context.Context) error, error) {
+		a := admin.(Admin)
+		forResize := a.client.finder.Version() >= version.V6 // the same for both requests, even across an upgrade
+		enter := func(ctx context.Context, state pb.PoolState) error {
+			return a.do(ctx, &pb.Request{Body: &pb.Request_SetPoolState{SetPoolState: &pb.SetPoolStateRequest{Name: name, State: state, ForResize: forResize}}})
+		}
+		return func(ctx context.Context) error { return enter(ctx, pb.PoolState_POOL_STATE_ACTIVE) }, enter(ctx, pb.PoolState_POOL_STATE_PAUSED)
 	}
-	return a.do(ctx, &pb.Request{Body: &pb.Request_SetPoolState{SetPoolState: &pb.SetPoolStateRequest{
-		Name: name, State: pb.PoolState_POOL_STATE_PAUSED, ForResize: a.client.finder.Version() >= version.V6}}})
 }
 
 // ResizeGroup changes the number of a group's shares. Each begins where the slowest old one was, so no event is skipped, and some may come again.
-// It returns ErrRefused while a share is held, so call PauseForResize first. Consumers that keep their own positions get ErrInvalid until it is resized back.
+// It returns ErrRefused while a share is held, so pause the group first. Consumers that keep their own positions get ErrInvalid until it is resized back.
 func (a Admin) ResizeGroup(ctx context.Context, name string, shares int) error {
 	if err := checkNames(name); err != nil {
 		return err

@@ -61,3 +61,27 @@ func TestAResizeThatIsHungUpResumesItsGroup(t *testing.T) {
 	release()
 	s.pipe("", "group", "resize", "g", "--shares", "2").exits(0, "group resume g")
 }
+
+func TestAResizeKeepsAPauseThatCameWhileItWaited(t *testing.T) {
+	s, c := newCluster(t, 1)
+	client := s.dial(c)
+	for group, code := range map[string]int{"resized": 0, "hung-up": 1} {
+		s.ok("group", "create", group, "--shares", "1")
+		holding, release := context.WithCancel(t.Context())
+		go client.Consume(holding, group, func(*driftproof.Share) error { <-holding.Done(); return nil }) //nolint:errcheck // the share shows whether it runs
+		eventually(t, "the consumer", func() bool { return s.describe(group + "/0").Held })
+
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // so that the command does not inherit an ignored one
+		resize := s.start("group", "resize", group, "--shares", "2")
+		resize.shows("is paused until")
+		s.ok("group", "pause", group)
+		if code == 0 {
+			release()
+		} else {
+			_ = resize.Signal(syscall.SIGHUP)
+		}
+		resize.exits(code)
+		release()
+		s.equal(must(client.Admin().Pool(t.Context(), group)).State, driftproof.PoolPaused)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/client/private"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -66,7 +67,7 @@ func (c groupResizeCmd) resize(a *app, admin driftproof.Admin) error {
 	return a.within(func(ctx context.Context) error { return admin.ResizeGroup(ctx, c.Name, c.Shares) })
 }
 
-// resizePaused leaves the group in the state that it had, even if the command is interrupted.
+// resizePaused ends the pause that it has made, even if the command is interrupted.
 func (c groupResizeCmd) resizePaused(a *app, admin driftproof.Admin) (err error) {
 	// The loss of the terminal, or of the output's reader, counts as an interrupt.
 	hangups := []os.Signal{syscall.SIGPIPE}
@@ -75,20 +76,21 @@ func (c groupResizeCmd) resizePaused(a *app, admin driftproof.Admin) (err error)
 	}
 	waiting, stop := signal.NotifyContext(a.ctx, hangups...)
 	defer stop()
-	var info driftproof.PoolInfo
+	var resume func(context.Context) error
 	defer func() {
-		if info.State != driftproof.PoolActive {
+		if resume == nil {
 			return
 		}
 		ctx, cancel := clock.WithTimeout(context.WithoutCancel(a.ctx), a.clock, a.connection.Timeout)
 		defer cancel()
-		if stuck := admin.ResumePool(ctx, c.Name); stuck != nil {
+		if stuck := resume(ctx); stuck != nil {
 			err = errors.Join(err, fmt.Errorf("the group may still be paused, so run `driftproof group resume`: %w", stuck))
 		}
 	}()
-	if err := a.within(func(ctx context.Context) (err error) {
-		if info, err = admin.Pool(ctx, c.Name); info.State == driftproof.PoolActive {
-			err = admin.PauseForResize(ctx, c.Name)
+	if err := a.within(func(ctx context.Context) error {
+		info, err := admin.Pool(ctx, c.Name)
+		if info.State == driftproof.PoolActive {
+			resume, err = private.PauseForResize(ctx, admin, c.Name)
 		}
 		return err
 	}); err != nil {

@@ -3050,7 +3050,8 @@ type SetPoolStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	State PoolState              `protobuf:"varint,2,opt,name=state,proto3,enum=driftproof.v1.PoolState" json:"state,omitempty"`
-	// An active consumer group is paused only until ResizeGroup succeeds, or has not been called for 15 s. From version 6 on.
+	// An active consumer group is paused only until ResizeGroup succeeds, or has not been called for 15 s.
+	// With POOL_STATE_ACTIVE, only such a pause ends. From version 6 on.
 	ForResize     bool `protobuf:"varint,3,opt,name=for_resize,json=forResize,proto3" json:"for_resize,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -20,7 +20,7 @@ From version 6 on, the state knows that a pause is for a resize. It ends that pa
 
 ## Cost
 
-A field in the request and in the snapshot, and the call `PauseForResize`. A command that stands still for 15 s must be run again.
+A field in the request and in the snapshot. The command line sets it through `internal/client/private`, so the Go client has no new call. A command that stands still for 15 s must be run again.
 
 ## Test
 

@@ -37,11 +37,12 @@ func (m *Machine) setPoolState(key uint64, r *pb.SetPoolStateRequest, apply bool
 		}
 	}
 	switch {
-	case r.GetForResize() && (p.group == nil || r.GetState() != pb.PoolState_POOL_STATE_PAUSED):
-		return nil, invalid("for_resize can only pause a consumer group")
-	case apply && !r.GetForResize():
+	case r.GetForResize() && (p.group == nil || r.GetState() == pb.PoolState_POOL_STATE_RETIRED):
+		return nil, invalid("for_resize can only pause or resume a consumer group")
+	case !apply:
+	case !r.GetForResize(), r.GetState() == pb.PoolState_POOL_STATE_ACTIVE && p.pausedForResize():
 		m.enterState(p, r.GetState())
-	case apply && p.active(): // an operator's pause stays as it is
+	case r.GetState() == pb.PoolState_POOL_STATE_PAUSED && p.active(): // an operator's pause stays as it is
 		m.enterState(p, r.GetState())
 		p.group.resumeAt = m.clock.now + resizePatience
 	}

@@ -200,6 +200,7 @@ func (m *Machine) administer(r *pb.Request) (*pb.Response, error) {
 			run:       func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, true) },
 			confirm:   func() (*pb.Response, error) { return m.setPoolState(key, b.SetPoolState, false) },
 			overrides: func() bool { return m.changesState(key, b.SetPoolState) }}
+		c.repeatable = b.SetPoolState.GetForResize() // it does not replace an operator's command that it has overtaken
 	case *pb.Request_Seek:
 		c = adminCommand{kind: "seek", name: b.Seek.GetName(), partOf: m.poolSought(b.Seek.GetName()),
 			run:       func() (*pb.Response, error) { return nil, m.seek(key, b.Seek, true) },
