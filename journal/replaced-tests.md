@@ -214,15 +214,23 @@ The reader wrote these, so they still need another's check.
 
 One story in `sources.json`, and `TestAWorkerNotesThatTheLastScanWentBeforeOlderOnes`, demanded that a worker go on after the last stored item was deleted before older ones.
 That [skipped items](bugs/starred-cursor-skips-items-that-the-source-still-has.md), so both now demand a refusal. The second is now `TestAWorkerStopsIfTheLastScanWentBeforeOlderOnes`.
+A second reader found them stricter on safety. The demand to go on is dropped, and that stall is a known issue.
 
-## Not yet checked by a second reader: pipes and passes
+## Pipes and passes
+
+A second reader ran these. The first is stricter, and the second as strict.
 
 | Change | Why |
 | --- | --- |
 | `TestAWriterThatIsKilledLeavesNoHalfLine` gives `--complete` with `printf short` | It had demanded that a short pipe's half line be stored. It now demands the refusal |
 | `TestKnownBugARestartProlongsThePassesOfABarredNode` became two tests and a narrower expected failure | Its door was told nothing from which it could know the bar's age |
-## Replaced with the salvage of abandoned runs, and yet to be checked
+
+## The salvage of abandoned runs
+
+A second reader found the first stricter on events, though it asks for them later, and the others as strict.
+
 | Test | Change |
+| --- | --- |
 | `TestKnownBugARecoverySetsAllOfADamagedRunAside` | It looked for the run's parts right after the recovery. `TestARunThatReachesPastAForkLosesOnlyItsDamagedBlocks` demands every sound event, but after `set accept-loss` |
 | The trial of a node that left before the upgrade | For its last run, the refusal had to speak of a former node, and not of node 13, whose id no state has. Its verdict was unchanged |
 | `TestALossDuringAnUpgradeCanBeAcceptedWhileAMachineIsGone` | It demands the new refusal, and then gives `--gone 0`. What may be lost is unchanged |
@@ -230,7 +238,15 @@ That [skipped items](bugs/starred-cursor-skips-items-that-the-source-still-has.m
 ## The tests of repeats that are not compared
 
 `ACloseReportsRepeatsThatWereNotCompared`, `TestPublishCountsOnlyLinesThatAreStoredOrCompared`, `TestAPublishThatStopsEarlyCountsNoUncomparedLine` and their trial now have a header of 16 events in place of one.
-The inbox [compares so many one by one](bugs/producer-that-stops-among-its-repeats-is-not-compared.md), so the shorter inputs no longer reach what they test. Their demands are the same.
+The inbox [compares so many one by one](bugs/producer-that-stops-among-its-repeats-is-not-compared.md), so the shorter inputs no longer reach what they test. Their demands are the same, as a second reader confirmed.
+
+## The full log, `verify` and the audit
+
+| Change | A second reader's verdict |
+| --- | --- |
+| `TestAFollowerWhoseLogFillsItsDisk…` has 3 MiB and 150 events again | Restored. It passed 40 runs of 40 |
+| The tests of `internal/server` repeat a `verify` that came before the first seal | As strict, and one check is new |
+| [The audit follows version 6 through a recovery](bugs/audit-fails-after-any-vouch.md) | It had allowed `WRONG_CLUSTER` for every call, and now does only for a read with no mark. The rest is as strict |
 
 ## Not yet checked by a second reader: missing objects
 
