@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"reflect"
+	"sync"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/client/holder"
@@ -74,7 +75,8 @@ func (c *Client) Consume(ctx context.Context, group string, handler func(*Share)
 	if handler == nil {
 		return c.Work(ctx, group, nil)
 	}
-	return c.work(ctx, group, (*holder.Session).JoinGroup, func(l *Lease) error { return handler(&Share{group, l, l.Cursor()}) })
+	savedFrom := new(sync.Map)
+	return c.work(ctx, group, (*holder.Session).JoinGroup, func(l *Lease) error { return handler(&Share{group, l, l.Cursor(), savedFrom}) })
 }
 
 // Share is one grant of a part of a consumer group's streams. A stream always belongs to the same share.
@@ -82,6 +84,8 @@ type Share struct {
 	group string
 	lease *Lease
 	saved []byte
+	// savedFrom has, by share, the position at which this consumer began the last read that saved one, as a string.
+	savedFrom *sync.Map
 }
 
 // Name returns "<group>/<index>". Describe shows the share's holder and position under that name.
@@ -146,7 +150,10 @@ func (s *Share) pages(from []byte, own bool, o PageOptions, yield func(FeedPage)
 	r := &pb.FeedRequest{Group: s.group, Part: uint32(s.Index()), Position: from, Limit: uint32(o.MaxEvents)}
 	caughtUp := false // as the caller was last told
 	// Each grant goes back to a position of the consumer's own, so to pass empty pages from there is no progress.
-	progressed := !own
+	// They are saved once, though, if the group's position is another, since a peek begins at that.
+	start := string(from)
+	last, _ := s.savedFrom.Load(s.Index())
+	progressed := !own || start != string(s.saved) && last != start
 	var unsaved error
 	save := func(position []byte) error {
 		if !progressed {
@@ -154,6 +161,7 @@ func (s *Share) pages(from []byte, own bool, o PageOptions, yield func(FeedPage)
 		}
 		if _, unsaved = s.lease.Append(position); unsaved == nil {
 			s.saved = position
+			s.savedFrom.Store(s.Index(), start)
 		}
 		return unsaved
 	}

@@ -75,6 +75,36 @@ func aFailingConsumerWithItsOwnPositionSavesNothing(w *world) {
 	w.equal("the saved position", w.describe("billing/0").Cursor, before.Cursor)
 }
 
+// The group's position is behind, as when a consumer has died between its own commit and the save.
+func aFailingConsumerBringsTheGroupToItsOwnPositionOnce(w *world) {
+	add := w.dock()
+	add("sound")
+	ctx, stop := context.WithCancel(w.ctx)
+	defer stop()
+	var own []byte
+	_ = w.client.Consume(ctx, "billing", func(s *driftproof.Share) error {
+		defer stop()
+		for page, err := range s.Pages(driftproof.PageOptions{}) {
+			if own = page.Position; err != nil || len(page.Events) > 0 {
+				return err
+			}
+		}
+		return nil
+	})
+	add("bad")
+	afterGrants := func(n driftproof.Token) []byte {
+		from := w.describe("billing/0").Token
+		w.await("the share is granted again", func() bool { return w.describe("billing/0").Token >= from+n })
+		return w.describe("billing/0").Cursor
+	}
+	w.driver(longLease).start(command{Op: "consume", Pool: "billing", Own: true, Position: own, Fail: 1000})
+	saved := afterGrants(3)
+	next, err := w.client.Admin().Peek(w.ctx, "billing", 0)
+	w.must(err)
+	w.equal("the next event", string(next.Data), "bad")
+	w.equal("the saved position", afterGrants(2), saved)
+}
+
 func aPageBeginsOnlyWhileItsShareIsHeld(w *world) {
 	add := w.dock()
 	d := w.driver(longLease)

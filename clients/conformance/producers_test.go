@@ -57,6 +57,22 @@ func aCloseReportsRepeatsThatWereNotCompared(w *world) {
 	}
 }
 
+func aCloseReportsRepeatsOfWhatCameAfterTheOpen(w *world) {
+	header := slices.Repeat([]string{"header"}, 16)
+	other := w.producer(longLease)
+	for _, run := range []struct{ events, want string }{{"aX", "conflict"}, {"abcd", ""}} {
+		d, open := w.producer(longLease), command{Op: "producer", Pool: "arrivals", Shard: run.events + ".csv"}
+		d.do(open)
+		other.do(open)
+		other.publish(slices.Concat(header, []string{"a", "b", "c", "d"})...).succeeds()
+		d.publish(header...).succeeds()
+		for _, event := range run.events {
+			d.publish(string(event)).succeeds()
+		}
+		w.equal("the close after "+run.events, d.start(command{Op: "close"}).outcome().Error, run.want)
+	}
+}
+
 // One producer sends events again that the recovery has lost, and another has an event of the lost history on its way.
 func aRecoveryStopsNamedProducers(w *world) {
 	cluster, _ := w.processes(1)

@@ -142,14 +142,17 @@ export class Share extends Dealt {
   readonly #grant: Grant;
   readonly #doors: Doors;
   readonly #group: string;
+  /** By share, where this consumer began the last read that saved a position. */
+  readonly #savedFrom: Map<number, Buffer>;
   #saved: Uint8Array;
 
   /** @internal */
-  constructor(grant: Grant, doors: Doors, group: string) {
+  constructor(grant: Grant, doors: Doors, group: string, savedFrom: Map<number, Buffer>) {
     super(grant);
     this.#grant = grant;
     this.#doors = doors;
     this.#group = group;
+    this.#savedFrom = savedFrom;
     this.#saved = grant.cursor;
   }
 
@@ -165,8 +168,11 @@ export class Share extends Dealt {
     const ofGroup = { group: this.#group, part: this.index, limit, nsPerEvent: 0n };
     const pages = feed(this.#doors, feedOptions, ofGroup);
     let caughtUp = false; // as the caller was last told
+    const start = Buffer.from(position ?? []);
     // Each grant goes back to a position of the consumer's own, so to pass empty pages from there is no progress.
-    let progressed = !("position" in options);
+    // They are saved once, though, if the group's position is another, since a peek begins at that.
+    const known = start.equals(this.#saved) || this.#savedFrom.get(this.index)?.equals(start);
+    let progressed = !("position" in options) || !known;
     while (!this.draining) {
       const next = await pages.next().catch((error: unknown) => {
         if (!this.draining) throw error;
@@ -185,6 +191,7 @@ export class Share extends Dealt {
       if (!progressed) continue;
       await this.#grant.append([], { cursor });
       this.#saved = cursor;
+      this.#savedFrom.set(this.index, start);
     }
   }
 }

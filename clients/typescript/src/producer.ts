@@ -45,8 +45,8 @@ export class Producer {
   readonly id: string;
   readonly #all: Producers;
   readonly #inbox: string;
-  /** The inbox compares all of its repeats together, once it has reached this number. */
-  readonly #comparedAt: number;
+  /** The inbox compares all repeats together at this number. It is 0 unless the producer began at 1. */
+  #comparedAt: number;
   readonly #unsent: Batch[] = [];
   readonly #answered = new Condition();
   #joined = LEAST_JOINED;
@@ -160,6 +160,11 @@ export class Producer {
     };
     const began = performance.now();
     const reply = await this.#call((service, options) => service.publish(request, options), size);
+    if (reply.repeated === events.length && 0 < this.#comparedAt && this.#comparedAt <= reply.next) {
+      // Another process may have gone on.
+      const find = { inbox: this.#inbox, producer: this.id };
+      this.#comparedAt = Number((await this.#call((service, options) => service.publish(find, options), 0)).next);
+    }
     this.#mark = reply.mark;
     this.#stored += events.length;
     settings.unreported.noteRepeats(this, 2 < this.#stored && this.#stored < this.#comparedAt);

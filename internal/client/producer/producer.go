@@ -48,7 +48,7 @@ type Producer struct {
 	weight       int
 	stored, sent inbox.Mark
 	uncompared   uint64
-	comparedAt   uint64 // the number at which the inbox compares all of its repeats together, or 0
+	fromStart    bool // so all of its repeats are compared together when it reaches the inbox's latest
 	calls, idle  []*call
 	coded        spares
 	allowed      int // calls at a time; it is 0 while the producer waits after a refusal
@@ -70,9 +70,7 @@ func New(host Host, find *pb.FindInboxRequest, found *pb.Inbox, first uint64) (*
 	at := inbox.Begin(found, first)
 	p := &Producer{host: host, find: &pb.Request{Body: &pb.Request_FindInbox{FindInbox: find}}, id: id, stored: at, sent: at, allowed: maxCalls}
 	p.known, p.coder, p.credit.Bytes = found, inbox.NewCoder(found, id), callWeight
-	if first == 1 {
-		p.comparedAt = found.GetNext()
-	}
+	p.fromStart = first == 1
 	_, err = inbox.Skip(found, id, at, nil)
 	return p, err
 }
@@ -84,7 +82,9 @@ func (p *Producer) Stored() uint64 { return p.stored.Number }
 func (p *Producer) Uncompared() uint64 { return p.uncompared }
 
 // AmongRepeats reports whether the producer began at 1, and has had repeats confirmed which are compared only if it goes on.
-func (p *Producer) AmongRepeats() bool { return 2 < p.stored.Number && p.stored.Number < p.comparedAt }
+func (p *Producer) AmongRepeats() bool {
+	return p.fromStart && 2 < p.stored.Number && p.stored.Number < p.known.GetNext()
+}
 
 // Next returns the number that the next event gets.
 func (p *Producer) Next() uint64 { return p.stored.Number + uint64(len(p.unconfirmed.all())) }

@@ -117,9 +117,10 @@ class Block(_Dealt):
 class Share(_Dealt):
     """One grant of a part of a consumer group's streams. A stream always belongs to the same share."""
 
-    def __init__(self, lease: Lease, doors: Doors, group: str) -> None:
+    def __init__(self, lease: Lease, doors: Doors, group: str, saved_from: dict[int, bytes]) -> None:
         super().__init__(lease)
         self._doors, self._group, self._saved = doors, group, lease.cursor
+        self._saved_from = saved_from  # by share, where this consumer began the last read that saved a position
 
     async def pages(
         self, *, position: bytes | EllipsisType | None = ..., skip_trimmed: bool = False, max_events: int = 0
@@ -137,14 +138,15 @@ class Share(_Dealt):
         """
         if not 0 <= max_events < 1 << 32:
             raise InvalidError(f"a page cannot have at most {max_events} events")
-        start = self._saved if position is ... else position
+        start = (self._saved if position is ... else position) or b""
         request = pb.FeedRequest(
             group=self._group, part=self.index, position=start, skip_trimmed=skip_trimmed, limit=max_events
         )
         feed = _reads.feed(self._doors, request, follow=True)
         caught_up = False  # as the caller was last told
         # Each grant goes back to a position of the consumer's own, so to pass empty pages from there is no progress.
-        progressed = position is ...
+        # They are saved once, though, if the group's position is another, since a peek begins at that.
+        progressed = position is ... or start not in (self._saved, self._saved_from.get(self.index))
         while not self.draining:
             async with self.until_draining():
                 page = await anext(feed)
@@ -160,4 +162,4 @@ class Share(_Dealt):
                     request.ns_per_event = (time.monotonic_ns() - began) // events + 1
             if progressed:
                 await self._lease.append(cursor=page.position)
-                self._saved = page.position
+                self._saved, self._saved_from[self.index] = page.position, start

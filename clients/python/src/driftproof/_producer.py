@@ -46,7 +46,8 @@ class Producer:
 
     def __init__(self, producers: "Producers", inbox: str, found: pb.PublishResponse, first: int) -> None:
         self.id, self.next, self.stored = found.producer, first, first
-        self._compared_at = found.next if first == 1 else 0  # the inbox compares all of its repeats together
+        # The inbox compares all repeats together at this number. It is 0 unless the producer began at 1.
+        self._compared_at = found.next if first == 1 else 0
         self._all, self._inbox, self._turn, self._report = producers, inbox, Slice(), Report()
         self._line: deque[_Waiter] = deque()  # the first is a `send`
         self._unsent: deque[tuple[tuple[Data, ...], int]] = deque()
@@ -170,6 +171,9 @@ class Producer:
         request = pb.PublishRequest(inbox=self._inbox, producer=self.id, number=self.stored, mark=self._mark)
         put_events(request, events)
         reply = await self._call(request, size)
+        if reply.repeated == len(events) and 0 < self._compared_at <= reply.next:  # another process may have gone on
+            find = pb.PublishRequest(inbox=self._inbox, producer=self.id)
+            self._compared_at = (await self._all.doors.call("Publish", find, pb.PublishResponse)).next
         self.stored, self._mark = reply.next, reply.mark
         self._all.unreported.note_repeats(self._report, self.id, 2 < self.stored < self._compared_at)
         self._size -= size

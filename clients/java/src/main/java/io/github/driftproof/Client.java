@@ -88,7 +88,7 @@ public final class Client implements AutoCloseable {
 
   /** Is like {@link #work}, for the shares of a consumer group. */
   public Worker consume(String group, Handler<Share> handler) {
-    return join(group, JoinPoolRequest.newBuilder().setConsumer(true), Share::new, handler);
+    return join(group, JoinPoolRequest.newBuilder().setConsumer(true), Share.ofConsumer(), handler);
   }
 
   private <T> Worker join(

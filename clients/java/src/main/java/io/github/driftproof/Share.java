@@ -1,8 +1,12 @@
 package io.github.driftproof;
 
+import com.google.protobuf.ByteString;
 import io.github.driftproof.internal.read.FeedRead;
 import io.github.driftproof.internal.session.Grant;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /**
  * One grant of a part of a consumer group's streams, for one thread. A stream always belongs to the
@@ -22,8 +26,18 @@ public final class Share extends Holding {
 
   private Cursor saved = cursor();
 
-  Share(Grant grant) {
+  /** By share, where this consumer began the last read that saved a position. */
+  private final Map<Integer, ByteString> savedFrom;
+
+  private Share(Grant grant, Map<Integer, ByteString> savedFrom) {
     super(grant);
+    this.savedFrom = savedFrom;
+  }
+
+  /** Returns what makes the shares of one consumer. */
+  static Function<Grant, Share> ofConsumer() {
+    Map<Integer, ByteString> savedFrom = new ConcurrentHashMap<>();
+    return grant -> new Share(grant, savedFrom);
   }
 
   /** Reads the share from the group's saved position, with the default options. */
@@ -46,13 +60,16 @@ public final class Share extends Holding {
     if (!options.ownPosition) {
       request.setPosition(saved.coded);
     }
+    ByteString start = request.getPosition();
     var feed = new FeedRead(grant.doors(), request.build(), true);
     whenDraining().thenRun(feed::close);
     try (var pages = new Results<>(feed)) {
       boolean toldCaughtUp = false;
       // Each grant goes back to a position of the consumer's own, so to pass empty pages from there
-      // is no progress.
-      boolean progressed = !options.ownPosition;
+      // is no progress. They are saved once, though, if the group's position is another, since a
+      // peek begins at that.
+      boolean known = start.equals(saved.coded) || start.equals(savedFrom.get(index()));
+      boolean progressed = !options.ownPosition || !known;
       // During a suspension, another consumer may have the share.
       for (FeedPage page = pages.next(); page != null && grant.awaitHeld(); page = pages.next()) {
         int events = page.events().size();
@@ -69,6 +86,7 @@ public final class Share extends Holding {
         feed.ask();
         if (progressed) {
           save(page.position());
+          savedFrom.put(index(), start);
         }
       }
     }

@@ -65,8 +65,8 @@ public final class Publisher {
   private final Deque<Batch> unsent = new ArrayDeque<>();
   private final Deque<Wait> waits = new ArrayDeque<>();
 
-  /** The inbox compares all of its repeats together, once it has reached this number. */
-  private final long comparedAt;
+  /** The inbox compares all repeats together at this number. It is 0 unless they began at 1. */
+  private long comparedAt;
 
   private String mark;
   private long next;
@@ -215,7 +215,9 @@ public final class Publisher {
     var request = from.toBuilder().setNumber(stored).setMark(mark);
     Entry.put(call.entries, request::addEvents, request::addSubjectsBytes);
     loop.<PublishResponse>submit(
-            Loop.DIRECT, (scope, done) -> call(scope, request.build(), call.size, done))
+            Loop.DIRECT,
+            (scope, done) ->
+                call(scope, request.build(), call.size, reply -> locateRepeats(scope, reply, done)))
         .whenComplete(
             (reply, refusal) -> {
               if (refusal == null) {
@@ -257,6 +259,23 @@ public final class Publisher {
               0,
               reply -> first.finish(() -> done.accept(Rpc.PUBLISH.parse(reply))),
               silence -> first.finish(keepTrying));
+        });
+  }
+
+  /** Asks how far another process has gone, if a call had only repeats and reached comparedAt. */
+  private void locateRepeats(Scope scope, PublishResponse reply, Consumer<PublishResponse> done) {
+    long end = reply.getNext();
+    if (comparedAt == 0 || end < comparedAt || stored + reply.getRepeated() < end) {
+      done.accept(reply);
+      return;
+    }
+    doors.call(
+        scope,
+        Rpc.PUBLISH,
+        from.toBuilder().clearNumber().clearMark().build(),
+        found -> {
+          comparedAt = found.getNext();
+          done.accept(reply);
         });
   }
 
