@@ -58,9 +58,21 @@ func (r *Replica) keepBars() {
 			}
 		})
 	})
-	if r.cfg.Net.ExpiredBefore() != 0 {
+	if before := r.cfg.Net.ExpiredBefore(); before != 0 {
 		r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, tellTimeEvery, r.announce) })
+		r.tasks.Go(func() { r.tellOfStepsBack(before) })
 	}
+}
+
+// tellOfStepsBack announces a clock that has been put back, since nodes may be refusing valid certificates for what it said.
+func (r *Replica) tellOfStepsBack(last int64) {
+	clock.Every(r.ctx, r.cfg.Clock, time.Second, func() {
+		before := r.cfg.Net.ExpiredBefore()
+		if before < last {
+			r.announce()
+		}
+		last = before
+	})
 }
 
 // listed returns the members and the sets' nodes, as far as the state has come.
