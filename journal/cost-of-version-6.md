@@ -17,6 +17,24 @@ The likeliest cause is that large answers now wait for their share of memory, bu
 
 This scenario has no faults and no distant readers. Each file in [`bugs`](bugs) names the other costs of its fix.
 
+## With the record synced before each commit
+
+The same comparison ran again on a4387946, which [syncs each server's record after its log](bugs/power-cut-takes-the-last-commits-from-the-records.md). All nodes shared one disk, on which a sync took 0.11 to 0.18 ms.
+Every run kept every promise, lost no healthy lease, and missed the target of 10 ms.
+
+| | 0.5.0 | a4387946 |
+| --- | --- | --- |
+| Steal time, % | 2.5, 1.1, 0.54 | 0.45, 0.67, 0.33 |
+| Median wait, ms | 9.0, 6.4, 6.3 | 7.7, 7.9, 7.3 |
+| 99th percentile, ms | 67.6, 16.4, 14.1 | 18.6, 21.6, 16.4 |
+| Longest wait, ms | 202, 79, 115 | 67, 164, 76 |
+| Longest gap between confirmations, ms | 9.8, 7.1, 2.6 | 4.7, 103, 28 |
+| The nodes' CPU for each event, µs | 27.2, 26.5, 27.0 | 26.1, 26.2, 26.0 |
+| Until all leases are held, s | 11.2, 10.0, 9.1 | 9.7, 10.5, 9.9 |
+| The whole run, with its read-back, s | 95, 91, 97 | 124, 119, 123 |
+
+Beside the two calmer runs of 0.5.0, the median is 1.3 ms longer, and the 99th percentile about 3 ms. The whole run takes 27 s longer, which has not been traced.
+
 ## During failures
 
 Three scenarios ran with TLS on release 0.5.0 and on 28ab36b2 in turn, three times each, on the same kind of machine. No run broke a promise or lost a healthy lease.
