@@ -95,12 +95,31 @@ func TestAPlaceThatStillGivesAnUnmovedObjectIsNotOutOfReach(t *testing.T) {
 	n, _ := leaveBucket(t)
 	left, current := sets.LeftPlaces(n.places)[0], sets.CurrentPlace(n.places)
 	committed := archiver.CommittedObjects(0, n.archived)
-	must(t, n.node.archive.CheckOutOfReach(t.Context(), left, current, nil)) // as once they have all been rewritten
+	if n.node.archive.CheckOutOfReach(t.Context(), left, current, nil) == nil {
+		t.Error("it could be forgotten with objects whose commits the log has lost")
+	}
 	if n.node.archive.CheckOutOfReach(t.Context(), left, current, committed) == nil {
 		t.Error("it could be forgotten with its objects")
 	}
 	must(t, n.tryEmpty(func() {}))
 	must(t, n.node.archive.CheckOutOfReach(t.Context(), left, current, committed))
+}
+
+func TestADamagedObjectHoldsItsPlaceOnlyUntilItIsRewritten(t *testing.T) {
+	n, store := leaveBucket(t)
+	left, current := sets.LeftPlaces(n.places)[0], sets.CurrentPlace(n.places)
+	store.mu.Lock()
+	store.objects[store.name][len(store.objects[store.name])/4] ^= 1
+	store.mu.Unlock()
+	if n.tryEmpty(func() {}) == nil {
+		t.Fatal("the damaged object has moved")
+	}
+	committed := archiver.CommittedObjects(0, n.archived)
+	if n.node.archive.CheckOutOfReach(t.Context(), left, current, committed) == nil {
+		t.Error("it could be forgotten with the object's sound events")
+	}
+	rewritten := slices.DeleteFunc(committed, func(name string) bool { return name == store.name })
+	must(t, n.node.archive.CheckOutOfReach(t.Context(), left, current, rewritten))
 }
 
 func TestAFolderOfAnotherFoundingIsNotTakenOver(t *testing.T) {

@@ -22,4 +22,4 @@ None.
 
 ## Test
 
-`TestAPlaceThatStillGivesAnUnmovedObjectIsNotOutOfReach` in `internal/storage`.
+`TestADamagedObjectHoldsItsPlaceOnlyUntilItIsRewritten` in `internal/storage`.

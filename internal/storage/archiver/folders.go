@@ -134,7 +134,8 @@ func (p *Places) CheckNoOtherFolder(ctx context.Context) error {
 	return current.findOpen(ctx)
 }
 
-// CheckOutOfReach fails if a place that the archive has left still gives events of one of the CommittedObjects that the current one lacks.
+// CheckOutOfReach fails if a place that the archive has left still gives events that have not moved. Every sound object counts, since
+// the log may have lost its commit. A damaged one never moves, so it counts only if it overlaps one of the CommittedObjects that the current place lacks.
 func (p *Places) CheckOutOfReach(ctx context.Context, left, current *pb.ArchivePlace, committed []string) error {
 	to, err := p.open(current)
 	if err != nil {
@@ -153,10 +154,17 @@ func (p *Places) CheckOutOfReach(ctx context.Context, left, current *pb.ArchiveP
 	names, _ := from.List(ctx) // or else it is out of reach
 	missing := lacking(committed, moved)
 	for _, name := range names {
-		if info, _, _ := parseAnyObject(name); checkNotNeeded(name, missing) != nil && !slices.Contains(moved, name) {
+		info, whole, _ := parseAnyObject(name)
+		if !whole || !hasEvents(name) || isProbe(info) || slices.Contains(moved, name) {
+			continue
+		}
+		const unmoved = "%q still answers, and has %s, which has not been moved: wait for the move, "
+		if checkNotNeeded(name, missing) != nil {
 			if _, err := run.Open(info, from.Reader(ctx, name, info.Bytes, oneStream)); err == nil {
-				return fmt.Errorf("%q still answers, and has %s, which has not been moved: wait for the move, or if that object is damaged, run `driftproof set accept-loss`", left.GetAddress(), name)
+				return fmt.Errorf(unmoved+"or if that object is damaged, run `driftproof set accept-loss`", left.GetAddress(), name)
 			}
+		} else if !p.wasCopied(to, name) && from.verify(ctx, name, info) == nil {
+			return fmt.Errorf(unmoved+"and see `driftproof archive status`", left.GetAddress(), name)
 		}
 	}
 	return ctx.Err()

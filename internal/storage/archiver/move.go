@@ -127,17 +127,24 @@ func (p *Places) emptyOnce(ctx context.Context, from, to place, remain func(int)
 // copyAll saves the objects of a place that cannot be closed, as on a failing disk that has turned read-only. It always fails.
 func (p *Places) copyAll(ctx context.Context, from, to place, names []string, unclosed error) (failure error) {
 	for _, name := range names {
-		key := fmt.Sprint(to.GetClaim(), name)
 		info, whole, _ := parseAnyObject(name)
-		if _, done := p.copied.Load(key); done || !whole || !isOfARun(name) || isProbe(info) {
+		if p.wasCopied(to, name) || !whole || !isOfARun(name) || isProbe(info) {
 			continue
 		} else if err := p.copyObject(ctx, from, to, name, info); err == nil {
-			p.copied.Store(key, nil)
+			p.copied.Store(copyKey(to, name), nil)
 		} else if failure = cmp.Or(failure, err); !from.mayGoOn(ctx, err) {
 			break
 		}
 	}
 	return cmp.Or(failure, fmt.Errorf("its objects have been copied, but cannot be deleted there (%w). If that lasts, run `driftproof archive forget`", unclosed))
+}
+
+func copyKey(to place, name string) string { return fmt.Sprint(to.GetClaim(), name) }
+
+// wasCopied reports whether copyAll is done with an object. The copy may since have been rewritten under another name.
+func (p *Places) wasCopied(to place, name string) bool {
+	_, done := p.copied.Load(copyKey(to, name))
+	return done
 }
 
 // mayGoOn reports whether a failure may be that of one object, which must hold up no other.
