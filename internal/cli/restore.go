@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/backup"
@@ -139,6 +140,9 @@ func (c restoreCmd) restore(a *app, b *backup.Backup, beside backup.Notes) error
 		return err
 	}
 	showKeys(a, b.State.ValidKeys(), kept)
+	if zones := b.State.Placement().GetPreferred(); len(zones) > 0 {
+		a.out.printf("The old leader preferred zone %s. A restore keeps no preferred zones, so run `driftproof leader prefer` on the new cluster.\n", strings.Join(zones, ", then "))
+	}
 	if err := c.decideRules(a, b); err != nil || c.Check {
 		return err
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/local"
+	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/server"
 )
 
 func TestAFetchDeletesNoRunOfTheOldCluster(t *testing.T) {
@@ -80,5 +82,23 @@ func TestARestoreRevivesNoRetentionRuleUnasked(t *testing.T) {
 		if rules, err := c.client().Admin().Retention(deadline(t)); err != nil || len(rules) != want {
 			t.Errorf("with --retention %s, the rules are %v: %v", choice, rules, err)
 		}
+	}
+}
+
+func TestARestoreSaysThatItDropsThePreferredZones(t *testing.T) {
+	t.Parallel()
+	old := open(t, local.Config{Servers: 1})
+	n := old.Servers[0]
+	s, err := server.Start(server.Config{Node: server.Node{Cluster: old.ID, Members: []*pb.Member{n.Member()}, Zone: "north"}, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir})
+	check(t, err)
+	t.Cleanup(func() { _ = s.Stop() })
+	put(t, old.client(), "orders", 1)
+	if said := succeeds(t, command(nil, "restore", "--check", old.backup())); strings.Contains(said, "leader prefer") {
+		t.Errorf("with no preferred zone, it said %s", said)
+	}
+	eventually(t, func() error { return old.client().Admin().PreferZones(deadline(t), "north") })
+	file := old.backup()
+	for _, args := range [][]string{{"restore", "--check", file}, {"restore", file, filepath.Join(t.TempDir(), "new"), "--member", keptMember}} {
+		check(t, contains(succeeds(t, command(nil, args...)), "north", "driftproof leader prefer"))
 	}
 }
