@@ -23,3 +23,9 @@ None.
 ## Test
 
 `TestTheRecordIsOpenedAgainAfterAFailure` in `internal/authority/consensus`, which failed before.
+
+## A fault in that fix
+
+An independent test of it unmounted a failed disk, and mounted it again. The server had meanwhile created the file in the bare mount point, and went on writing there with a healthy status.
+Old data folders then lost a confirmed event unnoticed. A running server now only opens the file again, and never creates it a second time, so a new, empty disk needs a restart.
+`TestAFailedRecordIsNotBegunAgainInItsBareMountPoint` failed before that.

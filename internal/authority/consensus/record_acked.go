@@ -25,6 +25,7 @@ const (
 type ackedFile struct {
 	folder        disk.FS // nil if the server keeps no record
 	file          disk.File
+	made          bool // the file has been open in this run
 	latest, saved atomic.Pointer[witnessRecord]
 	// failing is set only while the status says so.
 	failing atomic.Bool
@@ -63,6 +64,13 @@ func (a *ackedFile) save() error {
 }
 
 func (a *ackedFile) open() error {
+	if a.made { // a new file might lie in a bare mount point, where the disk's return would hide it
+		file, err := a.folder.Open(ackedName)
+		if err == nil {
+			a.file = file
+		}
+		return err
+	}
 	if err := a.folder.MkdirAll("."); err != nil {
 		return err
 	}
@@ -72,7 +80,7 @@ func (a *ackedFile) open() error {
 	} else if err := a.folder.SyncDir("."); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	a.file = file
+	a.file, a.made = file, true
 	return nil
 }
 
