@@ -68,14 +68,16 @@ func (w *world) lacksOverwritten(status driftproof.Status) bool {
 
 // acceptUnconfirmed gives up the events of any entry that the lost history had overwritten, and whose bundle it has dropped.
 // Every event that was confirmed before the logs were copied must outlast that. It then trims the gaps away, for the later checks.
-func (w *world) acceptUnconfirmed(d dice) {
+// It reports whether the cluster had halted.
+func (w *world) acceptUnconfirmed(d dice) (halted bool) {
 	ctx := context.Background()
 	c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
 	defer c.Close()
 	for w.sleep(5 * time.Second); ; w.sleep(time.Second) {
 		status, _ := w.cluster.askStatus(ctx, c)
+		halted = halted || strings.Contains(strings.Join(status.Reasons, "\n"), "has seen a commit that the servers' log lacks")
 		if status.Health == driftproof.Healthy {
-			return
+			return halted
 		} else if w.lacksOverwritten(status) {
 			break
 		} else if asksForVouches.MatchString(strings.Join(status.Reasons, "\n")) {
@@ -113,6 +115,7 @@ func (w *world) acceptUnconfirmed(d dice) {
 		_, err = c.Admin().Trim(ctx, m.Shard, m.Before)
 		w.must(err, "trimming a gap away")
 	}
+	return halted
 }
 
 func (w *world) vouchForAll(c *driftproof.Client) {
@@ -142,9 +145,10 @@ func (w *world) loseLogs(d dice) {
 			}
 		}
 	})
-	w.within("the cluster to go on from its old log", func() { w.acceptUnconfirmed(d) })
+	var halted bool // the fork may then count from the start of the halted epoch
+	w.within("the cluster to go on from its old log", func() { halted = w.acceptUnconfirmed(d) })
 	w.within("the cluster to serve what its old log has", func() {
-		w.checkRestored(saved{was: w.oldLogs.was}, 0, forkedBefore)
+		w.checkRestored(saved{was: w.oldLogs.was}, 0, forkedBefore || halted)
 	})
 	// The new history must pass the old one's end, where its runs could be mistaken for this one's.
 	w.checkGoesOn(d)
