@@ -248,13 +248,24 @@ The inbox [compares so many one by one](bugs/producer-that-stops-among-its-repea
 | The tests of `internal/server` repeat a `verify` that came before the first seal | As strict, and one check is new |
 | [The audit follows version 6 through a recovery](bugs/audit-fails-after-any-vouch.md) | It had allowed `WRONG_CLUSTER` for every call, and now does only for a read with no mark. The rest is as strict |
 
-## Not yet checked by a second reader: missing objects
+## Missing objects
+
+A second reader found this as strict.
 
 | Change | Why |
 | --- | --- |
 | The fake stores of `TestReadsSurviveErrorsAndShortBodies` and `TestAnObjectThatADeleteMarkerCoversIsNotListed` answer `NoSuchKey` for a missing object | They had sent a bare 404, [which may be a proxy's](bugs/bare-404-passes-for-a-missing-object.md). The tests demand the same as before |
 
-## Not yet checked by a second reader: the ids of lost keys
+## The ids of lost keys
+
+A second reader found this as strict, though the shared id no longer passes through a real gateway.
 
 `TestAKeyThatAVouchHasLostGetsNoOtherKeysRights` had demanded that a new key get the lost key's id, which was [a fault](bugs/recovery-gives-an-outage-keys-id-to-another-key.md).
 It now demands another id, and the same refusals. `TestALostKeyGetsNoRightsOfTheKeyThatHasItsID` keeps the case of a shared id, which version 5 still has.
+
+## A halt in the simulation, and an archive that answers again
+
+| Change | Why |
+| --- | --- |
+| After the servers' logs go back and the cluster halts, the simulation reads its new event with the mark `any` | Seeds 8 and 53 had failed. They demanded that a read with no mark pass at the fork, which [can skip events](bugs/unmarked-read-skips-after-a-late-halt.md) if the halt had to guess that fork. The simulation cannot tell whether it did, so this is weaker for a halt that knew its fork |
+| `TestAPlaceThatStillGivesAnUnmovedObjectIsNotOutOfReach` | It had demanded that an uncommitted object hold nothing up, which lost events. Its case of a damaged object is now `TestADamagedObjectHoldsItsPlaceOnlyUntilItIsRewritten` |

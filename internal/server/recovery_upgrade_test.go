@@ -20,6 +20,7 @@ func TestARecoveryFinishesTheUpgrade(t *testing.T) {
 	info, err := c.client.Describe(c.ctx, "a")
 	c.check(err)
 	for _, err = range c.client.Read(c.ctx, "a", driftproof.ReadOptions{From: info.Next + 1}) {
+		break
 	}
 	if !errors.Is(err, driftproof.ErrWrongCluster) {
 		t.Errorf("a read with no mark from past the fork gave %v", err)
