@@ -53,3 +53,12 @@ Each had the same number of elections in all six runs. The waits are those of he
 | | Longest wait, ms | 2,495, 1,025, 1,314 | 1,087, 1,380, 1,858 |
 
 These runs show no cost. `doors-fail` misses its bound of 1 s in all six, and `leader-dies` missed its bounds in the run with 13.7% steal.
+
+Six scenarios then ran once each on 3a1acee3, without TLS, and with under 0.5% steal. None broke a promise or lost a healthy lease. They were not run in turn with 0.5.0.
+
+| Scenario | Result |
+| --- | --- |
+| `leader-dies`, `region-dies`, `doors-short` | Passed |
+| `doors-fail` | Missed two bounds: a longest wait of 1,250 ms against 1,000, and a 99th percentile of 119 ms against 100 |
+| `slow-nodes` | Missed one: a longest wait of 371 ms against 300 |
+| `surge` | Missed one: it was calm after 33 s against 20, where 0.5.0's figure is 14. The cause has not been traced |
