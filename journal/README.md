@@ -253,5 +253,6 @@ The last column marks each entry whose design has been replaced since.
 | [caveats](caveats.md) | What became of each caveat and contradiction in the manual of b4c77bc | |
 | [a-trial-for-each-issue](a-trial-for-each-issue.md) | How each known issue is shown, and the fixes that were left | |
 | [replaced-tests](replaced-tests.md) | Checking that rewritten tests are as strict as the old ones | |
+| [unsteady-tests](unsteady-tests.md) | Tests that failed now and then, and why | |
 | [one-word-one-place](one-word-one-place.md) | Removing duplicates, dead code and private words | |
 | [manual](manual.md) | Numbering the releases, one advisory for past losses, and what following the runbook showed | |

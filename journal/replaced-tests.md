@@ -274,5 +274,5 @@ A second reader found the second stricter, and **the first weaker**: it should g
 
 ## The end of a repair
 
-`TestDamagedAndMissingRunsAreRepaired` failed once on a busy machine: every file was sound, and a read was still told to try again. It did not fail in 30 more runs. By the code, a repaired file is renamed a moment before the
-damaged one's open handle is dropped. The test now waits until a read succeeds too, within the same time. No second reader has checked that.
+`TestDamagedAndMissingRunsAreRepaired` failed once on a busy machine. Its wait and that of `TestAReadStartsARepair` were at first eased, to last until a read succeeded too.
+That hid [a fault of the product](bugs/repaired-run-is-still-read-from-its-damaged-file.md), and has been undone.

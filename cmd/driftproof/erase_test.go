@@ -117,14 +117,20 @@ func (v *vault) fill() {
 		found := strings.Join(v.search(v.archive), " ")
 		return strings.Contains(found, "/set1-") && strings.Contains(found, "/000")
 	})
-	v.check(v.client.Admin().Erase(v.Context()))
-	v.writeSecrets()
-	found := strings.Join(v.search(v.Servers[0].Dir, v.Storage[0].Dir), " ")
-	for _, place := range []string{"/log/", "/bundles/", "/sets/1/bundles/", "/runs/", "/sets/1/runs/"} {
-		if !strings.Contains(found, place) {
-			v.Fatalf("no secret is in %s, but only in %s", place, found)
+	// How often the erasures have cut depends on their pace. So a merge may have taken a set's last secrets to the archive,
+	// and then another round leaves some in a run. It also gives a node that lags time to store its bundles.
+	eventually(v.T, "a secret in every kind of file", func() bool {
+		v.check(v.client.Admin().Erase(v.Context()))
+		v.writeSecrets()
+		found := strings.Join(v.search(v.Servers[0].Dir, v.Storage[0].Dir), " ")
+		for _, place := range []string{"/log/", "/bundles/", "/sets/1/bundles/", "/runs/", "/sets/1/runs/"} {
+			if !strings.Contains(found, place) {
+				v.Logf("no secret is in %s, but only in %s", place, found)
+				return false
+			}
 		}
-	}
+		return true
+	})
 }
 
 func (v *vault) trim() {

@@ -61,7 +61,7 @@ func TestDamagedAndMissingRunsAreRepaired(t *testing.T) {
 			if err := n.readAll(); err != nil && pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
 				t.Fatal(err)
 			}
-			return n.readsSound()
+			return n.sound()
 		})
 		settle()
 		n.check()
@@ -73,9 +73,6 @@ func TestDamagedAndMissingRunsAreRepaired(t *testing.T) {
 	}
 }
 
-// readsSound also waits for the moment after a repaired file's rename, when the damaged one is no longer kept open.
-func (n *node) readsSound() bool { return n.sound() && n.readAll() == nil }
-
 func TestAReadStartsARepair(t *testing.T) {
 	t.Parallel()
 	h, fs := newHistory(4, 20), newMem(1)
@@ -86,7 +83,7 @@ func TestAReadStartsARepair(t *testing.T) {
 	if err := n.readAll(); pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE {
 		t.Fatalf("reading a damaged run gave %v", err)
 	}
-	eventually(t, "the run is repaired", n.readsSound)
+	eventually(t, "the run is repaired", n.sound)
 	n.check()
 }
 

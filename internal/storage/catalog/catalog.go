@@ -246,7 +246,7 @@ func (c *Catalog) rename(old Runs, in *installation) (Runs, error) {
 	}
 	runs := slices.Clone(old[:len(old)-len(old.From(extent.After))])
 	for _, d := range drafts {
-		if err := c.drafts.Rename(d.name, path.Join(Dir, d.File())); err != nil {
+		if err := c.open.change(d.Run, func() error { return c.drafts.Rename(d.name, path.Join(Dir, d.File())) }); err != nil {
 			return old, err
 		}
 		runs, d.name = append(runs, d.Run), ""

@@ -132,8 +132,10 @@ type handles struct {
 	lru *simplelru.LRU[Run, *Handle]
 	// epoch counts the files replaced. One that was opened before a replacement is not kept, or a
 	// damaged file could outlive its repair.
-	epoch  uint64
-	closed bool
+	epoch uint64
+	// changing is the run whose name is passing to another file.
+	changing Run
+	closed   bool
 }
 
 func newHandles() handles {
@@ -154,7 +156,7 @@ func (s *handles) get(r Run) (_ *Handle, epoch uint64) {
 func (s *handles) put(r Run, h *Handle, epoch uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.closed && epoch == s.epoch && !s.lru.Contains(r) {
+	if !s.closed && epoch == s.epoch && r != s.changing && !s.lru.Contains(r) {
 		h.refs.Add(1)
 		s.lru.Add(r, h)
 	}
@@ -164,6 +166,22 @@ func (s *handles) forget(r Run) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.epoch++
+	s.lru.Remove(r)
+}
+
+// change calls rename, which gives a run's name to a new file. Whoever holds the run after that gets the new one.
+// It has one caller at a time.
+func (s *handles) change(r Run, rename func() error) error {
+	s.setChanging(r)
+	defer s.setChanging(Run{})
+	return rename()
+}
+
+func (s *handles) setChanging(r Run) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.epoch++
+	s.changing = r
 	s.lru.Remove(r)
 }
 
