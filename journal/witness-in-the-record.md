@@ -30,7 +30,7 @@ It is [now synced before each acknowledgement](bugs/power-cut-takes-the-last-com
 
 ## When the records go back too
 
-Then only other nodes know. A leader that started without its witness asks for 3 s, and for up to a minute until most nodes of one set have answered, and no listed node is silent. Until then
+Then only other nodes know. A leader that started without its witness asks for [6 s](bugs/inquiry-ends-before-dead-links-time-out.md), and for up to a minute until most nodes of one set have answered, and no listed node is silent. Until then
 it logs nothing, answers no read, sends no ledger, and does not present itself to the doors. A file beside the witness keeps that duty across a restart.
 
 A gateway takes up to 2 s to give up a dial and begin the next. The wait cannot be endless, since
@@ -39,4 +39,4 @@ draining a set that is gone takes an entry in the log.
 ## Cost
 
 Each write of the log is followed by one small write and sync of the record, for which a commit waits.
-After all servers have rebooted, service resumes 3 s later than it did, or up to a minute later if every storage set is down. Service time stands still meanwhile, so no session ends.
+After all servers have rebooted, service resumes 6 s later than it did, or up to a minute later if every storage set is down. Service time stands still meanwhile, so no session ends.

@@ -16,7 +16,7 @@ Only the witness said how far a log had come, and it does not outlast a reboot.
 ## Fix
 
 Each server [keeps a copy of the witness in its record](../witness-in-the-record.md), which that entry weighs and prices. If the records go
-back too, the first leader gives gateways 3 s to dial.
+back too, the first leader gives gateways [6 s](inquiry-ends-before-dead-links-time-out.md) to dial.
 
 ## Test
 

@@ -20,8 +20,12 @@ import (
 // no ledger and no mark. Any leader halts the cluster when it is shown a commit that its log lacks.
 
 const (
-	// briefInquiry covers a poll that times out, and then that of a far node. Gateways and unlisted nodes call within it.
+	// briefInquiry covers a poll that times out, and then that of a far node.
 	briefInquiry = 3 * sets.ReportTimeout
+	// rebootInquiry is for gateways and unlisted nodes, which cannot be polled. A reboot closes none of their connections, so they
+	// call again only once those have timed out: a gateway after 3 s, and a storage node after up to 4 s. The rest is for the
+	// handshakes, the leader's visit and the drift of both clocks.
+	rebootInquiry = 6 * time.Second
 	// longestInquiry is for storage nodes that boot more slowly than the servers. It has to end, since draining a set that is
 	// gone takes an entry.
 	longestInquiry = time.Minute
@@ -102,7 +106,7 @@ func (r *Replica) hasAsked(term uint64) bool {
 	case !h.unwitnessed.Load(), epoch.IsRecovery(latest) && latest.GetTerm() == term:
 		return r.controller.HeardAll() || h.inquiry.inTerm > briefInquiry
 	}
-	return h.inquiry.inTerm > briefInquiry && (r.controller.HeardASet(term) && r.controller.HeardAll() || h.inquiry.inAll > r.cfg.Limits.Inquiry)
+	return h.inquiry.inTerm > rebootInquiry && (r.controller.HeardASet(term) && r.controller.HeardAll() || h.inquiry.inAll > r.cfg.Limits.Inquiry)
 }
 
 // awaitProof gives out what was held back.
@@ -126,7 +130,7 @@ func (r *Replica) describeInquiry() []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("the leader has started without its witness, and serves nothing until the other nodes have said what they know to be committed: "+
-		"that takes %v, or up to %v while a storage node is silent, or no set has a majority that answers", briefInquiry, r.cfg.Limits.Inquiry)}
+		"that takes %v, or up to %v while a storage node is silent, or no set has a majority that answers", rebootInquiry, r.cfg.Limits.Inquiry)}
 }
 
 // readBarrier is barrier for a client's question. A majority is not enough for that while the log may have gone back.

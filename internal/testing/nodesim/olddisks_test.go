@@ -3,6 +3,7 @@ package nodesim
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -139,6 +140,44 @@ func TestOnlyASetThatTheOldDisksLackKnowsThatTheyWentBack(t *testing.T) {
 		putBack := w.imageServers(true)
 		w.withAnIdleSet(d)
 		w.locked(func() { w.powerOff(w.gateway()); putBack() })
+		w.expectNoCommit()
+		w.awaitStatus(halted)
+	})
+}
+
+// hideTheNextReboot keeps the other nodes' connections to the servers from being reset, and sets the clocks at the edges of the drift
+// bound. So those nodes are as late as they can be in calling again. It needs world.mu.
+func (w *world) hideTheNextReboot() {
+	for _, n := range w.cluster.nodes {
+		if !n.isServer() {
+			n.process.setClock(0, 0.9)
+			continue
+		}
+		n.process.conns = slices.DeleteFunc(n.process.conns, func(c *conn) bool {
+			c.silent = c.peer.process != w.observer
+			return c.silent
+		})
+	}
+	w.keepServersAt(1.1)
+}
+
+func TestOnlyAGatewayWhoseLinksMustTimeOutKnowsThatAllDisksWentBack(t *testing.T) {
+	tell(t, func(w *world, _ dice) {
+		putBack := w.imageServers(true)
+		w.must(w.putPool("lost"), "making a pool")
+		w.sleep(time.Second)
+		w.locked(func() { w.hideTheNextReboot(); putBack() })
+		w.expectNoCommit()
+		w.awaitStatus(halted)
+	})
+}
+
+func TestOnlyAnUnlistedSetWhoseCallsMustTimeOutKnowsThatAllDisksWentBack(t *testing.T) {
+	tell(t, func(w *world, d dice) {
+		putBack := w.imageServers(true)
+		w.withAnIdleSet(d)
+		w.sleep(2*time.Second + d.upTo(time.Second))
+		w.locked(func() { w.powerOff(w.gateway()); w.hideTheNextReboot(); putBack() })
 		w.expectNoCommit()
 		w.awaitStatus(halted)
 	})

@@ -263,13 +263,15 @@ func (w *world) reboot(n *node, power bool) {
 }
 
 // keepServersExact has every server's clock tell the true time, after a restart too. It needs world.mu.
-func (w *world) keepServersExact() {
+func (w *world) keepServersExact() { w.keepServersAt(1) }
+
+func (w *world) keepServersAt(rate float64) {
 	for _, n := range w.cluster.servers() {
-		if n.process.rate != 1 {
-			n.process.setClock(0, 1)
+		if n.process.rate != rate {
+			n.process.setClock(0, rate)
 		}
 	}
-	w.after(10*time.Millisecond, w.keepServersExact)
+	w.after(10*time.Millisecond, func() { w.keepServersAt(rate) })
 }
 
 func TestTheDriftMarginHoldsAtItsEdge(t *testing.T) {
