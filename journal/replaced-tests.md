@@ -267,10 +267,11 @@ It now demands another id, and the same refusals. `TestALostKeyGetsNoRightsOfThe
 
 | Change | Why |
 | --- | --- |
-| After the servers' logs go back and the cluster halts, the simulation reads its new event with the mark `any` | Seeds 8 and 53 had failed. They demanded that a read with no mark pass at the fork, which [can skip events](bugs/unmarked-read-skips-after-a-late-halt.md) if the halt had to guess that fork. The simulation cannot tell whether it did, so this is weaker for a halt that knew its fork |
+| After the servers' logs go back, the simulation reads its new event with the mark `any` if an epoch has `ForkIsGuess` | Seeds 8 and 53 had failed. They demanded that a read with no mark pass at the fork, which [can skip events](bugs/unmarked-read-skips-after-a-late-halt.md) if the halt had to guess that fork |
 | `TestAPlaceThatStillGivesAnUnmovedObjectIsNotOutOfReach` | It had demanded that an uncommitted object hold nothing up, which lost events. Its case of a damaged object is now `TestADamagedObjectHoldsItsPlaceOnlyUntilItIsRewritten` |
 
-A second reader found the second stricter, and **the first weaker**: it should give `any` only where the epoch has `ForkIsGuess`. That has yet to be done, and nothing has shown that those two seeds' forks were guesses.
+A second reader found the second stricter, and an earlier form of the first **weaker**, since it gave `any` after every halt. The simulation now reads the servers' epochs.
+Of the 20 seeds up to 400 that lose their logs, 17 halted. Seven of those had a guessed fork, among them seeds 8 and 53. In the other ten, the read with no mark passed.
 
 ## The end of a repair
 

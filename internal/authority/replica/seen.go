@@ -34,6 +34,9 @@ func (r *Replica) noteReached() (newEpoch bool) {
 	return r.doors.reached.Swap(now).chain().ID() != now.epochs.ID()
 }
 
+// AppliedEpochs returns the machine's epochs.
+func (r *Replica) AppliedEpochs() epoch.Chain { return r.doors.reached.Load().chain() }
+
 func (at *reached) chain() epoch.Chain {
 	if at == nil {
 		return nil

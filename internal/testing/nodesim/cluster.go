@@ -201,7 +201,9 @@ func (n *node) start(p *process, data, witness mount) (stop func() error, failed
 	if !s.Unrecorded {
 		config.Record = mount{p: p, drive: n.record}
 	}
-	return supervise(server.Start(config))
+	running, err := server.Start(config)
+	w.locked(func() { p.server = running })
+	return supervise(running, err)
 }
 
 func supervise(running server.Running, err error) (stop func() error, failed func() error, _ error) {

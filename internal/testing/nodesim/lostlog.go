@@ -7,12 +7,14 @@ import (
 	"io"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
@@ -68,16 +70,14 @@ func (w *world) lacksOverwritten(status driftproof.Status) bool {
 
 // acceptUnconfirmed gives up the events of any entry that the lost history had overwritten, and whose bundle it has dropped.
 // Every event that was confirmed before the logs were copied must outlast that. It then trims the gaps away, for the later checks.
-// It reports whether the cluster had halted.
-func (w *world) acceptUnconfirmed(d dice) (halted bool) {
+func (w *world) acceptUnconfirmed(d dice) {
 	ctx := context.Background()
 	c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
 	defer c.Close()
 	for w.sleep(5 * time.Second); ; w.sleep(time.Second) {
 		status, _ := w.cluster.askStatus(ctx, c)
-		halted = halted || strings.Contains(strings.Join(status.Reasons, "\n"), "has seen a commit that the servers' log lacks")
 		if status.Health == driftproof.Healthy {
-			return halted
+			return
 		} else if w.lacksOverwritten(status) {
 			break
 		} else if asksForVouches.MatchString(strings.Join(status.Reasons, "\n")) {
@@ -115,7 +115,6 @@ func (w *world) acceptUnconfirmed(d dice) (halted bool) {
 		_, err = c.Admin().Trim(ctx, m.Shard, m.Before)
 		w.must(err, "trimming a gap away")
 	}
-	return halted
 }
 
 func (w *world) vouchForAll(c *driftproof.Client) {
@@ -145,14 +144,24 @@ func (w *world) loseLogs(d dice) {
 			}
 		}
 	})
-	var halted bool // the fork may then count from the start of the halted epoch
-	w.within("the cluster to go on from its old log", func() { halted = w.acceptUnconfirmed(d) })
+	w.within("the cluster to go on from its old log", func() { w.acceptUnconfirmed(d) })
 	w.within("the cluster to serve what its old log has", func() {
-		w.checkRestored(saved{was: w.oldLogs.was}, 0, forkedBefore || halted)
+		w.checkRestored(saved{was: w.oldLogs.was}, 0, forkedBefore || w.forkIsGuess())
 	})
 	// The new history must pass the old one's end, where its runs could be mistaken for this one's.
 	w.checkGoesOn(d)
 	w.insistOnAdding(d)
+}
+
+// forkIsGuess reports whether a halt could not tell where the histories had parted. The start of the halted epoch then counts as the fork.
+func (w *world) forkIsGuess() (guessed bool) {
+	w.locked(func() {
+		guessed = slices.ContainsFunc(w.cluster.servers(), func(n *node) bool {
+			return n.process.server != nil && slices.ContainsFunc(n.process.server.Epochs(), (*pb.Epoch).GetForkIsGuess)
+		})
+	})
+	w.notef("the fork is a guess: %v", guessed)
+	return guessed
 }
 
 func putBackLog(now, old *disk.Mem) (err error) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/server"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -29,7 +30,8 @@ type process struct {
 	dead    bool
 	resumed sync.Cond
 	conns   []*conn
-	port    *port // its door's
+	port    *port          // its door's
+	server  *server.Server // if it is one, and has started
 
 	// The clock read local at the true time since, and has run at rate from then on.
 	local, since time.Duration

@@ -211,7 +211,7 @@ func (w *world) checkGoesOn(d dice) token {
 	return lease.Token()
 }
 
-// checkRestored returns the highest token that it was granted. forkedBefore says that the history may have an earlier fork.
+// checkRestored returns the highest token that it was granted. forkedBefore says that the history has an earlier fork than the latest recovery's.
 func (w *world) checkRestored(from saved, old token, forkedBefore bool) (highest token) {
 	ctx, l := context.Background(), w.ledger
 	c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
