@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -109,8 +110,24 @@ func (c *historyCluster) until(what string, reached func() bool) {
 	c.t.Helper()
 	for ; !reached(); time.Sleep(20 * time.Millisecond) {
 		if c.ctx.Err() != nil {
+			c.logState()
 			c.t.Fatalf("gave up waiting until %s", what)
 		}
+	}
+}
+
+// logState shows where a cluster is stuck.
+func (c *historyCluster) logState() {
+	if c.client == nil || c.layout == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	status, err := c.client.Admin().Status(ctx)
+	c.t.Logf("the cluster is %v (%v): %q", status.Health, err, status.Reasons)
+	for _, n := range c.holders {
+		names, _ := fs.Glob(os.DirFS(filepath.Join(n.Dir, c.setDir, "runs")), "*")
+		c.t.Logf("%s has %v", n.Name, names)
 	}
 }
 

@@ -93,6 +93,32 @@ func TestAnArchiveThatGoesBackToBeforeARewriteLosesNothing(t *testing.T) {
 	}
 }
 
+// A node may have been slow to fetch the indexes of the rewritten objects, or down. It then finds the objects that it knows.
+func TestAnArchiveThatGoesBackLosesNothingBesideANodeWithTheEarlierIndexes(t *testing.T) {
+	c, address, nightly, _ := startWithSettledArchive(t)
+	behind, earlier := c.holders[2], map[string][]byte{}
+	for _, name := range c.files(behind, "*.index") {
+		data, err := os.ReadFile(name)
+		c.check(err)
+		earlier[name] = data
+	}
+	c.eraseFirstStream()
+	c.whileStopped(func(n *local.Node) {
+		if n != behind {
+			return
+		}
+		gone := slices.DeleteFunc(slices.Concat(c.objectsAt(address), c.files(n, "*")), func(name string) bool { return strings.Contains(name, "-0e-") })
+		for _, name := range gone {
+			c.check(os.Remove(name))
+		}
+		for name, data := range earlier {
+			c.check(os.WriteFile(name, data, 0o600))
+		}
+		c.copyObjects(nightly, address)
+	})
+	c.wantNothingLost()
+}
+
 // saveDisks returns a function that puts the servers' disks back, starts any other nodes, and vouches.
 func (c *historyCluster) saveDisks() (goBack func(stopped ...*local.Node)) {
 	saved := c.t.TempDir()

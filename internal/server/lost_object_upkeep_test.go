@@ -73,8 +73,15 @@ func TestANodeThatHasNoCopyOfALostObjectIsReplaced(t *testing.T) {
 	}
 	c.start(old)
 	c.until("the node is dropped", dropped)
-	c.until("the new node's only trouble is the object", func() bool { // which is what `set replace` waits for
+	onlyArchive := func() bool { // which is what `set replace` waits for
 		all, err := c.client.Admin().Sets(c.ctx)
 		return err == nil && strings.HasSuffix(all[1].Nodes[2].Problem, sets.OnlyArchive)
-	})
+	}
+	c.until("the new node's only trouble is the object", onlyArchive)
+
+	// The change may end on the word of the nodes that stay, before the new one has asked its peers.
+	c.stop(fresh)
+	c.until("the new node is missed", func() bool { return !onlyArchive() })
+	c.start(fresh)
+	c.until("that is also so with no change under way", onlyArchive)
 }

@@ -105,7 +105,7 @@ func (ar *Archiver) OpenObjects(ctx context.Context) {
 func (ar *Archiver) passOverLost(ctx context.Context, failed catalog.Runs) {
 	for _, r := range failed {
 		mayHave := func(peer *pb.Member) bool { return ar.set.AskIfLost(ctx, peer, r.Info) != nil }
-		if ar.Down() || len(ar.state().GetNext()) == 0 || ar.CheckLost(ctx, r.Info) != nil || slices.ContainsFunc(ar.set.Peers(), mayHave) {
+		if ar.Down() || ar.CheckLost(ctx, r.Info) != nil || slices.ContainsFunc(ar.set.Peers(), mayHave) {
 			return
 		}
 		ar.opened.add(r.Info)

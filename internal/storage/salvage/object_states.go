@@ -10,12 +10,26 @@ import (
 // stateOfObject returns what a survey says of a run. A whole copy that differs from the committed run cannot be put back as its object.
 func (s *Node) stateOfObject(ctx context.Context, r catalog.Run, archived catalog.Runs) (ObjectState, error) {
 	if r.Archived {
-		return s.objectState(ctx, s.Archiver.Reach(ctx, r))
+		return s.stateOfIndex(ctx, r, archived)
 	}
 	if a, ok := archived.Next(r.After); ok && a.Extent == r.Extent && (a.Supersedes(r.Info) || a.Info != r.Info) {
 		return s.objectState(ctx, s.Archiver.Find(ctx, a.Info))
 	}
 	return NotArchived, nil
+}
+
+// stateOfIndex is stateOfObject for an archived run. The node may have yet to fetch the index of the committed run that was written
+// in its place. If that one's object is lost, the earlier object is only a copy to save its events from.
+func (s *Node) stateOfIndex(ctx context.Context, r catalog.Run, archived catalog.Runs) (ObjectState, error) {
+	state, err := s.objectState(ctx, s.Archiver.Reach(ctx, r))
+	a, ok := archived.Next(r.After)
+	if state != ObjectFound || !ok || a.Extent != r.Extent || !a.Supersedes(r.Info) {
+		return state, err
+	}
+	if state, err = s.objectState(ctx, s.Archiver.Find(ctx, a.Info)); state == ObjectMissing {
+		return CopyDamaged, nil
+	}
+	return ObjectFound, err
 }
 
 // isStale reports whether an index's object is not needed, since the archive has a committed run in its place. The node may have

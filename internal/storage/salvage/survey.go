@@ -157,7 +157,7 @@ func (s *Node) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, arch
 		}
 	}
 	// A whole copy that cannot take a lost object's place is as good as a damaged one: its events can be saved from it.
-	damaged := !r.Archived && (s.Repairer.Suspects(r) || h.Object == ObjectMissing || h.Object == ObjectDamaged)
+	damaged := h.Object == CopyDamaged || !r.Archived && (s.Repairer.Suspects(r) || h.Object == ObjectMissing || h.Object == ObjectDamaged)
 	if damaged {
 		h.Sum, h.Object = ^r.Sum, CopyDamaged // so that it does not pass for the other nodes' copies
 	}
@@ -170,7 +170,7 @@ func (s *Node) surveyRun(ctx context.Context, r catalog.Run, unsealed bool, arch
 	freed := rebuilt.MarkFinder{Reads: !damaged && !inPart && (!r.Archived || h.Object == ObjectFound)}
 	for spans.Next() && ctx.Err() == nil {
 		if (damaged || inPart) && !spans.Span().Trimmed {
-			if _, err := spans.Events(); err != nil && inPart && !archiver.IsDamage(err) {
+			if _, err := spans.Events(); err != nil && r.Archived && !archiver.IsDamage(err) {
 				return err
 			} else if err != nil {
 				lost.Spans = append(lost.Spans, spans.Span())
