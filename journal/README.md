@@ -242,6 +242,7 @@ The last column marks each entry whose design has been replaced since.
 | [soak](soak.md) | Thirty minutes of faults, and what grew in them | |
 | [planted-bugs](planted-bugs.md) | Whether the checks can fail | |
 | [three-small-models](three-small-models.md) | What models of the read barrier, the halt and the first start on old logs found | |
+| [six-more-models](six-more-models.md) | Models of the record, the inquiry's length, guessed forks, vouches, sweeps and stray objects | |
 | [fuzzing](fuzzing.md) | Which parsers have been fuzzed, for how long, and what that found | |
 | [assumptions](assumptions.md) | Our use of Raft, Linux, S3 and Connect, checked against their sources | |
 | [audit-of-sets](audit-of-sets.md) | Extending the audit to storage sets, blocks, groups, erasure and all clients | |

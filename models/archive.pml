@@ -19,6 +19,7 @@
 #define ERASE_MEANWHILE 5 /* an erasure does not wait for a move */
 #define ERASE_CLOSED   6 /* an erasure takes a closed place for the archive, and its end counts for any place */
 #define NO_MEMORY      7 /* the nodes forget a move that the log has lost */
+#define ANY_404        8 /* a deletion that has failed with a proxy's 404 counts as done */
 
 #define AT(p) (FLAW == SAME_FOLDER -> 0 : p)
 #define ABSENT  0
@@ -125,9 +126,13 @@ proctype eraser() {
 	byte p;
 end:	atomic { trimmed && (knownFirst == knownCurrent || FLAW == ERASE_MEANWHILE) -> p = knownCurrent }
 	begun[AT(p)] = 0;
-	object[AT(p)] = ABSENT;
 	if
-	:: object[AT(p)] == ABSENT && begun[AT(p)] == 0 && (open[p] || FLAW == ERASE_CLOSED) ->
+	:: object[AT(p)] = ABSENT
+	:: goto end /* the deletion fails */
+	:: FLAW == ANY_404
+	fi;
+	if
+	:: (object[AT(p)] == ABSENT || FLAW == ANY_404) && begun[AT(p)] == 0 && (open[p] || FLAW == ERASE_CLOSED) ->
 		atomic {
 			if
 			:: current == knownCurrent && (first == current || FLAW == ERASE_MEANWHILE) && (p == current || FLAW == ERASE_CLOSED) -> erased = true; check()

@@ -19,13 +19,19 @@ expect() {
   started=$((started + 1))
 }
 
+compile() { gcc "$1" -w -DSAFETY -DNOREDUCE -DMEMLIM=20000 -o pan pan.c; }
+
 check() {
   local want=$1 model=$2 got=incomplete
   shift 2
   cd "$(mktemp -d -p "$work")"
   spin "${@/#/-D}" -a "$models/$model.pml" >spin.log || { cat spin.log; return 1; }
-  gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=20000 -o pan pan.c
-  ./pan -m2000000 -w26 >pan.log || true
+  # Most searches are over sooner than the compiler could optimize them.
+  compile -O0
+  if ! timeout 2 ./pan -m2000000 -w22 >pan.log; then
+    compile -O2
+    ./pan -m2000000 -w26 >pan.log || true
+  fi
   if grep -q 'assertion violated' pan.log && ! grep -q 'invalid array index' pan.log; then
     got=unsafe
   elif grep -q 'errors: 0' pan.log && ! grep -qE 'too small|not completed|out of memory' pan.log; then
@@ -62,6 +68,28 @@ for flaw in NO_BARRIER NO_INQUIRY ONLY_INDEX ANY_EPOCH NOT_LOGGED EARLY_END ANY_
   expect unsafe halt FLAW=$flaw ENTRIES=3 TERMS=3
 done
 
+expect safe inquiry FLAW=NONE
+for flaw in POLLS_ONLY GATEWAY_ONLY; do
+  expect unsafe inquiry FLAW=$flaw
+done
+
+expect safe fork FLAW=NONE ENTRIES=5
+for flaw in LOG_END TRUSTS_GUESS SEEN_INDEX; do
+  expect unsafe fork FLAW=$flaw ENTRIES=5
+done
+
+expect safe vouch FLAW=NONE
+for flaw in NO_RECORD NO_REPORTS ANY_INDEX ANY_TERM; do
+  expect unsafe vouch FLAW=$flaw
+done
+
+expect safe record FLAW=NONE ENTRIES=3 LISTS=0
+for flaw in LATE_RECORD OVERLAP SILENT_HANG NEW_FILE WHOLE_ACK WHOLE_COMMIT SPLIT_TRUST; do
+  expect unsafe record FLAW=$flaw ENTRIES=3 LISTS=0
+done
+expect safe record FLAW=NONE ENTRIES=1 LISTS=2
+expect unsafe record FLAW=SECOND_WRITE ENTRIES=1 LISTS=2
+
 expect safe earlier FLAW=NONE N=3 ENTRIES=4 TERMS=4
 for flaw in NO_BYTES NO_MAJORITY UNCOMPARED ANY_INDEX NO_TAIL; do
   expect unsafe earlier FLAW=$flaw N=3 ENTRIES=4 TERMS=4
@@ -83,13 +111,23 @@ expect safe retired FLAW=NONE CHANGES=4 MIXED
 expect unsafe retired FLAW=NO_END CHANGES=4 MIXED
 
 expect safe archive FLAW=NONE PLACES=3
-for flaw in SAME_FOLDER NO_CLOSE CHECK_FIRST DELETE_UNREAD ERASE_MEANWHILE ERASE_CLOSED NO_MEMORY; do
+for flaw in SAME_FOLDER NO_CLOSE CHECK_FIRST DELETE_UNREAD ERASE_MEANWHILE ERASE_CLOSED NO_MEMORY ANY_404; do
   expect unsafe archive FLAW=$flaw PLACES=2
 done
 
 expect safe collect FLAW=NONE
 for flaw in NO_SYNC TRUST_LISTED; do
   expect unsafe collect FLAW=$flaw
+done
+
+expect safe stray FLAW=NONE
+for flaw in ONLY_COMMITTED COMMITS_ANY ONLY_FIRST ONLY_LISTED; do
+  expect unsafe stray FLAW=$flaw
+done
+
+expect safe sweep FLAW=NONE VERSIONS=4
+for flaw in UNFILTERED UNCHECKED PRESENT_RULES PAST_RECOVERY SAME_VERSION; do
+  expect unsafe sweep FLAW=$flaw VERSIONS=4
 done
 
 # Each rejected rule is checked within bounds at which the chosen one is safe.

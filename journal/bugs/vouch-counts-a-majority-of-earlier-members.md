@@ -22,7 +22,7 @@ A report does not say at which index its members were set. So a reported log ove
 
 We did not require a majority of every list, or of all the servers that a recovery waits for. A config may name removed servers for good, so that would refuse vouches that are needed.
 
-The Spin models are unchanged, since `epoch.pml` has fixed members and already lets a mark lapse at any step. Servers that have also lost their records can still form the earlier cluster, which is a known issue.
+`models/vouch.pml` checks this rule. Servers that have also lost their records can still form the earlier cluster, which is a known issue.
 
 ## Cost
 
