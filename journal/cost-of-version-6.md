@@ -33,7 +33,11 @@ Every run kept every promise, lost no healthy lease, and missed the target of 10
 | Until all leases are held, s | 11.2, 10.0, 9.1 | 9.7, 10.5, 9.9 |
 | The whole run, with its read-back, s | 95, 91, 97 | 124, 119, 123 |
 
-Beside the two calmer runs of 0.5.0, the median is 1.3 ms longer, and the 99th percentile about 3 ms. The whole run takes 27 s longer, which has not been traced.
+Beside the two calmer runs of 0.5.0, the median is 1.3 ms longer, and the 99th percentile about 3 ms. The whole run takes 27 s longer.
+
+We first suspected the read-back. Three more runs of each, on 93ef5b44, showed that the time goes before the fleet has connected: 53 to 56 s until all leases were held, against 16 to 19 s, with the same read-back.
+Each new client [asks three doors what is revoked](bugs/client-trusts-a-revoked-certificate.md), and one more for each 0.1 s that they take. Doors pace their handshakes, so in a crowd that makes up to eight for each client, where
+there was one. That count is from the code, and fits the times. Without TLS the fleet connects as fast as before.
 
 ## During failures
 
@@ -61,4 +65,7 @@ Six scenarios then ran once each on 3a1acee3, without TLS, and with under 0.5% s
 | `leader-dies`, `region-dies`, `doors-short` | Passed |
 | `doors-fail` | Missed two bounds: a longest wait of 1,250 ms against 1,000, and a 99th percentile of 119 ms against 100 |
 | `slow-nodes` | Missed one: a longest wait of 371 ms against 300 |
-| `surge` | Missed one: it was calm after 33 s against 20, where 0.5.0's figure is 14. The cause has not been traced |
+| `surge` | Missed one: it was calm after 33 s against 20, where 0.5.0's figure is 14. See below |
+
+`surge` then ran on d3857027, which lacks the record's sync, and on 93ef5b44 in turn. The first was calm after 31, 13 and 26 s, with 3.2, 0.15 and 0.22% steal. The second was calm after 25, 21 and 25 s, with 4.1, 0.15 and 0.36%.
+So the miss did not come with the fixes between them, and one run says little. No run broke a promise or lost a healthy lease.
