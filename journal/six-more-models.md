@@ -29,4 +29,4 @@ We wrote small models, and did not extend `unsure.pml` or `epoch.pml`. Those alr
 Compiling with `-O2` took half of the time of `models/check.sh`, and clearing a large hash table a tenth. Most searches end within a second, so each now runs unoptimized first, and is
 built again only if it takes over 2 s. The verdicts and the bounds are the same.
 
-On a busy machine, the 167 checks took 850 s of CPU before that change, and 680 s after it. The 134 earlier ones had taken about 745 s there.
+On a busy machine, the 167 checks took 850 s of CPU before that change, and 680 s after it. The 133 earlier ones were about 790 s of the 850.
