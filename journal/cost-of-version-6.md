@@ -69,3 +69,5 @@ Six scenarios then ran once each on 3a1acee3, without TLS, and with under 0.5% s
 
 `surge` then ran on d3857027, which lacks the record's sync, and on 93ef5b44 in turn. The first was calm after 31, 13 and 26 s, with 3.2, 0.15 and 0.22% steal. The second was calm after 25, 21 and 25 s, with 4.1, 0.15 and 0.36%.
 So the miss did not come with the fixes between them, and one run says little. No run broke a promise or lost a healthy lease.
+
+`slow-nodes` ran with TLS on 0.5.0 and on 4bc48867 in turn, with at most 0.1% steal. All six runs met every bound. The longest wait was 245, 244 and 248 ms against 247, 249 and 248, and the median 4.6, 4.4 and 4.3 ms against 5.3, 5.3 and 5.4.
