@@ -26,7 +26,7 @@ Our first form stopped charging a follower whose time was used up. Two followers
 
 ## Cost
 
-If the clocks of a majority run slow, leases end later than they did, which delays a takeover. A test of this fix showed that one slow follower is enough while the third server is down: at a rate of 5%, a lease of 3 s stood for over 40 s. Two clocks cannot tell which is wrong, and trusting the leader's would delete events in the opposite case, so that is a known issue. A fast leader still deletes up to a fifth early. It is not bounded beside a frozen follower or one of release 0.5.0, or in a cluster of one server.
+If the clocks of a majority run slow, leases end later than they did, which delays a takeover. A test of this fix showed that one slow follower is enough while the third server is down: at a rate of 5%, a lease of 3 s stood for over 40 s. Two clocks cannot tell which is wrong, and trusting the leader's would delete events in the opposite case, so that is a known issue. A fast leader still deleted up to a fifth early, and without bound beside a frozen follower, until [a second fix](fast-clock-still-deletes-a-fifth-early.md).
 
 ## Test
 

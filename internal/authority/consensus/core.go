@@ -219,7 +219,7 @@ func (c *Core) send(m Message) {
 		m.Snapshot = c.snapshot.index
 	}
 	if m.Kind == KindHeartbeatReply {
-		m.Echo = uint64(c.speed.elapsed)
+		m.Echo = uint64(c.time.tickedAt)
 		place := c.handover.places[c.id]
 		m.Hint, m.Beat, m.Matched = c.repair.stranded, c.peer(m.To).arriving, uint64(place.OldDoors)<<32|uint64(place.Doors)
 	}

@@ -13,10 +13,12 @@ func TestOnlyALeadersClockThatOutrunsAMajorityIsDiscounted(t *testing.T) {
 		fault       func(leader *server, followers []*server)
 		least, most time.Duration
 	}{
-		"a fast leader":              {func(l *server, _ []*server) { l.drift = 8 * ms }, length, length + length/rateSlack + longestLead + time.Second},
-		"drift within the bound":     {func(l *server, f []*server) { l.drift, f[0].drift, f[1].drift = ms/10, -ms/10, -ms/10 }, 22 * time.Second, 23 * time.Second},
-		"a slow follower":            {func(_ *server, f []*server) { f[0].drift = -ms / 2 }, length, length + time.Second},
-		"a frozen and a cut-off one": {func(_ *server, f []*server) { f[0].frozen, f[1].cut = true, true }, length, length + time.Second},
+		"a fast leader":                          {func(l *server, _ []*server) { l.drift = 8 * ms }, length, length + longestLead + time.Second},
+		"a fast leader beside a frozen follower": {func(l *server, f []*server) { l.drift, f[0].frozen = 8*ms, true }, length, length + longestLead + time.Second},
+		"a leader that is a fifth fast":          {func(l *server, _ []*server) { l.drift = ms / 5 }, length, length + longestLead + time.Second/4},
+		"drift within the bound":                 {func(l *server, f []*server) { l.drift, f[0].drift, f[1].drift = ms/10, -ms/10, -ms/10 }, 18 * time.Second, 18*time.Second + longestLead + time.Second/4},
+		"a slow follower":                        {func(_ *server, f []*server) { f[0].drift = -ms / 2 }, length, length + time.Second},
+		"a frozen and a cut-off one":             {func(_ *server, f []*server) { f[0].frozen, f[1].cut = true, true }, length, length + time.Second},
 	} {
 		w := newWorld(t, 3, 1)
 		w.load = 0
@@ -28,6 +30,44 @@ func TestOnlyALeadersClockThatOutrunsAMajorityIsDiscounted(t *testing.T) {
 			t.Errorf("with %s, %v counted as %v, or the lead moved", name, length, counted)
 		}
 	}
+}
+
+func TestFollowersThatWereAwayHoldNoTimeBack(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	w.load = 0
+	leader := w.leader()
+	for _, leaveAndReturn := range []func(*server){
+		func(f *server) { f.paused = !f.paused },
+		func(f *server) { f.cut = !f.cut },
+		func(f *server) {
+			if f.core != nil {
+				f.kill()
+			} else {
+				f.start()
+				f.clock = 0
+			}
+		},
+	} {
+		for _, f := range w.followers() {
+			w.run(2 * time.Second)
+			leaveAndReturn(f)
+			w.run(6 * time.Second)
+			leaveAndReturn(f)
+		}
+	}
+	if w.leader() != leader || leader.core.time.outran != 0 {
+		t.Errorf("%v were discounted, or the lead moved", leader.core.time.outran)
+	}
+}
+
+func TestKnownBugAFastClockThatNoOtherChecksDrivesServiceTime(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	w.load = 0
+	leader, followers := w.leader(), w.followers()
+	began := leader.clock
+	leader.drift, followers[0].frozen, followers[1].cut = ms, true, true
+	w.run(20 * time.Second)
+	knownbug.Expect(t, leader.clock.Sub(began)-leader.core.time.outran > 30*time.Second, "a leader's time counts twice as fast as real time")
 }
 
 func TestKnownBugOneSlowClockHoldsTimeBackWhileAServerIsDown(t *testing.T) {

@@ -31,6 +31,8 @@ const (
 	restsPerAge, leastRestCap = 32, 5 * time.Second
 	// Each age limit has a sweep of its own, so that one which falls in the archive holds up no other. Past this many, they share.
 	maxAgeSweeps = 8
+	// An age limit is lengthened by this part of it. From 10 minutes on, that covers what a leader's clock may gain on a majority's.
+	ageMargin = 160
 	// trimBatch streams take the state machine about 100 µs. A sweep has so many batches on their way at once.
 	trimBatch, trimsAtOnce = 2048, 4
 )
@@ -272,8 +274,9 @@ func ageOf(rule *pb.RetentionRule) time.Duration {
 	if rule.GetMaxAgeMs() == 0 {
 		return 0
 	}
+	age := time.Duration(min(rule.GetMaxAgeMs(), math.MaxInt64/2/uint64(time.Millisecond))) * time.Millisecond
 	// An event's service time is that of the tick before it, which makes it seem older than it is.
-	return time.Duration(min(rule.GetMaxAgeMs(), math.MaxInt64/2/uint64(time.Millisecond)))*time.Millisecond + wire.TickCap
+	return age + age/ageMargin + wire.TickCap
 }
 
 // limits returns the sweep's Retention for a set. Only the streams that keep events, and that the set may hold, have a limit.
