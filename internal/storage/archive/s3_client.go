@@ -37,6 +37,7 @@ func newS3Client(address s3Address) *s3Client {
 	c, host := new(s3Client), address.endpoint.Hostname()
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.DisableCompression, transport.ForceAttemptHTTP2, transport.MaxIdleConnsPerHost = true, false, 16
+	transport.TLSClientConfig = nil // the clone's still offers HTTP/2
 	var replies http.RoundTripper = checkedReplies{versionSigns{transport}}
 	if c.region.Store(new(cmp.Or(address.region, "us-east-1"))); address.region == "" {
 		replies = regionHints{replies, &c.region}
