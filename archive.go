@@ -40,6 +40,7 @@ func (a Admin) MoveArchive(ctx context.Context, address string) (Archive, error)
 }
 
 // ForgetArchive gives up one of Archive.Left that is gone for good. The objects that are only there count as lost, and no erasure covers it.
+// If the address is silent, the call takes about a minute.
 // It fails with ErrRefused while that address still gives an object that has not been moved.
 func (a Admin) ForgetArchive(ctx context.Context, address string) (Archive, error) {
 	return a.changeArchive(ctx, pb.ArchiveRequest_ACTION_FORGET, address)

@@ -188,6 +188,9 @@ func (c archiveMoveCmd) Run(a *app) error {
 	})
 }
 
+// forgetTakes is added to the timeout of `archive forget`, since the leader waits that long for an address that is silent.
+const forgetTakes = time.Minute
+
 type archiveForgetCmd struct {
 	format
 	archiveAddress
@@ -198,5 +201,10 @@ func (c archiveForgetCmd) Run(a *app) error {
 	if !c.AcceptRisk {
 		return errors.New("the objects that are only at that address would count as lost, and no erasure would cover it: if it is gone for good, add --accept-risk")
 	}
-	return c.change(a, driftproof.Admin.ForgetArchive, func(_ driftproof.Admin, s driftproof.Archive) error { return c.showArchive(a, s) })
+	forget := func(admin driftproof.Admin, _ context.Context, address string) (driftproof.Archive, error) {
+		ctx, cancel := clock.WithTimeout(a.ctx, a.clock, a.connection.Timeout+forgetTakes)
+		defer cancel()
+		return admin.ForgetArchive(ctx, address)
+	}
+	return c.change(a, forget, func(_ driftproof.Admin, s driftproof.Archive) error { return c.showArchive(a, s) })
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"io/fs"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,5 +62,29 @@ func TestAPlaceWithALongListingIsNotOutOfReach(t *testing.T) {
 	old.slow.Store(true)
 	if n.node.archive.CheckOutOfReach(t.Context(), sets.LeftPlaces(n.places)[0], sets.CurrentPlace(n.places), archiver.CommittedObjects(0, n.archived)) == nil {
 		t.Error("it could be forgotten with its objects")
+	}
+}
+
+func TestAPlaceThatIsSlowOrCannotBeListedIsNotOutOfReach(t *testing.T) {
+	t.Parallel()
+	var waited atomic.Bool
+	for name, fault := range map[string]func(context.Context, string, string) error{
+		"is slow": func(ctx context.Context, _, _ string) error {
+			if waited.Swap(true) {
+				return nil
+			}
+			return clock.Sleep(ctx, clock.System{}, 4*time.Second)
+		},
+		"cannot be listed": func(_ context.Context, request, _ string) error {
+			if request == "list" {
+				return fs.ErrPermission
+			}
+			return nil
+		},
+	} {
+		n, _ := leaveTroubled(t, new(record), fault)
+		if n.node.archive.CheckOutOfReach(t.Context(), sets.LeftPlaces(n.places)[0], sets.CurrentPlace(n.places), archiver.CountingObjects(0, n.archived)) == nil {
+			t.Errorf("a place that %s could be forgotten with its objects", name)
+		}
 	}
 }

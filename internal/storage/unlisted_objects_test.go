@@ -18,6 +18,7 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
+	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
@@ -118,8 +119,27 @@ func TestADamagedObjectHoldsItsPlaceOnlyUntilItIsRewritten(t *testing.T) {
 	if n.node.archive.CheckOutOfReach(t.Context(), left, current, committed) == nil {
 		t.Error("it could be forgotten with the object's sound events")
 	}
-	rewritten := slices.DeleteFunc(committed, func(name string) bool { return name == store.name })
-	must(t, n.node.archive.CheckOutOfReach(t.Context(), left, current, rewritten))
+	at := slices.Index(committed, store.name)
+	if n.node.archive.CheckOutOfReach(t.Context(), left, current, slices.Delete(slices.Clone(committed), at, at+1)) == nil {
+		t.Error("it could be forgotten with the sound events of an object whose commit the log has lost")
+	}
+	standIn, _ := run.ParseName(strings.TrimSuffix(store.name, ".run"))
+	standIn.Events = 0
+	committed[at] = standIn.Name() + ".run"
+	must(t, n.node.archive.CheckOutOfReach(t.Context(), left, current, committed))
+}
+
+func TestAnObjectWithADamagedIndexHoldsItsPlace(t *testing.T) {
+	n, store := leaveBucket(t)
+	store.mu.Lock()
+	store.objects[store.name][len(store.objects[store.name])-1] ^= 1
+	store.mu.Unlock()
+	if n.tryEmpty(func() {}) == nil {
+		t.Fatal("the damaged object has moved")
+	}
+	if n.node.archive.CheckOutOfReach(t.Context(), sets.LeftPlaces(n.places)[0], sets.CurrentPlace(n.places), archiver.CountingObjects(0, n.archived)) == nil {
+		t.Error("it could be forgotten with the object's sound events")
+	}
 }
 
 func TestAFolderOfAnotherFoundingIsNotTakenOver(t *testing.T) {

@@ -17,7 +17,7 @@ The refusal counted [only objects that overlap a committed one](read-only-archiv
 ## Fix
 
 Every sound object with events that has not moved now counts, whatever the log says. The move copies all of those, even from a read-only address, so the refusal ends.
-A damaged object never moves, so it still counts only if it overlaps a committed one. So one that is damaged, and whose commit is lost too, can still be given up by this command.
+A damaged object never moves, so it still counts only if it overlaps a committed one. So one that is damaged, and whose commit is lost too, could still be given up, until [a later fix](archive-forget-gives-up-a-damaged-uncommitted-object.md).
 
 Another draft counted every object, but only while a set had no complete node. It was dropped for a rule that does not depend on the nodes' reports.
 

@@ -38,6 +38,8 @@ type archiveKeeper struct {
 	claimer  archiver.Claimer
 	// objectsLeft is how far the move has come.
 	objectsLeft atomic.Int64
+	// forgetting is guarded by claiming.
+	forgetting *longCheck
 }
 
 // archiveView is what the state has of the archive.
@@ -217,11 +219,13 @@ func (c *Controller) emptyLeftPlaces(s *RaftView, v archiveView) (failure error)
 	return failure
 }
 
-func (c *Controller) committedObjects() (names []string) {
+func (c *Controller) committedObjects() []string { return c.ofAllSets(archiver.CommittedObjects) }
+
+func (c *Controller) ofAllSets(objects func(wire.SetID, []string) []string) (names []string) {
 	m, _ := c.server.RLock()
 	defer c.server.RUnlock()
 	for set := range wire.SetID(m.SetCount()) {
-		names = append(names, archiver.CommittedObjects(set, ArchivedRuns(m, set))...)
+		names = append(names, objects(set, ArchivedRuns(m, set))...)
 	}
 	return names
 }
@@ -306,20 +310,45 @@ func refused(format string, args ...any) error {
 // forgetPlaces returns the places at an address as emptied, with any copies of them that lie at the archive's own.
 func (c *Controller) forgetPlaces(ctx context.Context, s *RaftView, v archiveView, address string) (places []*pb.ArchivePlace, _ error) {
 	current := sets.CurrentPlace(v.places)
+	var left []*pb.ArchivePlace
 	for _, p := range v.places.GetPlaces() {
 		if p == current || p.GetAddress() != address {
 			continue
-		} else if places = append(places, emptied(p)); p.GetEmptied() {
-			continue
-		} else if err := c.cfg.Archive.CheckOutOfReach(ctx, p, current, c.committedObjects()); err != nil {
-			return nil, refusedFor(err)
+		} else if places = append(places, emptied(p)); !p.GetEmptied() {
+			left = append(left, p)
 		}
 	}
 	if len(places) == 0 {
 		return nil, refused("the archive has not been moved away from %q: see `driftproof archive status`", address)
 	}
+	question := fmt.Sprintf("%q among %d places", address, len(v.places.GetPlaces()))
+	if check := c.keeper.forgetting; !check.answers(question, c.cfg.Clock.Now()) {
+		check = &longCheck{question: question, term: s.Ctx, done: make(chan struct{})}
+		c.keeper.forgetting = check
+		go func() { check.end(c.checkOutOfReach(s.Ctx, left, current), c.cfg.Clock.Now()) }() // it only reads, and ends with the term
+	}
+	select {
+	case <-c.keeper.forgetting.done:
+	case <-ctx.Done():
+		return nil, c.unavailable("is still trying the old address, which can take a minute")
+	}
+	check := c.keeper.forgetting
+	if c.keeper.forgetting = nil; check.term.Err() != nil {
+		return nil, c.unavailable("is no longer the leader")
+	} else if check.err != nil {
+		return nil, refusedFor(check.err)
+	}
 	copies, err := c.claimAddress(ctx, s, v, current.GetAddress())
 	return append(places, copies...), err
+}
+
+func (c *Controller) checkOutOfReach(ctx context.Context, left []*pb.ArchivePlace, current *pb.ArchivePlace) error {
+	for _, p := range left {
+		if err := c.cfg.Archive.CheckOutOfReach(ctx, p, current, c.ofAllSets(archiver.CountingObjects)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func refusedFor(cause error) error { return refused("%s", strings.ToValidUTF8(cause.Error(), "?")) }

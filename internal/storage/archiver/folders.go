@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
@@ -134,8 +135,11 @@ func (p *Places) CheckNoOtherFolder(ctx context.Context) error {
 	return current.findOpen(ctx)
 }
 
-// CheckOutOfReach fails if a place that the archive has left still gives events that have not moved. Every sound object counts, since
-// the log may have lost its commit. A damaged one never moves, so it counts only if it overlaps one of the CommittedObjects that the current place lacks.
+// gonePatience is how long a place must be silent to count as gone. A request is sent three times in that time, as one of a read is.
+const gonePatience = 45 * time.Second
+
+// CheckOutOfReach fails if a place that the archive has left still gives events that have not moved. Every object counts, since the log may
+// have lost its commit. But a damaged one never moves, so it stops counting once others have taken its place. committed has the CountingObjects of all sets.
 func (p *Places) CheckOutOfReach(ctx context.Context, left, current *pb.ArchivePlace, committed []string) error {
 	to, err := p.open(current)
 	if err != nil {
@@ -148,11 +152,14 @@ func (p *Places) CheckOutOfReach(ctx context.Context, left, current *pb.ArchiveP
 		return err
 	}
 	from, err := p.open(left)
-	if err != nil || p.isSilent(ctx, from, leftPatience) {
+	if err != nil || p.isSilent(ctx, from, gonePatience) {
 		return ctx.Err() // it is out of reach
 	}
-	names, _ := from.List(ctx) // or else it is out of reach
-	missing := lacking(committed, moved)
+	names, err := from.List(ctx)
+	if err != nil && from.Find(ctx, claimName(left)) == nil { // or else it is out of reach
+		return fmt.Errorf("%q still answers, but cannot be listed, so it may have events that have not been moved: %w", left.GetAddress(), err)
+	}
+	missing := withEvents(lacking(committed, moved))
 	for _, name := range names {
 		info, whole, _ := parseAnyObject(name)
 		if !whole || !hasEvents(name) || isProbe(info) || slices.Contains(moved, name) {
@@ -160,12 +167,29 @@ func (p *Places) CheckOutOfReach(ctx context.Context, left, current *pb.ArchiveP
 		}
 		const unmoved = "%q still answers, and has %s, which has not been moved: wait for the move, "
 		if checkNotNeeded(name, missing) != nil {
-			if _, err := run.Open(info, from.Reader(ctx, name, info.Bytes, oneStream)); err == nil {
+			if _, err := run.Open(info, from.Reader(ctx, name, info.Bytes, oneStream)); err == nil || IsDamage(err) {
 				return fmt.Errorf(unmoved+"or if that object is damaged, run `driftproof set accept-loss`", left.GetAddress(), name)
 			}
-		} else if !p.wasCopied(to, name) && from.verify(ctx, name, info) == nil {
+		} else if p.wasCopied(to, name) {
+			continue
+		} else if err := from.verify(ctx, name, info); err == nil {
 			return fmt.Errorf(unmoved+"and see `driftproof archive status`", left.GetAddress(), name)
+		} else if IsDamage(err) && !isCovered(name, committed) {
+			return fmt.Errorf("%q still answers, and has %s, which is damaged and may hold the last copy of some events: copy it into the folder %s at %q",
+				left.GetAddress(), name, folderName(current.GetFolder()), current.GetAddress())
 		}
 	}
 	return ctx.Err()
+}
+
+// isCovered reports whether all of an object's part of the log lies in committed objects of its set. Those of a set come in order.
+func isCovered(name string, committed []string) bool {
+	object, _, _ := parseAnyObject(name)
+	reached := object.After
+	for _, other := range committed {
+		if info, _, _ := parseAnyObject(other); setPrefix.FindString(other) == setPrefix.FindString(name) && info.After <= reached {
+			reached = max(reached, info.Through)
+		}
+	}
+	return reached >= object.Through
 }

@@ -14,14 +14,22 @@ import (
 // A versioned bucket can bring back an object that was deleted or overwritten by mistake. So while a committed object is missing
 // or damaged, and an old version may have its events, they are not given up, and neither a move nor an erasure deletes that version.
 
-// CommittedObjects returns the names of a set's committed objects that count, and have events.
-func CommittedObjects(set wire.SetID, committed []string) (names []string) {
+// CountingObjects returns the names of a set's committed objects that count, in order.
+func CountingObjects(set wire.SetID, committed []string) (names []string) {
 	for _, a := range Counting(committed) {
-		if a.Archived = false; a.Events > 0 {
-			names = append(names, objectPrefix(set)+a.File())
-		}
+		a.Archived = false
+		names = append(names, objectPrefix(set)+a.File())
 	}
 	return names
+}
+
+// CommittedObjects returns those of the CountingObjects that have events.
+func CommittedObjects(set wire.SetID, committed []string) []string {
+	return withEvents(CountingObjects(set, committed))
+}
+
+func withEvents(names []string) []string {
+	return slices.DeleteFunc(names, func(name string) bool { return !hasEvents(name) })
 }
 
 // lacking returns those of some names that a listing does not have.
