@@ -149,12 +149,25 @@ func (a Admin) Revoke(ctx context.Context, shard string, token Token) error {
 }
 
 // Trim deletes a stream's events with numbers below before, and describes what is left.
-// Numbers and tokens go on from where they were.
+// Numbers and tokens go on from where they were. A stream that has grown since a recovery or a restore needs TrimWithMark.
 func (a Admin) Trim(ctx context.Context, shard string, before Seq) (ShardInfo, error) {
+	return a.TrimWithMark(ctx, shard, before, "")
+}
+
+// TrimWithMark is Trim with the Event.Mark of the last event to delete. It returns ErrRefused if a recovery or a restore may have
+// given that number to another event. The mark "any" leaves out that check, for a number that you have learnt since Client.Admin.
+func (a Admin) TrimWithMark(ctx context.Context, shard string, before Seq, mark string) (ShardInfo, error) {
 	if err := checkNames(shard); err != nil {
 		return ShardInfo{}, err
 	}
-	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_Trim{Trim: &pb.TrimRequest{Shard: shard, Before: uint64(before)}}})
+	a.recoveryFloor = cmp.Or(a.recoveryFloor, a.client.finder.RecoveryFloor()) // one for both tries
+	try := func(mark string) (*pb.Response, error) {
+		return a.command(ctx, &pb.Request{Body: &pb.Request_Trim{Trim: &pb.TrimRequest{Shard: shard, Before: uint64(before), Mark: mark}}})
+	}
+	reply, err := try("") // a cluster of version 5 takes no mark
+	if mark != "" && errors.Is(err, ErrRefused) {
+		reply, err = try(mark)
+	}
 	return shardInfoOf(reply.GetShard()), err
 }
 

@@ -42,6 +42,8 @@ type Client struct {
 	finder *dial.Finder
 	// These hold a value for each call that is under way.
 	calls, polls chan struct{}
+	// lossListing is the Loss.Listing of the last FindLoss.
+	lossListing atomic.Uint64
 
 	// closing ends when Shutdown begins.
 	closing      context.Context

@@ -308,28 +308,40 @@ type Loss struct {
 	Former []uint64
 	// Missing counts the runs and bundles that stay missing or damaged until AcceptLoss. Reads may wait for them even if Streams is 0.
 	Missing int
+	// Listing names this answer of FindLoss, for AcceptListedLoss. It is 0 before cluster version 6.
+	Listing uint64
 }
 
 // FindLoss says what AcceptLoss would give up, and gives nothing up. It fails with ErrRefused unless every node of every set answers,
 // apart from those in Loss.Absent.
 func (a Admin) FindLoss(ctx context.Context) (Loss, error) {
-	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_FIND_LOSS)
+	loss, err := a.loss(ctx, &pb.ChangeSetsRequest{Action: pb.ChangeSetsRequest_ACTION_FIND_LOSS})
+	if err == nil {
+		a.client.lossListing.Store(loss.Listing)
+	}
+	return loss, err
 }
 
 // AcceptLoss gives up the events that are gone from every disk of their set, so that the set goes on. They leave a gap, at which
 // a read ends with a TrimmedError, unless their stream is in Loss.Trimmed. It fails with ErrRefused if it would have to delete
-// an event that can be read, as FindLoss then does, or give up any event that this key's last FindLoss at this leader has not listed.
+// an event that can be read, as FindLoss then does, or give up any event that this client's last FindLoss at this leader has not listed.
 // So call FindLoss first, and both again after a failure. It is also refused while a node is in Loss.Former: start that node, or
 // name it in gone if its files are gone for good.
 func (a Admin) AcceptLoss(ctx context.Context, gone ...uint64) (Loss, error) {
-	return a.loss(ctx, pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS, gone...)
+	return a.AcceptListedLoss(ctx, a.client.lossListing.Load(), gone...)
 }
 
-func (a Admin) loss(ctx context.Context, action pb.ChangeSetsRequest_Action, gone ...uint64) (Loss, error) {
-	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_ChangeSets{ChangeSets: &pb.ChangeSetsRequest{Action: action, GoneNodes: gone}}})
+// AcceptListedLoss is AcceptLoss after a FindLoss of another client with the same key, which gave the Loss.Listing.
+// With 0, it is refused if anybody has been shown a list that may lack some of those events.
+func (a Admin) AcceptListedLoss(ctx context.Context, listing uint64, gone ...uint64) (Loss, error) {
+	return a.loss(ctx, &pb.ChangeSetsRequest{Action: pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS, GoneNodes: gone, Listing: listing})
+}
+
+func (a Admin) loss(ctx context.Context, req *pb.ChangeSetsRequest) (Loss, error) {
+	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_ChangeSets{ChangeSets: req}})
 	set := reply.GetSet()
 	loss := Loss{Streams: int(set.GetLostStreams()), TrimmedStreams: int(set.GetLostStreams() - set.GetUntrimmedStreams()), Absent: set.GetAbsentNodes(),
-		Former: set.GetFormerNodes(), Missing: int(set.GetMissing())}
+		Former: set.GetFormerNodes(), Missing: int(set.GetMissing()), Listing: set.GetListing()}
 	for i, m := range set.GetLost() {
 		missed := Missed{Shard: m.GetShard(), Before: Seq(m.GetBefore())}
 		if loss.Lost = append(loss.Lost, missed); i < len(set.GetTrimmedBefore()) && set.GetTrimmedBefore()[i] != 0 {

@@ -41,7 +41,7 @@ func (t *track) unequalCopies(victims []*process) {
 		})
 	}
 	trim := func(ctx context.Context, client *driftproof.Client, shard string) error {
-		_, err := client.Admin().Trim(ctx, shard, fillerBatches*fillerBatch+1)
+		_, err := client.Admin().TrimWithMark(ctx, shard, fillerBatches*fillerBatch+1, "any")
 		return err
 	}
 	const most = fillerStreams * 3 / 4

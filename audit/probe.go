@@ -71,7 +71,7 @@ func (p *probeCmd) trim(ctx context.Context, c *driftproof.Client, shard string)
 		return err
 	}
 	_, appendErr := old.Append([]byte("cursor"), payloads("trim", 3)...)
-	_, trimErr := c.Admin().Trim(ctx, shard, 4)
+	_, trimErr := c.Admin().TrimWithMark(ctx, shard, 4, "any")
 	if err := errors.Join(appendErr, trimErr, old.Release(ctx)); err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (p *probeCmd) keys(ctx context.Context, c *driftproof.Client, shard string)
 		defer user.Close()
 		_, err = user.Describe(ctx, namedShard(0))
 		p.expect("keys", "describing beyond the prefix", err, driftproof.ErrDenied)
-		_, err = user.Admin().Trim(ctx, shard, 1)
+		_, err = user.Admin().TrimWithMark(ctx, shard, 1, "any")
 		p.expect("keys", "trimming without the admin role", err, driftproof.ErrDenied)
 		l, err := user.TryAcquire(ctx, shard)
 		p.expect("keys", "acquiring with the role "+string(role), err, want)

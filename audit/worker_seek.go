@@ -84,7 +84,7 @@ func (s *seeker) play(ctx context.Context) error {
 		expect("from now", false, numbers(31, 40)...),
 		appendTen,
 		func() error {
-			_, err := admin.Trim(ctx, shard, 45)
+			_, err := admin.TrimWithMark(ctx, shard, 45, "any")
 			return err
 		},
 		expect("before trimmed events", false, "trimmed"),

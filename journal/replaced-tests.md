@@ -277,3 +277,13 @@ Of the 20 seeds up to 400 that lose their logs, 17 halted. Seven of those had a 
 
 `TestDamagedAndMissingRunsAreRepaired` failed once on a busy machine. Its wait and that of `TestAReadStartsARepair` were at first eased, to last until a read succeeded too.
 That hid [a fault of the product](bugs/repaired-run-is-still-read-from-its-damaged-file.md), and has been undone.
+
+## Fast clocks, forgotten addresses and marks of trims
+
+No second reader has checked these.
+
+| Change | Why |
+| --- | --- |
+| In `TestOnlyALeadersClockThatOutrunsAMajorityIsDiscounted`, a leader at the fast end of the drift bound must now be held to its followers' pace | It had demanded that such a leader's time count in full, which [deleted events early](bugs/fast-clock-still-deletes-a-fifth-early.md). The bound for a far faster leader is tighter too |
+| `TestADamagedObjectHoldsItsPlaceOnlyUntilItIsRewritten` puts a stand-in in the object's place | It had only taken the object out of the ledger, which is [the fault](bugs/archive-forget-gives-up-a-damaged-uncommitted-object.md). It now demands a refusal for that |
+| The simulation, the audit, driftlab and the tests that trim after a recovery give the mark `any` | [Such a trim needs a mark](bugs/trim-with-a-number-from-before-a-recovery-deletes-new-events.md). The Go client still tries without it first |

@@ -25,6 +25,7 @@
 #define OLD_RECEIPTS 6 /* a node's receipts count before it has entered the epoch */
 #define PUNCH_KEPT   7 /* a node punches a run that also keeps events */
 #define NO_NOTE      8 /* a punched run looks like a damaged one */
+#define UNMARKED     9 /* a trim with a number from the lost history passes, though the stream has grown since the fork */
 
 #define N 3
 #define me _pid
@@ -33,6 +34,7 @@
 
 /* The log, and the copy of it that comes back. Events are numbered from 0. `asked` is the highest trim that may hold. */
 byte first, next, oldFirst, oldNext, lostFirst, asked;
+bool lostAnEvent;
 bool recovered;
 
 /* A node's disk. `has` has a bit for each event, and `lost` for each of those that the lost history stored past the fork. */
@@ -104,9 +106,10 @@ end:	do
 	:: d_step { next < EVENTS && COUNTS(1) && COUNTS(2) -> store(1, 2) }
 	:: d_step { next < EVENTS && COUNTS(0) && COUNTS(2) -> store(0, 2) }
 	:: d_step { first < next -> first++; asked = (recovered -> first : 0) }
+	:: d_step { lostAnEvent && first < next && (next == oldNext || FLAW == UNMARKED) -> first++; check() }
 	:: d_step { !recovered -> oldFirst = first; oldNext = next }
 	:: d_step { !recovered ->
-		recovered = true; lostFirst = first; first = oldFirst; next = oldNext; oldFirst = 0;
+		recovered = true; lostAnEvent = (next > oldNext); lostFirst = first; first = oldFirst; next = oldNext; oldFirst = 0;
 		for (k : 0 .. N - 1) { lost[k] = has[k] & ~BELOW(next) }
 		check() }
 	od

@@ -107,7 +107,7 @@ func aRecoveryEndsLeasesAndTellsReaders(w *world) {
 	d.do(command{Op: "stop"})
 	halfway.succeeds() // and does not wait for the stream to reach its old end
 
-	_, err = w.client.Admin().Trim(w.ctx, "dock", 3)
+	_, err = w.client.Admin().TrimWithMark(w.ctx, "dock", 3, "any")
 	w.must(err)
 	w.driver(longLease, "DRIFTPROOF_ADDR="+proxied.addrs[0]).start(command{Op: "read", Shard: "dock", From: 3}).fails("wrong_cluster")
 }

@@ -57,13 +57,15 @@ func (b *Backup) NoneLost(firstsKept func() (map[string]wire.Seq, error)) error 
 
 // AcceptLoss leaves a gap for each hole, or else trims the stream through it.
 func (b *Backup) AcceptLoss() {
+	var lost []uint32
 	for _, h := range b.Holes {
-		if h.Gap {
+		if lost = append(lost, uint32(h.Shard)); h.Gap {
 			b.State.RestoreGap()
 		} else {
 			b.State.RestoreTrim(h.Shard, h.End)
 		}
 	}
+	b.State.RestoreLoss(lost)
 	b.accepted = true
 }
 

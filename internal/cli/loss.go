@@ -11,6 +11,7 @@ import (
 type acceptLossCmd struct {
 	AcceptRisk bool     `help:"Go ahead. Without this, it only lists what would be given up."`
 	Gone       []uint64 `placeholder:"ID" help:"Former nodes whose files are gone for good, so that they need not answer. 0 stands for those that the cluster has no record of."`
+	Listing    uint64   `placeholder:"N" help:"The number that the dry run printed, so that nothing is given up which only somebody else with your key has seen."`
 }
 
 func (acceptLossCmd) Help() string {
@@ -21,25 +22,28 @@ Lost events leave a gap, which readers are told of as if it had been trimmed. A 
 Example:
 
     driftproof set accept-loss
-    driftproof set accept-loss --accept-risk`
+    driftproof set accept-loss --accept-risk --listing 17`
 }
 
 func (c acceptLossCmd) Run(a *app) error {
-	act, outcome := driftproof.Admin.FindLoss, "Nothing was changed. To give those events up, add --accept-risk."
+	act := driftproof.Admin.FindLoss
 	if c.AcceptRisk {
 		act = func(admin driftproof.Admin, ctx context.Context) (driftproof.Loss, error) {
-			return admin.AcceptLoss(ctx, c.Gone...)
+			return admin.AcceptListedLoss(ctx, c.Listing, c.Gone...)
 		}
-		outcome = "They have been trimmed, or have a marked gap."
 	}
 	return a.withClient(func(client *driftproof.Client) error {
 		loss, err := act(client.Admin(), a.ctx)
+		flags := "--accept-risk"
+		if loss.Listing != 0 {
+			flags += fmt.Sprint(" --listing ", loss.Listing)
+		}
 		if err != nil {
 			return err
 		} else if loss.Streams == 0 {
 			a.out.printf("No stream lacks an event that it should hold.\n")
 			if loss.Missing > 0 && !c.AcceptRisk {
-				a.out.printf("Runs and bundles that are missing or damaged: %d. Reads may wait until you give them up with --accept-risk.\n", loss.Missing)
+				a.out.printf("Runs and bundles that are missing or damaged: %d. Reads may wait until you give them up with %s.\n", loss.Missing, flags)
 			}
 			return nil
 		}
@@ -65,6 +69,10 @@ func (c acceptLossCmd) Run(a *app) error {
 			}
 		}
 		a.out.printf("Streams that are trimmed from their start: %d.\n", loss.TrimmedStreams)
+		outcome := "Nothing was changed. To give those events up, add " + flags + "."
+		if c.AcceptRisk {
+			outcome = "They have been trimmed, or have a marked gap."
+		}
 		a.out.printf("Streams that have lost events: %d. %s\n", loss.Streams, outcome)
 		return nil
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/prefix"
 )
 
@@ -15,10 +16,13 @@ type trimCmd struct {
 	Shard  string `arg:"" help:"The shard's name."`
 	Before uint64 `required:"" xor:"end" placeholder:"N" help:"Delete the events with lower numbers."`
 	All    bool   `required:"" xor:"end" help:"Delete every event so far."`
+	Mark   string `help:"With --before: the mark that 'read --json' gave with the event before N, or 'any' if you got N after the last recovery or restore."`
 }
 
 func (trimCmd) Help() string {
 	return `This cannot be undone. Numbers, tokens and the cursor go on from where they were.
+
+A recovery or a restore can give numbers to other events. So once a stream has grown after one, --before needs --mark.
 
 Example:
 
@@ -29,16 +33,16 @@ func (c trimCmd) Run(a *app) error {
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
 		admin := client.Admin() // from before any recovery that the description waits for
 		s, err := client.Describe(ctx, c.Shard)
-		before := driftproof.Seq(c.Before)
+		before, mark := driftproof.Seq(c.Before), c.Mark
 		switch {
 		case err != nil:
 			return err
 		case c.All:
-			before = s.Next
+			before, mark = s.Next, epoch.AnyMark
 		case before > s.Next:
 			return fmt.Errorf("--before %d is past the end of %q, which keeps %s; to delete all of it, use --all", before, c.Shard, kept(s))
 		}
-		if s, err = admin.Trim(ctx, c.Shard, before); err == nil {
+		if s, err = admin.TrimWithMark(ctx, c.Shard, before, mark); err == nil {
 			a.out.printf("%s now keeps %s.\n", c.Shard, kept(s))
 			noteGroupsOf(ctx, client, c.Shard)
 		}

@@ -4453,7 +4453,10 @@ type TrimRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Events with lower numbers are deleted.
-	Before        uint64 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	Before uint64 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	// The mark that a read gave with the event before `before`, or "any" if that number was learnt after the last recovery or restore.
+	// A stream that has grown since one of those is trimmed only with a mark. It needs cluster version 6.
+	Mark          string `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4500,6 +4503,13 @@ func (x *TrimRequest) GetBefore() uint64 {
 		return x.Before
 	}
 	return 0
+}
+
+func (x *TrimRequest) GetMark() string {
+	if x != nil {
+		return x.Mark
+	}
+	return ""
 }
 
 // RetentionRule limits each stream that it matches. With neither limit it removes the rule.
@@ -5183,6 +5193,8 @@ type StorageSet struct {
 	Missing uint64 `protobuf:"varint,25,opt,name=missing,proto3" json:"missing,omitempty"`
 	// The former nodes of those streams' sets that do not answer. The loss is accepted only if the request names them as gone.
 	FormerNodes []uint64 `protobuf:"varint,26,rep,packed,name=former_nodes,json=formerNodes,proto3" json:"former_nodes,omitempty"`
+	// Names this list of lost events, for the request that accepts it. It is 0 before cluster version 6.
+	Listing uint64 `protobuf:"varint,27,opt,name=listing,proto3" json:"listing,omitempty"`
 	// The zones whose loss would leave the set without a majority. For set 0, that stops the servers.
 	NeededZones   []string `protobuf:"bytes,40,rep,name=needed_zones,json=neededZones,proto3" json:"needed_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5310,6 +5322,13 @@ func (x *StorageSet) GetFormerNodes() []uint64 {
 	return nil
 }
 
+func (x *StorageSet) GetListing() uint64 {
+	if x != nil {
+		return x.Listing
+	}
+	return 0
+}
+
 func (x *StorageSet) GetNeededZones() []string {
 	if x != nil {
 		return x.NeededZones
@@ -5409,6 +5428,8 @@ type ChangeSetsRequest struct {
 	Into uint32 `protobuf:"varint,5,opt,name=into,proto3" json:"into,omitempty"`
 	// For accepting a loss: former nodes whose files are gone for good, so that they need not answer.
 	GoneNodes []uint64 `protobuf:"varint,6,rep,packed,name=gone_nodes,json=goneNodes,proto3" json:"gone_nodes,omitempty"`
+	// For accepting a loss: the `listing` of the answer that the caller has read. It is needed if different losses have been listed.
+	Listing uint64 `protobuf:"varint,7,opt,name=listing,proto3" json:"listing,omitempty"`
 	// Make the change even if the loss of one zone could then stop more than before.
 	AnyZone       bool `protobuf:"varint,40,opt,name=any_zone,json=anyZone,proto3" json:"any_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5485,6 +5506,13 @@ func (x *ChangeSetsRequest) GetGoneNodes() []uint64 {
 		return x.GoneNodes
 	}
 	return nil
+}
+
+func (x *ChangeSetsRequest) GetListing() uint64 {
+	if x != nil {
+		return x.Listing
+	}
+	return 0
 }
 
 func (x *ChangeSetsRequest) GetAnyZone() bool {
@@ -7056,10 +7084,11 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x03end\x18\b \x01(\x04R\x03end\"<\n" +
 	"\fMissedEvents\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\";\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"O\n" +
 	"\vTrimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"\x99\x01\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x12\n" +
+	"\x04mark\x18\x03 \x01(\tR\x04mark\"\x99\x01\n" +
 	"\rRetentionRule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_prefix\x18\x02 \x01(\bR\bisPrefix\x12\x1c\n" +
@@ -7104,7 +7133,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\x04 \x01(\x04R\rdiskFreeBytes\x12!\n" +
 	"\fsealed_bytes\x18\x05 \x01(\x04R\vsealedBytes\x12#\n" +
 	"\rsealed_events\x18\x06 \x01(\x04R\fsealedEvents\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\"\xde\x03\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\"\xf8\x03\n" +
 	"\n" +
 	"StorageSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -7119,11 +7148,12 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x0etrimmed_before\x18\x17 \x03(\x04R\rtrimmedBefore\x12!\n" +
 	"\fabsent_nodes\x18\x18 \x03(\x04R\vabsentNodes\x12\x18\n" +
 	"\amissing\x18\x19 \x01(\x04R\amissing\x12!\n" +
-	"\fformer_nodes\x18\x1a \x03(\x04R\vformerNodes\x12!\n" +
+	"\fformer_nodes\x18\x1a \x03(\x04R\vformerNodes\x12\x18\n" +
+	"\alisting\x18\x1b \x01(\x04R\alisting\x12!\n" +
 	"\fneeded_zones\x18( \x03(\tR\vneededZones\"\x11\n" +
 	"\x0fListSetsRequest\"A\n" +
 	"\x10ListSetsResponse\x12-\n" +
-	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\xd3\x03\n" +
+	"\x04sets\x18\x01 \x03(\v2\x19.driftproof.v1.StorageSetR\x04sets\"\xed\x03\n" +
 	"\x11ChangeSetsRequest\x12?\n" +
 	"\x06action\x18\x01 \x01(\x0e2'.driftproof.v1.ChangeSetsRequest.ActionR\x06action\x12\x15\n" +
 	"\x03set\x18\x02 \x01(\rH\x00R\x03set\x88\x01\x01\x120\n" +
@@ -7131,7 +7161,8 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bold_node\x18\x04 \x01(\x04R\aoldNode\x12\x12\n" +
 	"\x04into\x18\x05 \x01(\rR\x04into\x12\x1d\n" +
 	"\n" +
-	"gone_nodes\x18\x06 \x03(\x04R\tgoneNodes\x12\x19\n" +
+	"gone_nodes\x18\x06 \x03(\x04R\tgoneNodes\x12\x18\n" +
+	"\alisting\x18\a \x01(\x04R\alisting\x12\x19\n" +
 	"\bany_zone\x18( \x01(\bR\aanyZone\"\xc2\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +

@@ -2172,7 +2172,9 @@ type Inbox struct {
 	Epoch      uint32 `protobuf:"fixed32,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RunningSum uint64 `protobuf:"fixed64,10,opt,name=running_sum,json=runningSum,proto3" json:"running_sum,omitempty"`
 	// An inbox.Opening. It is empty before version 6.
-	Opening       []byte `protobuf:"bytes,11,opt,name=opening,proto3" json:"opening,omitempty"`
+	Opening []byte `protobuf:"bytes,11,opt,name=opening,proto3" json:"opening,omitempty"`
+	// The producer's events with lower numbers may have gone with a loss that was accepted. It is 0 before version 6.
+	Doubted       uint64 `protobuf:"varint,12,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2282,6 +2284,13 @@ func (x *Inbox) GetOpening() []byte {
 		return x.Opening
 	}
 	return nil
+}
+
+func (x *Inbox) GetDoubted() uint64 {
+	if x != nil {
+		return x.Doubted
+	}
+	return 0
 }
 
 // PackedEvents are the events of a page of the feed, compressed. wire/packed.go has the layout.
@@ -2776,7 +2785,10 @@ type TrimMany struct {
 	// The version of the rules that it worked from. The trims are refused if the rules have changed since.
 	RulesVersion *uint64 `protobuf:"varint,3,opt,name=rules_version,json=rulesVersion,proto3,oneof" json:"rules_version,omitempty"`
 	// From version 4: an operator has accepted a loss, which may leave gaps in streams.
-	LeavesGaps    bool `protobuf:"varint,4,opt,name=leaves_gaps,json=leavesGaps,proto3" json:"leaves_gaps,omitempty"`
+	// From version 6, shard_ids names all that have lost events, with 0 for one that is not trimmed.
+	LeavesGaps bool `protobuf:"varint,4,opt,name=leaves_gaps,json=leavesGaps,proto3" json:"leaves_gaps,omitempty"`
+	// From version 6: the digest of a loss that a dry run is about to show to an operator.
+	ListedLoss    uint64 `protobuf:"fixed64,5,opt,name=listed_loss,json=listedLoss,proto3" json:"listed_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2837,6 +2849,13 @@ func (x *TrimMany) GetLeavesGaps() bool {
 		return x.LeavesGaps
 	}
 	return false
+}
+
+func (x *TrimMany) GetListedLoss() uint64 {
+	if x != nil {
+		return x.ListedLoss
+	}
+	return 0
 }
 
 // LabelSurvey, from version 4, describes the time labels of the next part of the log from before that version.
@@ -4453,7 +4472,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04body\"D\n" +
 	"\x10FindInboxRequest\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x1a\n" +
-	"\bproducer\x18\x02 \x01(\tR\bproducer\"\xa8\x02\n" +
+	"\bproducer\x18\x02 \x01(\tR\bproducer\"\xc2\x02\n" +
 	"\x05Inbox\x12\x1f\n" +
 	"\vfirst_shard\x18\x01 \x01(\rR\n" +
 	"firstShard\x12\x1e\n" +
@@ -4470,7 +4489,8 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\vrunning_sum\x18\n" +
 	" \x01(\x06R\n" +
 	"runningSum\x12\x18\n" +
-	"\aopening\x18\v \x01(\fR\aopening\"\xbe\x01\n" +
+	"\aopening\x18\v \x01(\fR\aopening\x12\x18\n" +
+	"\adoubted\x18\f \x01(\x04R\adoubted\"\xbe\x01\n" +
 	"\fPackedEvents\x12\x14\n" +
 	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
 	"\bpayloads\x18\x02 \x03(\fR\bpayloads\x123\n" +
@@ -4506,13 +4526,15 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"valid_keys\x18\xf1\x01 \x03(\x04R\tvalidKeys\x12&\n" +
 	"\x0enewest_version\x18\xf2\x01 \x01(\rR\rnewestVersion\x128\n" +
 	"\avouched\x18\xf3\x01 \x01(\v2\x1d.driftproof.internal.RecoveryR\avouched\x12\x17\n" +
-	"\x06leader\x18\xf4\x01 \x01(\x04R\x06leader\"\x9c\x01\n" +
+	"\x06leader\x18\xf4\x01 \x01(\x04R\x06leader\"\xbd\x01\n" +
 	"\bTrimMany\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x16\n" +
 	"\x06before\x18\x02 \x03(\x04R\x06before\x12(\n" +
 	"\rrules_version\x18\x03 \x01(\x04H\x00R\frulesVersion\x88\x01\x01\x12\x1f\n" +
 	"\vleaves_gaps\x18\x04 \x01(\bR\n" +
-	"leavesGapsB\x10\n" +
+	"leavesGaps\x12\x1f\n" +
+	"\vlisted_loss\x18\x05 \x01(\x06R\n" +
+	"listedLossB\x10\n" +
 	"\x0e_rules_version\"\xde\x01\n" +
 	"\vLabelSurvey\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12F\n" +

@@ -11,7 +11,6 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/storage/archive"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
 func (c *historyCluster) findLoss() (loss driftproof.Loss) {
@@ -91,10 +90,15 @@ func listToTwo(t *testing.T, keys [2]int) (*historyCluster, [2]*driftproof.Clien
 	return c, operators
 }
 
-func TestKnownBugADryRunWidensTheConsentOfAllWhoShareItsKey(t *testing.T) {
-	c, _ := listToTwo(t, [2]int{0, 0})
-	_, err := c.client.Admin().AcceptLoss(c.ctx)
-	knownbug.Expect(t, err == nil && c.first(0) != 1, "the first operator gave up events that only the second was shown")
+func TestADryRunWidensNoConsentOfOthersWhoShareItsKey(t *testing.T) {
+	c, operators := listToTwo(t, [2]int{0, 0})
+	c.wantLossRefused("not the last that the present leader has shown")
+	if _, err := c.client.Admin().AcceptListedLoss(c.ctx, 0); !errors.Is(err, driftproof.ErrRefused) || c.first(0) != 1 {
+		t.Fatalf("with no listing, the stream begins at %d (%v)", c.first(0), err)
+	}
+	if _, err := operators[1].Admin().AcceptLoss(c.ctx); err != nil || c.first(0) != 121 {
+		t.Fatalf("the stream begins at %d (%v)", c.first(0), err)
+	}
 }
 
 func TestAnotherKeysDryRunWidensNoConsent(t *testing.T) {
@@ -120,6 +124,14 @@ func TestANewLeaderGivesUpNothingThatItHasNotListed(t *testing.T) {
 	}
 	c.loseFolders("runs")
 	c.wantLossRefused("last listed")
+	c.until("a caller who names no listing is asked for one", func() bool {
+		c.findLoss() // as another operator may
+		_, err := c.client.Admin().AcceptListedLoss(c.ctx, 0)
+		if err == nil {
+			t.Fatal("it gave up what the first leader had not listed")
+		}
+		return errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), "--listing")
+	})
 }
 
 // replaceLastCopy has a stopped node replaced, which alone has the runs whose objects are lost.

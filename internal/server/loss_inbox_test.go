@@ -1,32 +1,36 @@
 package server_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
-func TestKnownBugLostEventsThatArePublishedAgainPassForRepeats(t *testing.T) {
+func TestLostEventsThatArePublishedAgainDoNotPassForRepeats(t *testing.T) {
 	c := startRoomyCluster(t)
 	c.useStorageNodes()
 	c.check(c.client.Admin().PutInbox(c.ctx, driftproof.Inbox{Name: "in", Partitions: 1}))
-	publish := func() error {
-		producer, err := c.client.NewProducer(c.ctx, "in", driftproof.ProducerOptions{ID: "log"})
+	publish := func(options driftproof.ProducerOptions) error {
+		producer, err := c.client.NewProducer(c.ctx, "in", options)
 		if err != nil {
 			return err
 		}
 		return producer.Publish(c.ctx, driftproof.Message{Data: []byte("line")})
 	}
-	c.check(publish())
+	c.check(publish(driftproof.ProducerOptions{ID: "log"}))
 	c.loseFolders("bundles", "runs")
 	c.until("the loss is accepted", func() bool {
 		_, err := c.acceptLoss()
 		return err == nil
 	})
 	c.awaitHealth()
-	confirmed := publish() == nil
+	if err := publish(driftproof.ProducerOptions{ID: "log"}); !errors.Is(err, driftproof.ErrConflict) {
+		t.Errorf("the lost event was published again, which gave %v", err)
+	}
+	c.check(publish(driftproof.ProducerOptions{ID: "log", Resume: true}))
 	partition, err := c.client.Describe(c.ctx, "in/0")
-	c.check(err)
-	knownbug.Expect(t, confirmed && partition.First == 2 && partition.Next == 2, "a lost event that is published again is confirmed, and not stored")
+	if err != nil || partition.First != 2 || partition.Next != 3 {
+		t.Errorf("the partition is %+v (%v)", partition, err)
+	}
 }

@@ -14,16 +14,23 @@ An inbox keeps each producer's next number, but not where its events went. An ac
 
 ## Fix
 
-It is not fixed, and is a known issue. Three ways were worked through on paper, and none was built.
+From version 6 on, the entry that accepts a loss names every stream that has lost events. For each inbox among them, the state notes each producer's next number, and refuses any repeat below it with a conflict.
+`restore --accept-loss` does the same. The streams are named in the entry that trims them, since a second try after a crash would no longer list a trimmed one.
 
-- Taking the producers' numbers back would store their surviving events twice.
-- Refusing all repeats from before the loss would also stop producers that lost nothing, such as one that reads its file from the start after each restart. It needs new state for each producer, too.
-- Refusing only the lost events needs a record of whose they were, which the state does not have.
+A Go client of 0.5.0 confirms repeats by itself, from what it is told of the producer. It is told a wrong checksum for the first event, which stops one that begins at 1.
+
+| Other way | Why not |
+| --- | --- |
+| Take the producers' numbers back | Their surviving events would be stored twice |
+| Refuse only the lost events | Neither the state nor a run records whose they were |
+| Refuse the repeats of all inboxes at the upgrade, for the sake of earlier losses | The state of version 5 does not show whether a loss was ever accepted, so every cluster would pay |
+
+A loss that was accepted before version 6 leaves no note, and a Go client of 0.5.0 that begins after 1 is not stopped. That is a known issue.
 
 ## Cost
 
-None.
+The inbox's producers that lost nothing are refused too. One that reads its file from the start must resume instead, and one that is retrying just then gets a conflict. Each producer takes 8 more bytes of memory.
 
 ## Test
 
-`TestKnownBugLostEventsThatArePublishedAgainPassForRepeats` in `internal/server`.
+`TestLostEventsThatArePublishedAgainDoNotPassForRepeats` in `internal/server`, and `TestAnInboxThatHasLostEventsConfirmsNoEarlierRepeat` in `internal/authority/state`.

@@ -19,7 +19,7 @@ If that is a later one, the client refuses a trim, a skip of an event and a seek
 recovered refuses these three without the caller's own stamp. An erasure names no number, and a revoke names a token, which is never used again.
 
 We also considered refusing every trim past the fork that brings no mark, as for reads. That alone would stop a command that is begun after the recovery with a number from before it. But it needs a new
-argument in each interface, and would stop every existing program's trims for good. A program gets the same safety by taking its `Admin`, or its stamp, before it learns the number.
+argument in each interface, and would stop every existing program's trims for good. A program gets the same safety by taking its `Admin`, or its stamp, before it learns the number. We [later made that change too](trim-with-a-number-from-before-a-recovery-deletes-new-events.md).
 
 ## Cost
 

@@ -75,8 +75,8 @@ type survey struct {
 	sets        [sets.Max]inventory
 }
 
-// AcceptLoss returns the streams that have lost events. With dryRun it gives nothing up. The former nodes in gone need not answer.
-func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool, gone []uint64) (*pb.StorageSet, error) {
+// AcceptLoss returns the streams that have lost events. A dry run gives nothing up.
+func (c *Controller) AcceptLoss(s *RaftView, r LossRequest) (*pb.StorageSet, error) {
 	ctx := s.Ctx // a survey reads all history, and may outlast its request
 	found, err := c.surveyWithStrays(ctx, s)
 	if err != nil {
@@ -97,36 +97,33 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool, gone []uin
 		return nil, err
 	} else if err := c.checkStraysUnplaced(ctx, found, unheld); err != nil {
 		return nil, err
-	} else if dryRun {
-		c.listedLoss.Store(key, plan)
+	} else if r.DryRun {
+		if err := c.list(s, r, plan, answer); err != nil {
+			return nil, err
+		}
 		// A run that can be made again in full gives nothing up, and the operator would see no reason to go on.
 		return answer, c.storeStandIns(ctx, found, (*lostPiece).allSaved)
-	} else if err := plan.checkListed(c.listedTo(key), c.nameOf); err != nil {
+	} else if err := c.checkConsent(r, plan); err != nil {
 		return nil, err
-	} else if err := plan.checkGone(gone); err != nil {
+	} else if err := plan.checkGone(r.Gone); err != nil {
 		return nil, err
 	} else if err := c.setAsideUnplaced(ctx, found, unheld); err != nil {
 		return nil, err
 	}
 	for _, id := range plan.ids() {
 		loss := plan.streams[id]
+		trims.ShardIds, trims.Before = append(trims.ShardIds, uint32(id)), append(trims.Before, uint64(loss.trim))
 		if loss.whole > loss.trim {
 			c.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream has a gap", "shard", c.nameOf(id), "before", loss.whole)
 		}
 		if loss.trim != 0 {
-			trims.ShardIds, trims.Before = append(trims.ShardIds, uint32(id)), append(trims.Before, uint64(loss.trim))
 			c.cfg.Logger.Warn("an operator has accepted the loss of events, and their stream is trimmed", "shard", c.nameOf(id), "before", loss.trim)
 		}
 	}
 	for i := 0; i < len(trims.ShardIds); i += trimBatch {
 		end := min(i+trimBatch, len(trims.ShardIds))
-		batch := &pb.TrimMany{ShardIds: trims.ShardIds[i:end], Before: trims.Before[i:end]}
+		batch := &pb.TrimMany{ShardIds: trims.ShardIds[i:end], Before: trims.Before[i:end], LeavesGaps: true}
 		if err := c.server.Submit(ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: batch}}); err != nil {
-			return nil, err
-		}
-	}
-	if len(plan.streams) > 0 {
-		if err := c.server.Submit(ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: &pb.TrimMany{LeavesGaps: true}}}); err != nil {
 			return nil, err
 		}
 	}
@@ -138,7 +135,7 @@ func (c *Controller) AcceptLoss(s *RaftView, key uint64, dryRun bool, gone []uin
 	}
 	if slices.ContainsFunc(found.lost, func(p lostPiece) bool { return p.set == 0 && p.Bundle }) {
 		// A server keeps and reports a damaged log entry until the window after the entry's own is sealed.
-		cut := &pb.Request{KeyId: key, Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}}
+		cut := &pb.Request{KeyId: r.Key, Body: &pb.Request_Cut{Cut: &pb.CutRequest{}}}
 		for range 2 {
 			if err := c.server.Submit(ctx, s, cut); err != nil {
 				return nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/run"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // An operator accepts the loss that a dry run has listed. So the leader remembers that, and refuses to give up more.
@@ -33,6 +34,20 @@ type lossPlan struct {
 	absent, former []uint64
 	// unspared are the streams whose trims would delete events that can be read.
 	unspared []wire.ShardID
+	// Several operators may share a key, and each consents only to what it has read. listing is the stamp of the last dry run that showed
+	// the key more than the one before, or 0. covering has the digests of the lists since then, each of which has all of this one.
+	listing  uint64
+	covering []uint64
+}
+
+// LossRequest asks for a loss to be listed or accepted.
+type LossRequest struct {
+	Key, Stamp uint64
+	DryRun     bool
+	// Gone are the former nodes that need not answer.
+	Gone []uint64
+	// Listing is that of the answer which the caller has read, or 0.
+	Listing uint64
 }
 
 // streamLoss has the number from which a stream is whole, and the one before which it is trimmed, or 0 if it only gets gaps.
@@ -83,26 +98,83 @@ func (v *survey) lostEvents(unheld []run.Span) []run.Span {
 	return run.Join(all)
 }
 
-// listedTo returns the plan of a key's latest dry run, or nil.
+// listedTo returns the plan of a key's latest dry run under this leader. With no dry run, nothing has been listed.
 func (c *Controller) listedTo(key uint64) *lossPlan {
 	listed, _ := c.listedLoss.Load(key)
-	plan, _ := listed.(*lossPlan)
-	return plan
+	if plan, ok := listed.(*lossPlan); ok && plan.term.Err() == nil {
+		return plan
+	}
+	return new(lossPlan)
 }
 
-// checkListed fails if the plan goes beyond that of a dry run under this leader. With no dry run, nothing has been listed.
-func (p *lossPlan) checkListed(listed *lossPlan, name func(wire.ShardID) string) error {
-	refuse := func(format string, args ...any) error {
-		return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because %s: run `driftproof set accept-loss` without --accept-risk, and read what it lists", fmt.Sprintf(format, args...))
+// digest is the same for plans that give up the same. It is never 0.
+func (p *lossPlan) digest() uint64 {
+	sum := wire.Mix(0, uint64(len(p.streams)))
+	for _, id := range p.ids() {
+		sum = wire.Mix(wire.Mix(wire.Mix(sum, uint64(id)), uint64(p.streams[id].whole)), uint64(p.streams[id].trim))
 	}
+	for _, span := range p.events {
+		sum = wire.Mix(wire.Mix(wire.Mix(sum, uint64(span.Shard)), uint64(span.First)), uint64(span.End))
+	}
+	for _, node := range p.absent {
+		sum = wire.Mix(sum, node)
+	}
+	return sum | 1
+}
+
+// list remembers a dry run, and gives its answer a listing. Before version 6 it has none, since a request could not name it.
+func (c *Controller) list(s *RaftView, r LossRequest, p *lossPlan, answer *pb.StorageSet) error {
+	m, _ := c.server.RLock()
+	named := m.Version() >= version.V6
+	c.server.RUnlock()
+	last := c.listedTo(r.Key)
+	p.listing, p.covering = last.listing, last.covering
+	if named && (answer.GetMissing() > 0 || len(p.streams) > 0) {
+		digest := p.digest()
+		if p.listing == 0 || p.checkListed(last, c.nameOf) != nil {
+			p.listing, p.covering = r.Stamp, nil
+		}
+		if !slices.Contains(p.covering, digest) {
+			p.covering = append(slices.Clip(p.covering), digest)
+		}
+		if err := c.server.Submit(s.Ctx, s, &pb.Request{Body: &pb.Request_TrimMany{TrimMany: &pb.TrimMany{ListedLoss: digest}}}); err != nil {
+			return err
+		}
+	}
+	c.listedLoss.Store(r.Key, p)
+	answer.Listing = p.listing
+	return nil
+}
+
+// checkConsent fails if the plan goes beyond any dry run that the caller may have read.
+func (c *Controller) checkConsent(r LossRequest, p *lossPlan) error {
+	m, _ := c.server.RLock()
+	shown := m.ListedLosses()
+	c.server.RUnlock()
+	listed := c.listedTo(r.Key)
+	switch err := p.checkListed(listed, c.nameOf); {
+	case err != nil || len(p.streams) == 0:
+		return err
+	case r.Listing != 0 && r.Listing != listed.listing:
+		return listAgain("the listing %d is not the last that the present leader has shown to this key", r.Listing)
+	case r.Listing == 0 && slices.ContainsFunc(shown, func(digest uint64) bool { return !slices.Contains(listed.covering, digest) }):
+		return listAgain("different losses have been listed, and no --listing says which list you have read")
+	}
+	return nil
+}
+
+func listAgain(format string, args ...any) error {
+	return refused("%s: run `driftproof set accept-loss` without --accept-risk, and read what it lists", fmt.Sprintf(format, args...))
+}
+
+// checkListed fails if the plan goes beyond that of a dry run.
+func (p *lossPlan) checkListed(listed *lossPlan, name func(wire.ShardID) string) error {
 	if len(p.streams) == 0 {
 		return nil
-	} else if listed == nil || listed.term.Err() != nil {
-		listed = new(lossPlan)
 	}
 	for _, node := range p.absent {
 		if !slices.Contains(listed.absent, node) {
-			return refuse("node %d does not answer, and may have the last copy of some events", node)
+			return listAgain("node %d does not answer, and may have the last copy of some events", node)
 		}
 	}
 	unlisted := map[wire.ShardID]bool{}
@@ -113,7 +185,7 @@ func (p *lossPlan) checkListed(listed *lossPlan, name func(wire.ShardID) string)
 	}
 	for _, id := range p.ids() {
 		if now, then := p.streams[id], listed.streams[id]; now.whole > then.whole || now.trim > then.trim || unlisted[id] {
-			return refuse("%q would lose more than was last listed by the present leader to this key", name(id))
+			return listAgain("%q would lose more than was last listed by the present leader to this key", name(id))
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
@@ -11,7 +12,7 @@ import (
 func (a asked) changeSets(r *pb.Request) (*pb.Response, error) {
 	stamp, req := r.GetStamp(), r.GetChangeSets()
 	if action := req.GetAction(); action == pb.ChangeSetsRequest_ACTION_FIND_LOSS || action == pb.ChangeSetsRequest_ACTION_ACCEPT_LOSS {
-		return a.answerLoss(lossQuestion{a.key, stamp, action == pb.ChangeSetsRequest_ACTION_FIND_LOSS}, req.GetGoneNodes())
+		return a.answerLoss(lossQuestion{a.key, stamp, action == pb.ChangeSetsRequest_ACTION_FIND_LOSS}, req)
 	}
 	changed := new(pb.Response_Set)
 	return &pb.Response{Body: changed}, a.inMemberTurn(stamp, func(ctx context.Context) (err error) {
@@ -35,7 +36,7 @@ type lossAnswer struct {
 
 // answerLoss gives every copy of a request the answer to the first. A survey lasts longer than a client waits at one door,
 // so the first copy's answer is often lost, and so would be that of a new request.
-func (a asked) answerLoss(q lossQuestion, gone []uint64) (*pb.Response, error) {
+func (a asked) answerLoss(q lossQuestion, req *pb.ChangeSetsRequest) (*pb.Response, error) {
 	answer := func() *lossAnswer {
 		if last := a.lastLoss.Load(); last != nil && last.lossQuestion == q {
 			return last
@@ -46,7 +47,8 @@ func (a asked) answerLoss(q lossQuestion, gone []uint64) (*pb.Response, error) {
 	err := a.inMemberTurn(q.stamp, func(context.Context) error {
 		if found = answer(); found == nil {
 			found = &lossAnswer{lossQuestion: q}
-			if found.set, found.err = a.controller.AcceptLoss(a.raft.Load(), q.key, q.dryRun, gone); found.err == nil || pb.CodeOf(found.err) == pb.Code_CODE_REFUSED {
+			r := controller.LossRequest{Key: q.key, Stamp: q.stamp, DryRun: q.dryRun, Gone: req.GetGoneNodes(), Listing: req.GetListing()}
+			if found.set, found.err = a.controller.AcceptLoss(a.raft.Load(), r); found.err == nil || pb.CodeOf(found.err) == pb.Code_CODE_REFUSED {
 				a.lastLoss.Store(found)
 			}
 		}

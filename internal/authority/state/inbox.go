@@ -123,7 +123,7 @@ func (m *Machine) judgePublish(p *pool, a *wire.Append) (s wire.Save, h inbox.He
 		return s, h, wire.Stored
 	case s.Number > known.next:
 		return s, h, wire.OutOfOrder
-	case end > known.next, end == known.next && h.LastSum != known.lastSum, s.Number == 1 && h.FirstSum != known.firstSum:
+	case s.Number < known.doubted, end > known.next, end == known.next && h.LastSum != known.lastSum, s.Number == 1 && h.FirstSum != known.firstSum:
 		return s, h, wire.Conflict
 	case p.inbox.openings[h.Producer].Mismatch(s.Number, h.Opening) != 0:
 		return s, h, wire.Conflict
@@ -185,6 +185,9 @@ func (m *Machine) findInbox(key uint64, r *pb.FindInboxRequest) (*pb.Response, e
 		found.Next, found.FirstSum, found.LastSum = known.next, known.firstSum, known.lastSum
 		if m.has(runningSums) {
 			found.RunningSum, found.Opening = known.sum, []byte(p.inbox.openings[id])
+		}
+		if found.Doubted = known.doubted; known.doubted != 0 {
+			found.FirstSum++ // a Go client of 0.5.0 confirms repeats by itself, and this stops one that begins at 1
 		}
 	}
 	return &pb.Response{Body: &pb.Response_Inbox{Inbox: found}}, nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/inbox"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/varint"
 )
@@ -30,6 +31,7 @@ type producer struct {
 	id                inbox.Producer
 	next              uint64
 	sum               uint64 // the running checksum, or 0 if any publish has come without one
+	doubted           uint64 // what next was when the inbox last lost events, or 0
 	firstSum, lastSum uint32
 	older, newer      uint32 // places in the ring, by the last publish
 }
@@ -108,6 +110,20 @@ func (ps *producers) linkNewest(place uint32) {
 	ps.records[newest].newer, ps.records[0].older = place, place
 }
 
+// doubtPublishes follows the loss of some streams' events. An inbox does not know whose those were, so it confirms no repeat of
+// any event that it has had so far. See journal/bugs/lost-events-that-are-published-again-pass-for-repeats.md.
+func (m *Machine) doubtPublishes(lost []uint32) {
+	done := map[*pool]bool{}
+	for _, id := range lost {
+		if p, _ := m.poolOf(wire.ShardID(id)); p != nil && p.inbox != nil && !done[p] {
+			for i := range p.inbox.records {
+				p.inbox.records[i].doubted = p.inbox.records[i].next
+			}
+			done[p] = true
+		}
+	}
+}
+
 // appendTo writes the records with their places, so that a table which was loaded goes on as its original does.
 func (ps *producers) appendTo(b []byte) []byte {
 	const usualBytes = 32
@@ -150,14 +166,14 @@ func (m *Machine) allProducers(yield func(*inboxState, *producer) bool) {
 func (m *Machine) appendRunningSums(b []byte) []byte {
 	for in, p := range m.allProducers {
 		opening := in.openings[p.id]
-		b = append(varint.Append(b, p.sum, uint64(len(opening))), opening...)
+		b = append(varint.Append(b, p.sum, p.doubted, uint64(len(opening))), opening...)
 	}
 	return b
 }
 
 func (m *Machine) readRunningSums(d *decoder) {
 	for in, p := range m.allProducers {
-		p.sum = d.any()
+		p.sum, p.doubted = d.any(), d.upTo(p.next)
 		if opening := d.bytes(inbox.MaxOpeningBytes); len(opening) > 0 {
 			in.openings[p.id] = inbox.Opening(opening)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -129,6 +130,47 @@ func TestARecoveryFencesANamedProducerFromBeforeTheUpgrade(t *testing.T) {
 	if r.out.Statuses[0] != wire.Fenced || r.out.Statuses[1] != wire.Stored {
 		t.Errorf("after the recovery, the publishes under a name and under an issued id are %v", r.out.Statuses)
 	}
+}
+
+// repeatAfterLoss returns the answer to a repeat of an event, after some loss at a version and a restart at version 6.
+func repeatAfterLoss(t *testing.T, at uint32, lose func(*rig)) wire.Status {
+	r := newRigWithEpoch(t)
+	r.must(&pb.ClusterVersion{Version: at})
+	r.must(&pb.PoolSpec{Name: "in", Shards: 1, Inbox: &pb.InboxSpec{}})
+	r.must(&pb.PoolSpec{Name: "other", Shards: 1, Inbox: &pb.InboxSpec{}})
+	publish := func(number uint64) wire.Status {
+		r.apply(bundleEntry(publishOf(r.findInbox(0, "in"), inbox.Producer{Sum: 1}, number, 1)))
+		return r.out.Statuses[0]
+	}
+	publish(1)
+	publish(2)
+	lose(r)
+	r.must(&pb.ClusterVersion{Version: version.V6})
+	r.m = reload(t, snapshotOf(r.m))
+	if first, again := publish(3), publish(3); first != wire.Stored || again != wire.Repeated {
+		t.Errorf("a later event is %v, and then %v", first, again)
+	}
+	return publish(2)
+}
+
+func acceptLossOf(id uint32) func(*rig) {
+	return func(r *rig) { r.must(&pb.TrimMany{ShardIds: []uint32{id}, Before: []uint64{0}, LeavesGaps: true}) }
+}
+
+func TestAnInboxThatHasLostEventsConfirmsNoEarlierRepeat(t *testing.T) {
+	if got := repeatAfterLoss(t, version.V6, acceptLossOf(0)); got != wire.Conflict {
+		t.Errorf("after an accepted loss, the repeat is %v", got)
+	}
+	if got := repeatAfterLoss(t, version.V5, func(r *rig) { r.m.RestoreLoss([]uint32{0}) }); got != wire.Conflict {
+		t.Errorf("after a restore with a loss, the repeat is %v", got)
+	}
+	if got := repeatAfterLoss(t, version.V6, acceptLossOf(1)); got != wire.Repeated {
+		t.Errorf("after another inbox's loss, the repeat is %v", got)
+	}
+}
+
+func TestKnownBugEventsThatWereLostBeforeVersion6PassForRepeats(t *testing.T) {
+	knownbug.Expect(t, repeatAfterLoss(t, version.V5, acceptLossOf(0)) == wire.Repeated, "a lost event that is published again is confirmed, and not stored")
 }
 
 func TestAnInboxForgetsTheProducerThatWasIdleForLongest(t *testing.T) {

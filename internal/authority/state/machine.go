@@ -41,6 +41,8 @@ type Machine struct {
 	names  names
 	stamps stampBook
 	leases int // shards in a writable phase
+	// listedLosses is replaced, and never changed in place.
+	listedLosses []uint64
 
 	// upgraded is the index of the first entry of version 2, or 0. See recordedTrim.
 	upgraded uint64

@@ -115,6 +115,9 @@ func (m *Machine) RestoreTrim(id wire.ShardID, before wire.Seq) { m.trim(id, bef
 // RestoreGap records that some stream has got a gap.
 func (m *Machine) RestoreGap() { m.lastGap = m.index }
 
+// RestoreLoss records that some streams have lost events, by gaps or by trims.
+func (m *Machine) RestoreLoss(ids []uint32) { m.doubtPublishes(ids) }
+
 // AwaitAnyLease makes the wait of AwaitLeases cover the leases that were opened after the backup, however long.
 func (m *Machine) AwaitAnyLease() { m.AwaitLeases(wire.MaxLease, nil) }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 )
@@ -18,8 +19,32 @@ func (m *Machine) trimByName(key uint64, r *pb.TrimRequest) (*pb.Response, error
 	if _, next := m.Bounds(id); wire.Seq(r.GetBefore()) > next {
 		return nil, invalid("%q cannot be trimmed before %d, since its next number is %d", r.GetShard(), r.GetBefore(), next)
 	}
+	if err := m.checkTrimsMark(id, r); err != nil {
+		return nil, err
+	}
 	m.trim(id, wire.Seq(r.GetBefore()))
 	return shardResponse(m.info(id)), nil
+}
+
+// checkTrimsMark fails if a trim's number may be from a history that was given up, and the trim could delete events that are not.
+// See journal/bugs/trim-with-a-number-from-before-a-recovery-deletes-new-events.md.
+func (m *Machine) checkTrimsMark(id wire.ShardID, r *pb.TrimRequest) error {
+	if !m.has(markedTrims) || r.GetMark() == epoch.AnyMark {
+		return nil
+	}
+	mark, marked := epoch.ParseMark(r.GetMark())
+	if !marked && r.GetMark() != "" {
+		return invalid("%.60q is not a mark that a read gave out: pass one unchanged, or none", r.GetMark())
+	}
+	fork, bounded := m.Log().UnmarkedEnd()
+	if first, _ := m.Bounds(id); !bounded || m.LastAppend(id) <= fork || wire.Seq(r.GetBefore()) <= first || marked && m.Keeps(mark) {
+		return nil
+	} else if marked {
+		return refused("the mark is of a history that the cluster has given up, so the numbers of %q below %d may now belong to other events: "+
+			"read the stream again before you trim it", r.GetShard(), r.GetBefore())
+	}
+	return refused("a recovery or a restore may have given numbers of %q below %d to other events: "+
+		"give the mark that a read gave with the event before that number, or the mark \"any\" if you got the number afterward", r.GetShard(), r.GetBefore())
 }
 
 func (m *Machine) trimMany(r *pb.TrimMany) error {
@@ -29,8 +54,11 @@ func (m *Machine) trimMany(r *pb.TrimMany) error {
 	if r.RulesVersion != nil && r.GetRulesVersion() != m.rulesVersion {
 		return pb.Errorf(pb.Code_CODE_SUPERSEDED, "the retention rules have changed since these trims were worked out")
 	}
-	if r.GetLeavesGaps() {
-		m.lastGap = m.index
+	if m.noteListedLoss(r.GetListedLoss()); r.GetLeavesGaps() {
+		m.listedLosses = nil
+		if m.lastGap = m.index; m.has(doubtedRepeats) {
+			m.doubtPublishes(r.GetShardIds())
+		}
 	}
 	for i, id := range r.GetShardIds() {
 		m.trim(wire.ShardID(id), wire.Seq(r.GetBefore()[i]))

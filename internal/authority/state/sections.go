@@ -21,6 +21,7 @@ var sections = []struct {
 	{version.V6, (*Machine).appendRunningSums, (*Machine).readRunningSums},
 	{version.V6, (*Machine).appendRestoredEpochs, (*Machine).readRestoredEpochs},
 	{version.V6, (*Machine).appendResizePauses, (*Machine).readResizePauses},
+	{version.V6, (*Machine).appendListedLosses, (*Machine).readListedLosses},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

@@ -40,6 +40,7 @@ const (
 	extendedRecalls  applyRule = version.V4 // a holder that is still flushing gets longer to answer a recall
 	epochs           applyRule = version.V5 // a vouch begins an epoch, where the terms and tokens leapt and sessions went on
 	markedReads      applyRule = version.V6 // after a recovery or a restore, a read that resumes past the fork needs a mark
+	markedTrims      applyRule = version.V6 // so does a trim of a stream that has grown since
 
 	// Of keys, prefixes and administrative commands.
 	wholePrefixes    applyRule = 3          // the prefix "scans" no longer covers "scans-hr/1"
@@ -55,7 +56,8 @@ const (
 	lapsedTrims      applyRule = version.V6 // a trim, a skip of an event or a seek to a cursor from before a recovery is refused, where its sender took a new stamp
 
 	// Of inboxes.
-	runningSums applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent
+	runningSums    applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent
+	doubtedRepeats applyRule = version.V6 // after a loss, an inbox confirms no repeat of an earlier event
 
 	// Of storage.
 	drainedEnds    applyRule = version.V6 // a set that loses slots records where the streams end

@@ -67,6 +67,9 @@ var addedIn = map[protoreflect.FullName]uint8{
 	"driftproof.v1.ChangeSetsRequest.gone_nodes": 5,
 
 	"driftproof.v1.SetPoolStateRequest.for_resize": 6,
+	"driftproof.internal.TrimMany.listed_loss":     6,
+	"driftproof.v1.TrimRequest.mark":               6,
+	"driftproof.v1.ChangeSetsRequest.listing":      6,
 
 	"driftproof.internal.Request.rebalance":          5,
 	"driftproof.internal.Request.resize_group":       5,

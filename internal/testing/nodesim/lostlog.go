@@ -112,7 +112,7 @@ func (w *world) acceptUnconfirmed(d dice) {
 			w.failf("promise 1: %s has a gap at number %d, and number %d was confirmed before the logs were copied", m.Shard, next, confirmed-1)
 		}
 		w.ledger.with(m.Shard, func(s *stream) { s.asked = max(s.asked, m.Before) })
-		_, err = c.Admin().Trim(ctx, m.Shard, m.Before)
+		_, err = c.Admin().TrimWithMark(ctx, m.Shard, m.Before, "any")
 		w.must(err, "trimming a gap away")
 	}
 }

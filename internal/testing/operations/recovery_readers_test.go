@@ -65,7 +65,7 @@ func TestReadersAreToldWhatARecoveryHasLost(t *testing.T) {
 
 	// The reader's last event and the one that took its number are both trimmed, so nothing says where the two parted.
 	put(t, client, "trimmed", 2)
-	succeeds(t, c.command("trim", "trimmed", "--before", "3"))
+	succeeds(t, c.command("trim", "trimmed", "--before", "3", "--mark", "any"))
 	fails(t, c.command("read", "trimmed", "--from", "3", "--mark", trimmedMark), "read the stream again")
 }
 
