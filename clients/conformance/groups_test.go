@@ -79,9 +79,25 @@ func aFailingConsumerWithItsOwnPositionSavesNothing(w *world) {
 func aFailingConsumerBringsTheGroupToItsOwnPositionOnce(w *world) {
 	add := w.dock()
 	add("sound")
+	own := w.positionAfterFirstEvent()
+	add("bad")
+	w.failFrom(own)
+}
+
+// Such a position already fixes the next event, so it needs no empty page for that.
+func aFailingConsumerBringsTheGroupIntoABatch(w *world) {
+	w.dock()
+	lease, err := w.client.Acquire(w.ctx, "dock/2")
+	w.must(err)
+	_, err = lease.Append(nil, []byte("sound"), []byte("bad"))
+	w.must(err)
+	w.failFrom(w.positionAfterFirstEvent())
+}
+
+// positionAfterFirstEvent does not save the position.
+func (w *world) positionAfterFirstEvent() (own []byte) {
 	ctx, stop := context.WithCancel(w.ctx)
 	defer stop()
-	var own []byte
 	_ = w.client.Consume(ctx, "billing", func(s *driftproof.Share) error {
 		defer stop()
 		for page, err := range s.Pages(driftproof.PageOptions{}) {
@@ -91,18 +107,27 @@ func aFailingConsumerBringsTheGroupToItsOwnPositionOnce(w *world) {
 		}
 		return nil
 	})
-	add("bad")
+	return own
+}
+
+// failFrom has a consumer keep failing at a position of its own. A peek must show the event "bad", also after a seek.
+func (w *world) failFrom(own []byte) {
 	afterGrants := func(n driftproof.Token) []byte {
 		from := w.describe("billing/0").Token
 		w.await("the share is granted again", func() bool { return w.describe("billing/0").Token >= from+n })
 		return w.describe("billing/0").Cursor
 	}
+	peek := func() string {
+		next, err := w.client.Admin().Peek(w.ctx, "billing", 0)
+		w.must(err)
+		return string(next.Data)
+	}
 	w.driver(longLease).start(command{Op: "consume", Pool: "billing", Own: true, Position: own, Fail: 1000})
 	saved := afterGrants(3)
-	next, err := w.client.Admin().Peek(w.ctx, "billing", 0)
-	w.must(err)
-	w.equal("the next event", string(next.Data), "bad")
+	w.equal("the next event", peek(), "bad")
 	w.equal("the saved position", afterGrants(2), saved)
+	w.must(w.client.Admin().Seek(w.ctx, "billing", driftproof.SeekOptions{Start: true}))
+	w.await("a peek shows the bad event again", func() bool { return peek() == "bad" })
 }
 
 func aPageBeginsOnlyWhileItsShareIsHeld(w *world) {

@@ -96,6 +96,7 @@ var rules = []struct {
 	{"AnEmptyOwnPositionMeansTheBeginning", single, anEmptyOwnPositionMeansTheBeginning},
 	{"AFailingConsumerWithItsOwnPositionSavesNothing", single, aFailingConsumerWithItsOwnPositionSavesNothing},
 	{"AFailingConsumerBringsTheGroupToItsOwnPositionOnce", single, aFailingConsumerBringsTheGroupToItsOwnPositionOnce},
+	{"AFailingConsumerBringsTheGroupIntoABatch", single, aFailingConsumerBringsTheGroupIntoABatch},
 	{"APageBeginsOnlyWhileItsShareIsHeld", single, aPageBeginsOnlyWhileItsShareIsHeld},
 	{"ASlowConsumerHandsOverWithNoRepeat", single, aSlowConsumerHandsOverWithNoRepeat},
 	{"AnOperatorFreesAGroup", single, anOperatorFreesAGroup},

@@ -22,7 +22,7 @@ To save the consumer's own position instead would need no memory. But after a re
 ## Cost
 
 A consumer keeps one position for each share that it has read. One failing grant for each consumer, share and position counts as progress.
-If `group seek` moves the group after that grant, peek begins at the new place until the consumer handles a page or restarts.
+Two cases were left, and [were fixed later](peek-names-a-sound-event-after-a-seek.md).
 
 ## Test
 

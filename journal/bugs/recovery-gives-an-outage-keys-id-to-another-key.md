@@ -23,8 +23,8 @@ succeeded. It now answers "not found", unless the cluster has had so many keys t
 
 ## Cost
 
-Keys that are created after a recovery have ids of up to 16 digits. A restore still uses ids again, but it writes new config files.
+Keys that are created after a recovery have ids of up to 16 digits. They stay below 2^53, and so are exact in JavaScript, since no floor is above 2^53 − 2^40. A restore still uses ids again, but it writes new config files.
 
 ## Test
 
-`TestARecoveryDoesNotGiveALostKeysIDToAnotherKey`.
+`TestARecoveryDoesNotGiveALostKeysIDToAnotherKey`, and `TestAKeysIDIsExactInJSONAfterAnyRecovery` for the highest floor.

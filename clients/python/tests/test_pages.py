@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import pickle
 import unittest
 from collections.abc import AsyncIterator
 from typing import Any
 from unittest import mock
 
-from driftproof import _doors, _pages
+from driftproof import _doors, _pages, _reads
 from driftproof._door import NoAnswerError
 from driftproof.v1 import driftproof_pb2 as pb
 
@@ -75,3 +76,11 @@ class Pages(unittest.IsolatedAsyncioTestCase):
         pages = _pages.feed_pages(self.service, pb.FeedRequest(position=b"0"))
         for count in 1, 2, 3:
             self.assertEqual(((await anext(pages)).caught_up, len(self.service.asked)), (count == 3, count))
+
+
+class Events(unittest.TestCase):
+    def test_an_event_has_five_fields_and_its_copies_keep_the_subject(self) -> None:
+        event = _reads._event_about("s", pb.Event(seq=1, token=2, time_unix_ms=3, data=b"x", subject="parcel"))
+        self.assertEqual([*event], ["s", 1, 2, 3, b"x"])
+        for copy in event._replace(data=b"y"), pickle.loads(pickle.dumps(event)):
+            self.assertEqual(copy.subject, "parcel")

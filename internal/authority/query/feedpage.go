@@ -48,9 +48,10 @@ type feedPage struct {
 	events, limit int
 	cut           *place
 	// pin says that the share may fail on the page's one event. The page then ends before that event, unless the position that it
-	// began from fixes it. careful says that the page counts toward the position's caution.
-	pin, careful bool
-	from         position
+	// began from fixes it, and is not unsaved: a new holder's own, which the group lacks and a peek would not begin at.
+	// careful says that the page counts toward the position's caution.
+	pin, unsaved, careful bool
+	from                  position
 	// stripped says that a subject was left out, so the payloads are not as a node has compressed them.
 	stripped bool
 	// current says that the state has all that was committed before the request came.
@@ -158,6 +159,7 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 		return err
 	}
 	f.at.Pace.believe(req.GetNsPerEvent(), f.nowMs)
+	f.unsaved = share.Lease > 0 && f.at.Pace.suspect(share) && !f.isSaved(req)
 	f.setLimit(share, int(req.GetLimit()))
 	for _, src := range f.sources {
 		f.nodes.AwaitOwn(f.ctx, src)

@@ -76,7 +76,7 @@ func (f *feedPage) Event(id wire.ShardID, e storage.Event) {
 	case f.cut != nil || !f.look(id):
 	case e.Seq < f.kept:
 		f.Gone(id, e.Seq+1, e.Index)
-	case f.limit > 0 && f.events == f.limit, f.pin && !f.from.fixes(f.at.Set, e.Index):
+	case f.limit > 0 && f.events == f.limit, f.pin && (f.unsaved || !f.from.fixes(f.at.Set, e.Index)):
 		f.cutBefore(id, e)
 	case f.group != nil && f.group.Skips(id, e.Seq):
 		f.endStream() // a StreamEvents has consecutive events

@@ -53,6 +53,9 @@ func (m *Machine) noteFailure(h *holding, id wire.ShardID) {
 		failed += one(m.failed(h.shards[i*h.kept/sample]))
 	}
 	if 2*failed <= sample {
+		if m.has(freshVerdicts) {
+			h.failingUntil = 0 // or it would neither go on probation nor have its failing shards moved
+		}
 		return
 	}
 	now, others := m.clock.now, h.pool.serving-one(h.indexed.serving)

@@ -215,3 +215,29 @@ func TestAShardThatFailsFromTheStartIsStillTriedElsewhere(t *testing.T) {
 		t.Errorf("it is in phase %d at session %d, and %d shards fail everywhere", sh.phase, sh.holder, c.m.Stats().Failing)
 	}
 }
+
+// While one block is recalled, most of the worker's other shards fail. Once it has both again, only half do.
+func TestAWorkerThatFailsOnHalfOfItsShardsDoesNotKeepThem(t *testing.T) {
+	c := newCrew(t, 3)
+	c.m.BeginAt(version.V6)
+	c.must(&pb.PoolSpec{Name: "p", Shards: 18, Block: 3})
+	for i := range c.ids {
+		c.join(i)
+	}
+	c.run(time.Minute, nothingFails)
+	held := slices.Sorted(slices.Values(c.session(0).holdingIn(c.m.poolsBy["p"]).shards))
+	first, later := held[0], held[4:]
+	for c.m.shard(held[1]).phase != recalled {
+		c.release(0, func(id wire.ShardID) bool { return id == first })
+		c.apply(wire.TickEntry(tickEvery))
+	}
+	r := &pb.ReleaseRequest{Session: c.ids[0], Counter: c.session(0).counter + 1}
+	for _, id := range later {
+		r.Leases = append(r.Leases, &pb.LeaseRef{ShardId: uint32(id), Token: uint64(c.m.Token(id))})
+	}
+	c.must(r)
+	c.runReloading(35*time.Second, func(i int, id wire.ShardID) bool { return i == 0 && (id == first || slices.Contains(later, id)) })
+	if n := c.m.Stats().Failing; n != 0 {
+		t.Errorf("%d shards count as failing everywhere, and the loads are %v", n, c.loads())
+	}
+}

@@ -2,6 +2,8 @@ package state
 
 import (
 	"crypto/sha256"
+	"fmt"
+	"math"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -80,5 +82,19 @@ func TestARecoveryDoesNotGiveALostKeysIDToAnotherKey(t *testing.T) {
 	}
 	if code := r.as(1, root, &pb.RevokeKeyRequest{Id: r.m.lastKey()}); code != 0 || len(r.m.ValidKeys()) != 1 {
 		t.Errorf("revoking the new key gave %v", code)
+	}
+}
+
+// JavaScript and jq round larger numbers, so a script could revoke the wrong key.
+func TestAKeysIDIsExactInJSONAfterAnyRecovery(t *testing.T) {
+	root := adminKey("root", "")
+	r := newRigWithEpoch(t)
+	r.must(&pb.ClusterVersion{Version: version.V6})
+	r.must(root)
+	for range 3 {
+		r.m.raiseTokens(&pb.Recovery{Above: math.MaxUint64, UnixMicro: 1 << 62})
+		if code := r.as(1, root, adminKey(fmt.Sprint(r.m.lastKey()), "")); code != 0 || r.m.lastKey() < 1<<52 || r.m.lastKey() >= 1<<53 {
+			t.Fatalf("a new key got the id %d (%v)", r.m.lastKey(), code)
+		}
 	}
 }

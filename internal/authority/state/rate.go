@@ -35,6 +35,14 @@ type reading struct {
 	maxAge time.Duration
 }
 
+// skipLeap drops the current period if the clock has gained most of the longest lease in it. That is no rate: a client
+// that cannot measure a sleep adds the longest lease whenever its wall clock jumps.
+func (r *rateMeter) skipLeap(millis uint64, now time.Duration) {
+	if r.millis != 0 && millis > r.millis+uint64((now-r.at+wire.MaxLease*3/4).Milliseconds()) {
+		*r = rateMeter{}
+	}
+}
+
 func (r *rateMeter) observe(now reading, lease time.Duration, c *serviceClock, drift int64) {
 	if r.at <= c.gap && c.gap <= r.at+wire.TickCap {
 		r.ppm = 0 // the last period ended in a stall that only the next tick showed

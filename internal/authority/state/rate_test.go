@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A true clock renews every two seconds, around a stall of three that begins at each possible moment.
@@ -109,6 +110,28 @@ func TestOddClocksAreFoundInSpiteOfDelay(t *testing.T) {
 		})
 		if !found {
 			t.Errorf("a clock of rate %v was not found", rate)
+		}
+	}
+}
+
+// The Java and TypeScript clients add the longest lease to their clock when the wall clock jumps.
+func TestALeapOfAClockIsNoRate(t *testing.T) {
+	for _, lease := range []time.Duration{10 * time.Second, 6 * time.Minute, wire.MaxLease} {
+		r := newRigWithEpoch(t)
+		r.must(&pb.ClusterVersion{Version: version.V6})
+		id := r.must(&pb.OpenSessionRequest{Secret: 1, LeaseMs: uint32(lease.Milliseconds())}).GetUpdate().Session
+		var clock time.Duration
+		for number := uint64(1); number <= 12; number++ {
+			for end := clock + lease/3; clock < end; clock += tickEvery {
+				r.apply(wire.TickEntry(tickEvery))
+			}
+			if number == 7 {
+				clock += wire.MaxLease
+			}
+			r.must(&pb.RenewRequest{Session: id, Number: number, Heard: number - 1, ClockMs: uint64(clock.Milliseconds())})
+			if rates := r.m.ClockRates(); len(rates) > 0 && rates[0].Odd {
+				t.Fatalf("with a lease of %v, the rate after renewal %d is %v", lease, number, rates[0].Rate)
+			}
 		}
 	}
 }

@@ -285,6 +285,9 @@ func (m *Machine) renew(key uint64, r *pb.RenewRequest, byDatagram bool) (*pb.Re
 			return m.update(s, r.GetHave(), 0), nil
 		}
 		if r.GetHeard() >= s.number { // so it was sent after the last one was applied
+			if m.has(clockLeaps) {
+				s.rate.skipLeap(r.GetClockMs(), m.clock.now)
+			}
 			s.rate.observe(reading{r.GetClockMs(), m.clock.now - s.renewed}, s.lease, &m.clock, m.drift)
 		}
 		if byDatagram {

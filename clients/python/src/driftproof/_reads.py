@@ -6,7 +6,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from time import monotonic
-from typing import NamedTuple
+from typing import Any, NamedTuple, Self
 
 from ._doors import Doors
 from ._pages import feed_pages, stream_pages
@@ -39,6 +39,12 @@ class Event(NamedTuple):
 
 class _EventAbout(Event):
     subject: str = ""
+
+    def _replace(self, /, **fields: Any) -> Self:
+        """Keep the subject and the mark, which are no fields, so that an event unpacks into five values."""
+        event = super()._replace(**fields)
+        event.__dict__.update(self.__dict__)
+        return event
 
 
 def _event_about(shard: str, e: pb.Event) -> Event:

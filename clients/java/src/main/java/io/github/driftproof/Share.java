@@ -26,18 +26,18 @@ public final class Share extends Holding {
 
   private Cursor saved = cursor();
 
-  /** By share, where this consumer began the last read that saved a position. */
-  private final Map<Integer, ByteString> savedFrom;
+  /** By share, the position that this consumer saved last, after the one where that read began. */
+  private final Map<Integer, ByteString> lastSaves;
 
-  private Share(Grant grant, Map<Integer, ByteString> savedFrom) {
+  private Share(Grant grant, Map<Integer, ByteString> lastSaves) {
     super(grant);
-    this.savedFrom = savedFrom;
+    this.lastSaves = lastSaves;
   }
 
   /** Returns what makes the shares of one consumer. */
   static Function<Grant, Share> ofConsumer() {
-    Map<Integer, ByteString> savedFrom = new ConcurrentHashMap<>();
-    return grant -> new Share(grant, savedFrom);
+    Map<Integer, ByteString> lastSaves = new ConcurrentHashMap<>();
+    return grant -> new Share(grant, lastSaves);
   }
 
   /** Reads the share from the group's saved position, with the default options. */
@@ -67,8 +67,9 @@ public final class Share extends Holding {
       boolean toldCaughtUp = false;
       // Each grant goes back to a position of the consumer's own, so to pass empty pages from there
       // is no progress. They are saved once, though, if the group's position is another, since a
-      // peek begins at that.
-      boolean known = start.equals(saved.coded) || start.equals(savedFrom.get(index()));
+      // peek begins at that, and again if it has been moved.
+      boolean known =
+          start.equals(saved.coded) || start.concat(saved.coded).equals(lastSaves.get(index()));
       boolean progressed = !options.ownPosition || !known;
       // During a suspension, another consumer may have the share.
       for (FeedPage page = pages.next(); page != null && grant.awaitHeld(); page = pages.next()) {
@@ -86,7 +87,7 @@ public final class Share extends Holding {
         feed.ask();
         if (progressed) {
           save(page.position());
-          savedFrom.put(index(), start);
+          lastSaves.put(index(), start.concat(saved.coded));
         }
       }
     }
