@@ -47,6 +47,14 @@ func aRecoveryEndsLeasesAndTellsReaders(w *world) {
 		d.append(shard, "", events...).succeeds()
 		d.do(command{Op: "release", Shard: shard})
 	}
+	about := func(subject, data string) {
+		lease, err := w.client.Acquire(w.ctx, "depot")
+		w.must(err)
+		_, err = lease.AppendMessages(nil, driftproof.Message{Subject: subject, Data: []byte(data)})
+		w.must(err)
+		w.must(lease.Release(w.ctx))
+	}
+	about("parcel", "kept")
 	write("dock", "kept")
 	write("whole", "kept")
 	d.acquire("long")
@@ -70,6 +78,14 @@ func aRecoveryEndsLeasesAndTellsReaders(w *world) {
 	w.await("the follower has the event", func() bool {
 		return slices.ContainsFunc(d.confirmations(), func(r reply) bool { return r.Stored == "dock" && r.Seq == 2 })
 	})
+	about("other", "lost")
+	passedOver := d.start(command{Op: "follow", Shard: "depot", Subject: "parcel", Items: 2})
+	hadIt := d.start(command{Op: "follow", Shard: "depot", Subject: "other", Items: 2})
+	for seq := range driftproof.Seq(2) {
+		w.await("a subject's follower has its event", func() bool {
+			return slices.ContainsFunc(d.confirmations(), func(r reply) bool { return r.Stored == "depot" && r.Seq == seq+1 })
+		})
+	}
 	dealt := map[string]driftproof.Token{"scans/0": 0, "blocks/block/0": 0, "billing/0": 0}
 	for shard := range dealt {
 		dealt[shard] = w.describe(shard).Token
@@ -92,9 +108,12 @@ func aRecoveryEndsLeasesAndTellsReaders(w *world) {
 	w.equal("held", d.holds("new"), false)
 	write("dock", "second", "third")
 	write("whole", "second")
+	about("parcel", "second")
 
 	w.equal("the follower's first lost number", follower.fails("wrong_cluster").Seq, 2)
 	w.equal("the follower who lost nothing", unharmed.succeeds().Events, "[kept second]")
+	w.equal("the follower who only passed over a lost event", passedOver.succeeds().Events, "[kept second]")
+	w.equal("the first lost number of a subject's follower", hadIt.fails("wrong_cluster").Seq, 2)
 	w.equal("the first lost number", d.start(command{Op: "read", Shard: "dock", From: 3, Mark: late}).fails("wrong_cluster").Seq, 2)
 	for _, mark := range []string{early, late} { // the later page had the first event too
 		w.equal("the rest", d.do(command{Op: "read", Shard: "dock", From: 2, Mark: mark}).Events, "[second third]")

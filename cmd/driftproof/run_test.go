@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // stubborn and its child ignore SIGTERM, and keep their output open for as long as either lives.
@@ -56,4 +59,24 @@ func TestRunStopsTheWholeGroup(t *testing.T) {
 	cutOff.shows("warned")
 	s.ok("clock", file, "--step-all", "14.99s") // the holder's share of the lease is 90 s
 	cutOff.exits(76, "about to run out")
+}
+
+func TestAPausedRunsCommandStopsIfTheClockGoesBack(t *testing.T) {
+	s, _ := newCluster(t, 1)
+	file, pid := filepath.Join(s.dir, "clock"), filepath.Join(s.dir, "pid")
+	s.ok("clock", file, "--step-all=1s")
+	run := s.with("DRIFTPROOF_CLOCK="+file).start("run", "job", "--lease", "1h", "--", "sh", "-c", `echo $$ >"$0"; echo started; exec sleep 600`, pid)
+	run.shows("started")
+	text, err := os.ReadFile(pid)
+	s.equal(err, nil)
+	command, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	_ = run.Signal(syscall.SIGSTOP)
+	s.ok("clock", file, "--step-all=-1m")
+	for began := time.Now(); syscall.Kill(command, 0) == nil; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatal("the command is still running")
+		}
+	}
+	_ = run.Signal(syscall.SIGCONT)
+	run.exits(76)
 }

@@ -76,7 +76,8 @@ func Main(clk clock.Clock) error {
 }
 
 func (g *guard) start() bool {
-	left := g.Deadline.Sub(g.clock.Boot())
+	g.lastLook = g.clock.Boot()
+	left := g.Deadline.Sub(g.lastLook)
 	if g.result.Stopped = left <= g.Grace; g.result.Stopped {
 		return false
 	}
@@ -170,9 +171,12 @@ func (g *guard) note(status syscall.WaitStatus) {
 // look does what is due, and returns the time until the next look.
 func (g *guard) look() time.Duration {
 	now := g.clock.Boot()
+	if now < g.lastLook { // nothing says how much time has really passed
+		g.Deadline = now
+	}
 	left := g.Deadline.Sub(now)
 	g.setBackstop(left)
-	if g.killing = g.killing || g.result.Stopped && now < g.lastLook; !g.killing && !g.result.Stopped && left <= g.Grace {
+	if !g.killing && !g.result.Stopped && left <= g.Grace {
 		g.result.Stopped = true
 		g.tree.signal(syscall.SIGTERM, syscall.SIGCONT)
 	}

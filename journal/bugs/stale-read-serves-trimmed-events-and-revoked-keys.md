@@ -36,6 +36,10 @@ The second row would stop every program that trims as it goes, for as long as on
 bug, since such a read gives only what the same key could read a moment before. `erase` is the command that waits for
 every node.
 
+The first row was tried later, for the outage keys that are now the only ones to get such reads. The trial then passed, and six tests of
+reads in an outage failed, among them `TestOnlyAStaleReadWorksWithoutAQuorum`. No rule can pass both. In that test and in the trial a server
+has the same events, hears no peer, and gets the same request, and only the trial's peers are alive and have confirmed a trim.
+
 A fourth way was worked out and not built: to serve stale reads only while the other servers refuse connections, which
 suggests that they are down. A firewall that rejects looks the same, and a machine with no power does not.
 

@@ -4,6 +4,7 @@
 
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { type Doors, POLL_MS } from "./doors.js";
+import { LostEventsError } from "./errors.js";
 import {
   type FeedRequestSchema,
   type FeedResponse,
@@ -71,10 +72,16 @@ export async function* streamPages(
   signal?: AbortSignal,
 ): AsyncGenerator<ReadResponse> {
   let request = first;
+  let had = first.from; // the caller has had no event from this number on
+  const pass = (page: ReadResponse) => {
+    had = (page.events.at(-1)?.seq ?? had - 1n) + 1n;
+    request = after(request, page);
+    return request;
+  };
   if (first.sinceUnixMs && first.subject) {
     // The read may begin at an event of any subject.
     for await (const page of streamPages(doors, { ...first, subject: "" }, signal)) {
-      request = after(request, page);
+      pass(page);
       yield page;
       if (page.events.some((event) => event.timeUnixMs >= first.sinceUnixMs)) break;
     }
@@ -82,13 +89,20 @@ export async function* streamPages(
   for (;;) {
     const asked = performance.now();
     const { waitMs } = request;
-    const page = await doors.call((service, call) => service.read(request, call), { signal, waitMs, traffic: "reads" });
-    const polled = after(request, page);
-    request = polled;
+    let page: ReadResponse;
+    try {
+      page = await doors.call((service, call) => service.read(request, call), { signal, waitMs, traffic: "reads" });
+    } catch (error) {
+      const lostOthers = error instanceof LostEventsError && request.subject && had <= error.first;
+      if (!lostOthers || error.first >= request.from) throw error;
+      request = { ...request, from: BigInt(error.first) }; // the lost events were all passed over
+      continue;
+    }
+    const polled = pass(page);
     yield page;
     if (page.events.length > 0 && !request.stale && performance.now() - asked < QUICK_MS) {
       for await (const more of pushed(doors, request, signal)) {
-        request = after(request, more);
+        pass(more);
         yield more;
       }
     }

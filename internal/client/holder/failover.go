@@ -14,6 +14,8 @@ const (
 	quicker = 4
 	// Doors hear from the leader once in a beat, so for that long one may know what another does not.
 	recheckAfter = wire.Beat
+	// After so long a silence, any standby that answers wins, since a status and a vouch need no leader.
+	abandonAfter = 10 * time.Second
 )
 
 type failover struct {
@@ -88,9 +90,12 @@ func (c *Core) StandbyProbed(answer wire.Probed) {
 	f.passed = f.trying && isSound(answer) && f.trip < c.stretch(probeTimeout)
 	since, timeout := c.awaitedSince()
 	waited := c.now.Sub(since)
-	if isSound(answer) && w.overdue && (f.activeUnsound || w.probing && waited >= max(timeout, quicker*f.trip)) {
+	switch {
+	case isSound(answer) && w.overdue && (f.activeUnsound || w.probing && waited >= max(timeout, quicker*f.trip)):
 		f.wins++
-	} else {
+	case w.overdue && w.probing && c.now.Sub(max(w.probedAt, w.heardAt)) >= max(abandonAfter, timeout, quicker*f.trip):
+		f.wins = 2 // a standby with no leader may be replaced before its next check
+	default:
 		f.wins = 0
 	}
 	f.restUntil = c.now.Add(min(c.probeEvery(f.trip), probeEveryInOutage))

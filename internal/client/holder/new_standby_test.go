@@ -26,3 +26,18 @@ func TestANewStandbyTakesOverAtOnceFromADoorThatIsCutOff(t *testing.T) {
 		h.core.StandbyProbed(wire.Probed{HasLeader: true})
 	}
 }
+
+// A status and a vouch need no leader.
+func TestADoorWithNoLeaderTakesOverFromOneThatStaysSilent(t *testing.T) {
+	h := newHarness(t)
+	h.send(h.acquire("a"), 1)
+	h.core.StandbyConnected(func() {}, time.Millisecond)
+	began := h.boot
+	for ; !h.core.ShouldFailOver(); h.pass(10 * time.Millisecond) {
+		if h.boot.Sub(began) > 20*time.Second {
+			t.Fatal("the client is still at the silent door")
+		}
+		h.core.StandbyProbed(wire.Probed{})
+	}
+	h.want("no move during an election", h.boot.Sub(began) >= 10*time.Second)
+}

@@ -11,7 +11,7 @@ from collections.abc import AsyncGenerator
 
 from ._door import NoAnswerError
 from ._doors import POLL_MS, Doors
-from ._errors import DriftproofError
+from ._errors import DriftproofError, LostEventsError
 from ._tasks import now
 from .v1 import driftproof_pb2 as pb
 
@@ -29,6 +29,10 @@ def _after(request: pb.ReadRequest, page: pb.ReadResponse) -> pb.ReadRequest:
     # A stale server's end may lie before the position that another has reached.
     setattr(following, "from", max(getattr(request, "from"), page.next))
     return following
+
+
+def _end_of(page: pb.ReadResponse) -> int:
+    return page.events[-1].seq + 1 if page.events else 0
 
 
 async def _pushed(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[pb.ReadResponse, None]:
@@ -53,25 +57,33 @@ async def _pushed(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[pb.Re
 
 async def stream_pages(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[pb.ReadResponse, None]:
     """Yield pages for ever. Each has a mark, if any so far had."""
+    had = getattr(request, "from")  # the caller has had no event from this number on
     if (since := request.since_unix_ms) and request.subject:  # the read may begin at an event of any subject
         search = pb.ReadRequest()
         search.CopyFrom(request)
         search.subject = ""
         async with contextlib.aclosing(stream_pages(doors, search)) as pages:
             async for page in pages:
-                request = _after(request, page)
+                request, had = _after(request, page), _end_of(page) or had
                 yield page
                 if any(e.time_unix_ms >= since for e in page.events):
                     break
     while True:
         asked = now()
-        page = await doors.call("Read", request, pb.ReadResponse, request.wait_ms)
+        try:
+            page = await doors.call("Read", request, pb.ReadResponse, request.wait_ms)
+        except LostEventsError as lost:
+            if not (request.subject and had <= lost.first < getattr(request, "from")):
+                raise
+            setattr(request, "from", lost.first)  # the lost events were all passed over
+            continue
         request = polled = _after(request, page)
+        had = _end_of(page) or had
         yield page
         if page.events and not request.stale and now() - asked < _QUICK:
             async with contextlib.aclosing(_pushed(doors, request)) as pushed:
                 async for page in pushed:
-                    request = _after(request, page)
+                    request, had = _after(request, page), _end_of(page) or had
                     yield page
         if request is polled and page.next >= page.end:
             request.wait_ms = POLL_MS

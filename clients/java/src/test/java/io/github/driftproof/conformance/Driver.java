@@ -160,8 +160,9 @@ public final class Driver {
             ? ReadOptions.fromStart()
             : ReadOptions.after(command.from - 1, command.mark);
     if (command.sinceMs > 0) {
-      options = ReadOptions.since(Instant.ofEpochMilli(command.sinceMs)).subject(command.subject);
+      options = ReadOptions.since(Instant.ofEpochMilli(command.sinceMs));
     }
+    options = options.subject(command.subject);
     List<String> texts = new ArrayList<>();
     String mark = command.mark;
     try (Results<Event> events =

@@ -1,6 +1,7 @@
 package io.github.driftproof.internal.read;
 
 import io.github.driftproof.Event;
+import io.github.driftproof.LostEventsException;
 import io.github.driftproof.internal.doors.Doors;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.net.Rpc;
@@ -26,6 +27,9 @@ public final class StreamRead implements Pull<Event> {
   /** A page may stop inside a batch, and the end that it names never does. */
   private long end;
 
+  /** The caller has had no event from this number on. */
+  private long had;
+
   private boolean lastPage;
   private double askedAt;
   private boolean mayPush;
@@ -40,6 +44,7 @@ public final class StreamRead implements Pull<Event> {
     subject = request.getSubject();
     mark = request.getMark();
     since = request.getSinceUnixMs();
+    had = request.getFrom();
   }
 
   @Override
@@ -53,6 +58,7 @@ public final class StreamRead implements Pull<Event> {
         continue;
       }
       var event = events.next();
+      had = event.getSeq() + 1;
       if ((follow || event.getSeq() < end) && (since == 0 || event.getTimeUnixMs() >= since)) {
         since = 0;
         if (subject.isEmpty() || subject.equals(event.getSubject())) {
@@ -85,7 +91,18 @@ public final class StreamRead implements Pull<Event> {
       askedAt = Loop.now();
       pager.ask(request, request.getWaitMs());
     }
-    ReadResponse page = push == null ? pager.take(timeoutNanos) : push.take(timeoutNanos);
+    ReadResponse page;
+    try {
+      page = push == null ? pager.take(timeoutNanos) : push.take(timeoutNanos);
+    } catch (LostEventsException lost) {
+      long first = lost.first();
+      if (request.getSubject().isEmpty() || first < had || first >= request.getFrom()) {
+        throw lost;
+      }
+      request = request.toBuilder().setFrom(first).build(); // the lost events were all passed over
+      pager.ask(request, request.getWaitMs());
+      return;
+    }
     if (page == null) {
       push = null;
     } else {
