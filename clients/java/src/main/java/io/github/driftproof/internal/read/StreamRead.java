@@ -95,12 +95,7 @@ public final class StreamRead implements Pull<Event> {
     try {
       page = push == null ? pager.take(timeoutNanos) : push.take(timeoutNanos);
     } catch (LostEventsException lost) {
-      long first = lost.first();
-      if (request.getSubject().isEmpty() || first < had || first >= request.getFrom()) {
-        throw lost;
-      }
-      request = request.toBuilder().setFrom(first).build(); // the lost events were all passed over
-      pager.ask(request, request.getWaitMs());
+      goBack(lost);
       return;
     }
     if (page == null) {
@@ -108,6 +103,15 @@ public final class StreamRead implements Pull<Event> {
     } else {
       open(page);
     }
+  }
+
+  /** Reads on from the first lost number if the lost events were all passed over. */
+  private void goBack(LostEventsException lost) {
+    if (request.getSubject().isEmpty() || lost.first() < had || lost.first() >= request.getFrom()) {
+      throw lost;
+    }
+    request = request.toBuilder().setFrom(lost.first()).build();
+    pager.ask(request, request.getWaitMs());
   }
 
   private void open(ReadResponse page) {
