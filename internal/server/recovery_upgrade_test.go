@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/driftproof/driftproof"
@@ -29,4 +30,21 @@ func TestARecoveryFinishesTheUpgrade(t *testing.T) {
 	if c.check(err); status.ClusterVersion != version.V6 {
 		t.Errorf("the cluster is at version %d, at which a recovery stops no producer", status.ClusterVersion)
 	}
+}
+
+// The server that is vouched for finds no fault with the others' releases, as one of 0.5.0 would not.
+func TestNewerServersKeepAnEarlierOneFromTakingAVouch(t *testing.T) {
+	t.Parallel()
+	c := openOldCluster(t, 0)
+	c.programs = map[int]version.Program{1: {Release: "0.5.0", Oldest: version.V5, Newest: version.V5}}
+	c.disks[1], c.disks[2], c.witnesses = c.newDisk(), c.newDisk(), []*disk.Mem{c.newDisk(), c.newDisk(), c.newDisk()}
+	c.check(c.startAll())
+	c.client = c.door(0, c.Admin)
+	c.until("the vouch is refused for the release", func() bool {
+		err := c.client.Admin().VouchWith(c.ctx, 2, noWait)
+		if err == nil {
+			t.Fatal("the vouch was taken")
+		}
+		return errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), "server 2 runs an earlier release")
+	})
 }

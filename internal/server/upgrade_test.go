@@ -3,6 +3,7 @@ package server_test
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -50,6 +51,7 @@ type oldCluster struct {
 	bucket           *disk.Mem
 	servers          []server.Running
 	program          version.Program
+	programs         map[int]version.Program // by disk, in place of that
 }
 
 type oldStream struct {
@@ -145,7 +147,7 @@ func (c *oldCluster) members() (members []*pb.Member) {
 }
 
 func (c *oldCluster) startAll() (failure error) {
-	node := server.Node{Cluster: c.Cluster, Members: c.members(), Sockets: c.sockets, Program: c.program}
+	node := server.Node{Cluster: c.Cluster, Members: c.members(), Sockets: c.sockets}
 	options := storage.Options{FanIn: c.FanIn}
 	if c.bucket != nil {
 		options.Bucket = archive.Folder{FS: c.bucket, Dir: c.Cluster}
@@ -155,6 +157,7 @@ func (c *oldCluster) startAll() (failure error) {
 	for i, mem := range c.disks {
 		var s server.Running
 		var err error
+		node.Program = cmp.Or(c.programs[i], c.program)
 		node.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", i+1)
 		if j := i - len(c.Doors); j < 0 {
 			s, err = server.Start(server.Config{Node: node, ID: uint64(i + 1), FS: mem, Witness: c.witnesses[i], Storage: options})

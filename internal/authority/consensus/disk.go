@@ -219,5 +219,7 @@ func (d *Disk) Maintain() error { return d.check(d.log.Maintain()) }
 // Close closes the files.
 func (d *Disk) Close() error {
 	d.acked.close()
-	return errors.Join(d.log.Close(), d.witness.close())
+	return d.closeLog()
 }
+
+func (d *Disk) closeLog() error { return errors.Join(d.log.Close(), d.witness.close()) }

@@ -40,6 +40,8 @@ type Node struct {
 	writes  chan *Write
 	applies chan *Apply
 
+	keepers sync.WaitGroup // the goroutines that use the record, which may hang
+
 	ticks, maintenance, ackedChanged wake.Bell
 	recording                        atomic.Bool // the members are being written to the record
 
@@ -109,7 +111,7 @@ func Start(cfg Config) (*Node, error) {
 	n.group.Go(func() { consume(n.ctx, n.applies, n.apply) })
 	n.group.Go(func() { consume(n.ctx, n.maintenance, n.maintain) })
 	n.group.Go(n.reread)
-	n.group.Go(func() { consume(n.ctx, n.ackedChanged, n.saveAcked) })
+	n.keepRecord()
 	return n, nil
 }
 
@@ -412,7 +414,8 @@ func (n *Node) shutDown() error {
 	n.mu.Unlock()
 	n.group.Wait()
 	n.offers.close()
-	return n.disk.Close()
+	n.closeRecord()
+	return n.disk.closeLog()
 }
 
 // Done is closed once the node has stopped or failed.

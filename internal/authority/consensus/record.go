@@ -1,12 +1,13 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/authority/wal"
@@ -39,8 +40,8 @@ type record struct {
 	members  *pb.Membership
 	failure  error
 	failedAt time.Duration
-	// ackedFailure says why the copy of the witness cannot be kept.
-	ackedFailure error
+	// unkept says why each of the other parts cannot be kept.
+	unkept map[string]error
 }
 
 // HasRun reports whether a record's folder shows that its server has been a working member.
@@ -68,9 +69,6 @@ func parseRecord(b []byte) (*pb.Membership, error) {
 }
 
 func writeRecord(folder disk.FS, members *pb.Membership) error {
-	if err := folder.MkdirAll("."); err != nil {
-		return err
-	}
 	b := wire.AppendMessage([]byte{recordVersion, 0, 0, 0, 0}, members)
 	le.PutUint32(b[1:], crc32.Checksum(b[recordHeader:], castagnoli))
 	return disk.Replace(folder, recordName, func(w io.Writer) error {
@@ -95,7 +93,7 @@ func (n *Node) unlessHung(write func() error) error {
 	ctx, cancel := clock.WithTimeout(n.ctx, n.config.Clock, recordHungAfter)
 	defer cancel()
 	written := make(chan error, 1)
-	n.group.Go(func() {
+	n.keepers.Go(func() {
 		err := write()
 		n.recording.Store(false)
 		written <- err
@@ -111,6 +109,7 @@ func (n *Node) unlessHung(write func() error) error {
 // open reads the record, and notes in the Core what it proves that a disk in doubt has lost. A read that fails proves
 // nothing either way, so a server in doubt then does not start.
 func (r *record) open(c *Core, folder disk.FS, mark wal.Mark) (err error) {
+	r.unkept = map[string]error{}
 	if r.kept = folder != nil; !r.kept {
 		return nil
 	}
@@ -184,10 +183,32 @@ func (r *record) written(c *Core, job *Write) {
 	}
 }
 
+// note takes the outcome of a try to keep one part of the record.
+func (r *record) note(c *Core, what string, failure error) {
+	if failure == nil {
+		delete(r.unkept, what)
+		return
+	} else if r.unkept[what] == nil {
+		c.logger.Error("cannot write "+describePart(what), "err", failure)
+	}
+	r.unkept[what] = failure
+}
+
+func describePart(what string) string {
+	if what == wholeRecord {
+		return "its record"
+	}
+	return "its record of " + what
+}
+
 func (r *record) problem() string {
-	failure := cmp.Or(r.failure, r.ackedFailure)
+	what, failure := "the members", r.failure
+	if len(r.unkept) > 0 {
+		what = slices.Min(slices.Collect(maps.Keys(r.unkept)))
+		failure = r.unkept[what]
+	}
 	if failure == nil {
 		return ""
 	}
-	return fmt.Sprintf("it cannot write its record of the members, which guards against an old disk: %v", failure)
+	return fmt.Sprintf("it cannot write %s, which guards against an old disk: %v", describePart(what), failure)
 }

@@ -1,13 +1,12 @@
 package consensus
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io/fs"
 	"sync/atomic"
-	"time"
 
-	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
@@ -16,10 +15,7 @@ import (
 // the witness, which is synced after each write of the log, and before the server acknowledges that. A server goes on without
 // a record that fails or hangs, so the copy can show that a disk has lost writes, but never that it is current.
 // See journal/witness-in-the-record.md.
-const (
-	ackedName  = "acknowledged"
-	ackedRetry = 100 * time.Millisecond
-)
+const ackedName = "acknowledged"
 
 // ackedFile is that copy. It has a goroutine of its own, so that the log's can stop waiting for it.
 type ackedFile struct {
@@ -29,6 +25,8 @@ type ackedFile struct {
 	latest, saved atomic.Pointer[witnessRecord]
 	// failing is set only while the status says so.
 	failing atomic.Bool
+	// unchecked asks whether the open file still has its name. A write succeeds though it was deleted, or a mount hides it.
+	unchecked atomic.Bool
 	// tried fires when saved or failing may have changed.
 	tried wake.Signal
 }
@@ -46,6 +44,24 @@ func readAcked(folder disk.FS) (*witnessRecord, error) {
 
 func (a *ackedFile) isBehind() bool { return a.folder != nil && a.saved.Load() != a.latest.Load() }
 
+// update saves the copy, unless it is known to be current.
+func (a *ackedFile) update() error {
+	if a.unchecked.Swap(false) && a.file != nil {
+		if b, _ := disk.ReadFile(a.folder, ackedName); !bytes.HasPrefix(b, a.saved.Load().code()) {
+			a.drop()
+		}
+	}
+	if a.latest.Load() == nil || a.file != nil && !a.isBehind() && !a.failing.Load() {
+		return nil
+	}
+	return a.save()
+}
+
+func (a *ackedFile) drop() {
+	_ = a.file.Close()
+	a.file = nil
+}
+
 func (a *ackedFile) save() error {
 	if a.file == nil {
 		if err := a.open(); err != nil {
@@ -55,8 +71,7 @@ func (a *ackedFile) save() error {
 	latest := a.latest.Load()
 	_, err := a.file.WriteAt(latest.code(), 0)
 	if err = cmp.Or(err, a.file.Sync()); err != nil {
-		_ = a.file.Close() // its disk may be mounted anew
-		a.file = nil
+		a.drop() // its disk may be mounted anew
 		return err
 	}
 	a.saved.Store(latest)
@@ -69,9 +84,6 @@ func (a *ackedFile) open() error {
 		if err == nil {
 			a.file = file
 		}
-		return err
-	}
-	if err := a.folder.MkdirAll("."); err != nil {
 		return err
 	}
 	file, err := openOrCreate(a.folder, ackedName)
@@ -105,39 +117,6 @@ func (n *Node) awaitAcked() {
 		select {
 		case <-tried:
 		case <-n.ctx.Done():
-			return
-		}
-	}
-}
-
-// saveAcked tries until it has succeeded in good time, or the node stops.
-func (n *Node) saveAcked(struct{}) {
-	a := &n.disk.acked
-	report := func(failure error) { // it needs n.mu
-		n.core.record.ackedFailure = failure
-		a.failing.Store(failure != nil)
-		a.tried.Fire()
-	}
-	for {
-		ended := false // it needs n.mu
-		watch := n.config.Clock.AfterFunc(recordHungAfter, func() {
-			n.run(func(clock.Instant) {
-				if !ended {
-					report(errRecordHung)
-				}
-			})
-		})
-		err := a.save()
-		if a.tried.Fire(); !watch.Stop() {
-			err = cmp.Or(err, errRecordHung)
-		}
-		if err != nil || a.failing.Load() {
-			n.run(func(clock.Instant) {
-				ended = true
-				report(err)
-			})
-		}
-		if err == nil || clock.Sleep(n.ctx, n.config.Clock, ackedRetry) != nil {
 			return
 		}
 	}

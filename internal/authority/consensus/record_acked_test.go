@@ -2,8 +2,12 @@ package consensus
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/driftproof/driftproof/internal/authority/wal"
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 )
 
@@ -37,5 +41,35 @@ func TestAFailedRecordIsNotBegunAgainInItsBareMountPoint(t *testing.T) {
 	}
 	if a.folder = mounted; a.save() != nil {
 		t.Error("the record is not kept once its disk is back")
+	}
+}
+
+func TestARecordThatWasMovedIsKeptUnderItsName(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "record")
+	a := &ackedFile{folder: disk.Dir(dir)}
+	defer a.close()
+	a.latest.Store(new(witnessRecord))
+	if err := errors.Join(os.Mkdir(dir, 0o700), a.update(), os.Rename(dir, dir+".old"), os.CopyFS(dir, os.DirFS(dir+".old"))); err != nil {
+		t.Fatal(err)
+	}
+	latest := &witnessRecord{Mark: wal.Mark{Run: 1, Writes: 7}}
+	a.latest.Store(latest)
+	err := a.update()
+	a.unchecked.Store(true)
+	if err := errors.Join(err, a.update()); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := readAcked(a.folder); err != nil || got == nil || got.Mark != latest.Mark {
+		t.Errorf("the folder has %+v, %v", got, err)
+	}
+}
+
+func TestAServerNeverMakesItsRecordsFolder(t *testing.T) {
+	folder := disk.Dir(filepath.Join(t.TempDir(), "unmounted"))
+	a := &ackedFile{folder: folder}
+	defer a.close()
+	a.latest.Store(new(witnessRecord))
+	if a.save() == nil || writeRecord(folder, new(pb.Membership)) == nil {
+		t.Error("the record was written under a bare mount point")
 	}
 }

@@ -24,7 +24,9 @@ const (
 type asked struct {
 	*Replica
 	ctx context.Context // ends when the door withdraws the query, or its connection ends
-	key uint64
+	// from is the server that asks, or 0 for a gateway.
+	from uint64
+	key  uint64
 	// binding is the request's, for another server that judges the key.
 	binding  uint64
 	push     *query.Push
@@ -32,7 +34,7 @@ type asked struct {
 }
 
 // serveQueries answers a door's queries, each in its own goroutine. The door bounds their number.
-func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
+func (r *Replica) serveQueries(conn net.Conn, from uint64) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
@@ -71,7 +73,7 @@ func (r *Replica) serveQueries(conn net.Conn, _ uint64) {
 		if wire.IsWithdrawal(body) {
 			continue
 		}
-		a := &asked{Replica: r, key: req.GetKeyId(), binding: req.GetKeyBinding()}
+		a := &asked{Replica: r, from: from, key: req.GetKeyId(), binding: req.GetKeyBinding()}
 		a.push = query.NewPush(req.GetPushBytes())
 		a.ctx, a.withdraw = context.WithCancel(ctx)
 		running.Store(id, a)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -8,13 +9,12 @@ import (
 	"io"
 	"io/fs"
 	"sync/atomic"
-	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
@@ -25,10 +25,9 @@ import (
 //
 //	version u8, CRC-32 of the rest u32, a pb.Recovery
 const (
-	rememberedName    = "recovery"
+	rememberedName    = consensus.RememberedName
 	rememberedVersion = 1
 	rememberedHeader  = 5
-	rememberRetry     = 10 * time.Second
 )
 
 // readRemembered returns nil if there is no file.
@@ -47,8 +46,8 @@ func readRemembered(folder disk.FS) (*pb.Recovery, error) {
 }
 
 func writeRemembered(folder disk.FS, r *pb.Recovery) error {
-	if err := folder.MkdirAll("."); err != nil {
-		return err
+	if r == nil {
+		return nil
 	}
 	b := wire.AppendMessage([]byte{rememberedVersion, 0, 0, 0, 0}, r)
 	binary.LittleEndian.PutUint32(b[1:], crc32.ChecksumIEEE(b[rememberedHeader:]))
@@ -147,24 +146,10 @@ func (r *Replica) recalledForVouch() *pb.Recovery {
 func (r *Replica) keepRemembered() {
 	unrecorded := wake.NewBell()
 	if r.cfg.Record != nil {
-		r.tasks.Go(func() { r.keepCopy(r.cfg.Record, unrecorded, r.epochs.remembered.Load) })
+		r.node.Keep("tokens and leases", unrecorded, func() error { return writeRemembered(r.cfg.Record, r.epochs.remembered.Load()) })
 	}
-	r.keepCopy(r.cfg.Witness, r.epochs.unsaved, func() *pb.Recovery {
+	r.node.Keep("tokens and leases beside the witness", r.epochs.unsaved, func() error {
 		unrecorded.Ring()
-		return r.recalled()
+		return cmp.Or(r.cfg.Witness.MkdirAll("."), writeRemembered(r.cfg.Witness, r.recalled()))
 	})
-}
-
-func (r *Replica) keepCopy(folder disk.FS, unsaved wake.Bell, latest func() *pb.Recovery) {
-	for unsaved.Wait(r.ctx) {
-		memory := latest()
-		if memory == nil {
-			continue
-		}
-		if err := writeRemembered(folder, memory); err != nil {
-			r.cfg.Logger.Error("cannot write the record of tokens and leases", "err", err)
-			_ = clock.Sleep(r.ctx, r.cfg.Clock, rememberRetry)
-			unsaved.Ring()
-		}
-	}
 }

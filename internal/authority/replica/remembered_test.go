@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -31,5 +32,12 @@ func TestAFolderThatWasOnlyFoundedKnowsNoLeaseAfterAReboot(t *testing.T) {
 	r := startAs(t, version.This(), version.V6, 3, true)
 	if got := r.recalledForVouch().GetKnownLeaseMs(); got != anyLease.GetKnownLeaseMs() {
 		t.Errorf("a recovery would wait for a lease of %d ms", got)
+	}
+}
+
+func TestTokensAndBarsAreNotRecordedUnderABareMountPoint(t *testing.T) {
+	folder := disk.Dir(filepath.Join(t.TempDir(), "unmounted"))
+	if writeRemembered(folder, anyLease) == nil || new(recordedBars).save(folder) == nil {
+		t.Error("the record's folder was made again")
 	}
 }

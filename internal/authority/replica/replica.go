@@ -185,7 +185,7 @@ func Start(cfg Config) (*Replica, error) {
 	r.tasks.Go(func() { r.readers.ServeFollowers(r.ctx) })
 	r.tasks.Go(r.eraseLogs)
 	r.tasks.Go(func() { clock.Every(r.ctx, cfg.Clock, balance.Span, r.endSpan) })
-	r.tasks.Go(r.keepRemembered)
+	r.keepRemembered()
 	r.tasks.Go(r.awaitProof)
 	r.tasks.Go(func() { r.passes.keepSaving(r.ctx, cfg.Clock) })
 	r.watchSpace()

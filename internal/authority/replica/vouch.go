@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -169,6 +170,11 @@ func (a asked) checkKey(forProfile bool) (*pb.Response, error) {
 	v := a.keyVerdict(forProfile)
 	if forProfile && v.GetIndex() == 0 { // the door then asks another server
 		return nil, a.unavailable("has no data to check the key with")
+	}
+	if p, known := a.cfg.Net.ProgramOf(a.from); !forProfile && known && p.Newest < recoveryVersion {
+		// That release compares no releases before it takes a vouch, but it heeds the verdict with the highest index.
+		v.Index, v.Refusal = math.MaxUint64, pb.Failure(pb.Errorf(pb.Code_CODE_REFUSED, "server %d runs an earlier release than server %d, and a recovery ends the upgrade: "+
+			"start every server on the newer release, and vouch again", a.from, a.cfg.ID)).GetError()
 	}
 	return &pb.Response{Body: &pb.Response_Verdict{Verdict: v}}, nil
 }

@@ -20,6 +20,8 @@ type drive struct {
 	// Until failingUntil, this share of its reads fails.
 	failingUntil time.Duration
 	failing      float64
+	// refuses, if set, fails every call for a file whose name begins with it.
+	refuses string
 	// hung has every call wait. It is set by the call that springs the trap, if there is one.
 	hung bool
 	trap *trap
@@ -89,7 +91,8 @@ func (m mount) enter(a access, name string) error {
 		m.beforeChange()
 		m.p.awake()
 	}
-	if w.now() < d.brokenUntil || a == reading && w.now() < d.failingUntil && m.p.dice.chance(d.failing) {
+	if w.now() < d.brokenUntil || d.refuses != "" && strings.HasPrefix(name, d.refuses) ||
+		a == reading && w.now() < d.failingUntil && m.p.dice.chance(d.failing) {
 		return syscall.EIO
 	}
 	return nil
