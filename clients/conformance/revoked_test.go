@@ -1,6 +1,8 @@
 package conformance
 
 import (
+	"bytes"
+	"crypto/rand"
 	"crypto/tls"
 	"io"
 	"net"
@@ -19,7 +21,7 @@ type revokedNode struct {
 	ended, trusted atomic.Int64
 }
 
-func (w *world) revokedNode(server uint64, renewed bool) *revokedNode {
+func (w *world) certificate(server uint64, renewed bool) tls.Certificate {
 	ca, err := security.LoadAuthority(filepath.Dir(w.cluster.CAFile()))
 	w.must(err)
 	dir := w.TempDir()
@@ -29,6 +31,11 @@ func (w *world) revokedNode(server uint64, renewed bool) *revokedNode {
 	}
 	cert, err := tls.LoadX509KeyPair(security.FilesIn(dir).Cert, security.FilesIn(dir).Key)
 	w.must(err)
+	return cert
+}
+
+func (w *world) revokedNode(server uint64, renewed bool) *revokedNode {
+	cert := w.certificate(server, renewed)
 	w.must(w.client.Admin().RevokeCertificate(w.ctx, cert.Leaf))
 	l, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: []string{"h2", "http/1.1"}})
 	w.must(err)
@@ -68,7 +75,55 @@ func relayTo(conn net.Conn, addr string) {
 	}
 }
 
+// earlierDoors stand before a door, and answer as those of 0.5.0 do, which have no list of revoked nodes.
+func (w *world) earlierDoors(count int, door string, asked *atomic.Int64) (addrs []string) {
+	cert := w.certificate(0, false)
+	config := &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: hello.SupportedProtos}, nil
+	}}
+	for range count {
+		l, err := tls.Listen("tcp", "127.0.0.1:0", config)
+		w.must(err)
+		addrs = append(addrs, l.Addr().String())
+		w.serve(l, func(conn net.Conn) {
+			request := make([]byte, 4096)
+			size, err := conn.Read(request)
+			if strings.HasPrefix(string(request), "GET /revoked ") {
+				asked.Add(1)
+				_, _ = io.WriteString(conn, "HTTP/1.0 404 Not Found\r\nContent-Length: 0\r\n\r\n")
+			} else if err == nil {
+				w.relayTLS(conn.(*tls.Conn), request[:size], door)
+			}
+		})
+	}
+	return addrs
+}
+
+func (w *world) relayTLS(conn *tls.Conn, read []byte, addr string) {
+	config := w.cluster.Config().TLS.Clone()
+	config.NextProtos = strings.Fields(conn.ConnectionState().NegotiatedProtocol)
+	if far, err := tls.Dial("tcp", addr, config); err == nil {
+		go func() { _, _ = io.Copy(far, io.MultiReader(bytes.NewReader(read), conn)); _ = far.Close() }()
+		_, _ = io.Copy(conn, far)
+	}
+}
+
+// A client that took a 404 for no answer would ask every address, and wait for any that is silent.
+func doorsWithNoListEndTheAsking(w *world) {
+	const doors = 20
+	var asked atomic.Int64
+	addrs := w.earlierDoors(doors, w.cluster.Servers()[0], &asked)
+	w.await("a new client leaves some of its addresses unasked", func() bool {
+		asked.Store(0)
+		d := w.driver(longLease, "DRIFTPROOF_ADDR="+strings.Join(addrs, ","), "DRIVER_NO_UDP=1")
+		defer d.Kill()
+		d.acquire(rand.Text())
+		return asked.Load() < doors
+	})
+}
+
 func aRevokedNodeGetsNoKey(w *world) {
+	doorsWithNoListEndTheAsking(w)
 	sound := w.cluster.Servers()[0]
 	nodes := []*revokedNode{w.revokedNode(9, false), w.revokedNode(0, false), w.revokedNode(0, true)}
 	w.await("the door knows of the revocations", func() bool {

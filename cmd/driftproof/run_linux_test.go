@@ -162,6 +162,9 @@ func TestRunEndsAGroupThatItsGuardNeverSaw(t *testing.T) {
 		e := escaped{command: s.startProgram("sh", "-c", launcher, "sh", must(os.Executable()), "run", fault, "--lease", "5s", "--", "sh", "-c",
 			`echo $PPID; read line; setsid env -i sh -c 'echo $$ started; exec sleep 600 >/dev/null 2>&1' & wait`)}
 		eventually(t, "the guard's id", func() bool { return strings.Contains(e.stdout.String(), "\n") }) // a warning may come first
+		if fault == "killed-with-no-cgroup" {
+			e.shows("the command has no cgroup")
+		}
 		must(fmt.Sscan(e.stdout.String(), &e.guard))
 		pause(t, e.PID(), e.guard)
 		e.send("\n")

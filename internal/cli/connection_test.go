@@ -45,3 +45,11 @@ func TestACommandsLaterConnectionsAreToTheClusterOfItsFirst(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+// A backup puts the key in a header by itself, where a line feed is refused.
+func TestTheCommandsKeyHasNoLineFeed(t *testing.T) {
+	t.Setenv("DRIFTPROOF_KEY", "secret\n")
+	if config, err := (connection{Timeout: time.Minute}).config(); err != nil || config.Key != "secret" {
+		t.Errorf("got the key %q, %v", config.Key, err)
+	}
+}
