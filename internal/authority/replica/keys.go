@@ -120,8 +120,10 @@ func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 		return resp.GetKey().GetId() != 0 || resp.GetKey() != nil && bytes.Equal(hash, noSecret[:])
 	}
 	if s := a.raft.Load(); s.Leader == 0 && a.hasEveryRevoke(s.View) && !a.node.Outdated() && !a.cfg.Net.Barred() {
-		if resp, err := a.readers.LookUp(req); err != nil || admits(resp) {
+		if resp, err := a.readers.LookUp(req); err != nil {
 			return resp, err
+		} else if admits(resp) {
+			return resp, a.checkHeard(s.View.Members, resp.GetKey().GetId())
 		}
 	}
 	if err := a.barrier(a.ctx); err != nil {

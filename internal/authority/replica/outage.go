@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
@@ -24,14 +25,31 @@ func (o OutageKeys) has(m *state.Machine, key uint64, toRead bool) bool {
 	return !needsKeys || o.All || !toRead && key == oldest && !o.NoAdmin || slices.Contains(o.IDs, key)
 }
 
-// confirmKey returns once the state machine is as current as the key must be judged by, or else fails with this code.
-func (a asked) confirmKey(code pb.Code, toRead bool) error {
-	var trusted bool
-	_ = a.peek(func(m *state.Machine) error {
-		trusted = a.cfg.OutageKeys.has(m, a.key, toRead)
+func (r *Replica) isOutageKey(key uint64, toRead bool) (trusted bool) {
+	_ = r.peek(func(m *state.Machine) error {
+		trusted = r.cfg.OutageKeys.has(m, key, toRead)
 		return nil
 	})
-	if trusted || a.barrier(a.ctx) == nil {
+	return trusted
+}
+
+// checkHeard shuts out the keys that may not vouch until another member has connected. A server that was removed while it was
+// down hears none, and would otherwise show its status for ever to keys that have been revoked since.
+func (r *Replica) checkHeard(members []*pb.Member, key uint64) error {
+	heard := func(m *pb.Member) bool {
+		_, called := r.cfg.Net.ProgramOf(m.GetId())
+		return called && m.GetId() != r.cfg.ID
+	}
+	if len(members) == 1 || slices.ContainsFunc(members, heard) || r.isOutageKey(key, false) {
+		return nil
+	}
+	return r.unavailable(fmt.Sprintf("has heard no other server since it started, so it cannot know whether key %d has been revoked. "+
+		"Until it does, it takes only the oldest admin key, and those that --outage-keys names", key))
+}
+
+// confirmKey returns once the state machine is as current as the key must be judged by, or else fails with this code.
+func (a asked) confirmKey(code pb.Code, toRead bool) error {
+	if a.isOutageKey(a.key, toRead) || a.barrier(a.ctx) == nil {
 		return nil
 	}
 	return pb.Errorf(code, "server %d cannot confirm with a majority that key %d has not been revoked. Until it can, it takes this request "+
