@@ -89,7 +89,7 @@ of a restore has the third's address. Giving up in both would let an outage end 
 ## A removed server that reaches nobody
 
 In one run it is a member whose peers are down. In the other it was removed, and a key was then revoked. Its disk and its messages are the same. Refusing both takes the status and the metrics away in every
-outage, and leaves no key that may vouch. Once it reaches any server that bars it, it refuses every key.
+outage, and leaves no key that may vouch. Once it reaches any server that bars it, it refuses every key. If it has heard nobody since its start, [we refuse both](bugs/removed-server-shows-its-status-to-a-revoked-key.md), except for the keys that may vouch.
 
 ## A new client with one address and no key
 

@@ -43,4 +43,5 @@ of a Python client takes two handshakes. A thief at one of the addresses can sto
 
 ## Test
 
-`ARevokedNodeGetsNoKey` in `clients/conformance`, which failed for each of the four clients, and `test_revoked.py`.
+`ARevokedNodeGetsNoKey` in `clients/conformance`, which failed for each of the four clients, and `test_revoked.py`. That rule also covers the 404, and
+`TestADoorThatHearsNoServerDoesNotSayThatNothingIsRevoked` in `internal/server` the 503.

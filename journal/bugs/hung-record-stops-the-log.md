@@ -16,7 +16,7 @@ The log's only writer wrote the new members to the record itself, with no limit 
 
 It now waits 5 s for that write, and then counts it as failed, which the status shows. No second write begins while one hangs, so an older list cannot replace a newer one.
 
-The same test found that SIGTERM does not end such a server. That is unchanged: a process cannot exit while one of its threads waits in a frozen file system.
+The same test found that [SIGTERM did not end such a server](hung-record-keeps-a-server-from-stopping.md).
 
 ## Cost
 

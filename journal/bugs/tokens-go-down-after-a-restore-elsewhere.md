@@ -15,8 +15,17 @@ The floor is the time, unless a record shows a higher one. The second machine ha
 
 ## Fix
 
-There is none. The second restore has the same file, the same clock and no record, whether or not the first took place,
-so it must act alike in both cases. [The token floor](../token-floor.md#why-the-last-case-stays) has the argument.
+None is possible. Take two histories, which both end with a restore of a copy of the backup on a new machine at one o'clock.
+
+| | Before that |
+| --- | --- |
+| A | The backup has never been restored |
+| B | It was restored on another machine, whose clock or `--above` put the floor at X |
+
+The last restore has the same file, flags and clock in both, and no record, so it does the same in both. In A it must choose some floor F, or no first restore works unaided. In B the tokens then go down if X is above F.
+
+So the earlier restore would have to refuse every such X. It could refuse an `--above` that is ahead of its clock, but then a database that has such a token would refuse the cluster's workers until the clock had caught up.
+Nor would that be enough. A clock that is a year ahead gives that restore the same inputs as a right clock a year later, when it must go on. [The token floor](../token-floor.md#why-the-last-case-stays) has the other options.
 
 The tester proposed to demand `--above`, or a flag that says that there was no earlier restore, wherever there is no
 record. That stops every first restore in an emergency, and whoever does not know of the other restore would give the

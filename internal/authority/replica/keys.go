@@ -123,7 +123,7 @@ func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 		if resp, err := a.readers.LookUp(req); err != nil {
 			return resp, err
 		} else if admits(resp) {
-			return resp, a.checkHeard(s.View.Members, resp.GetKey().GetId())
+			return resp, a.checkHeard(s.Members, resp.GetKey().GetId())
 		}
 	}
 	if err := a.barrier(a.ctx); err != nil {
