@@ -69,7 +69,7 @@ func (c backupCmd) Run(a *app) error {
 			return fmt.Errorf("no backup was taken: %w", err)
 		}
 	}
-	status, err := a.status(false)
+	status, err := a.statusWhile(a.connection.Timeout, func(s driftproof.Status, err error) bool { return err == nil && s.Leader == 0 })
 	if err != nil {
 		return err
 	}

@@ -53,11 +53,19 @@ func (c statusCmd) Run(a *app) error {
 
 // status asks until no election can explain the answer, or with wait until the cluster is healthy or
 // the timeout has passed.
-func (a *app) status(wait bool) (status driftproof.Status, err error) {
+func (a *app) status(wait bool) (driftproof.Status, error) {
 	limit := a.connection.Timeout
 	if !wait {
 		limit = min(limit, electionTimeout)
 	}
+	return a.statusWhile(limit, func(status driftproof.Status, err error) bool {
+		return err == nil && status.Health == driftproof.Down ||
+			wait && (unreachable(err) || err == nil && status.Health != driftproof.Healthy)
+	})
+}
+
+// statusWhile asks again while a better answer is to be hoped for, until the limit has passed.
+func (a *app) statusWhile(limit time.Duration, hopeful func(driftproof.Status, error) bool) (status driftproof.Status, err error) {
 	waiting, cancel := clock.WithTimeout(a.ctx, a.clock, limit)
 	defer cancel()
 	for {
@@ -65,9 +73,7 @@ func (a *app) status(wait bool) (status driftproof.Status, err error) {
 			status, err = client.Admin().Status(ctx)
 			return err
 		})
-		hopeful := err == nil && status.Health == driftproof.Down ||
-			wait && (unreachable(err) || err == nil && status.Health != driftproof.Healthy)
-		if !hopeful || clock.Sleep(waiting, a.clock, statusEvery) != nil {
+		if !hopeful(status, err) || clock.Sleep(waiting, a.clock, statusEvery) != nil {
 			return status, err
 		}
 	}
