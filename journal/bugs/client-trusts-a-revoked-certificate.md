@@ -44,4 +44,5 @@ of a Python client takes two handshakes. A thief at one of the addresses can sto
 ## Test
 
 `ARevokedNodeGetsNoKey` in `clients/conformance`, which failed for each of the four clients, and `test_revoked.py`. That rule also covers the 404, and
-`TestADoorThatHearsNoServerDoesNotSayThatNothingIsRevoked` in `internal/server` the 503.
+`TestADoorThatHearsNoServerDoesNotSayThatNothingIsRevoked` in `internal/server` the 503. Those checks fail without their fixes. The rule's case of two revoked nodes is weaker, since it depends on the order
+of the answers. When two answers ended the asking again, it failed in 4 of 7 runs for Go, in the one run each for Python and TypeScript, and in none of 7 for Java.
