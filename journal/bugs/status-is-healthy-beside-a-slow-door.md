@@ -19,6 +19,10 @@ so a route that had become longer for good could have held it up for that hour. 
 
 To let `status --wait` pass over that reason alone, the status would have to say which reasons matter to a restart. Scripts that wait for "healthy" by themselves would still be held up.
 
+## Cost
+
+None, since the attempt was undone.
+
 ## Test
 
 The trial `overload/status-is-healthy-beside-a-slow-door`.
