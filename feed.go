@@ -99,7 +99,8 @@ const (
 	// After a claim has failed, a feed gets its payloads through a server for avoidFor. After an early page was out of date, it asks for none that long.
 	avoidFor = 2 * time.Second
 	// It then asks for none while each page takes over slowPage to arrive. Servers forget an early page that waits behind such pages, so each would come twice.
-	slowPage = time.Second
+	// After a page that took over slowestPage, it does not wait to find that out.
+	slowPage, slowestPage = time.Second, 3 * time.Second
 )
 
 // askedPage is a server's answer to a request for a page of the feed.
@@ -337,7 +338,8 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 			}
 			// A page that was asked for early may lack what was confirmed while the page before it was handled.
 			caughtUp, began := asked.reply.GetCaughtUp() && !asked.early, c.clock.Now()
-			slow = slow && began.Sub(asked.began) > slowPage
+			waited := began.Sub(asked.began)
+			slow = slow && waited > slowPage || waited > slowestPage && !asked.early && r.WaitMs == 0
 			end = cmp.Or(end, asked.reply.GetEnd())
 			isLast := caughtUp || end != 0 && asked.reply.GetReached() >= end
 			if asked.page.CaughtUp = caughtUp; !yield(asked.page) || isLast && !follow {

@@ -21,7 +21,7 @@ Whether a run misses the bound depends on how much it has stored, and on the zon
 
 ## What was weighed
 
-Nothing was changed. A door could pass on the parts of a page as they come, or a server could remember early pages for longer. The first is a redesign of the read path for speed, and the second lets abandoned pages fill
+The feed [no longer gets any page twice](feed-on-a-thin-link-gets-four-pages-twice.md), which helps little here. A door could pass on the parts of a page as they come, or a server could remember early pages for longer. The first is a redesign of the read path for speed, and the second lets abandoned pages fill
 its bounded memory. A longer bound would make the simulation less strict.
 
 ## Cost
@@ -30,4 +30,4 @@ None, since nothing was changed.
 
 ## Test
 
-`TestKnownBugAFeedOverTwoThinLinksGetsHalfTheirRate` in `internal/testing/nodesim`. A feed that one link could carry in 50 s takes about 120 s through a gateway, and 62 s without one. Neither seed is in the fixed set.
+`TestKnownBugAFeedOverTwoThinLinksGetsHalfTheirRate` in `internal/testing/nodesim`. A feed that one link could carry in 50 s takes 103 s through a gateway, and 51 s without one. Neither seed is in the fixed set.

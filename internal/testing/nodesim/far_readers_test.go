@@ -109,7 +109,7 @@ func oneServerThatKeepsItsLog(s *setup) {
 func TestAFeedOnAThinLinkDoesNotGetEachPageTwice(t *testing.T) {
 	tellWith(t, oneServerThatKeepsItsLog, func(w *world, _ dice) {
 		took := w.feedOverThinLinks(w.leader())
-		w.assert(took < 1.5, "the feed took %.2f times as long as its link needs", took)
+		w.assert(took < 1.2, "the feed took %.2f times as long as its link needs", took)
 	})
 }
 
