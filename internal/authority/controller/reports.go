@@ -35,7 +35,7 @@ type findings struct {
 	reports map[uint64]sets.Report
 }
 
-// pollAfresh returns the findings of a round that began after the call. A round takes at most reportTimeout.
+// pollAfresh returns the findings of a round that began after the call. Each try in a round has a report timeout.
 func (c *Controller) pollAfresh(ctx context.Context) (findings, error) {
 	q, clk := &c.freshPolls, clock.Steady(c.cfg.Clock)
 	q.setUp.Do(func() { q.turn = make(chan struct{}, 1) })
@@ -64,16 +64,27 @@ func (c *Controller) pollAfresh(ctx context.Context) (findings, error) {
 }
 
 // askAll gets a report from each of the sets' nodes. It does not wait again for one that left the last call unanswered.
+// If a call fails before its time is up, it tries once more, since only that connection may have broken.
 func (c *Controller) askAll(views []sets.View) map[uint64]sets.Report {
-	reports, awaited := map[uint64]sets.Report{}, map[*Node]*answer{}
-	for _, v := range views {
-		for _, m := range sets.Nodes(v) {
-			reports[m.GetId()] = sets.Report{}
-			if n := c.Nodes.Of(m); awaited[n] == nil && !n.timedOut.Load() {
-				awaited[n] = &answer{final: make(chan struct{})}
+	reports := map[uint64]sets.Report{}
+	for range 2 {
+		awaited := map[*Node]*answer{}
+		for _, v := range views {
+			for _, m := range sets.Nodes(v) {
+				if n := c.Nodes.Of(m); reports[n.id].NodeReport == nil {
+					if reports[n.id] = (sets.Report{}); !n.timedOut.Load() {
+						awaited[n] = &answer{final: make(chan struct{})}
+					}
+				}
 			}
 		}
+		c.askEach(awaited, views, reports)
 	}
+	return reports
+}
+
+// askEach makes one try at each node, and adds what it says to reports.
+func (c *Controller) askEach(awaited map[*Node]*answer, views []sets.View, reports map[uint64]sets.Report) {
 	ctx, cancel := c.Nodes.withReportTimeout(c.ctx, clock.Steady(c.cfg.Clock), slices.Collect(maps.Keys(awaited))...)
 	defer cancel()
 	for n, a := range awaited {
@@ -88,7 +99,6 @@ func (c *Controller) askAll(views []sets.View) map[uint64]sets.Report {
 			n.timedOut.Store(true)
 		}
 	}
-	return reports
 }
 
 // answer is one node's part in a fresh poll.

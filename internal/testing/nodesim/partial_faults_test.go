@@ -328,7 +328,15 @@ func TestTheStatusNamesALinkThatNoMoveOfTheLeadCanMend(t *testing.T) {
 	})
 }
 
-func TestASetDoesNotCountAsStoppedOnceItsRoundTripGrows(t *testing.T) {
+func TestASetDoesNotCountAsStoppedOnceItsRoundTripGrows(t *testing.T) { tellOfResets(t, 2*time.Second) }
+
+// The second reset strikes the connections that the first has made necessary, before they have carried an answer.
+func TestASetDoesNotCountAsStoppedWhenNewConnectionsAreReset(t *testing.T) {
+	tellOfResets(t, 2*time.Second, 750*time.Millisecond)
+}
+
+// tellOfResets moves a set far away, and resets all its connections after each pause.
+func tellOfResets(t *testing.T, pauses ...time.Duration) {
 	tellOfLinks(t, func(w *world, d dice) {
 		set, before := w.withASet(d), w.statusAfter(time.Second)
 		w.locked(func() {
@@ -339,15 +347,17 @@ func TestASetDoesNotCountAsStoppedOnceItsRoundTripGrows(t *testing.T) {
 				}
 			}
 		})
-		w.sleep(2 * time.Second)
-		w.locked(func() { // so that each poll needs a new connection
-			for _, h := range set {
-				for _, c := range h.process.conns {
-					c.abort()
-					c.peer.abort()
+		for _, pause := range pauses {
+			w.sleep(pause)
+			w.locked(func() { // so that each poll needs a new connection
+				for _, h := range set {
+					for _, c := range h.process.conns {
+						c.abort()
+						c.peer.abort()
+					}
 				}
-			}
-		})
+			})
+		}
 		for range 40 {
 			status := w.statusAfter(300 * time.Millisecond)
 			w.assert(status.Health != driftproof.Down && status.Term == before.Term, "in term %d, the status is %v: %q", status.Term, status.Health, status.Reasons)
