@@ -24,6 +24,9 @@ Two things went wrong. A CPU profile's goroutine stays in a system call, and sto
 count before it enters the other: 6 of 117 seeds, all of them writing certificates, skipped ahead by an hour. After a system call the scheduler now reads
 every goroutine's state, and 498 seeds of 498 passed.
 
+That check follows only a call that the scheduler has seen under way. One story, run by hand on a busy machine with no `GOMAXPROCS=1`, skipped 84 s at its start, as it would if the end of a write had
+been missed. We could not repeat that in 24 million writes, so the cause is inferred from the runtime's source. Time now stands still by a flag of its own while the story is written.
+
 The product's own randomness is not passed in. The order of goroutines, maps and `select` is free anyway, so it would not make a seed replay.
 The price is that a failure may not come back, so each prints its whole story. `internal/testing/sim` stayed for that reason, until [the search was widened](wider-search.md).
 

@@ -24,6 +24,8 @@ type scheduler struct {
 	queue   events
 	added   uint64
 	stopped atomic.Bool
+	// printing says that a line of the story is being written. The runtime's counts can miss the end of that system call.
+	printing atomic.Bool
 }
 
 type event struct {
@@ -108,7 +110,7 @@ func (s *scheduler) run() {
 		runtime.Gosched()
 		metrics.Read(busy)
 		runnable, inCalls := busy[0].Value.Uint64() > 0, busy[1].Value.Uint64() > 0
-		if returning = inCalls || returning && (runnable || anyBusy()); runnable || returning || s.stopped.Load() {
+		if returning = inCalls || returning && (runnable || anyBusy()); runnable || returning || s.printing.Load() || s.stopped.Load() {
 			continue
 		}
 		s.mu.Lock()

@@ -257,6 +257,8 @@ func (w *world) Write(line []byte) (int, error) {
 	w.story.Lock()
 	defer w.story.Unlock()
 	if w.story.failure == nil {
+		w.printing.Store(true)
+		defer w.printing.Store(false)
 		fmt.Fprintf(w.story.out, "%9.4f %s", w.now().Seconds(), line)
 	}
 	return len(line), nil
