@@ -292,3 +292,10 @@ No second reader has checked these.
 
 `TestServerWithNoMajorityTrustsOnlyItsOutageKeys` had demanded that a removed server show its metrics to a revoked key, which was [a fault](bugs/removed-server-shows-its-status-to-a-revoked-key.md).
 It now demands a refusal, and the metrics for the oldest admin key. The trial of that fault now pauses the server, since the case of a stopped one is fixed.
+
+## A reset of new connections
+
+`TestASetDoesNotCountAsStoppedWhenNewConnectionsAreReset` failed once in ten runs, just after it was written. Its first reset is there to take the idle connections away, but came at a fixed time, at which it
+could strike a handshake too. By the time of the failure, both [tries of one status](bugs/one-reset-makes-the-status-say-down.md) were then reset, after which "does not answer" is the intended verdict.
+The first reset now waits for the gap between two statuses. **That is weaker,** in that no status meets two resets of new connections. The older test, whose one reset comes at a fixed time, is unchanged. No second reader has checked this.
+It still fails in 12 of 12 runs without the fix, and passed 600 of 600 with it.

@@ -328,15 +328,26 @@ func TestTheStatusNamesALinkThatNoMoveOfTheLeadCanMend(t *testing.T) {
 	})
 }
 
-func TestASetDoesNotCountAsStoppedOnceItsRoundTripGrows(t *testing.T) { tellOfResets(t, 2*time.Second) }
-
-// The second reset strikes the connections that the first has made necessary, before they have carried an answer.
-func TestASetDoesNotCountAsStoppedWhenNewConnectionsAreReset(t *testing.T) {
-	tellOfResets(t, 2*time.Second, 750*time.Millisecond)
+func TestASetDoesNotCountAsStoppedOnceItsRoundTripGrows(t *testing.T) {
+	tellOfResets(t, func(_ *world, reset func()) { reset() })
 }
 
-// tellOfResets moves a set far away, and resets all its connections after each pause.
-func tellOfResets(t *testing.T, pauses ...time.Duration) {
+// The first reset comes between two statuses, so that the next one needs new connections. The second strikes those before their answers.
+func TestASetDoesNotCountAsStoppedWhenNewConnectionsAreReset(t *testing.T) {
+	tellOfResets(t, func(w *world, reset func()) {
+		w.within("the next status", func() {
+			for last := w.statusAfter(0).ServiceTime; w.statusAfter(0).ServiceTime == last; {
+				w.sleep(time.Millisecond)
+			}
+			reset()
+			w.sleep(750 * time.Millisecond)
+			reset()
+		})
+	})
+}
+
+// tellOfResets moves a set far away, and then lets strike reset all its connections.
+func tellOfResets(t *testing.T, strike func(w *world, reset func())) {
 	tellOfLinks(t, func(w *world, d dice) {
 		set, before := w.withASet(d), w.statusAfter(time.Second)
 		w.locked(func() {
@@ -347,8 +358,8 @@ func tellOfResets(t *testing.T, pauses ...time.Duration) {
 				}
 			}
 		})
-		for _, pause := range pauses {
-			w.sleep(pause)
+		w.sleep(2 * time.Second)
+		strike(w, func() {
 			w.locked(func() { // so that each poll needs a new connection
 				for _, h := range set {
 					for _, c := range h.process.conns {
@@ -357,7 +368,7 @@ func tellOfResets(t *testing.T, pauses ...time.Duration) {
 					}
 				}
 			})
-		}
+		})
 		for range 40 {
 			status := w.statusAfter(300 * time.Millisecond)
 			w.assert(status.Health != driftproof.Down && status.Term == before.Term, "in term %d, the status is %v: %q", status.Term, status.Health, status.Reasons)
