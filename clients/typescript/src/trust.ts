@@ -31,6 +31,9 @@ let latest: { ca: string | undefined; context: SecureContext } | undefined;
 
 /** Parses the CAs only when they have changed, since a system's take tens of milliseconds. */
 export function contextTrusting(ca: string | undefined): SecureContext {
-  if (!latest || latest.ca !== ca) latest = { ca, context: createSecureContext({ ca, minVersion: "TLSv1.3" }) };
+  if (!latest || latest.ca !== ca) {
+    // A CA is trusted even if it is no root.
+    latest = { ca, context: createSecureContext({ ca, minVersion: "TLSv1.3", allowPartialTrustChain: true }) };
+  }
   return latest.context;
 }

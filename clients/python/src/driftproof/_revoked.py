@@ -33,6 +33,7 @@ def holder_of(certificate: dict[str, Any]) -> str:
 @functools.lru_cache(maxsize=2)
 def _context_trusting(ca: bytes | None) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # like gRPC, trust a CA that is no root
     if blocks := re.findall(rb"-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----", ca or b""):
         context.load_verify_locations(cadata=b"\n".join(blocks).decode())
     else:
