@@ -1,6 +1,8 @@
 package conformance
 
 import (
+	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/driftprooftest"
@@ -44,6 +46,58 @@ func aHungDoorThatHasOnlyTheAppendsIsLeft(w *world) {
 	began := time.Now()
 	d.append("dock", "", "b").succeeds()
 	w.equal("it was quicker than a keepalive", time.Since(began) < 9*time.Second, true)
+}
+
+// A roundRobin balancer leads to one door. Once that has a hung peer, it gives its connections to each in turn.
+type roundRobin struct {
+	addr    string
+	hasPeer atomic.Bool
+	turns   atomic.Int64 // the odd ones are the peer's
+}
+
+func (w *world) roundRobin() *roundRobin {
+	hung, _ := listenToBoth(w.T)
+	l, _ := listenToBoth(w.T)
+	b, door := &roundRobin{addr: l.Addr().String()}, w.cluster.Servers()[0]
+	w.serve(l, func(conn net.Conn) {
+		if b.hasPeer.Load() && b.turns.Add(1)%2 == 1 {
+			relayTo(conn, hung.Addr().String())
+		} else {
+			relayTo(conn, door)
+		}
+	})
+	return b
+}
+
+// After a revocation, a Python client makes a handshake of its own before each connection.
+func aHungHandshakeForEventsIsOutrun(w *world) {
+	for _, shard := range []string{"before", "after"} {
+		if shard == "after" {
+			w.revokeAStranger()
+		}
+		b := w.roundRobin()
+		d := w.driver(longLease, "DRIFTPROOF_ADDR="+b.addr)
+		d.acquire(shard)
+		b.hasPeer.Store(true)
+		began := time.Now()
+		d.append(shard, "", "a").succeeds()
+		w.equal("it was quicker than the limit on a handshake", time.Since(began) < 19*time.Second, true)
+		w.equal("the events", w.text(shard), "[a]")
+	}
+}
+
+func aBalancerThatAlternatesWithAHungDoorCostsNoLease(w *world) {
+	w.revokeAStranger()
+	b := w.roundRobin()
+	path := newNetwork(w.T, []string{b.addr})
+	d := w.driver(longLease, "DRIFTPROOF_ADDR="+path.addrs[0])
+	d.acquire("dock")
+	b.hasPeer.Store(true)
+	began := time.Now()
+	path.reset()
+	d.acquire("yard")
+	w.equal("it was quicker than the limit on a handshake", time.Since(began) < 19*time.Second, true)
+	d.append("dock", "", "a").succeeds()
 }
 
 func aReplacedClusterIsNoticedWithOneAddressGone(w *world) {

@@ -17,6 +17,7 @@ import { names } from "./names.js";
 import { holderOf, type Revoked } from "./revoked.js";
 import type { Settings } from "./settings.js";
 import { contextTrusting } from "./trust.js";
+import { within } from "./waiting.js";
 
 export type Service = Client<typeof Driftproof>;
 
@@ -26,6 +27,7 @@ const RECEIVE_WINDOW = 8 << 20;
 const QUIET_MS = 5000;
 const HANDSHAKE_LIMIT_MS = 20_000;
 const IDLE_MS = 60_000;
+const SPARE_GAP_GROWTH = 1.5;
 
 /**
  * One HTTP/2 connection to a door. It is made on the first call, and again after it fails or falls silent. Node puts
@@ -36,11 +38,14 @@ export class Connection {
   readonly service: Service;
   readonly #options: SecureClientSessionOptions;
   readonly #revoked: Revoked;
+  readonly #spareGapMs: () => number;
   /** Those that a door is closing stay until their calls end. */
   readonly #links = new Set<Link>();
   #current: Link | undefined;
 
-  constructor(addr: string, settings: Settings, lookup = names.lookup) {
+  /** If `spareGapMs` is not 0, it is how long a handshake may last before a spare link races it. */
+  constructor(addr: string, settings: Settings, lookup = names.lookup, spareGapMs = () => 0) {
+    this.#spareGapMs = spareGapMs;
     this.authority = new URL(`${settings.tls ? "https" : "http"}://${addr}`).origin;
     this.#revoked = settings.revoked;
     this.#options = {
@@ -62,11 +67,36 @@ export class Connection {
     options: ClientSessionRequestOptions,
   ): Promise<ClientHttp2Stream> {
     if (!this.#current?.usable) {
-      const link = new Link(this.authority, this.#options, this.#revoked, () => this.#links.delete(link));
-      this.#links.add(link);
-      this.#current = link;
+      this.#current = this.#dial();
+      const gapMs = this.#spareGapMs();
+      if (gapMs > 0) this.#race(this.#current, gapMs).catch(() => {}); // without a spare, the first link goes on
     }
     return this.#current.request({ ...headers, ":method": method, ":path": path }, options);
+  }
+
+  #dial(): Link {
+    const link = new Link(this.authority, this.#options, this.#revoked, () => this.#links.delete(link));
+    this.#links.add(link);
+    return link;
+  }
+
+  /**
+   * A load balancer may have given the link to a hung door. So while its handshake lasts, one spare after another is
+   * dialled. If a spare is quicker, the calls on the first link fail, and are sent again on the spare.
+   */
+  async #race(first: Link, firstGapMs: number): Promise<void> {
+    let spare: Link | undefined;
+    for (let gapMs = firstGapMs; ; gapMs *= SPARE_GAP_GROWTH) {
+      await within(gapMs, Promise.race([first.greeting, first.closed, spare?.greeting ?? first.closed]));
+      const waiting = first.usable && !first.greeted;
+      if (waiting && spare?.greeted) {
+        this.#current = spare;
+        return first.destroy();
+      }
+      spare?.destroy();
+      if (!waiting) return;
+      spare = this.#dial();
+    }
   }
 
   /** Connect asks for this. A link counts its own bytes. */
@@ -92,6 +122,10 @@ export class Connection {
  * life. That is why Connect's own session manager is not used: it removes its listeners while errors can still come.
  */
 class Link {
+  /** Whether the door has sent its settings, which ends the handshake. */
+  greeted = false;
+  readonly greeting: Promise<void>;
+  readonly closed: Promise<void>;
   readonly #session: ClientHttp2Session;
   readonly #connected: Promise<void>;
   #socket: Socket | undefined;
@@ -124,6 +158,14 @@ class Link {
       session.on("error", reject); // once it is connected, each call learns of an error from its stream
       session.once("close", () => reject(new Error("the connection was closed")));
     });
+    this.#connected.catch(() => {}); // a spare has no call that would hear of it
+    this.greeting = new Promise((resolve) => {
+      session.once("remoteSettings", () => {
+        this.greeted = true;
+        resolve();
+      });
+    });
+    this.closed = new Promise((resolve) => session.once("close", resolve));
     session.on("goaway", () => {
       if (this.#streams === 0) this.destroy();
     });
@@ -132,6 +174,7 @@ class Link {
       clearTimeout(this.#watchdog);
       onClose();
     });
+    this.#count(0);
   }
 
   #watchForSilence(): void {

@@ -19,6 +19,8 @@ const DOOR_HEADER = "driftproof-door";
 const FULL_HEADER = "driftproof-full";
 const LEAVE_HEADER = "driftproof-leave-ms";
 const LEADER_LATE_HEADER = "driftproof-leader-late";
+const LEAST_SPARE_GAP_MS = 1000;
+const MOST_SPARE_GAP_MS = 4000;
 
 /** Each kind of traffic has a connection of its own, so that renewals never wait behind events. */
 type Traffic = "sessions" | "appends" | "reads";
@@ -51,6 +53,9 @@ export class Door {
   /** Which door has last answered on each connection. */
   readonly #reached = new Map<Connection | undefined, unknown>();
   readonly #left = sharedController();
+  readonly #openedAt = performance.now();
+  /** Is 0 until it has answered. */
+  #spareGapMs = 0;
   #outlasting = 0;
   #sharedUntil: number;
 
@@ -74,8 +79,9 @@ export class Door {
   #connection(traffic: Traffic): Connection {
     this.left.throwIfAborted();
     if (traffic === "sessions" && performance.now() < this.#sharedUntil) return this.#connection("appends");
+    const spareGapMs = () => (traffic === "sessions" || this.#directory.namesANode(this.addr) ? 0 : this.#spareGapMs);
     const connection =
-      this.#connections.get(traffic) ?? new Connection(this.addr, this.#directory.settings, this.#lookup);
+      this.#connections.get(traffic) ?? new Connection(this.addr, this.#directory.settings, this.#lookup, spareGapMs);
     this.#connections.set(traffic, connection);
     return connection;
   }
@@ -120,6 +126,8 @@ export class Door {
 
   #heard(leaveWithinMs: unknown): void {
     this.answers++;
+    // Where the first handshake was slow, the next may be too.
+    this.#spareGapMs ||= Math.min(LEAST_SPARE_GAP_MS + 2 * (performance.now() - this.#openedAt), MOST_SPARE_GAP_MS);
     this.leaveWithinMs = Number(leaveWithinMs) || 0;
     this.#directory.noteOwn(this.addr);
   }

@@ -22,6 +22,8 @@ const LONGEST_LEADER_PAUSE_MS = 4000;
 const WARN_AFTER_MS = 5000;
 // Within the limit on a handshake, TCP repeats its first packet at least this often.
 const LONGEST_SYN_GAP_MS = 4000;
+// An address that names no node is dialled as often as so many doors would be.
+const DOORS_BEHIND = 3;
 // After a move, clients spread their further handshakes over this time.
 const LEISURE_MS = 5000;
 // For so long, a cross-check that failed doubles the time for the next.
@@ -352,8 +354,9 @@ export class Watch {
       const addrs = this.#ranking.round(leaving.addr, hurried(), first && stay.health === "leaderless");
       // Its own address may be a load balancer's, or its node may have restarted.
       if (stay.lost || addrs.length === 0) addrs.push(leaving.addr);
+      const doors = Math.max(addrs.length, addrs.every((addr) => this.#directory.namesANode(addr)) ? 1 : DOORS_BEHIND);
       // Service time runs again as soon as an outage ends, so a round must then fit into half a lease.
-      const paceMs = () => (hurried() ? Math.max(leaseMs / 2 / addrs.length, FIRST_BACKOFF_MS) : LONGEST_BACKOFF_MS);
+      const paceMs = () => (hurried() ? Math.max(leaseMs / 2 / doors, FIRST_BACKOFF_MS) : LONGEST_BACKOFF_MS);
       for (const addr of addrs) {
         if (underWay(addr)) continue;
         const dialledAt = await this.#backoff.wait(paceMs, signal);

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import enum
 import math
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import Any
 
 import grpc
@@ -14,6 +14,7 @@ from google.protobuf.unknown_fields import UnknownFieldSet
 
 from ._directory import Directory
 from ._errors import DriftproofError, InvalidError, WrongClusterError, exception_for
+from ._revoked import Look
 from ._tasks import Tasks, now
 from .v1 import driftproof_pb2 as pb
 
@@ -22,6 +23,7 @@ _HEALTH_CHECK, _SERVING = "/grpc.health.v1.Health/Check", b"\x08\x01"
 _DOOR_HEADER = "driftproof-door"
 # Field 2047, which no message has, with 9 KiB. That fills at least one packet, even where frames are jumbo.
 _WIDE_PROBE = b"\xfa\x7f\x80\x48" + bytes(9 << 10)
+_LEAST_SPARE_GAP, _MOST_SPARE_GAP, _SPARE_GAP_GROWTH = 1.0, 4.0, 1.5
 _OPTIONS = [
     ("grpc.use_local_subchannel_pool", 1),  # or the two channels of a door would share one connection
     ("grpc.enable_http_proxy", 0),
@@ -74,52 +76,144 @@ def _refusal(error: Any) -> DriftproofError | PostponedError | None:
     return None if code == "UNAVAILABLE" else DriftproofError(f"{code}: {error.details()}")
 
 
+def _connects(channel: Any) -> bool:
+    """Whether a call would have to make a connection."""
+    return not channel or channel.get_state() == grpc.ChannelConnectivity.IDLE
+
+
 class Door:
     """A door has two connections, so that renewals never wait behind events. Each is made at its first call."""
 
-    def __init__(self, addr: str, directory: Directory, closing: Tasks, standby: bool) -> None:
+    def __init__(
+        self,
+        addr: str,
+        directory: Directory,
+        closing: Tasks,
+        standby: bool,
+        expecting: Callable[["Door"], contextlib.AbstractContextManager[None]],
+    ) -> None:
         self.addr, self.obstacle = addr, "it has not answered"
         self.answers = 0
         self.leave_within = 0.0  # seconds, if its latest answer asked its clients to go elsewhere
         self._leader_is_late = False
         self.full_for = ""  # "standbys" or "all", if its latest answer said that it has no room for them
         self.left = asyncio.Event()
-        self._directory, self._closing = directory, closing
+        self._directory, self._closing, self._expecting = directory, closing, expecting
         self._calls: dict[Any, bool] = {}  # those under way, and whether each may finish after the door is left
         self._channels: dict[bool, Any] = {}  # by whether it is for events
         self._reached: dict[Any, str] = {}  # which door has last answered on each channel
         self._shared_until = math.inf if standby else -math.inf
         self._holder: str | Exception = ""  # of its certificate, or why that could not be seen
         self._looking: asyncio.Task[None] | None = None  # at its certificate
+        self._look = Look(directory.revoked, addr)
+        self._opened_at, self._spare_gap = now(), 0.0  # the gap is known once it has answered
+        self._racing: asyncio.Task[bool] | None = None  # to make the connection for events
+        self._outrun: list[Any] = []  # channels that a spare has replaced, on which older calls may still finish
+
+    def race_with(self, rival: "Door") -> None:
+        """Share the look at the certificate with an earlier dial of this address, if that is still under way."""
+        if not rival.answers and not rival.left.is_set():
+            self._look = rival._look
 
     def separate_after(self, seconds: float) -> None:
         """A standby has one connection, which carries all calls until then."""
         self._shared_until = min(self._shared_until, now() + seconds)
 
     async def _channel(self, bulk: bool) -> Any:
-        directory, bulk = self._directory, bulk or now() < self._shared_until
-        if directory.revoked.holders:
+        bulk = bulk or now() < self._shared_until
+        if bulk and self._spare_gap and not self._directory.names_a_node(self.addr):
+            self._check_open()
+            if (not self._racing or self._racing.done()) and _connects(self._channels.get(True)):
+                self._racing = self._closing.start(self._race())
+            if (racing := self._racing) and not racing.done():
+                with self._expecting(self):
+                    await asyncio.wait([racing])
+                    self._check_open()
+                    if not racing.result():
+                        raise NoAnswerError(self.obstacle)
+        return await self._checked_channel(bulk)
+
+    async def _checked_channel(self, bulk: bool) -> Any:
+        if self._directory.revoked.holders:
             await self._check_certificate(self._channels.get(bulk))
-        target = "" if bulk in self._channels else await directory.names.target(self.addr)
+        target = "" if bulk in self._channels else await self._directory.names.target(self.addr)
         self._check_open()
         if bulk not in self._channels:
-            options = [*_OPTIONS, ("grpc.default_authority", self.addr)]  # which the certificate must name
-            self._channels[bulk] = (
-                grpc.aio.secure_channel(target, grpc.ssl_channel_credentials(directory.read_ca()), options)
-                if directory.access.tls
-                else grpc.aio.insecure_channel(target, options)
-            )
+            self._channels[bulk] = self._new_channel(target)
         return self._channels[bulk]
+
+    def _new_channel(self, target: str) -> Any:
+        options = [*_OPTIONS, ("grpc.default_authority", self.addr)]  # which the certificate must name
+        if not self._directory.access.tls:
+            return grpc.aio.insecure_channel(target, options)
+        return grpc.aio.secure_channel(target, grpc.ssl_channel_credentials(self._directory.read_ca()), options)
+
+    async def _race(self) -> bool:
+        """Make the connection for events, and return False if its certificate stands in the way.
+
+        A load balancer may give it to a hung door. So while its handshake lasts, one spare after another is dialled.
+        """
+        ended, dials = asyncio.get_running_loop().create_future(), Tasks()
+
+        def end(admitted: bool) -> None:
+            if not ended.done():
+                ended.set_result(admitted)
+
+        async def first() -> None:
+            try:
+                await self._connect(await self._checked_channel(bulk=True))
+                end(True)
+            except NoAnswerError:
+                pass
+            finally:
+                end(False)
+
+        async def spare() -> None:
+            if revoked := self._directory.revoked.holders:
+                holder = await self._look.holder()
+                if isinstance(holder, Exception) or holder in revoked:
+                    return
+            channel = self._new_channel(await self._directory.names.target(self.addr))
+            try:
+                await self._connect(channel)
+                ready = channel.get_state() == grpc.ChannelConnectivity.READY
+                if ready and not ended.done() and not self.left.is_set():
+                    if outrun := self._channels.get(True):
+                        self._outrun.append(outrun)
+                        self._reached.pop(outrun, None)
+                    self._channels[True] = channel
+                    end(True)
+            finally:
+                if channel is not self._channels.get(True):
+                    await channel.close()
+
+        gap, latest = self._spare_gap, None
+        try:
+            dials.start(first())
+            while not (await asyncio.wait([ended], timeout=gap))[0]:
+                if latest:
+                    latest.cancel()
+                gap, latest = gap * _SPARE_GAP_GROWTH, dials.start(spare())
+            return bool(ended.result())
+        finally:
+            dials.cancel()
+            await dials.wait()
+
+    async def _connect(self, channel: Any) -> None:
+        with contextlib.suppress(grpc.aio.AioRpcError):  # the next call says why
+            await channel.unary_unary(_HEALTH_CHECK)(b"", metadata=self._directory.metadata)
 
     async def _check_certificate(self, channel: Any) -> None:
         """Look at the certificate before gRPC makes a connection. A call on one that is open does not wait for that."""
 
         async def look() -> None:
-            self._holder = await self._directory.revoked.holder_at(self.addr)
+            self._holder = await self._look.holder()
 
         self._check_open()
-        connects = not channel or channel.get_state() == grpc.ChannelConnectivity.IDLE
+        connects = _connects(channel)
         if not self._looking or (connects and self._looking.done()):
+            if self._looking:
+                self._look = Look(self._directory.revoked, self.addr)
             self._looking = self._closing.start(look())
         if connects:
             await asyncio.wait([self._looking])
@@ -144,6 +238,8 @@ class Door:
         finally:
             self._forget(call)
         self.answers += 1
+        # Where the first handshake was slow, the next may be too.
+        self._spare_gap = self._spare_gap or min(_LEAST_SPARE_GAP + 2 * (now() - self._opened_at), _MOST_SPARE_GAP)
         self._reached[channel] = headers.get(_DOOR_HEADER, "")
         self.leave_within = int(headers.get("driftproof-leave-ms", 0)) / 1000
         self._leader_is_late = "driftproof-leader-late" in headers
@@ -236,8 +332,8 @@ class Door:
     def leave(self) -> None:
         if not self.left.is_set():
             self.left.set()
-            if self._looking:
-                self._looking.cancel()
+            for task in filter(None, (self._looking, self._racing)):
+                task.cancel()
             for call, outlasts in self._calls.items():
                 if not outlasts:
                     call.cancel()
@@ -245,7 +341,7 @@ class Door:
 
     def _close_if_done(self) -> None:
         if self.left.is_set() and not self._calls:
-            for channel in self._channels.values():
+            for channel in (*self._channels.values(), *self._outrun):
                 self._closing.start(channel.close())
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import hashlib
+import math
 import random
 import re
 import ssl
@@ -11,7 +12,7 @@ from collections.abc import AsyncIterator, Callable, Collection
 from typing import Any
 
 from ._names import Names
-from ._tasks import Tasks
+from ._tasks import Tasks, now
 
 # A new client asks its addresses until most have answered, or _MOST_ANSWERS, since some may be revoked nodes.
 _MOST_ANSWERS, _ASK_GAP, _ASK_LIMIT = 3, 0.1, 2.0
@@ -116,3 +117,30 @@ class Revoked:
                     await asking.wait()
         finally:
             asking.cancel()
+
+
+class Look:
+    """What the first handshake to end has shown of an address. Dials that race each other share one.
+
+    A load balancer may give any handshake to a hung door, so a dial that needed two of its own would mostly fail.
+    """
+
+    def __init__(self, revoked: Revoked, addr: str) -> None:
+        self._revoked, self._addr = revoked, addr
+        self._seen: asyncio.Future[str | Exception] | None = None
+        self._serves_until = -math.inf
+
+    async def holder(self) -> str | Exception:
+        if not self._seen or (self._seen.done() and now() >= self._serves_until):
+            self._seen = asyncio.get_running_loop().create_future()
+        if not (seen := self._seen).done():
+            own = asyncio.create_task(self._revoked.holder_at(self._addr))
+            try:
+                await asyncio.wait([own, seen], return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                own.cancel()
+            if not seen.done():
+                seen.set_result(own.result())
+                if isinstance(seen.result(), str):  # the connection that it admits may take as long to be made
+                    self._serves_until = now() + _HANDSHAKE_LIMIT
+        return seen.result()

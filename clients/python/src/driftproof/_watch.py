@@ -29,6 +29,7 @@ _HANDSHAKE_LIMIT = 10.0
 _LONGEST_ROUND_PAUSE, _LONGEST_LEADER_PAUSE = 1.0, 4.0
 _WARN_AFTER = 5.0
 _LONGEST_SYN_GAP = 4.0  # within the limit on a handshake, TCP repeats its first packet at least this often
+_DOORS_BEHIND = 3  # an address that names no node is dialled as often as so many doors would be
 _LEISURE = 5.0  # after a move, clients spread their further handshakes over this time
 _CROSS_CHECK_MEMORY = 600.0  # for so long, one that failed doubles the time for the next
 
@@ -58,7 +59,7 @@ class Watch:
         self._stuck: set[str] = set()
 
     def open(self, addr: str, standby: bool = False) -> Door:
-        return Door(addr, self._directory, self._closing, standby)
+        return Door(addr, self._directory, self._closing, standby, self.expecting)
 
     def adopt(self, door: Door) -> None:
         old, self._door = self._door, door
@@ -277,7 +278,8 @@ class Watch:
 
         def pace() -> float:
             """Service time runs again as soon as an outage ends, so a round must then fit into half a lease."""
-            return max(self._lease / 2 / len(addrs), FIRST_BACKOFF) if hurried() else LONGEST_BACKOFF
+            doors = len(addrs) if all(map(self._directory.names_a_node, addrs)) else max(len(addrs), _DOORS_BEHIND)
+            return max(self._lease / 2 / doors, FIRST_BACKOFF) if hurried() else LONGEST_BACKOFF
 
         def under_way(door: Door, since: float) -> bool:
             keeps_pace = self._lease / 2 >= min(_LONGEST_SYN_GAP, now() - since)
@@ -295,7 +297,10 @@ class Watch:
                 for addr in addrs:
                     if addr not in latest or not under_way(*latest[addr]):
                         dialled_at = await self._backoff.wait(pace)
-                        latest[addr] = self.open(addr), dialled_at
+                        door = self.open(addr)
+                        if addr in latest and not self._directory.names_a_node(addr):
+                            door.race_with(latest[addr][0])
+                        latest[addr] = door, dialled_at
                         attempts.start(self._attempt(leaving, *latest[addr]))
                 await asyncio.sleep(random.uniform(pause / 2, pause))
                 pause = min(2 * pause, _LONGEST_ROUND_PAUSE, self._lease / 6)

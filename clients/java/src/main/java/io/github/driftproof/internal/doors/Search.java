@@ -25,6 +25,9 @@ final class Search {
   /** Within the limit on a handshake, TCP repeats its first packet at least this often. */
   private static final double LONGEST_SYN_GAP = 4;
 
+  /** An address that names no node is dialled as often as so many doors would be. */
+  private static final int DOORS_BEHIND = 3;
+
   private record Attempt(Door door, double began) {}
 
   private final Watch watch;
@@ -67,7 +70,8 @@ final class Search {
       // It may be a load balancer's address, or its node may have restarted.
       round.add(own);
     }
-    roundSize = round.size();
+    boolean onlyNodes = round.stream().allMatch(watch.network.directory()::namesANode);
+    roundSize = Math.max(round.size(), onlyNodes ? 1 : DOORS_BEHIND);
     next();
   }
 

@@ -28,6 +28,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
@@ -45,6 +47,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** A name's next address is tried after this long. */
   private static final int NEXT_ADDRESS_MS = 1500;
 
+  private static final double SPARE_GAP_GROWTH = 1.5;
+  private static final String OUTRUN = "another connection was quicker";
+
   private final Loop loop;
   private final String addr;
   private final double dialledAt = Loop.now();
@@ -58,6 +63,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int streams;
   private String failure;
   private volatile String reached;
+  private Connection spare;
+  private Runnable onGreeting = this::dropSpare;
 
   private final Revoked revoked;
   private volatile String holder = "";
@@ -121,6 +128,37 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Says which door has answered on it, or returns null if none has. Any thread may call this. */
   String reached() {
     return reached;
+  }
+
+  /**
+   * Dials one spare after another while the handshake lasts, since a load balancer may have given
+   * this connection to a hung door. If a spare is quicker, it takes this one's place, and the calls
+   * on this one fail.
+   */
+  void race(double gap, Supplier<Connection> dialSpare, Consumer<Connection> replace) {
+    Runnable next =
+        () -> {
+          if (greeted || failure != null) {
+            return;
+          }
+          dropSpare();
+          spare = dialSpare.get();
+          spare.onGreeting =
+              () -> {
+                replace.accept(spare);
+                spare = null;
+                close(OUTRUN);
+              };
+          race(gap * SPARE_GAP_GROWTH, dialSpare, replace);
+        };
+    loop.thread().schedule(next, (long) (gap * 1e3), TimeUnit.MILLISECONDS);
+  }
+
+  private void dropSpare() {
+    if (spare != null) {
+      spare.close(OUTRUN);
+      spare = null;
+    }
   }
 
   private void connect(List<InetAddress> ips, SSLEngine engine) {
@@ -255,6 +293,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void close(String why) {
     if (failure == null) {
       failure = why;
+      dropSpare();
       handshakeLimit.cancel(false);
       waiting.forEach(exchange -> exchange.end(why));
       waiting.clear();
@@ -269,6 +308,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object frame) {
     if (frame instanceof Http2SettingsFrame) {
+      if (!greeted && failure == null) {
+        onGreeting.run();
+      }
       greeted = true;
       handshakeLimit.cancel(false);
     } else if (frame instanceof Http2GoAwayFrame) {

@@ -39,6 +39,8 @@ public final class Door {
   private static final String LEFT = "the client has left the door";
   private static final String HEALTH_CHECK = "/grpc.health.v1.Health/Check";
   private static final byte[] SERVING = {8, 1};
+  private static final double LEAST_SPARE_GAP = 1;
+  private static final double MOST_SPARE_GAP = 4;
 
   /** No message has this field. Its size fills at least one packet, even where frames are jumbo. */
   private static final MessageLite WIDE_PROBE =
@@ -58,6 +60,11 @@ public final class Door {
 
   /** These are keyed by whether they carry events. Only the loop's thread changes them. */
   private final Map<Boolean, Connection> connections = new ConcurrentHashMap<>();
+
+  private final double openedAt = Loop.now();
+
+  /** How long a handshake may last before a spare races it. It is 0 until the door has answered. */
+  private double spareGap;
 
   private double sharedUntil;
   private boolean left;
@@ -208,11 +215,20 @@ public final class Door {
     }
   }
 
-  private Connection connection(boolean bulk) {
-    return connections.compute(
-        bulk,
-        (unused, last) ->
-            last == null || last.isSpent() ? Connection.dial(network, addr, finder.get()) : last);
+  private Connection connection(boolean bulk, double gap) {
+    Connection connection = connections.get(bulk);
+    if (connection == null || connection.isSpent()) {
+      connection = dial();
+      connections.put(bulk, connection);
+      if (gap > 0) {
+        connection.race(gap, this::dial, spare -> connections.put(bulk, spare));
+      }
+    }
+    return connection;
+  }
+
+  private Connection dial() {
+    return Connection.dial(network, addr, finder.get());
   }
 
   private Http2Headers headersFor(String path) {
@@ -294,7 +310,8 @@ public final class Door {
               message -> loop.post(() -> scope.run(() -> replied(message))),
               (headers, why) -> loop.post(() -> scope.finish(() -> ended(headers, why))));
       boolean lane = bulk || Loop.now() < sharedUntil;
-      loop.io(left ? () -> exchange.end(LEFT) : () -> connection(lane).open(exchange));
+      double gap = lane && !directory.namesANode(addr) ? spareGap : 0;
+      loop.io(left ? () -> exchange.end(LEFT) : () -> connection(lane, gap).open(exchange));
       calls.put(exchange, outlasts);
       scope.onCancel(
           () -> {
@@ -314,7 +331,10 @@ public final class Door {
     }
 
     private void replied(byte[] message) {
-      answers++;
+      if (answers++ == 0) {
+        // Where the first handshake was slow, the next may be too.
+        spareGap = Math.min(LEAST_SPARE_GAP + 2 * (Loop.now() - openedAt), MOST_SPARE_GAP);
+      }
       if (streams) {
         answered.accept(message);
       } else {

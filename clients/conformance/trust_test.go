@@ -1,0 +1,48 @@
+package conformance
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// revokeAStranger revokes a certificate that no node uses, and waits until the door tells its clients.
+func (w *world) revokeAStranger() {
+	w.revokedNode(0, false)
+	w.await("the door knows of the revocation", func() bool {
+		conn, err := tls.Dial("tcp", w.cluster.Servers()[0], w.cluster.Config().TLS)
+		w.must(err)
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "GET /revoked HTTP/1.0\r\n\r\n")
+		answer, _ := io.ReadAll(conn)
+		return strings.Contains(string(answer), "/"+w.client.Cluster())
+	})
+}
+
+// The client's file has the cluster's CA as another has issued it, and not that other.
+func aCAThatIsNoRootIsTrusted(w *world) {
+	text, err := os.ReadFile(w.cluster.CAFile())
+	w.must(err)
+	block, _ := pem.Decode(text)
+	ca, err := x509.ParseCertificate(block.Bytes)
+	w.must(err)
+	_, rootKey, err := ed25519.GenerateKey(rand.Reader)
+	w.must(err)
+	ca.SignatureAlgorithm = x509.PureEd25519
+	block.Bytes, err = x509.CreateCertificate(rand.Reader, ca, &x509.Certificate{Subject: pkix.Name{CommonName: "root"}}, ca.PublicKey, rootKey)
+	w.must(err)
+	file := filepath.Join(w.TempDir(), "issuing.pem")
+	w.must(os.WriteFile(file, pem.EncodeToMemory(block), 0o600))
+
+	w.revokeAStranger()
+	d := w.driver(longLease, "DRIFTPROOF_CA="+file)
+	d.acquire("dock")
+	d.append("dock", "", "a").succeeds()
+}
