@@ -121,6 +121,8 @@ var rules = []struct {
 	{"AStrangerBehindABalancerEndsNoLease", single, aStrangerBehindABalancerEndsNoLease},
 	{"AHungDoorBehindABalancerIsPassedOver", single, aHungDoorBehindABalancerIsPassedOver},
 	{"AHungDoorThatHasOnlyTheAppendsIsLeft", driftprooftest.Options{}, aHungDoorThatHasOnlyTheAppendsIsLeft},
+	{"AHungHandshakeForEventsIsOutrun", driftprooftest.Options{Servers: 1, Secure: true}, aHungHandshakeForEventsIsOutrun},
+	{"ABalancerThatAlternatesWithAHungDoorCostsNoLease", driftprooftest.Options{Servers: 1, Secure: true}, aBalancerThatAlternatesWithAHungDoorCostsNoLease},
 	{"AReplacedClusterIsNoticedWithOneAddressGone", driftprooftest.Options{}, aReplacedClusterIsNoticedWithOneAddressGone},
 	{"ASlowDoorIsLeft", single, aSlowDoorIsLeft},
 	{"ASlowLinkCarriesEverythingOnce", single, aSlowLinkCarriesEverythingOnce},
@@ -128,6 +130,7 @@ var rules = []struct {
 	{"ReconnectingIsPaced", driftprooftest.Options{}, reconnectingIsPaced},
 	{"AnotherClusterIsNeverUsed", driftprooftest.Options{}, anotherClusterIsNeverUsed},
 	{"KeysAreSentOverTLS", driftprooftest.Options{Servers: 1, Secure: true}, keysAreSentOverTLS},
+	{"ACAThatIsNoRootIsTrusted", driftprooftest.Options{Servers: 1, Secure: true}, aCAThatIsNoRootIsTrusted},
 	{"ARevokedNodeGetsNoKey", driftprooftest.Options{Servers: 1, Secure: true}, aRevokedNodeGetsNoKey},
 }
 
