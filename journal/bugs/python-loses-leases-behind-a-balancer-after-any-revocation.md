@@ -18,6 +18,8 @@ A lone client of a balancer that alternates can never have that. And a client wi
 Dials that race each other at an address that names no node share one look: the first handshake to end serves them all, for 20 s. gRPC may take that long to connect after a look in any case.
 A dial shares only with one that is still unanswered, so a connection that is made again after a break gets a new look.
 
+The new test then failed 3 times in 20 on a busy machine. A call had begun a second look, which hung, just before an earlier call made the connection. It now stops waiting once the connection is being made.
+
 Once a lease is in danger, Java, Python and TypeScript also dial such an address as often as they would dial three doors. Go's pace is unchanged.
 
 Two other ways were weighed and not built. To skip the look behind a balancer would send the key to a revoked node that has taken the address over. To repeat a slow look would add handshakes just when the doors are crowded,

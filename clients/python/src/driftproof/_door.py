@@ -24,6 +24,7 @@ _DOOR_HEADER = "driftproof-door"
 # Field 2047, which no message has, with 9 KiB. That fills at least one packet, even where frames are jumbo.
 _WIDE_PROBE = b"\xfa\x7f\x80\x48" + bytes(9 << 10)
 _LEAST_SPARE_GAP, _MOST_SPARE_GAP, _SPARE_GAP_GROWTH = 1.0, 4.0, 1.5
+_RECHECK_EVERY = 0.1
 _OPTIONS = [
     ("grpc.use_local_subchannel_pool", 1),  # or the two channels of a door would share one connection
     ("grpc.enable_http_proxy", 0),
@@ -135,7 +136,7 @@ class Door:
 
     async def _checked_channel(self, bulk: bool) -> Any:
         if self._directory.revoked.holders:
-            await self._check_certificate(self._channels.get(bulk))
+            await self._check_certificate(bulk)
         target = "" if bulk in self._channels else await self._directory.names.target(self.addr)
         self._check_open()
         if bulk not in self._channels:
@@ -203,21 +204,23 @@ class Door:
         with contextlib.suppress(grpc.aio.AioRpcError):  # the next call says why
             await channel.unary_unary(_HEALTH_CHECK)(b"", metadata=self._directory.metadata)
 
-    async def _check_certificate(self, channel: Any) -> None:
+    async def _check_certificate(self, bulk: bool) -> None:
         """Look at the certificate before gRPC makes a connection. A call on one that is open does not wait for that."""
 
         async def look() -> None:
             self._holder = await self._look.holder()
 
         self._check_open()
-        connects = _connects(channel)
+        connects = _connects(self._channels.get(bulk))
         if not self._looking or (connects and self._looking.done()):
             if self._looking:
                 self._look = Look(self._directory.revoked, self.addr)
             self._looking = self._closing.start(look())
-        if connects:
-            await asyncio.wait([self._looking])
+        looking = self._looking
+        while connects and not looking.done():  # a call that an earlier look has admitted may connect meanwhile
+            await asyncio.wait([looking], timeout=_RECHECK_EVERY)
             self._check_open()
+            connects = _connects(self._channels.get(bulk))
         if self._holder in self._directory.revoked.holders:
             self.obstacle = "its certificate has been revoked"
         elif connects and isinstance(self._holder, Exception):
