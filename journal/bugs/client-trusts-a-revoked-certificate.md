@@ -36,6 +36,9 @@ A client that reaches only the revoked node has the same inputs as before the re
 gRPC for Python shows its caller no certificate. So that client makes a handshake of its own before gRPC connects, and only once something is revoked. A name that both
 certificates have, such as a load balancer's, can lead the two connections to different nodes. Relaying all traffic through Python would close that, at a cost for every byte. We did not build it.
 
+gRPC also dials again by itself if a connection breaks just as a call begins, and no look comes before that dial. So `ARevokedNodeGetsNoKey` failed for Python in 10 of about 350 runs, with twelve at once on three cores.
+We found no option of gRPC that forbids that dial. To trust only the certificate that was seen would refuse a balancer's other doors.
+
 ## Cost
 
 A new client with TLS and several addresses makes two or three more handshakes, and one for each address if the doors are crowded: 40,000 workers that start together on one machine [need 37 s longer](../cost-of-version-6.md). It waits 0.1 s for a silent address, and 2 s if half or more are silent. Once any node has left, each connection
