@@ -9,7 +9,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/salvage"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A run that was set aside at a fork may have sound events of the lost pieces. Their stand-ins get those, and gaps only for the rest.
@@ -53,8 +52,8 @@ func (c *Controller) findAbandonedIn(ctx context.Context, v *survey, src query.S
 	}
 	var adding sync.Mutex
 	return onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
-		if v.strays.reports[m.GetId()].GetNewestVersion() < version.V6 {
-			return errMustUpgrade
+		if err := v.strays.checkCanSearch(m); err != nil {
+			return err
 		}
 		err := c.salvager(m).SurveyAbandoned(ctx, src.Set, lost, func(h salvage.Holding) {
 			adding.Lock()

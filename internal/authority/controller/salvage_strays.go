@@ -109,13 +109,26 @@ func (c *Controller) unaskedFor(v *survey, streams []wire.ShardID) (nodes []uint
 	return slices.Compact(nodes)
 }
 
-var errMustUpgrade = errors.New("its release cannot search for lost events, so it must be upgraded first")
+var (
+	errMustUpgrade = errors.New("its release cannot search for lost events, so it must be upgraded first")
+	errMissedPoll  = errors.New("it did not answer in time, so try again")
+)
+
+// checkCanSearch fails unless a node has reported a release that can search for lost events.
+func (s *strays) checkCanSearch(m *pb.SetMember) error {
+	if report := s.reports[m.GetId()]; report.NodeReport == nil {
+		return errMissedPoll
+	} else if report.GetNewestVersion() < version.V6 {
+		return errMustUpgrade
+	}
+	return nil
+}
 
 // onEachStray has a set's strays do something in turn. It goes on after a failure, and returns the first.
 func (c *Controller) onEachStray(v *survey, set wire.SetID, do func(*pb.SetMember, storage.Salvager) error) (failure error) {
 	for _, m := range v.strays.of[set] {
-		err := errMustUpgrade
-		if v.strays.reports[m.GetId()].GetNewestVersion() >= version.V6 {
+		err := v.strays.checkCanSearch(m)
+		if err == nil {
 			node := storage.Dial(c.cfg.Net, c.cfg.Clock, m)
 			err = do(m, node)
 			node.Close()
@@ -132,8 +145,8 @@ func (c *Controller) takeStrayCopies(ctx context.Context, v *survey) (_ bool, fa
 	take := func(src query.Source, from *pb.Member) error {
 		var refusal atomic.Pointer[error] // which must not interrupt the other members
 		err := onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
-			if from.GetId() == 0 && v.strays.reports[m.GetId()].GetNewestVersion() < version.V6 {
-				return errMustUpgrade
+			if err := v.strays.checkCanSearch(m); from.GetId() == 0 && err != nil {
+				return err
 			}
 			some, err := c.salvager(m).TakeCopies(ctx, src.Set, from)
 			if took.CompareAndSwap(false, some); pb.CodeOf(err) != pb.Code_CODE_REFUSED {
