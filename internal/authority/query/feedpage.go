@@ -183,7 +183,7 @@ func (f *feedPage) setLimit(share state.Share, limit int) {
 // current, the log has lost that part. Waiting would let other entries take its indexes.
 func (f *feedPage) notReached() error {
 	if f.current {
-		return errLostPosition
+		return lostPosition(f.group != nil)
 	}
 	return f.unavailable("has not reached the feed's position yet")
 }
@@ -201,7 +201,7 @@ func (f *feedPage) checkKept(req *pb.FeedRequest) error {
 	case recovered && !f.wasOlder(mark) && f.at.cutAt(fork):
 		return nil
 	}
-	return errLostPosition
+	return lostPosition(f.group != nil)
 }
 
 // wasOlder reports whether a position's log had a version before 4 where this one had a later one.

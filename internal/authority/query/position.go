@@ -163,8 +163,15 @@ func (p *position) encode() []byte {
 
 var errNoPosition = pb.Errorf(pb.Code_CODE_INVALID, "that is not a position that the feed gave out: pass one unchanged, or none")
 
-var errLostPosition = pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from a part of the log that the cluster has lost, "+
-	"as in a recovery, and would skip events: start the feed again. A consumer that keeps its own positions needs a new group, since no seek moves it")
+// lostPosition refuses a position of a lost history. A share's holder from before a recovery may get this before it hears that its lease has ended.
+func lostPosition(ofGroup bool) error {
+	advice := "start the feed again"
+	if ofGroup {
+		advice = "a holder from before that has lost its lease, and the group goes on by itself from the positions that it had saved"
+	}
+	return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the feed's position comes from a part of the log that the cluster has lost, "+
+		"as in a recovery, and would skip events: %s. A consumer that keeps its own positions needs a new group, since no seek moves it", advice)
+}
 
 // parsePosition reads a request's position. It binds one of version 1 to the request's streams.
 func parsePosition(cluster string, req *pb.FeedRequest) (position, error) {

@@ -71,6 +71,26 @@ func TestAnEarlierPositionOfAnotherHistoryIsRefused(t *testing.T) {
 	}
 }
 
+func TestAGroupsHolderFromBeforeARecoveryIsNotToldToStartAgain(t *testing.T) {
+	req := &pb.FeedRequest{Group: "g"}
+	t.Run("the lost history", func(t *testing.T) { // it waits for the rig, which runs in parallel
+		t.Run("rig", func(t *testing.T) {
+			r := startAlone(t)
+			must(0, r.putGroup("a"))
+			r.fill(r.acquire("a"), 1, 3, 1)
+			r.catchUp(req)
+		})
+	})
+	t.Run("the recovered one", func(t *testing.T) {
+		r := startAlone(t)
+		must(0, r.putGroup("a"))
+		_, err := r.door.Call(r.ctx, r.root, feed(req))
+		if pb.CodeOf(err) != pb.Code_CODE_WRONG_CLUSTER || !strings.Contains(err.Error(), "the group goes on by itself") {
+			t.Errorf("the position got %v", err)
+		}
+	})
+}
+
 func TestAPrefixWithAStarIsNotOneWithout(t *testing.T) {
 	r := startAlone(t)
 	req := &pb.FeedRequest{Prefix: "scans*"}
