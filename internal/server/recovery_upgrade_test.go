@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/version"
 )
@@ -29,6 +30,30 @@ func TestARecoveryFinishesTheUpgrade(t *testing.T) {
 	status, err := c.client.Admin().Status(c.ctx)
 	if c.check(err); status.ClusterVersion != version.V6 {
 		t.Errorf("the cluster is at version %d, at which a recovery stops no producer", status.ClusterVersion)
+	}
+}
+
+func TestATrimHeedsItsMarkBeforeTheUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	c := openOldCluster(t, 0)
+	c.check(c.startAll())
+	c.client = c.door(0, c.Admin)
+	c.awaitHealth()
+	var first driftproof.Event
+	var err error
+	for first, err = range c.client.Read(c.ctx, "a", driftproof.ReadOptions{}) {
+		break
+	}
+	c.check(err)
+	lost, _ := epoch.ParseMark(first.Mark)
+	lost.Epoch++
+	for _, try := range []struct {
+		mark string
+		want error
+	}{{epoch.FormatMark(lost), driftproof.ErrRefused}, {"some", driftproof.ErrInvalid}, {first.Mark, nil}, {first.Mark, nil}} {
+		if _, err := c.client.Admin().TrimWithMark(c.ctx, "a", first.Seq+1, try.mark); !errors.Is(err, try.want) {
+			t.Errorf("a trim with the mark %q gave %v", try.mark, err)
+		}
 	}
 }
 

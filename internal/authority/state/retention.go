@@ -40,8 +40,7 @@ func (m *Machine) checkTrimsMark(id wire.ShardID, r *pb.TrimRequest) error {
 	if first, _ := m.Bounds(id); !bounded || m.LastAppend(id) <= fork || wire.Seq(r.GetBefore()) <= first || marked && m.Keeps(mark) {
 		return nil
 	} else if marked {
-		return refused("the mark is of a history that the cluster has given up, so the numbers of %q below %d may now belong to other events: "+
-			"read the stream again before you trim it", r.GetShard(), r.GetBefore())
+		return wire.TrimOfLostHistory(r.GetShard(), r.GetBefore())
 	}
 	return refused("a recovery or a restore may have given numbers of %q below %d to other events: "+
 		"give the mark that a read gave with the event before that number, or the mark \"any\" if you got the number afterward", r.GetShard(), r.GetBefore())

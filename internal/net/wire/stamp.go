@@ -34,3 +34,9 @@ func StampRequestFor(command *pb.Request) *pb.Request {
 	}
 	return &pb.Request{Body: &pb.Request_TakeStamp{TakeStamp: &pb.StampRequest{}}}
 }
+
+// TrimOfLostHistory refuses a trim whose mark is of a history that was given up.
+func TrimOfLostHistory(shard string, before uint64) error {
+	return pb.Errorf(pb.Code_CODE_REFUSED, "the mark is of a history that the cluster has given up, so the numbers of %q below %d may now belong to other events: "+
+		"read the stream again before you trim it", shard, before)
+}
