@@ -86,6 +86,10 @@ func aRecoveryEndsLeasesAndTellsReaders(w *world) {
 			return slices.ContainsFunc(d.confirmations(), func(r reply) bool { return r.Stored == "depot" && r.Seq == seq+1 })
 		})
 	}
+	fromATime := d.start(command{Op: "follow", Shard: "depot", Subject: "parcel", SinceMs: 1, Items: 2}) // its first page has all subjects
+	w.await("the follower from a time has its event", func() bool {
+		return len(slices.DeleteFunc(slices.Clone(d.confirmations()), func(r reply) bool { return r.Stored != "depot" || r.Seq != 1 })) == 2
+	})
 	dealt := map[string]driftproof.Token{"scans/0": 0, "blocks/block/0": 0, "billing/0": 0}
 	for shard := range dealt {
 		dealt[shard] = w.describe(shard).Token
@@ -113,6 +117,7 @@ func aRecoveryEndsLeasesAndTellsReaders(w *world) {
 	w.equal("the follower's first lost number", follower.fails("wrong_cluster").Seq, 2)
 	w.equal("the follower who lost nothing", unharmed.succeeds().Events, "[kept second]")
 	w.equal("the follower who only passed over a lost event", passedOver.succeeds().Events, "[kept second]")
+	w.equal("such a follower from a time", fromATime.succeeds().Events, "[kept second]")
 	w.equal("the first lost number of a subject's follower", hadIt.fails("wrong_cluster").Seq, 2)
 	w.equal("the first lost number", d.start(command{Op: "read", Shard: "dock", From: 3, Mark: late}).fails("wrong_cluster").Seq, 2)
 	for _, mark := range []string{early, late} { // the later page had the first event too

@@ -81,7 +81,8 @@ export async function* streamPages(
   if (first.sinceUnixMs && first.subject) {
     // The read may begin at an event of any subject.
     for await (const page of streamPages(doors, { ...first, subject: "" }, signal)) {
-      pass(page);
+      for (const event of page.events) if (event.subject === first.subject) had = event.seq + 1n;
+      request = after(request, page);
       yield page;
       if (page.events.some((event) => event.timeUnixMs >= first.sinceUnixMs)) break;
     }

@@ -64,7 +64,8 @@ async def stream_pages(doors: Doors, request: pb.ReadRequest) -> AsyncGenerator[
         search.subject = ""
         async with contextlib.aclosing(stream_pages(doors, search)) as pages:
             async for page in pages:
-                request, had = _after(request, page), _end_of(page) or had
+                request = _after(request, page)
+                had = max((e.seq + 1 for e in page.events if e.subject == request.subject), default=had)
                 yield page
                 if any(e.time_unix_ms >= since for e in page.events):
                     break

@@ -58,10 +58,10 @@ public final class StreamRead implements Pull<Event> {
         continue;
       }
       var event = events.next();
-      had = event.getSeq() + 1;
       if ((follow || event.getSeq() < end) && (since == 0 || event.getTimeUnixMs() >= since)) {
         since = 0;
         if (subject.isEmpty() || subject.equals(event.getSubject())) {
+          had = event.getSeq() + 1;
           return toEvent(shard, event, mark);
         }
       }
