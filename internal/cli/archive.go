@@ -67,12 +67,13 @@ func (c archiveAddress) checked() (string, error) {
 }
 
 // change runs one of the commands that take an address, and then show.
-func (c archiveAddress) change(a *app, command func(driftproof.Admin, context.Context, string) (driftproof.Archive, error), show func(driftproof.Admin, driftproof.Archive) error) error {
+func (c archiveAddress) change(a *app, takes time.Duration, command func(driftproof.Admin, context.Context, string) (driftproof.Archive, error), show func(driftproof.Admin, driftproof.Archive) error) error {
 	address, err := c.checked()
 	if err != nil {
 		return err
 	}
 	return a.withClient(func(client *driftproof.Client) error {
+		a.connection.Timeout += takes
 		var now driftproof.Archive
 		if err := a.within(func(ctx context.Context) (err error) {
 			now, err = command(client.Admin(), ctx, address)
@@ -150,7 +151,7 @@ Example:
 }
 
 func (c archiveAttachCmd) Run(a *app) error {
-	return c.change(a, driftproof.Admin.AttachArchive, func(_ driftproof.Admin, s driftproof.Archive) error { return c.showArchive(a, s) })
+	return c.change(a, 0, driftproof.Admin.AttachArchive, func(_ driftproof.Admin, s driftproof.Archive) error { return c.showArchive(a, s) })
 }
 
 type archiveMoveCmd struct {
@@ -170,7 +171,7 @@ Example:
 const movePoll = 500 * time.Millisecond
 
 func (c archiveMoveCmd) Run(a *app) error {
-	return c.change(a, driftproof.Admin.MoveArchive, func(admin driftproof.Admin, s driftproof.Archive) (err error) {
+	return c.change(a, 0, driftproof.Admin.MoveArchive, func(admin driftproof.Admin, s driftproof.Archive) (err error) {
 		for shown := ""; len(s.Left) > 0 && !c.NoWait; {
 			if line := describeMove(s); line != shown && line != "" && !c.JSON {
 				shown = line
@@ -201,10 +202,5 @@ func (c archiveForgetCmd) Run(a *app) error {
 	if !c.AcceptRisk {
 		return errors.New("the objects that are only at that address would count as lost, and no erasure would cover it: if it is gone for good, add --accept-risk")
 	}
-	forget := func(admin driftproof.Admin, _ context.Context, address string) (driftproof.Archive, error) {
-		ctx, cancel := clock.WithTimeout(a.ctx, a.clock, a.connection.Timeout+forgetTakes)
-		defer cancel()
-		return admin.ForgetArchive(ctx, address)
-	}
-	return c.change(a, forget, func(_ driftproof.Admin, s driftproof.Archive) error { return c.showArchive(a, s) })
+	return c.change(a, forgetTakes, driftproof.Admin.ForgetArchive, func(_ driftproof.Admin, s driftproof.Archive) error { return c.showArchive(a, s) })
 }
