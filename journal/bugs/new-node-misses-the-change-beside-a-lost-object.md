@@ -19,7 +19,7 @@ A node passes over a lost object whenever every peer confirms the loss and has o
 
 ## Cost
 
-A node that starts beside a lost object asks its peers about it, twice a second for as long as one does not confirm the loss. The status goes on naming the object.
+A node that starts beside a lost object asks its peers about it, [at growing intervals](lost-object-has-the-archive-listed-without-pause.md), for as long as one does not confirm the loss. The status goes on naming the object.
 
 ## Test
 

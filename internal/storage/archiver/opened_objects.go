@@ -24,7 +24,24 @@ import (
 const (
 	openEvery   = 500 * time.Millisecond
 	opensAtOnce = 8
+	// longestGap is the most rounds between two searches for a lost object, each of which has every node list the archive.
+	longestGap = 64
 )
+
+// searchPace spaces out the searches for lost objects, which cannot end while a peer is down.
+type searchPace struct{ gap, left int }
+
+// isDue is called in each round. Every round is due while a change of members waits, and the gaps then double.
+func (p *searchPace) isDue(changing bool) bool {
+	if changing {
+		*p = searchPace{}
+	} else if p.left--; p.left > 0 {
+		return false
+	}
+	p.gap = min(max(2*p.gap, 1), longestGap)
+	p.left = p.gap
+	return true
+}
 
 // openedObjects are the objects that this process has opened.
 type openedObjects struct {
@@ -72,6 +89,7 @@ func (ar *Archiver) OpenedThrough(complete uint64) uint64 {
 
 // OpenObjects opens the objects of new indexes, for as long as the set is open. While any has failed, RetryUnread does the trying.
 func (ar *Archiver) OpenObjects(ctx context.Context) {
+	var pace searchPace
 	clock.Every(ctx, ar.cfg.Clock, openEvery, func() {
 		_ = ar.cfg.Places.Save() // or else the next round does: archiving must be able to free a full disk
 		if !ar.cfg.Places.Any() || ar.allowIfCurrent() != nil {
@@ -81,9 +99,12 @@ func (ar *Archiver) OpenObjects(ctx context.Context) {
 		unopened := ar.opened.missingFrom(ar.set.Runs())
 		failed := slices.DeleteFunc(slices.Clone(unopened), func(r catalog.Run) bool { return ar.unread.failure(r) == nil })
 		if ar.opened.outage.Store(len(failed) > 0 && ar.checkAnswers(ctx) != nil); len(failed) > 0 {
-			ar.passOverLost(ctx, failed)
+			if pace.isDue(len(ar.state().GetNext()) > 0) {
+				ar.passOverLost(ctx, failed)
+			}
 			return
 		}
+		pace = searchPace{}
 		tasks, failing := errgroup.WithContext(ctx)
 		tasks.SetLimit(opensAtOnce)
 		for _, r := range unopened {
