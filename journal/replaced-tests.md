@@ -288,10 +288,12 @@ No second reader has checked these.
 | `TestADamagedObjectHoldsItsPlaceOnlyUntilItIsRewritten` puts a stand-in in the object's place | It had only taken the object out of the ledger, which is [the fault](bugs/archive-forget-gives-up-a-damaged-uncommitted-object.md). It now demands a refusal for that |
 | The simulation, the audit, driftlab and the tests that trim after a recovery give the mark `any` | [Such a trim needs a mark](bugs/trim-with-a-number-from-before-a-recovery-deletes-new-events.md). The Go client still tries without it first |
 
-## Not yet checked by a second reader: the metrics of a removed server
+## The metrics of a removed server
 
 `TestServerWithNoMajorityTrustsOnlyItsOutageKeys` had demanded that a removed server show its metrics to a revoked key, which was [a fault](bugs/removed-server-shows-its-status-to-a-revoked-key.md).
 It now demands a refusal, and the metrics for the oldest admin key. The trial of that fault now pauses the server, since the case of a stopped one is fixed.
+
+A second reader found it weaker: the new refusal came before the vouch's own check, so the test passed with that check taken out. `TestServerThatLosesItsMajorityTakesNoVouchFromASecondAdminKey` now reaches it, and fails without it.
 
 ## A reset of new connections
 

@@ -58,3 +58,16 @@ func TestServerWithNoMajorityTrustsOnlyItsOutageKeys(t *testing.T) {
 	at(revoked).pipe("", "member", "vouch", "3", "--accept-risk").exits(1, "--outage-keys")
 	at(c.Key).ok("member", "vouch", "3", "--accept-risk")
 }
+
+// This server has heard the others, so it shows its status to any key, and only the vouch's own check is left.
+func TestServerThatLosesItsMajorityTakesNoVouchFromASecondAdminKey(t *testing.T) {
+	admin, c := openCluster(t, local.Config{Servers: 3, Secure: true})
+	second := strings.TrimSpace(admin.ok("key", "create", "second", "--role", "admin"))
+	admin.ok("key", "create", "unused", "--role", "read")
+	admin.ok("key", "revoke", "3") // which returns once every server has the second key
+	for _, n := range c.Servers[:2] {
+		n.Kill()
+	}
+	left := admin.with("DRIFTPROOF_ADDR="+c.Servers[2].Door, "DRIFTPROOF_KEY="+second)
+	left.pipe("", "member", "vouch", "3", "--accept-risk").exits(1, "cannot confirm with a majority")
+}

@@ -17,7 +17,8 @@ With no leader, a server admitted every key that it knew, so that alerts work in
 A server that has heard no other member since its start now admits only the outage keys and the oldest admin key. One that was removed while it was down either hears nobody, or hears a member and so learns of its removal.
 
 The known issue also said that such a server takes a vouch from the oldest admin key. It no longer does, since a vouch needs a majority of the voters to answer, and goes by the freshest verdict.
-On real processes that key was revoked, and its vouch was refused both alone and beside one member.
+On real processes that key was revoked, and its vouch was refused both alone and beside one member. A later test found that a lone server which
+still has its witness answers that key with success. It trusted its disk already, and no effect was seen.
 
 ## What is left
 
