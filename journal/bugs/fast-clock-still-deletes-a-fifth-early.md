@@ -28,6 +28,9 @@ Each election, and each restart of a follower, also gives a fast leader its lead
 
 If the leader's clock is the fastest, leases now end by the pace of a majority's, as they would under another leader. Sweeps by age are an eighth more frequent.
 
+An independent test found one more cost. One follower's slow clock now holds time back also while the third server is frozen, or runs release 0.5.0 during an upgrade. At a rate of 5%, a lease of 3 s stood for over 40 s,
+where it had ended after 3.5 s. The leader sees the same there as when its own clock is fast, so counting the third server for it would bring the early deletion back. We kept the stall, and widened its known issue.
+
 ## Test
 
 `TestOnlyALeadersClockThatOutrunsAMajorityIsDiscounted` and `TestFollowersThatWereAwayHoldNoTimeBack` in `internal/authority/consensus`, and `TestALeaderThatIsAFifthFastDeletesNoEventBeforeItsAge` in `internal/testing/nodesim`.

@@ -71,10 +71,14 @@ func TestKnownBugAFastClockThatNoOtherChecksDrivesServiceTime(t *testing.T) {
 }
 
 func TestKnownBugOneSlowClockHoldsTimeBackWhileAServerIsDown(t *testing.T) {
-	w := newWorld(t, 3, 1)
-	w.load = 0
-	leader, followers := w.leader(), w.followers()
-	followers[0].drift, followers[1].cut = -ms*3/4, true
-	w.run(20 * time.Second)
-	knownbug.Expect(t, leader.core.time.outran > 5*time.Second, "a sound leader's time is discounted for one follower's slow clock")
+	shown := true
+	for _, down := range []bool{true, false} { // a frozen clock gives no reading, like a server of release 0.5.0
+		w := newWorld(t, 3, 1)
+		w.load = 0
+		leader, followers := w.leader(), w.followers()
+		followers[0].drift, followers[1].cut, followers[1].frozen = -ms*3/4, down, !down
+		w.run(20 * time.Second)
+		shown = shown && leader.core.time.outran > 5*time.Second
+	}
+	knownbug.Expect(t, shown, "a sound leader's time is discounted for one follower's slow clock")
 }
