@@ -35,4 +35,5 @@ func (*backstop) fireIn(time.Duration) {}
 // childrenBut finds nothing, since the list of processes hides none here.
 func childrenBut(int, map[int]bool) []process { return nil }
 
+func ownMark() uint64           { return 0 }
 func setMark(int, uint64) error { return errors.ErrUnsupported }

@@ -77,6 +77,13 @@ func newestID() int {
 	return id
 }
 
+// ownMark returns the value of the limit that holds this process's mark, if it has one.
+func ownMark() uint64 {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_LOCKS, &limit) // it fails only for a bad resource
+	return limit.Cur
+}
+
 // setMark gives a process the sentinel's mark.
 func setMark(pid int, mark uint64) error {
 	return os.NewSyscallError("prlimit", unix.Prlimit(pid, unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: mark, Max: unix.RLIM_INFINITY}, nil))

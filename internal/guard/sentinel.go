@@ -18,11 +18,10 @@ import (
 type sentinel struct {
 	shell    *exec.Cmd
 	cgroup   string // the folder, or ""
-	mark     uint64
-	lifeline int // the guard's end of the pipe, which it inherits
+	lifeline int    // the guard's end of the pipe, which it inherits
 }
 
-// sentinelScript reads the mark, if one is used, from the pipe. It searches until it has twice found no new process, since one can
+// sentinelScript reads a pattern of the marks, if those are used, from the pipe. It searches until it has twice found no new process, since one can
 // fork and exit during a search. It also removes the cgroup, and any that the command has made in it, for which it waits up to 5 s.
 const sentinelScript = `trap '' HUP INT TERM; read -r mark; read -r _; killed=' ' quiet=0 tries=0
 while [ "$mark" ] && [ $((quiet += 1)) -le 2 ]; do
@@ -41,7 +40,7 @@ func newSentinel() (*sentinel, error) {
 	}
 	defer read.Close()
 	defer write.Close()
-	s := &sentinel{shell: exec.Command("/bin/sh", "-c", sentinelScript), mark: 1<<62 + rand.Uint64N(1<<61)}
+	s := &sentinel{shell: exec.Command("/bin/sh", "-c", sentinelScript)}
 	s.cgroup, _ = newCgroup() // the mark serves instead
 	s.shell.Stdin, s.shell.Env = read, []string{"CGROUP=" + s.cgroup, "PATH=/usr/bin:/bin:" + os.Getenv("PATH")}
 	s.shell.Dir, s.shell.SysProcAttr = "/", &syscall.SysProcAttr{Setsid: true}
@@ -60,11 +59,24 @@ func (s *sentinel) watch(guard int) error {
 	if s.cgroup != "" && joinCgroup(s.cgroup, guard) == nil {
 		return nil
 	}
-	if err := setMark(guard, s.mark); err != nil {
+	mark, pattern := newMark(ownMark())
+	if err := setMark(guard, mark); err != nil {
 		return err
 	}
 	fmt.Fprintln(os.Stderr, "driftproof: the command has no cgroup, so a process group that it starts through su could outlive the lease "+
 		"if this program and its guard are both paused or killed")
-	_, err := unix.Write(s.lifeline, fmt.Appendln(nil, s.mark))
+	_, err := unix.Write(s.lifeline, fmt.Appendln(nil, pattern))
 	return os.NewSyscallError("write", err)
+}
+
+// newMark returns a mark, and a pattern for grep. A command's own sentinel is killed with any command that it runs under. So a nested
+// mark differs from the inherited one only in its last nine digits, and the outermost pattern takes any digits there.
+func newMark(inherited uint64) (mark uint64, pattern string) {
+	const least, count, nested = 4e9, 5e9, 1e9
+	if family := inherited / nested; family >= least && family < least+count {
+		mark = family*nested + 1 + rand.Uint64N(nested-1)
+		return mark, fmt.Sprint(mark)
+	}
+	family := least + rand.Uint64N(count)
+	return family * nested, fmt.Sprintf(`%d[0-9]\{9\}`, family)
 }
