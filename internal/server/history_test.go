@@ -41,6 +41,9 @@ type historyCluster struct {
 	setDir  string
 	client  *driftproof.Client
 	leases  []*driftproof.Lease
+	// listed is what findLoss has last given, and listedIn the term in which it asked.
+	listed   driftproof.Loss
+	listedIn uint64
 }
 
 // steppedClock is the system's, with a wall clock that can be put forward.

@@ -173,8 +173,7 @@ func TestADryRunSaysThatARunIsMissingThoughItHeldNoEvent(t *testing.T) {
 	if loss := c.findLoss(); loss.Streams > 0 || loss.Missing == 0 {
 		t.Fatalf("the loss is %+v", loss)
 	}
-	_, err := c.client.Admin().AcceptLoss(c.ctx)
-	c.check(err)
+	c.check(c.acceptListed())
 	c.wantAllSaved()
 }
 

@@ -17,10 +17,38 @@ func (c *historyCluster) findLoss() (loss driftproof.Loss) {
 	c.t.Helper()
 	c.until("the loss is listed", func() bool {
 		var err error
+		c.listedIn = c.term()
 		loss, err = c.client.Admin().FindLoss(c.ctx)
 		return err == nil
 	})
+	c.listed = loss
 	return loss
+}
+
+func (c *historyCluster) term() (term uint64) {
+	c.t.Helper()
+	c.until("a server leads", func() bool {
+		status, err := c.client.Admin().Status(c.ctx)
+		term = status.Term
+		return err == nil && status.Leader != 0
+	})
+	return term
+}
+
+// acceptListed accepts the loss that findLoss has given, which must succeed unless the leader has changed since.
+// A new leader rightly knows of no listing, so it is asked for one, which must have no more than the last.
+func (c *historyCluster) acceptListed(gone ...uint64) error {
+	c.t.Helper()
+	for {
+		_, err := c.client.Admin().AcceptLoss(c.ctx, gone...)
+		if err == nil || c.term() == c.listedIn {
+			return err
+		}
+		last := c.listed
+		if now := c.findLoss(); now.TrimmedStreams > last.TrimmedStreams || slices.ContainsFunc(now.Lost, func(m driftproof.Missed) bool { return !slices.Contains(last.Lost, m) }) {
+			c.t.Fatalf("a new leader lists %+v, and the last one %+v", now, last)
+		}
+	}
 }
 
 // wantLossRefused waits for the refusal that has some words, and fails if the loss is accepted.
@@ -60,7 +88,7 @@ func TestNoMoreIsGivenUpThanWasListed(t *testing.T) {
 	if c.first(0) != 1 || loss.TrimmedStreams != historyStreams || loss.Trimmed[0].Before != 121 {
 		t.Fatalf("with the runs lost too, the loss is %+v", loss)
 	}
-	if _, err := c.client.Admin().AcceptLoss(c.ctx); err != nil || c.first(0) != 121 {
+	if err := c.acceptListed(); err != nil || c.first(0) != 121 {
 		t.Fatalf("the stream begins at %d (%v)", c.first(0), err)
 	}
 }
@@ -96,7 +124,8 @@ func TestADryRunWidensNoConsentOfOthersWhoShareItsKey(t *testing.T) {
 	if _, err := c.client.Admin().AcceptListedLoss(c.ctx, 0); !errors.Is(err, driftproof.ErrRefused) || c.first(0) != 1 {
 		t.Fatalf("with no listing, the stream begins at %d (%v)", c.first(0), err)
 	}
-	if _, err := operators[1].Admin().AcceptLoss(c.ctx); err != nil || c.first(0) != 121 {
+	c.client = operators[1]
+	if err := c.acceptListed(); err != nil || c.first(0) != 121 {
 		t.Fatalf("the stream begins at %d (%v)", c.first(0), err)
 	}
 }
@@ -104,7 +133,8 @@ func TestADryRunWidensNoConsentOfOthersWhoShareItsKey(t *testing.T) {
 func TestAnotherKeysDryRunWidensNoConsent(t *testing.T) {
 	c, operators := listToTwo(t, [2]int{0, 1})
 	c.wantLossRefused("more than was last listed")
-	if _, err := operators[1].Admin().AcceptLoss(c.ctx); err != nil || c.first(0) != 121 {
+	c.client = operators[1]
+	if err := c.acceptListed(); err != nil || c.first(0) != 121 {
 		t.Fatalf("the stream begins at %d (%v)", c.first(0), err)
 	}
 }
@@ -181,8 +211,7 @@ func TestALostObjectCanBeGivenUpWithoutADeadNodeThatIsBeingReplaced(t *testing.T
 	if loss := c.findLoss(); loss.Streams == 0 || !slices.Equal(loss.Absent, []uint64{dead.ID}) {
 		t.Fatalf("the loss is %+v", loss)
 	}
-	_, err := c.client.Admin().AcceptLoss(c.ctx)
-	c.check(err)
+	c.check(c.acceptListed())
 	c.awaitHealth()
 	c.readBack()
 }

@@ -106,8 +106,7 @@ func TestTheNodesOfALostReplacementGiveTheirEventsBack(t *testing.T) {
 	}
 	c.vouchOnceHalted()
 	c.until("the dry run finds no event lost", func() bool { return c.findLoss().Streams == 0 })
-	_, err := c.client.Admin().AcceptLoss(c.ctx) // the runs that no node has held no events
-	c.check(err)
+	c.check(c.acceptListed()) // the runs that no node has held no events
 	c.awaitHealth()
 	c.readBack()
 }

@@ -83,8 +83,7 @@ func (c *historyCluster) acceptGaps(gone ...uint64) map[string]driftproof.Seq {
 	if loss.TrimmedStreams > 0 {
 		c.t.Fatalf("it would trim %v", loss.Trimmed)
 	}
-	_, err := c.client.Admin().AcceptLoss(c.ctx, gone...)
-	c.check(err)
+	c.check(c.acceptListed(gone...))
 	ends := map[string]driftproof.Seq{}
 	for _, m := range loss.Lost {
 		ends[m.Shard] = m.Before

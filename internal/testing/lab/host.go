@@ -128,6 +128,9 @@ func (h *host) run(ctx context.Context) (err error) {
 		return errors.Join(err, h.crashed())
 	}
 	h.view = h.observe(watching, &background)
+	if err := h.beginWarmup(ctx); err != nil {
+		return errors.Join(err, h.crashed())
+	}
 	h.journal.add(entry{Epoch: h.epoch})
 	watch := func(f func(context.Context)) { background.Go(func() { f(watching) }) }
 	watch(h.showProgress)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -24,6 +25,7 @@ type observer struct {
 	reign   reign // the latest
 	hot     int   // the last machine known to hold the first hot shard, or -1
 	journal *journal
+	epoch   atomic.Pointer[time.Time] // nil until the warm-up is set
 }
 
 // reign is a term that was seen to have a leader.
@@ -40,15 +42,29 @@ func (h *host) observe(ctx context.Context, background *sync.WaitGroup) *observe
 			background.Go(func() { h.poll(ctx, []string{door}, o.askLeader) })
 		}
 	}
-	if len(h.own(machineRole)) > 0 && slices.ContainsFunc(h.scenario.Faults, func(f scenario.Fault) bool { return f.Target.Kind == scenario.HotOwner }) {
+	if h.aimsAtHotOwner() {
 		background.Go(func() {
 			traffic := source.New(h.scenario)
 			h.poll(ctx, h.doors(), func(ctx context.Context, c *driftproof.Client) {
-				o.askOwner(ctx, c, traffic.Hot(0, max(0, time.Since(h.epoch))))
+				var elapsed time.Duration
+				if epoch := o.epoch.Load(); epoch != nil {
+					elapsed = max(0, time.Since(*epoch))
+				}
+				o.askOwner(ctx, c, traffic.Hot(0, elapsed))
 			})
 		})
 	}
 	return o
+}
+
+func (h *host) aimsAtHotOwner() bool {
+	return len(h.own(machineRole)) > 0 && slices.ContainsFunc(h.scenario.Faults, func(f scenario.Fault) bool { return f.Target.Kind == scenario.HotOwner })
+}
+
+// knowsTargets reports whether the observer has had an answer to each of its questions.
+func (h *host) knowsTargets(context.Context) (progress any, done bool, _ error) {
+	leader, hot := h.view.leader(), h.view.hotOwner()
+	return fmt.Sprintf("leader %d, machine %d", leader, hot), (leader != 0 || len(h.own(serverRole)) == 0) && (hot >= 0 || !h.aimsAtHotOwner()), nil
 }
 
 // poll calls ask again and again, with a client of the given doors.

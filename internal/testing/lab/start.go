@@ -82,13 +82,22 @@ func (h *host) startFleet(ctx context.Context) error {
 			return err
 		}
 	}
+	if h.shared != nil {
+		return nil
+	}
+	return h.await(ctx, "the fleet to hold every shard", h.fleetReady)
+}
+
+// beginWarmup sets the epoch, once the first fault could find its target. Several hosts have agreed on it beforehand.
+func (h *host) beginWarmup(ctx context.Context) error {
 	if h.shared == nil {
-		if err := h.await(ctx, "the fleet to hold every shard", h.fleetReady); err != nil {
+		if err := h.await(ctx, "the leader and the hot shard's holder to be known", h.knowsTargets); err != nil {
 			return err
 		}
 		h.epoch = time.Now().Add(400 * time.Millisecond).Round(0) // the fleet looks for it every 100 ms
 		h.say("%d workers hold %d shards; warming up", h.scenario.Fleet.Workers, h.scenario.Fleet.Shards)
 	}
+	h.view.epoch.Store(new(h.epoch))
 	return record.SetEpoch(h.fleetRecords(), h.epoch)
 }
 
