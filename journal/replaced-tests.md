@@ -301,3 +301,8 @@ A second reader found it weaker: the new refusal came before the vouch's own che
 could strike a handshake too. By the time of the failure, both [tries of one status](bugs/one-reset-makes-the-status-say-down.md) were then reset, after which "does not answer" is the intended verdict.
 The first reset now waits for the gap between two statuses. **That is weaker,** in that no status meets two resets of new connections. The older test, whose one reset comes at a fixed time, is unchanged. No second reader has checked this.
 It still fails in 12 of 12 runs without the fix, and passed 600 of 600 with it.
+
+## A change of leader before a loss is accepted
+
+The tests that list a loss and then accept it had demanded that the first try succeed. They still do, unless the term has changed since the listing. They then list again, and demand
+that the new list have nothing more. See [unsteady tests](unsteady-tests.md). No second reader has checked that.
