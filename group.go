@@ -75,8 +75,8 @@ func (c *Client) Consume(ctx context.Context, group string, handler func(*Share)
 	if handler == nil {
 		return c.Work(ctx, group, nil)
 	}
-	lastSaves := new(sync.Map)
-	return c.work(ctx, group, (*holder.Session).JoinGroup, func(l *Lease) error { return handler(&Share{group, l, l.Cursor(), lastSaves}) })
+	savedFrom := new(sync.Map)
+	return c.work(ctx, group, (*holder.Session).JoinGroup, func(l *Lease) error { return handler(&Share{group, l, l.Cursor(), savedFrom}) })
 }
 
 // Share is one grant of a part of a consumer group's streams. A stream always belongs to the same share.
@@ -84,8 +84,8 @@ type Share struct {
 	group string
 	lease *Lease
 	saved []byte
-	// lastSaves has, by share, the position that this consumer saved last, after the one at which that read began, as a string.
-	lastSaves *sync.Map
+	// savedFrom has, by share, the position at which this consumer began the last read that saved one, as a string.
+	savedFrom *sync.Map
 }
 
 // Name returns "<group>/<index>". Describe shows the share's holder and position under that name.
@@ -150,10 +150,10 @@ func (s *Share) pages(from []byte, own bool, o PageOptions, yield func(FeedPage)
 	r := &pb.FeedRequest{Group: s.group, Part: uint32(s.Index()), Position: from, Limit: uint32(o.MaxEvents)}
 	caughtUp := false // as the caller was last told
 	// Each grant goes back to a position of the consumer's own, so to pass empty pages from there is no progress.
-	// They are saved once, though, if the group's position is another, since a peek begins at that, and again if it has been moved.
+	// They are saved once, though, if the group's position is another, since a peek begins at that, and again after a seek.
 	start := string(from)
-	last, _ := s.lastSaves.Load(s.Index())
-	progressed := !own || start != string(s.saved) && last != start+string(s.saved)
+	last, _ := s.savedFrom.Load(s.Index())
+	progressed := !own || mustBringUp(s.saved, start, last == start)
 	var unsaved error
 	save := func(position []byte) error {
 		if !progressed {
@@ -161,7 +161,7 @@ func (s *Share) pages(from []byte, own bool, o PageOptions, yield func(FeedPage)
 		}
 		if _, unsaved = s.lease.Append(position); unsaved == nil {
 			s.saved = position
-			s.lastSaves.Store(s.Index(), start+string(position))
+			s.savedFrom.Store(s.Index(), start)
 		}
 		return unsaved
 	}
@@ -181,6 +181,15 @@ func (s *Share) pages(from []byte, own bool, o PageOptions, yield func(FeedPage)
 		}
 	}
 	return nil
+}
+
+// seekTag begins the position that a seek stores.
+const seekTag = 0xff
+
+// mustBringUp reports whether a consumer saves empty pages from a position of its own. Another consumer's save is no reason to do so again,
+// or a failing share would show progress at each move.
+func mustBringUp(saved []byte, start string, didBefore bool) bool {
+	return start != string(saved) && (!didBefore || len(saved) > 0 && saved[0] == seekTag)
 }
 
 // awaitHeld waits out a suspension, during which another consumer may have the share. It returns false once Draining has ended.

@@ -19,7 +19,7 @@ All four clients also remember which position they saved, and save again if the 
 
 ## Cost
 
-Each move of a failing share to another such consumer makes one grant count as progress. A client of 0.5.0 saves every empty page, so it now hides its failures
+Each move of a failing share to another such consumer made one grant count as progress, which [hid slow failures](slowly-failing-share-is-never-reported.md). A client of 0.5.0 saves every empty page, so it now hides its failures
 [from the pool](sick-exactly-once-consumer-keeps-its-shares.md) at these positions too.
 
 ## Test

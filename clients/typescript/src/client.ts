@@ -85,8 +85,8 @@ export class Client implements AsyncDisposable {
 
   /** Is `work` for a consumer group. It calls the handler for each share that the group grants. */
   consume(group: string, handler: (share: Share) => Promise<unknown>, options: WorkOptions = {}): Promise<void> {
-    const lastSaves = new Map<number, Buffer>();
-    return this.#work(group, "shares", (grant) => new Share(grant, this.#doors, group, lastSaves), handler, options);
+    const savedFrom = new Map<number, Buffer>();
+    return this.#work(group, "shares", (grant) => new Share(grant, this.#doors, group, savedFrom), handler, options);
   }
 
   async #work<T>(

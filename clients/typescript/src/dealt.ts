@@ -142,17 +142,17 @@ export class Share extends Dealt {
   readonly #grant: Grant;
   readonly #doors: Doors;
   readonly #group: string;
-  /** By share, the position that this consumer saved last, after the one at which that read began. */
-  readonly #lastSaves: Map<number, Buffer>;
+  /** By share, where this consumer began the last read that saved a position. */
+  readonly #savedFrom: Map<number, Buffer>;
   #saved: Uint8Array;
 
   /** @internal */
-  constructor(grant: Grant, doors: Doors, group: string, lastSaves: Map<number, Buffer>) {
+  constructor(grant: Grant, doors: Doors, group: string, savedFrom: Map<number, Buffer>) {
     super(grant);
     this.#grant = grant;
     this.#doors = doors;
     this.#group = group;
-    this.#lastSaves = lastSaves;
+    this.#savedFrom = savedFrom;
     this.#saved = grant.cursor;
   }
 
@@ -170,10 +170,10 @@ export class Share extends Dealt {
     let caughtUp = false; // as the caller was last told
     const start = Buffer.from(position ?? []);
     // Each grant goes back to a position of the consumer's own, so to pass empty pages from there is no progress.
-    // They are saved once, though, if the group's position is another, since a peek begins at that, and again if it
-    // has been moved.
-    const last = this.#lastSaves.get(this.index);
-    const known = start.equals(this.#saved) || last?.equals(Buffer.concat([start, this.#saved]));
+    // They are saved once, though, if the group's position is another, since a peek begins at that, and again after a
+    // seek, whose position begins with 0xff.
+    const sought = this.#saved[0] === 0xff;
+    const known = start.equals(this.#saved) || (!sought && this.#savedFrom.get(this.index)?.equals(start));
     let progressed = !("position" in options) || !known;
     while (!this.draining) {
       const next = await pages.next().catch((error: unknown) => {
@@ -193,7 +193,7 @@ export class Share extends Dealt {
       if (!progressed) continue;
       await this.#grant.append([], { cursor });
       this.#saved = cursor;
-      this.#lastSaves.set(this.index, Buffer.concat([start, cursor]));
+      this.#savedFrom.set(this.index, start);
     }
   }
 }

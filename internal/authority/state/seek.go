@@ -30,7 +30,7 @@ type Start struct {
 	Told wire.ShardID
 }
 
-// startTag begins a coded Start. A feed's position begins with its version, which is lower.
+// startTag begins a coded Start. A feed's position begins with its version, which is lower. All four clients tell a seek by it.
 const startTag = 0xff
 
 // Encode returns the start as a share's position. Told shares a field with FromNow, so that earlier releases can read it.

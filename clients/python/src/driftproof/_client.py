@@ -180,8 +180,8 @@ class Client:
         self, group: str, handler: Callable[[Share], Awaitable[object]], *, stop: asyncio.Event | None = None
     ) -> None:
         """Like `work`, for a consumer group. It runs `handler` for each share that the group grants."""
-        last_saves: dict[int, tuple[bytes, bytes]] = {}
-        await self._work(group, "shares", lambda lease: handler(Share(lease, self._doors, group, last_saves)), stop)
+        saved_from: dict[int, bytes] = {}
+        await self._work(group, "shares", lambda lease: handler(Share(lease, self._doors, group, saved_from)), stop)
 
     async def _work(self, pool: str, takes: Takes, handler: Handler, stop: asyncio.Event | None) -> None:
         check_name(pool)

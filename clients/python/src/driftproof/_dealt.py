@@ -117,10 +117,10 @@ class Block(_Dealt):
 class Share(_Dealt):
     """One grant of a part of a consumer group's streams. A stream always belongs to the same share."""
 
-    def __init__(self, lease: Lease, doors: Doors, group: str, last_saves: dict[int, tuple[bytes, bytes]]) -> None:
+    def __init__(self, lease: Lease, doors: Doors, group: str, saved_from: dict[int, bytes]) -> None:
         super().__init__(lease)
         self._doors, self._group, self._saved = doors, group, lease.cursor
-        self._last_saves = last_saves  # by share, the position saved last, after the one at which that read began
+        self._saved_from = saved_from  # by share, where this consumer began the last read that saved a position
 
     async def pages(
         self, *, position: bytes | EllipsisType | None = ..., skip_trimmed: bool = False, max_events: int = 0
@@ -145,9 +145,10 @@ class Share(_Dealt):
         feed = _reads.feed(self._doors, request, follow=True)
         caught_up = False  # as the caller was last told
         # Each grant goes back to a position of the consumer's own, so to pass empty pages from there is no progress.
-        # They are saved once, though, if the group's position is another, since a peek begins at that, and again if it
-        # has been moved.
-        known = start == self._saved or self._last_saves.get(self.index) == (start, self._saved)
+        # They are saved once, though, if the group's position is another, since a peek begins at that, and again after
+        # a seek, whose position begins with 0xff.
+        sought = self._saved.startswith(b"\xff")
+        known = start == self._saved or (not sought and start == self._saved_from.get(self.index))
         progressed = position is ... or not known
         while not self.draining:
             async with self.until_draining():
@@ -164,4 +165,4 @@ class Share(_Dealt):
                     request.ns_per_event = (time.monotonic_ns() - began) // events + 1
             if progressed:
                 await self._lease.append(cursor=page.position)
-                self._saved, self._last_saves[self.index] = page.position, (start, page.position)
+                self._saved, self._saved_from[self.index] = page.position, start

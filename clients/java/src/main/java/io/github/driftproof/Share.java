@@ -26,18 +26,18 @@ public final class Share extends Holding {
 
   private Cursor saved = cursor();
 
-  /** By share, the position that this consumer saved last, after the one where that read began. */
-  private final Map<Integer, ByteString> lastSaves;
+  /** By share, where this consumer began the last read that saved a position. */
+  private final Map<Integer, ByteString> savedFrom;
 
-  private Share(Grant grant, Map<Integer, ByteString> lastSaves) {
+  private Share(Grant grant, Map<Integer, ByteString> savedFrom) {
     super(grant);
-    this.lastSaves = lastSaves;
+    this.savedFrom = savedFrom;
   }
 
   /** Returns what makes the shares of one consumer. */
   static Function<Grant, Share> ofConsumer() {
-    Map<Integer, ByteString> lastSaves = new ConcurrentHashMap<>();
-    return grant -> new Share(grant, lastSaves);
+    Map<Integer, ByteString> savedFrom = new ConcurrentHashMap<>();
+    return grant -> new Share(grant, savedFrom);
   }
 
   /** Reads the share from the group's saved position, with the default options. */
@@ -67,10 +67,8 @@ public final class Share extends Holding {
       boolean toldCaughtUp = false;
       // Each grant goes back to a position of the consumer's own, so to pass empty pages from there
       // is no progress. They are saved once, though, if the group's position is another, since a
-      // peek begins at that, and again if it has been moved.
-      boolean known =
-          start.equals(saved.coded) || start.concat(saved.coded).equals(lastSaves.get(index()));
-      boolean progressed = !options.ownPosition || !known;
+      // peek begins at that, and again after a seek.
+      boolean progressed = !options.ownPosition || !groupKnows(start);
       // During a suspension, another consumer may have the share.
       for (FeedPage page = pages.next(); page != null && grant.awaitHeld(); page = pages.next()) {
         int events = page.events().size();
@@ -87,10 +85,15 @@ public final class Share extends Holding {
         feed.ask();
         if (progressed) {
           save(page.position());
-          lastSaves.put(index(), start.concat(saved.coded));
+          savedFrom.put(index(), start);
         }
       }
     }
+  }
+
+  private boolean groupKnows(ByteString start) {
+    boolean sought = !saved.coded.isEmpty() && saved.coded.byteAt(0) == (byte) 0xff; // a seek's tag
+    return start.equals(saved.coded) || (!sought && start.equals(savedFrom.get(index())));
   }
 
   private void save(Cursor position) throws InterruptedException {
