@@ -71,3 +71,20 @@ Six scenarios then ran once each on 3a1acee3, without TLS, and with under 0.5% s
 So the miss did not come with the fixes between them, and one run says little. No run broke a promise or lost a healthy lease.
 
 `slow-nodes` ran with TLS on 0.5.0 and on 4bc48867 in turn, with at most 0.1% steal. All six runs met every bound. The longest wait was 245, 244 and 248 ms against 247, 249 and 248, and the median 4.6, 4.4 and 4.3 ms against 5.3, 5.3 and 5.4.
+
+## With the machine full
+
+Two more scenarios ran without TLS on 0.5.0 and on d6609fce in turn. No run broke a guarantee or left an event unconfirmed. The waits are those of healthy workers.
+
+| Scenario | Figure | 0.5.0 | d6609fce |
+| --- | --- | --- | --- |
+| `zone-returns` | Steal time, % | 8.1, 8.5, 0.61 | 7.9, 0.96, 0.03 |
+| | Longest wait, s | 8.5, 1.2, 1.0 | 12.1, 3.0, 1.2 |
+| | Longest takeover, s | 15.0, 11.9, 11.4 | 11.8, 11.4, 11.4 |
+| | Healthy leases lost | 0, 0, 0 | 0, 0, 0 |
+| `thousand-nodes` | Steal time, % | 14, 1.6, 0.04 | 1.9, 3.9, 0.02 |
+| | Longest wait, s | 35.1, 16.9, 7.9 | 26.3, 28.5, 7.7 |
+| | Longest takeover, s | 21.8, 14.8, 11.5 | 20.4, 15.0, 12.1 |
+| | Healthy leases lost | 0, 0, 0 | **126**, 0, 0 |
+
+`zone-returns` missed its bounds on waits and on the feed's lag in all six runs. `thousand-nodes` met its bounds only in the two runs with no steal. [The lost leases](bugs/full-machine-loses-healthy-leases-under-mixed-faults.md) are open.
