@@ -88,3 +88,16 @@ Two more scenarios ran without TLS on 0.5.0 and on d6609fce in turn. No run brok
 | | Healthy leases lost | 0, 0, 0 | **126**, 0, 0 |
 
 `zone-returns` missed its bounds on waits and on the feed's lag in all six runs. `thousand-nodes` met its bounds only in the two runs with no steal. [The lost leases](bugs/full-machine-loses-healthy-leases-under-mixed-faults.md) are open.
+
+## With all fixes
+
+`harborline` ran with TLS on 0.5.0 and on 966ed1aa in turn. Every run kept every promise, lost no healthy lease, and missed the target of 10 ms.
+
+| | 0.5.0 | 966ed1aa |
+| --- | --- | --- |
+| Steal time, % | 7.8, 0.36, 0.38 | 1.0, 0.14, 4.0 |
+| Median wait, ms | 13.8, 6.0, 6.3 | 8.2, 7.3, 10.0 |
+| 99th percentile, ms | 196, 12.4, 14.6 | 20.8, 15.2, 27.3 |
+| Longest wait, ms | 582, 53, 68 | 133, 49, 84 |
+| The nodes' CPU for each event, µs | 26.8, 26.8, 27.0 | 26.9, 26.5, 26.1 |
+| From the start until the fleet is connected and holds all leases, s | 14, 20, 16 | 57, 50, 50 |

@@ -280,7 +280,7 @@ That hid [a fault of the product](bugs/repaired-run-is-still-read-from-its-damag
 
 ## Fast clocks, forgotten addresses and marks of trims
 
-No second reader has checked these.
+A second reader found the second stricter. The first is stricter for a fast leader, but its band for a leader within the bound has grown from 1 s to 3.25 s. The third is slightly weaker, since those callers would not notice a plain trim that is wrongly refused. Other tests would.
 
 | Change | Why |
 | --- | --- |
@@ -299,16 +299,16 @@ A second reader found it weaker: the new refusal came before the vouch's own che
 
 `TestASetDoesNotCountAsStoppedWhenNewConnectionsAreReset` failed once in ten runs, just after it was written. Its first reset is there to take the idle connections away, but came at a fixed time, at which it
 could strike a handshake too. By the time of the failure, both [tries of one status](bugs/one-reset-makes-the-status-say-down.md) were then reset, after which "does not answer" is the intended verdict.
-The first reset now waits for the gap between two statuses. **That is weaker,** in that no status meets two resets of new connections. The older test, whose one reset comes at a fixed time, is unchanged. No second reader has checked this.
+The first reset now waits for the gap between two statuses. **That is weaker,** in that no status meets two resets of new connections. The older test, whose one reset comes at a fixed time, is unchanged. A second reader agreed.
 It still fails in 12 of 12 runs without the fix, and passed 600 of 600 with it.
 
 ## A change of leader before a loss is accepted
 
 The tests that list a loss and then accept it had demanded that the first try succeed. They still do, unless the term has changed since the listing. They then list again, and demand
-that the new list have nothing more. See [unsteady tests](unsteady-tests.md). No second reader has checked that.
+that the new list have nothing more. See [unsteady tests](unsteady-tests.md). A second reader found that as strict.
 
 ## Python and an address that passes to a revoked node
 
 `ARevokedNodeGetsNoKey` failed for Python in 3 to 10% of runs on crowded cores. **The fault is the product's:** gRPC dials again by itself if a connection breaks just as a call begins, and offers no way to check that connection's certificate.
 It is in the known issues. A race may not block CI, so the test now lets Python make each of its two connections once unchecked, and says so if it does. It waits for six tries and not two, so a client that checks nothing still fails. **That is weaker.**
-The other three clients are tested as before. We first let the address pass after the break and not before it, but then 7 of 72 runs failed.
+A second reader agreed: a client that always sent one or two unchecked requests at a break would pass. The other three clients are tested as before. We first let the address pass after the break and not before it, but then 7 of 72 runs failed.

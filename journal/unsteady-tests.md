@@ -8,7 +8,7 @@ No change here eases what a test demands.
 | The three erasure tests of `cmd/driftproof` that call `fill` | The set-up cuts 17 times, and counted on a run being left over once 16 had been merged and archived. But each erasure cuts again as it goes on, so a slow disk adds cuts. At 32, a merge took a set's last secrets to the archive | The set-up writes and cuts again until every kind of file has a secret | Of 16 runs with 18 to 33 cuts, one met the case, and passed after a second round. The first guesses, a lagging node and a file removed during the search, were wrong |
 | Tests of `internal/server` that list a loss and then accept it | A slow disk changed the leader between the two steps, and the new one rightly refused what it had not listed | `acceptListed` lists again, only if the term has changed, and fails if the new list has more | `TestALossInTwoSetsCostsAStreamNoEarlierEvent` failed once so. A probe that handed the leadership over between the steps passes |
 | `TestScenarios/paused-holders` | driftlab began to ask who holds the hot shard 2.4 s before the fault was due, and had no answer by then, so the fault had no target | On one host, the warm-up begins only once the leader and that holder are known. The faults' times are as they were | It failed once while appends waited for 3 s |
-| `TestTrimmingAcrossHosts` | A server took over 3 s to give its metrics, so only two of three counted as examined | driftlab waits 15 s for them. No scenario bounds that time | It failed once while appends waited for 3 s, and the two other servers' answers had taken about as long. Why the metrics wait was not traced |
+| `TestTrimmingAcrossHosts` | A server took over 3 s to give its metrics, so only two of three counted as examined | None. The wait was raised to 15 s, which a second reader found weaker, and is 3 s again | It failed once while appends waited for 3 s, and the two other servers' answers had taken about as long. The machine's load was then about four times its cores. Why the metrics wait was not traced |
 
 ## How they were hunted
 

@@ -19,7 +19,7 @@ import (
 
 const (
 	mib           = 1 << 20
-	scrapeTimeout = 15 * time.Second
+	scrapeTimeout = 3 * time.Second
 )
 
 // checkup is what a node said of itself at the start of the timed part, or after its end.
