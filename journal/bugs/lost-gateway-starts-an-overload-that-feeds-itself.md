@@ -67,3 +67,9 @@ The last of 10,000 clients hears of a change of doors after 4 s, and they begin 
 
 [The trial passes](../losing-a-door.md#what-could-not-go), with and without UDP, and has been deleted. `TestASilentDoorGetsFewPackets` in `internal/client/holder`, and the tests in
 `internal/client/driver/paths_test.go`, hold the rules that ended it.
+
+## It is open again
+
+A run of all earlier trials on 9713e227 showed it again, on a machine with other load. With 14,000 workers, 0.5.0 carried the calm load and collapsed after the gateway's death in two runs of two.
+That commit did so in one run, and collapsed before any fault in three, and in two of two with 12,000. It passed with 8,000 and 10,000, and 0.5.0 passed with 10,000.
+So the collapse seems to begin at a lower load than in 0.5.0. The cause has not been traced, and no fix has been tried. The trial is back, and now counts a collapse before the fault too.
