@@ -7,7 +7,7 @@ typescript_project=${XDG_CACHE_HOME:-$HOME/.cache}/driftproof-ci/typescript/$(pw
 export TYPESCRIPT_PROGRAMS=$typescript_project/dist
 
 (
-  package=$PWD/clients/typescript manual=$PWD/docs/typescript.md
+  package=$PWD/clients/typescript manual=$PWD/docs/reference/typescript.md
   export npm_config_audit=false npm_config_fund=false npm_config_prefer_offline=true npm_config_loglevel=error
   rm -rf "$typescript_project" "$package/dist" &&
     mkdir -p "$typescript_project/test" &&

@@ -22,7 +22,7 @@ type api struct {
 
 type object = map[string]any
 
-// refusals has each protocol's status for each code that the audit's requests may get, as docs/http-api.md lists them.
+// refusals has each protocol's status for each code that the audit's requests may get, as docs/reference/http-api.md lists them.
 var refusals = map[string]map[string]int{
 	"http": {"SESSION_ENDED": 400, "FENCED": 400, "CONFLICT": 409, "OUT_OF_ORDER": 409, "WRONG_CLUSTER": 400},
 	"grpc": {"SESSION_ENDED": 9, "FENCED": 9, "CONFLICT": 6, "OUT_OF_ORDER": 10, "WRONG_CLUSTER": 9},

@@ -22,7 +22,7 @@ import (
 // patience is how long anything may take once no fault is in its way.
 const patience = 60 * time.Second
 
-// cluster is a secured cluster on loopback, set up as docs/deploying.md says, with its clients.
+// cluster is a secured cluster on loopback, set up as docs/operate/deploying.md says, with its clients.
 type cluster struct {
 	dir, records, witnesses, binary, self string
 	rec                                   *recorder

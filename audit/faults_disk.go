@@ -15,7 +15,7 @@ import (
 )
 
 // The cluster is healthy when a fault on servers begins, and none spoils more than a minority of the disks.
-// So every confirmed append survives on some server, as docs/guarantees.md assumes.
+// So every confirmed append survives on some server, as docs/reference/guarantees.md assumes.
 
 // diskFault prepares while the server runs. What it returns spoils the disk once the server is dead.
 type diskFault func(t *track, p *process) (spoil func())

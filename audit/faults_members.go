@@ -74,7 +74,7 @@ func member(p *process) string { return fmt.Sprintf("%d=%s:27450,%s", p.id, p.ho
 
 var memberList = regexp.MustCompile(`(?m)^member = \[[^]]*\]`)
 
-// listMembers brings the config files up to date, as docs/deploying.md asks.
+// listMembers brings the config files up to date, as docs/operate/deploying.md asks.
 func (t *track) listMembers(servers []*process) {
 	t.setupMu.Lock()
 	defer t.setupMu.Unlock()

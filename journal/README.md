@@ -6,7 +6,7 @@ describe today's product.
 
 ## The key decisions
 
-Read these first, in this order. [The architecture](../docs/architecture.md) shows how they fit together.
+Read these first, in this order. [The architecture](../docs/internals/architecture.md) shows how they fit together.
 
 | Decision | Entry | Then |
 | --- | --- | --- |

@@ -19,7 +19,7 @@ named here are in [bugs](bugs).
 | W20 | A killed backup or prune leaves erased events with no mark | killed-backup-keeps-erased-events-unmarked |
 | W24 | A revoked key gets stale reads from a server that was cut off | stale-read-serves-trimmed-events-and-revoked-keys |
 | W31 | Without UDP, a renewal waits behind appends | renewals-wait-behind-own-appends-without-udp |
-| W54 | A TypeScript lease is released at 64 MiB of sends that were not awaited | The bound is now 1 GiB, as [the limits](../docs/limits.md) say |
+| W54 | A TypeScript lease is released at 64 MiB of sends that were not awaited | The bound is now 1 GiB, as [the limits](../docs/reference/limits.md) say |
 
 ## Caveats that are known issues
 

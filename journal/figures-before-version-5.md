@@ -6,7 +6,7 @@ Figures are of commit `75d04a3`, with TLS, unless they say otherwise. [figures-o
 ## On one machine
 
 One VM with 32 cores (AMD EPYC) and one disk held the servers, the gateways and all the workers.
-[driftlab](../docs/driftlab.md) sends events on schedule whether or not earlier ones were confirmed, and reads every event back afterwards.
+[driftlab](../docs/internals/driftlab.md) sends events on schedule whether or not earlier ones were confirmed, and reads every event back afterwards.
 
 ```sh
 go run ./cmd/driftlab run scenarios/harborline.toml --tls --set duration=15s
@@ -34,7 +34,7 @@ stayed level. In that steady state, merges and retention cost the servers about 
 
 ### During failures
 
-Each scenario ran once. No run broke a [guarantee](../docs/guarantees.md) or cost a healthy worker its lease. The first two are of commit `74b61f6`, and the others [are later](round-trips.md), over TLS. Both of those miss bounds of their scenario files.
+Each scenario ran once. No run broke a [guarantee](../docs/reference/guarantees.md) or cost a healthy worker its lease. The first two are of commit `74b61f6`, and the others [are later](round-trips.md), over TLS. Both of those miss bounds of their scenario files.
 
 | Scenario | What happens | Result |
 | --- | --- | --- |

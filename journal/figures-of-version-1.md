@@ -194,7 +194,7 @@ These ratios overstate the product's gain: each commit runs its own load generat
 ## Performance on separate machines
 
 The figures are from separate VMs whose traffic goes through tunnels, with processors that vary by up to a factor of 2. Each server had a VM of 8 cores, and gateways and
-workers had VMs of 4. There was no TLS. The runs are [driftlab's across machines](../docs/driftlab.md#across-machines), with 40,000 workers and 2 million shards, at `5f52d05`
+workers had VMs of 4. There was no TLS. The runs are [driftlab's across machines](../docs/internals/driftlab.md#across-machines), with 40,000 workers and 2 million shards, at `5f52d05`
 unless another commit is named. Every event was read back from every server. No run broke a promise or lost a healthy lease.
 
 These VMs differ from a data centre's machines in ways that set most of the figures:

@@ -16,7 +16,7 @@ said what to do first. Many pages had been shortened by clipping their sentences
 | **Three pages: this release, one procedure from older releases, and one advisory** | Chosen. They had 1,500, 1,900 and 1,600 words when written, and most readers need only the first |
 
 The old account of losses was ordered by bug. An operator does not know which bug has struck, but does know what was done to the
-cluster. So [the advisory](../docs/advisory.md) has a row for each action, such as a vouch or the use of an archive, and gives the
+cluster. So [the advisory](../docs/releases/advisory.md) has a row for each action, such as a vouch or the use of an archive, and gives the
 last release that was affected. We did not establish the first affected release of each bug, so it says to assume all earlier ones.
 The lists of fixed stalls, and of what the fixes cost, went. [The files of the bugs](bugs) have the details.
 

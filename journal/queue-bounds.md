@@ -1,6 +1,6 @@
 # The bound of every queue
 
-An unbounded queue turns an overload into a crash, so every queue has a bound, in the unit that it really costs. [Limits](../docs/limits.md) has those that a user
+An unbounded queue turns an overload into a crash, so every queue has a bound, in the unit that it really costs. [Limits](../docs/reference/limits.md) has those that a user
 can meet. This entry has them all, with what happens when each is reached. "Unavailable" asks the client to send the same request again.
 
 ## Pages and queries

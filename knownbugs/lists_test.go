@@ -47,8 +47,8 @@ func trials(t *testing.T) (names []string) {
 }
 
 func TestKnownIssuesAndTrialsAreInStep(t *testing.T) {
-	named := found(t, "../docs/guarantees.md", `knownbugs/testdata/\w+/([\w-]+)`)
-	issues := found(t, "../README.md", `(?s)\n## Known issues\n(.*)`)[0]
+	named := found(t, "../docs/reference/guarantees.md", `knownbugs/testdata/\w+/([\w-]+)`)
+	issues := found(t, "../README.md", `(?s)\n## Known issues\n(.*)`)[0] + found(t, "../docs/known-issues.md", `(?s)(.*)`)[0]
 	for _, match := range regexp.MustCompile(`(?m)^\|(.*)\|$`).FindAllStringSubmatch(issues, -1) {
 		row := match[1]
 		cell := strings.TrimSpace(row[strings.LastIndex(row, "|")+1:])

@@ -56,7 +56,7 @@ func TestJavaInterface(t *testing.T) {
 
 // The manual's first block of code is a program. Each of the others is compiled, and is run if it says what it prints.
 func TestJavaManualCompilesAndPrintsWhatItSays(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/java.md")
+	manual, err := os.ReadFile("../../docs/reference/java.md")
 	must(t, err)
 	blocks := regexp.MustCompile("(?s)```java\n(.*?)```").FindAllStringSubmatch(string(manual), -1)
 	imports, program, _ := strings.Cut(blocks[0][1], "\n\n")

@@ -133,7 +133,7 @@
       </build>
     </profile>
 
-    <!-- Builds with no network from the packages of Debian 12, which docs/java.md lists. -->
+    <!-- Builds with no network from the packages of Debian 12, which docs/reference/java.md lists. -->
     <profile>
       <id>debian</id>
       <activation>

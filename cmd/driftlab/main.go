@@ -1,5 +1,5 @@
 // Driftlab runs a scenario against real Driftproof processes, breaks what it says to break, and
-// checks the history. docs/driftlab.md is its manual.
+// checks the history. docs/internals/driftlab.md is its manual.
 package main
 
 import (

@@ -109,7 +109,7 @@ func (s shell) publishPayloads(c *local.Cluster, payloads ...string) {
 
 // manualsLoop runs the loop of the manual until the feed has caught up.
 func (s shell) manualsLoop(handler string) *command {
-	return s.script("handle() { " + handler + "; }; " + strings.Replace(sample("cli.md", "driftproof feed --follow [^`]*"), "--follow", "", 1))
+	return s.script("handle() { " + handler + "; }; " + strings.Replace(sample("reference/cli.md", "driftproof feed --follow [^`]*"), "--follow", "", 1))
 }
 
 func TestTheManualsLoopHandlesEachEventOnce(t *testing.T) {
@@ -137,7 +137,7 @@ func TestTheManualsLoopRepeatsLittleOfABacklog(t *testing.T) {
 func TestTheManualsFirstStepGivesANewShareAPosition(t *testing.T) {
 	s, _ := newCluster(t, 1)
 	s.pipe("before\n", "append", "scans/1").exits(0)
-	s.script(strings.NewReplacer("K", "0", "N", "1").Replace(sample("consumer-groups.md", "driftproof feed scans/ --from-now [^`]*"))).exits(0)
+	s.script(strings.NewReplacer("K", "0", "N", "1").Replace(sample("guide/consumer-groups.md", "driftproof feed scans/ --from-now [^`]*"))).exits(0)
 	s.pipe("after\n", "append", "scans/1").exits(0)
 	s.equal(s.toFile("feed", "scans/", "--position-file", "new-0").exits(0), "scans/1\t2\tafter\n")
 }

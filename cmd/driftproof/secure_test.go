@@ -12,7 +12,7 @@ import (
 	"github.com/driftproof/driftproof/internal/local"
 )
 
-// TestSecuredCluster follows docs/deploying.md and docs/security.md, on one machine.
+// TestSecuredCluster follows docs/operate/deploying.md and docs/operate/security.md, on one machine.
 func TestSecuredCluster(t *testing.T) {
 	s := newShell(t)
 	addrs := freeAddrs(t, 7)

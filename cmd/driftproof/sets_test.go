@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// TestStorageNodesFromConfigFiles follows the storage sets of docs/deploying.md, with the commands that init and enroll print.
+// TestStorageNodesFromConfigFiles follows the storage sets of docs/operate/deploying.md, with the commands that init and enroll print.
 func TestStorageNodesFromConfigFiles(t *testing.T) {
 	s := newShell(t)
 	addrs := freeAddrs(t, 6)

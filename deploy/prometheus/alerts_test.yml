@@ -15,7 +15,7 @@ tests:
           - exp_labels: {job: driftproof, severity: page}
             exp_annotations:
               summary: "No server knows of a leader, so nothing can be appended."
-              runbook: docs/runbook.md#driftproofnoleader
+              runbook: docs/operate/runbook.md#driftproofnoleader
 
   - name: NoLeader, when every server is gone
     interval: 1m
@@ -30,7 +30,7 @@ tests:
           - exp_labels: {job: driftproof, severity: page}
             exp_annotations:
               summary: "No server knows of a leader, so nothing can be appended."
-              runbook: docs/runbook.md#driftproofnoleader
+              runbook: docs/operate/runbook.md#driftproofnoleader
 
   - name: NoSpareServer
     interval: 1m
@@ -52,7 +52,7 @@ tests:
           - exp_labels: {job: driftproof, severity: page}
             exp_annotations:
               summary: "One more failure would leave the cluster without a majority."
-              runbook: docs/runbook.md#driftproofnospareserver
+              runbook: docs/operate/runbook.md#driftproofnospareserver
 
   - name: NoSpareServer, with a disk that hangs
     interval: 1m
@@ -75,7 +75,7 @@ tests:
           - exp_labels: {job: driftproof, severity: page}
             exp_annotations:
               summary: "One more failure would leave the cluster without a majority."
-              runbook: docs/runbook.md#driftproofnospareserver
+              runbook: docs/operate/runbook.md#driftproofnospareserver
 
   - name: NoSpareServer, with two of three voters and an unsure learner
     interval: 1m
@@ -102,7 +102,7 @@ tests:
           - exp_labels: {job: driftproof, severity: page}
             exp_annotations:
               summary: "One more failure would leave the cluster without a majority."
-              runbook: docs/runbook.md#driftproofnospareserver
+              runbook: docs/operate/runbook.md#driftproofnospareserver
 
   - name: NoSpareServer, with three of four voters and a sure learner
     interval: 1m
@@ -134,7 +134,7 @@ tests:
           - exp_labels: {job: driftproof, severity: page}
             exp_annotations:
               summary: "One more failure would leave the cluster without a majority."
-              runbook: docs/runbook.md#driftproofnospareserver
+              runbook: docs/operate/runbook.md#driftproofnospareserver
 
   - name: NoSpareServer, not with all three voters and an unsure learner
     interval: 1m
@@ -175,7 +175,7 @@ tests:
           - exp_labels: {job: driftproof, instance: a, severity: ticket}
             exp_annotations:
               summary: "a cannot be scraped."
-              runbook: docs/runbook.md#driftproofnodedown
+              runbook: docs/operate/runbook.md#driftproofnodedown
 
   - name: ServerProblem
     interval: 1m
@@ -189,7 +189,7 @@ tests:
           - exp_labels: {job: driftproof, instance: a, severity: ticket}
             exp_annotations:
               summary: "a reports a problem; `driftproof status` names it."
-              runbook: docs/runbook.md#driftproofserverproblem
+              runbook: docs/operate/runbook.md#driftproofserverproblem
 
   - name: DoorCutOff
     interval: 1m
@@ -204,7 +204,7 @@ tests:
           - exp_labels: {job: driftproof, instance: a, severity: ticket}
             exp_annotations:
               summary: "a cannot reach the leader."
-              runbook: docs/runbook.md#driftproofdoorcutoff
+              runbook: docs/operate/runbook.md#driftproofdoorcutoff
 
   - name: FrequentElections
     interval: 1m
@@ -218,7 +218,7 @@ tests:
           - exp_labels: {job: driftproof, severity: ticket}
             exp_annotations:
               summary: "Leadership keeps moving."
-              runbook: docs/runbook.md#driftprooffrequentelections
+              runbook: docs/operate/runbook.md#driftprooffrequentelections
 
   - name: DiskFull
     interval: 1m
@@ -233,7 +233,7 @@ tests:
           - exp_labels: {job: driftproof, severity: page}
             exp_annotations:
               summary: "Appends are refused for lack of disk space."
-              runbook: docs/runbook.md#driftproofdiskfull
+              runbook: docs/operate/runbook.md#driftproofdiskfull
 
   - name: DiskFillingUp
     interval: 1m
@@ -247,7 +247,7 @@ tests:
           - exp_labels: {job: driftproof, instance: a, severity: page}
             exp_annotations:
               summary: "a will refuse appends within four hours."
-              runbook: docs/runbook.md#driftproofdiskfillingup
+              runbook: docs/operate/runbook.md#driftproofdiskfillingup
 
   - name: SlowAppends
     interval: 1m
@@ -264,7 +264,7 @@ tests:
           - exp_labels: {job: driftproof, severity: page}
             exp_annotations:
               summary: "The slowest 1% of appends wait over 250 ms."
-              runbook: docs/runbook.md#driftproofslowappends
+              runbook: docs/operate/runbook.md#driftproofslowappends
 
   - name: SlowNode
     interval: 1m
@@ -281,11 +281,11 @@ tests:
           - exp_labels: {job: driftproof, instance: a, severity: ticket}
             exp_annotations:
               summary: "a is much slower than its peers."
-              runbook: docs/runbook.md#driftproofslownode
+              runbook: docs/operate/runbook.md#driftproofslownode
           - exp_labels: {job: driftproof, instance: b, severity: ticket}
             exp_annotations:
               summary: "b is much slower than its peers."
-              runbook: docs/runbook.md#driftproofslownode
+              runbook: docs/operate/runbook.md#driftproofslownode
 
   - name: NeedsOneZone
     interval: 1m
@@ -303,7 +303,7 @@ tests:
           - exp_labels: {job: driftproof, set: "1", severity: ticket}
             exp_annotations:
               summary: "The loss of one zone would leave set 1 without a majority."
-              runbook: docs/runbook.md#driftproofneedsonezone
+              runbook: docs/operate/runbook.md#driftproofneedsonezone
 
   - name: SlowDisk
     interval: 1m
@@ -320,7 +320,7 @@ tests:
           - exp_labels: {job: driftproof, instance: a, severity: ticket}
             exp_annotations:
               summary: "The slowest 1% of log syncs on a take over 50 ms."
-              runbook: docs/runbook.md#driftproofslowdisk
+              runbook: docs/operate/runbook.md#driftproofslowdisk
 
   - name: Overloaded
     interval: 1m
@@ -334,7 +334,7 @@ tests:
           - exp_labels: {job: driftproof, severity: ticket}
             exp_annotations:
               summary: "Doors keep pushing appends back."
-              runbook: docs/runbook.md#driftproofoverloaded
+              runbook: docs/operate/runbook.md#driftproofoverloaded
 
   - name: SealingBehind
     interval: 1m
@@ -348,7 +348,7 @@ tests:
           - exp_labels: {job: driftproof, instance: a, severity: ticket}
             exp_annotations:
               summary: "a seals history more slowly than it arrives."
-              runbook: docs/runbook.md#driftproofsealingbehind
+              runbook: docs/operate/runbook.md#driftproofsealingbehind
 
   - name: DoorNearlyFull
     interval: 1m
@@ -363,7 +363,7 @@ tests:
           - exp_labels: {job: driftproof, instance: a, severity: ticket}
             exp_annotations:
               summary: "a is near its limit of connections."
-              runbook: docs/runbook.md#driftproofdoornearlyfull
+              runbook: docs/operate/runbook.md#driftproofdoornearlyfull
 
   - name: ShardsNearLimit
     interval: 1m
@@ -378,7 +378,7 @@ tests:
           - exp_labels: {job: driftproof, severity: ticket}
             exp_annotations:
               summary: The cluster is near its limit of shards.
-              runbook: docs/runbook.md#driftproofshardsnearlimit
+              runbook: docs/operate/runbook.md#driftproofshardsnearlimit
 
   - name: SessionsSuspended
     interval: 1m
@@ -393,7 +393,7 @@ tests:
           - exp_labels: {job: driftproof, severity: page}
             exp_annotations:
               summary: "Over a tenth of the sessions are not renewing in time."
-              runbook: docs/runbook.md#driftproofsessionssuspended
+              runbook: docs/operate/runbook.md#driftproofsessionssuspended
 
   - name: FencedAppends
     interval: 1m
@@ -408,7 +408,7 @@ tests:
           - exp_labels: {job: driftproof, severity: ticket}
             exp_annotations:
               summary: "Workers keep appending under leases that they have lost."
-              runbook: docs/runbook.md#driftprooffencedappends
+              runbook: docs/operate/runbook.md#driftprooffencedappends
 
   - name: ClockNearBound
     interval: 1m
@@ -422,7 +422,7 @@ tests:
           - exp_labels: {job: driftproof, severity: ticket}
             exp_annotations:
               summary: "Some workers' clocks run near the drift bound or past it."
-              runbook: docs/runbook.md#driftproofclocknearbound
+              runbook: docs/operate/runbook.md#driftproofclocknearbound
 
   - name: ClockPastBound
     interval: 1m
@@ -437,7 +437,7 @@ tests:
           - exp_labels: {job: driftproof, worker: w1, severity: page}
             exp_annotations:
               summary: "The clock of w1 is past the drift bound, so its leases may overlap with others."
-              runbook: docs/runbook.md#driftproofclockpastbound
+              runbook: docs/operate/runbook.md#driftproofclockpastbound
 
   - name: CertificateExpiring
     interval: 1m
@@ -451,7 +451,7 @@ tests:
           - exp_labels: {job: driftproof, instance: a, severity: ticket}
             exp_annotations:
               summary: "The certificate of a expires within two weeks."
-              runbook: docs/runbook.md#driftproofcertificateexpiring
+              runbook: docs/operate/runbook.md#driftproofcertificateexpiring
 
   - name: SetStopped
     interval: 1m
@@ -466,7 +466,7 @@ tests:
           - exp_labels: {job: driftproof, set: "1", severity: page}
             exp_annotations:
               summary: "Storage set 1 has stopped, so its shards take no appends."
-              runbook: docs/runbook.md#driftproofsetstopped
+              runbook: docs/operate/runbook.md#driftproofsetstopped
 
   - name: NoSpareStorageNode
     interval: 1m
@@ -483,7 +483,7 @@ tests:
           - exp_labels: {job: driftproof, set: "1", severity: page}
             exp_annotations:
               summary: "One more failure would leave storage set 1 without a majority."
-              runbook: docs/runbook.md#driftproofnosparestoragenode
+              runbook: docs/operate/runbook.md#driftproofnosparestoragenode
 
   - name: NoSpareStorageNodeDuringAReplacement
     interval: 1m
@@ -499,7 +499,7 @@ tests:
           - exp_labels: {job: driftproof, set: "1", severity: page}
             exp_annotations:
               summary: "One more failure would leave storage set 1 without a majority."
-              runbook: docs/runbook.md#driftproofnosparestoragenode
+              runbook: docs/operate/runbook.md#driftproofnosparestoragenode
 
   - name: ShardsUnownedAndConsumersBehind
     interval: 1m
@@ -522,14 +522,14 @@ tests:
           - exp_labels: {job: driftproof, pool: billing, severity: page}
             exp_annotations:
               summary: "3 shards of billing have no owner."
-              runbook: docs/runbook.md#driftproofshardsunowned
+              runbook: docs/operate/runbook.md#driftproofshardsunowned
       - alertname: DriftproofConsumersBehind
         eval_time: 46m
         exp_alerts:
           - exp_labels: {job: driftproof, pool: billing, severity: ticket}
             exp_annotations:
               summary: "The consumer group billing is more than five minutes behind."
-              runbook: docs/runbook.md#driftproofconsumersbehind
+              runbook: docs/operate/runbook.md#driftproofconsumersbehind
 
   - name: ShardsFailing
     interval: 1m
@@ -545,7 +545,7 @@ tests:
           - exp_labels: {job: driftproof, pool: scans, severity: ticket}
             exp_annotations:
               summary: "Handlers keep failing for 2 shards of scans."
-              runbook: docs/runbook.md#driftproofshardsfailing
+              runbook: docs/operate/runbook.md#driftproofshardsfailing
 
   - name: PoolsHidden
     interval: 1m
@@ -559,7 +559,7 @@ tests:
           - exp_labels: {job: driftproof, severity: ticket}
             exp_annotations:
               summary: "The prefix of Prometheus's key hides pools, so the alerts on them cannot fire."
-              runbook: docs/runbook.md#driftproofpoolshidden
+              runbook: docs/operate/runbook.md#driftproofpoolshidden
 
   - name: BlockStuck
     interval: 1m
@@ -578,7 +578,7 @@ tests:
           - exp_labels: {job: driftproof, pool: scans, block: "1", severity: ticket}
             exp_annotations:
               summary: "Block 1 of scans has stored no cursor for more than 15 minutes."
-              runbook: docs/runbook.md#driftproofblockstuck
+              runbook: docs/operate/runbook.md#driftproofblockstuck
 
   - name: SlowDisk, on a storage node
     interval: 1m
@@ -595,4 +595,4 @@ tests:
           - exp_labels: {job: driftproof, instance: a, severity: ticket}
             exp_annotations:
               summary: "The slowest 1% of log syncs on a take over 50 ms."
-              runbook: docs/runbook.md#driftproofslowdisk
+              runbook: docs/operate/runbook.md#driftproofslowdisk

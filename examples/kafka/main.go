@@ -1,5 +1,5 @@
 // Command kafka stores scans from the Kafka topic "scans" in Driftproof, each once and in order. Run as many as
-// you like: they share the partitions. docs/partitioned-sources.md explains it. A record's key is its parcel.
+// you like: they share the partitions. docs/guide/partitioned-sources.md explains it. A record's key is its parcel.
 //
 // It is tested against kfake, franz-go's Kafka in a process, and not against a real broker.
 //

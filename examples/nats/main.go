@@ -1,5 +1,5 @@
 // Command nats stores scans from NATS JetStream in Driftproof, each once and in order. Run as many as
-// you like: they share the partitions. docs/partitioned-sources.md explains it.
+// you like: they share the partitions. docs/guide/partitioned-sources.md explains it.
 //
 // Partition N is the stream SCANS_N, whose subjects are scans.N.PARCEL.
 //

@@ -124,7 +124,7 @@ func TestTheManualHasTheStatementsOfThisWorker(t *testing.T) {
 		must(t, err)
 		return strings.Join(strings.Fields(string(text)), " ")
 	}
-	for _, sample := range strings.Split(words("../../docs/fencing-your-database.md"), "```sql ")[1:] {
+	for _, sample := range strings.Split(words("../../docs/guide/fencing-your-database.md"), "```sql ")[1:] {
 		if statement, _, _ := strings.Cut(sample, ";"); !strings.Contains(words("projector.go"), statement) {
 			t.Errorf("the worker does not run %q", statement)
 		}

@@ -1,10 +1,10 @@
 // Command postgres keeps a PostgreSQL table up to date with a stream. Run several: one works, and
-// the others wait to take over. docs/fencing-your-database.md explains it.
+// the others wait to take over. docs/guide/fencing-your-database.md explains it.
 //
 //	DATABASE_URL=postgres://... go run . STREAM
 //
 // With -group, it does that for all the streams of a consumer group, and all the copies work.
-// docs/consumer-groups.md explains it.
+// docs/guide/consumer-groups.md explains it.
 //
 //	DATABASE_URL=postgres://... go run . -group GROUP
 package main

@@ -1,4 +1,4 @@
-// Tracking is a parcel-tracking system that needs no server but Driftproof. docs/inboxes.md explains it.
+// Tracking is a parcel-tracking system that needs no server but Driftproof. docs/guide/inboxes.md explains it.
 //
 //	driftproof inbox create arrivals --partitions 4
 //	driftproof pool create depots --shards 64 --partitions 4

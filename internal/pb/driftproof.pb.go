@@ -6280,7 +6280,7 @@ func (x *ClusterStatus) GetRevocations() *Revocations {
 	return nil
 }
 
-// Revocations says which nodes a client must not trust. It names each as "HOLDER/CLUSTER": see docs/http-api.md.
+// Revocations says which nodes a client must not trust. It names each as "HOLDER/CLUSTER": see docs/reference/http-api.md.
 type Revocations struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Revoked []string               `protobuf:"bytes,1,rep,name=revoked,proto3" json:"revoked,omitempty"`

@@ -3,7 +3,7 @@ package version
 import "fmt"
 
 // A cluster has one version, which is committed in its log. It decides the formats that the nodes speak and write,
-// and the rules by which the log is applied. docs/architecture.md says how to add one.
+// and the rules by which the log is applied. docs/internals/architecture.md says how to add one.
 const (
 	// First is the first version that was committed as such. A node that knows nothing of its cluster reports it.
 	First = 3

@@ -106,7 +106,7 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
             door.leave()
 
     async def test_the_manual(self) -> None:
-        manual = (Path(__file__).parents[3] / "docs/python.md").read_text()
+        manual = (Path(__file__).parents[3] / "docs/reference/python.md").read_text()
         worker, *snippets, blocks, group = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
         scope: dict[str, Any] = {"client": self.client}
 

@@ -16,7 +16,7 @@ import { jitter, onAbort, pause, sharedController } from "./waiting.js";
 /** A trip that takes longer is slow for load, and not for distance. */
 const FARTHEST_TRIP_MS = 400;
 
-/** A session, which leases hang on. It follows the rules for a client in docs/http-api.md. */
+/** A session, which leases hang on. It follows the rules for a client in docs/reference/http-api.md. */
 export class Session {
   readonly term: Term;
   readonly holdings: Holdings;

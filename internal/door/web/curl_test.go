@@ -18,7 +18,7 @@ import (
 
 // The examples in the docs are run as they stand, and their comments are what they must print.
 func TestCurlExamples(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/http-api.md")
+	page, err := os.ReadFile("../../../docs/reference/http-api.md")
 	if err != nil {
 		t.Fatal(err)
 	}

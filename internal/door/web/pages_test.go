@@ -8,7 +8,7 @@ func TestStuckCallersHoldABoundedAmountAndLeaveRoomForSmallPages(t *testing.T) {
 	for _, step := range []struct {
 		askedSmall bool
 		want       int64
-	}{{false, 128 << 20}, {true, 256 << 20}} { // as in docs/limits.md
+	}{{false, 128 << 20}, {true, 256 << 20}} { // as in docs/reference/limits.md
 		for range 2000 {
 			b.take(full, 0, step.askedSmall)
 		}

@@ -26,7 +26,7 @@ func (h History) After(_ string, key []byte) iter.Seq2[[]byte, [][]byte] {
 	}
 }
 
-// importShard is the example in docs/migrating.md, and setCursor is its step 6.
+// importShard is the example in docs/guide/migrating.md, and setCursor is its step 6.
 func importShard(ctx context.Context, client *driftproof.Client, old History, shard string) error {
 	lease, err := client.Acquire(ctx, shard)
 	if err != nil {
@@ -53,7 +53,7 @@ func setCursor(ctx context.Context, client *driftproof.Client, shard string, pos
 	return lease.Release(ctx)
 }
 
-// The steps are those of docs/migrating.md. The live source has events 1 to 150, at the offsets 1,001 to 1,150.
+// The steps are those of docs/guide/migrating.md. The live source has events 1 to 150, at the offsets 1,001 to 1,150.
 func TestMigrating(t *testing.T) {
 	for _, adopt := range []bool{false, true} {
 		t.Run(fmt.Sprint("adopt=", adopt), func(t *testing.T) {

@@ -200,7 +200,7 @@ func TestAFeedFailsOnATrimBeforeItsFirstEvent(t *testing.T) {
 	}
 }
 
-// It follows the steps in docs/consumer-groups.md.
+// It follows the steps in docs/guide/consumer-groups.md.
 func TestChangingTheNumberOfSharesSkipsNothing(t *testing.T) {
 	ctx, cluster := start(t, oneServer)
 	c := cluster.Client(longLease)

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests that are expected to fail, because they show a fault that README.md lists.
+// Package knownbug marks the tests that are expected to fail, because they show one of the known issues.
 package knownbug
 
 import "testing"

@@ -90,7 +90,7 @@ func (o operator) call(method string, req, reply proto.Message, allowed ...strin
 	}
 }
 
-// appendOverHTTP takes a shard and appends to it as docs/http-api.md says. It also repeats its
+// appendOverHTTP takes a shard and appends to it as docs/reference/http-api.md says. It also repeats its
 // appends, with the same bytes and with others.
 func (o operator) appendOverHTTP() {
 	l, shard, began := o.w.ledger, pick(o.dice, namedShards...), o.w.ledger.now()

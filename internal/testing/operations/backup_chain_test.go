@@ -80,7 +80,7 @@ func folderHolds(t *testing.T, dir string, event []byte) bool {
 	return false
 }
 
-// It runs every block of commands in docs/backup.md, in the page's order.
+// It runs every block of commands in docs/operate/backup.md, in the page's order.
 func TestTheStepsOfTheBackupPage(t *testing.T) {
 	c := startSets(t, local.Config{StorageSets: 3})
 	shards := spreadShards(t, c.client(), 4)
@@ -97,7 +97,7 @@ func TestTheStepsOfTheBackupPage(t *testing.T) {
 	for i, host := range hosts {
 		replace = append(replace, host, fmt.Sprintf("127.0.0.1:%d", port+i))
 	}
-	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readFile(t, "../../../docs/backup.md"), -1)
+	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(readFile(t, "../../../docs/operate/backup.md"), -1)
 	follow := func(about string) (out string) {
 		t.Helper()
 		check(t, contains(blocks[0][1], about))

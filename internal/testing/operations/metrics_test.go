@@ -168,16 +168,16 @@ func TestOddClocksShowAndEveryNamedMetricExists(t *testing.T) {
 		t.Errorf("a new certificate is said to expire at %v", expiry)
 	}
 
-	live, manual := map[string]bool{}, readFile(t, "../../../docs/monitoring.md")
+	live, manual := map[string]bool{}, readFile(t, "../../../docs/operate/monitoring.md")
 	for sample := range samples {
 		name, _, _ := strings.Cut(sample, "{")
 		family := regexp.MustCompile(`_(bucket|sum|count)$`).ReplaceAllString(name, "")
 		live[name], live[family] = true, true
 		if short, ours := strings.CutPrefix(family, "driftproof_"); ours && !strings.Contains(manual, "`"+short+"`") {
-			t.Errorf("docs/monitoring.md leaves out %s", family)
+			t.Errorf("docs/operate/monitoring.md leaves out %s", family)
 		}
 	}
-	for _, file := range []string{alertsFile, dashboardFile, "../../../docs/runbook.md", "../../../docs/monitoring.md", "../../../docs/backup.md"} {
+	for _, file := range []string{alertsFile, dashboardFile, "../../../docs/operate/runbook.md", "../../../docs/operate/monitoring.md", "../../../docs/operate/backup.md"} {
 		for _, name := range regexp.MustCompile(`\b(driftproof|process)_[a-z_]+`).FindAllString(readFile(t, file), -1) {
 			if !live[name] {
 				t.Errorf("%s names %s, which a server does not report", file, name)
@@ -187,7 +187,7 @@ func TestOddClocksShowAndEveryNamedMetricExists(t *testing.T) {
 }
 
 func TestEveryAlertIsTestedAndInTheRunbook(t *testing.T) {
-	rules, runbook, tests := readFile(t, alertsFile), readFile(t, "../../../docs/runbook.md"), readFile(t, "../../../deploy/prometheus/alerts_test.yml")
+	rules, runbook, tests := readFile(t, alertsFile), readFile(t, "../../../docs/operate/runbook.md"), readFile(t, "../../../deploy/prometheus/alerts_test.yml")
 	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(rules, -1)
 	for _, alert := range alerts {
 		name := alert[1]

@@ -106,7 +106,7 @@ func (b browser) enter(selector, text string) {
 
 // The picture in the docs comes from
 //
-//	go test -tags integration ./internal/testing/operations -run TestPageUnderLoad -picture "$PWD/docs/status-page.png"
+//	go test -tags integration ./internal/testing/operations -run TestPageUnderLoad -picture "$PWD/docs/operate/status-page.png"
 func TestPageUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Config{Gateways: 1})

@@ -8,7 +8,7 @@ import (
 	"github.com/driftproof/driftproof/internal/local"
 )
 
-// The steps are those of docs/runbook.md. In one round the leader of the moment goes each time.
+// The steps are those of docs/operate/runbook.md. In one round the leader of the moment goes each time.
 func TestRollingRestartFailsNoAppend(t *testing.T) {
 	t.Parallel()
 	for _, config := range []local.Config{{Servers: 3}, {Servers: 5, Gateways: 2, Secure: true}} {

@@ -20,7 +20,7 @@ import (
 )
 
 func upgradeSection(t *testing.T) string {
-	page, err := os.ReadFile("../../../docs/deploying.md")
+	page, err := os.ReadFile("../../../docs/operate/deploying.md")
 	check(t, err)
 	_, section, _ := strings.Cut(string(page), "\n## Upgrades\n")
 	section, _, _ = strings.Cut(section, "\n## ")

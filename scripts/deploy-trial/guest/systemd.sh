@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Follows docs/deploying.md with a server, a gateway and a storage node.
+# Follows docs/operate/deploying.md with a server, a gateway and a storage node.
 
 # beside UNIT FOLDER starts another node on this one machine, with an /etc/driftproof of its own.
 beside() {

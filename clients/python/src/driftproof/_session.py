@@ -1,4 +1,4 @@
-"""A session, which leases hang on. It follows the rules for a client in docs/http-api.md."""
+"""A session, which leases hang on. It follows the rules for a client in docs/reference/http-api.md."""
 
 import asyncio
 import contextlib

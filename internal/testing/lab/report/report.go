@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// Report is the outcome of a run. docs/driftlab.md defines each field.
+// Report is the outcome of a run. docs/internals/driftlab.md defines each field.
 type Report struct {
 	Name string `json:"name"`
 	Seed uint64 `json:"seed"`

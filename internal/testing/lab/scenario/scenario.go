@@ -1,5 +1,5 @@
 // Package scenario reads the TOML files that say who calls the service, how hard, and what breaks
-// when. docs/driftlab.md describes the format.
+// when. docs/internals/driftlab.md describes the format.
 package scenario
 
 import (

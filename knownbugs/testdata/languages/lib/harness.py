@@ -71,7 +71,7 @@ import java.util.concurrent.*; import java.util.concurrent.atomic.*;
 
 
 class Cluster:
-    """Three servers on loopback, made as docs/deploying.md says. The nodes are named server-1, gateway-1 and so on."""
+    """Three servers on loopback, made as docs/operate/deploying.md says. The nodes are named server-1, gateway-1 and so on."""
 
     def __init__(self, gateways=0, sets=0, host="127.0.0.1"):
         self.procs, self.dir = {}, WORK + "/c"

@@ -1,4 +1,4 @@
-"""A cluster with TLS and keys, set up as in docs/deploying.md. Each node has its own copy of its folder, as if in /etc/driftproof."""
+"""A cluster with TLS and keys, set up as in docs/operate/deploying.md. Each node has its own copy of its folder, as if in /etc/driftproof."""
 
 import shlex
 
