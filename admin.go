@@ -8,8 +8,6 @@ import (
 	"math"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -17,6 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/retention"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/version"
+	"google.golang.org/protobuf/proto"
 )
 
 // Admin groups the calls of operators. Each waits out failovers until its context ends, and may
@@ -583,4 +582,95 @@ func (a Admin) AwaitErasure(ctx context.Context, index uint64, waiting func([]st
 func (a Admin) getErasure(ctx context.Context) (*pb.Erasure, error) {
 	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_GetErasure{GetErasure: &pb.GetErasureRequest{}}}, 0)
 	return reply.GetErasure(), err
+}
+
+// PoolWorkers says who has what of a pool or a consumer group.
+type PoolWorkers struct {
+	// Busiest has the workers, or the 1,000 busiest of them, the busiest first.
+	Busiest []PoolWorker
+	// Failing names the first 100 of those that PoolInfo.Failing counts.
+	Failing []string
+}
+
+// PoolWorker is what one worker has of a pool.
+type PoolWorker struct {
+	Worker string
+	Shards int
+	// Load is in events a second over about the last 20 s, where each KiB counts as one more event. It is estimated from a sample.
+	Load float64
+}
+
+// PoolWorkers describes the workers of one pool, or returns ErrNotFound. It costs the server far more than Pool does.
+func (a Admin) PoolWorkers(ctx context.Context, name string) (workers PoolWorkers, err error) {
+	if err := checkNames(name); err != nil {
+		return workers, err
+	}
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_ListPools{ListPools: &pb.ListPoolsRequest{Name: name, Workers: true}}}, 0)
+	for _, p := range reply.GetPools().GetPools() {
+		workers.Failing = p.GetFailingShards()
+		for _, w := range p.GetBusiest() {
+			workers.Busiest = append(workers.Busiest, PoolWorker{w.GetWorker(), int(w.GetShards()), w.GetLoad()})
+		}
+	}
+	return workers, err
+}
+
+// HotShards has the ten shards that stored the most in the last 4 to 8 s, the hottest first.
+type HotShards struct {
+	ByEvents, ByBytes []HotShard
+	// Hidden says that shards are left out, because the key may not read them.
+	Hidden bool
+}
+
+// HotShard is one shard's traffic, as estimated from a sample.
+type HotShard struct {
+	Shard                           string
+	EventsPerSecond, BytesPerSecond float64
+	// Share is its part of the whole cluster's events, from 0 to 1.
+	Share float64
+}
+
+// HotShards says which shards get the most events, and which the most bytes. Any key may ask.
+func (a Admin) HotShards(ctx context.Context) (HotShards, error) {
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_Activity{Activity: &pb.ActivityRequest{}}}, 0)
+	activity := reply.GetActivity()
+	if len(activity.GetHotShards()) > 0 && activity.GetHotShards()[0].GetEventsPerSecond() == 0 {
+		return HotShards{}, &refusal{ErrRefused, "the server that answered does not measure the shards' rates: upgrade the cluster"}
+	}
+	return HotShards{hotShardsOf(activity.GetHotShards()), hotShardsOf(activity.GetHotShardsByBytes()), activity.GetHotShardsHidden()}, err
+}
+
+func hotShardsOf(coded []*pb.ActivityResponse_HotShard) (shards []HotShard) {
+	for _, s := range coded {
+		shards = append(shards, HotShard{s.GetShard(), s.GetEventsPerSecond(), s.GetBytesPerSecond(), s.GetShare()})
+	}
+	return shards
+}
+
+// KeyLimits hold an API key in check. A nil field leaves the limit as it is, or for a new key at its default.
+type KeyLimits struct {
+	// BytesPerSecond is how fast the key may append and publish through each door. Beyond that its writers wait, and keep
+	// their leases. The default is 0, which means no limit.
+	BytesPerSecond *uint64
+	// MaxStreams is how many streams the key may ever create by acquiring new names. The default is 10 million.
+	MaxStreams *uint64
+}
+
+func (l KeyLimits) message() *pb.KeyLimits {
+	if l == (KeyLimits{}) {
+		return nil
+	}
+	return &pb.KeyLimits{BytesPerSecond: l.BytesPerSecond, MaxStreams: l.MaxStreams}
+}
+
+func keyLimitsOf(l *pb.KeyLimits) KeyLimits {
+	if l == nil {
+		return KeyLimits{}
+	}
+	return KeyLimits{l.BytesPerSecond, l.MaxStreams}
+}
+
+// LimitKey changes a key's limits, also on its open connections. It takes an admin key with no prefix.
+func (a Admin) LimitKey(ctx context.Context, id uint64, limits KeyLimits) error {
+	return a.do(ctx, &pb.Request{Body: &pb.Request_LimitKey{LimitKey: &pb.LimitKeyRequest{Id: id, Limits: limits.message()}}})
 }

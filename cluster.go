@@ -6,13 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/driftproof/driftproof/internal/client/verify"
 	"github.com/driftproof/driftproof/internal/net/security"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
+	"github.com/driftproof/driftproof/internal/zone"
 )
 
 // Member is a server of the cluster.
@@ -424,4 +429,137 @@ func (a Admin) digest(ctx context.Context, server, index uint64) (*pb.Digest, er
 			return reply.GetDigest(), err
 		}
 	}
+}
+
+// Archive says where the cluster keeps its old runs.
+type Archive struct {
+	// Address is a folder or an s3:// URL, or "" if no archive is attached.
+	Address string
+	// Aliases are other addresses by which some nodes reach it.
+	Aliases []string
+	// Left has the addresses that it is being moved away from. Erasures wait until there are none.
+	Left []string
+	// ObjectsLeft counts the objects that are still in the one of those that is being emptied.
+	ObjectsLeft int
+	// Problem says why the last try to attach or to move the archive has failed.
+	Problem string
+}
+
+// Archive describes the cluster's archive.
+func (a Admin) Archive(ctx context.Context) (Archive, error) {
+	reply, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_DescribeArchive{DescribeArchive: &pb.DescribeArchiveRequest{}}}, 0)
+	return archiveOf(reply.GetArchive()), err
+}
+
+// AttachArchive gives a cluster that has no archive one at an address. It fails with ErrRefused unless a majority of every set reaches it.
+func (a Admin) AttachArchive(ctx context.Context, address string) (Archive, error) {
+	return a.changeArchive(ctx, pb.ArchiveRequest_ACTION_ATTACH, address)
+}
+
+// MoveArchive begins to move the archive to an address, and to empty the place that it leaves. Appends and reads go on.
+// The move has ended once Archive.Left is empty.
+func (a Admin) MoveArchive(ctx context.Context, address string) (Archive, error) {
+	return a.changeArchive(ctx, pb.ArchiveRequest_ACTION_MOVE, address)
+}
+
+// ForgetArchive gives up one of Archive.Left that is gone for good. The objects that are only there count as lost, and no erasure covers it.
+// If the address is silent, the call takes about a minute.
+// It fails with ErrRefused while that address still gives an object that has not been moved.
+func (a Admin) ForgetArchive(ctx context.Context, address string) (Archive, error) {
+	return a.changeArchive(ctx, pb.ArchiveRequest_ACTION_FORGET, address)
+}
+
+func (a Admin) changeArchive(ctx context.Context, action pb.ArchiveRequest_Action, address string) (Archive, error) {
+	if !utf8.ValidString(address) {
+		return Archive{}, pb.Errorf(pb.Code_CODE_INVALID, "the address %q is not UTF-8", address)
+	}
+	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_ChangeArchive{ChangeArchive: &pb.ArchiveRequest{Action: action, Address: address}}})
+	return archiveOf(reply.GetArchive()), err
+}
+
+func archiveOf(s *pb.ArchiveStatus) Archive {
+	current := sets.CurrentPlace(s.GetPlaces())
+	described := Archive{Address: current.GetAddress(), Aliases: current.GetAliases(), ObjectsLeft: int(s.GetObjectsLeft()), Problem: s.GetProblem()}
+	for _, p := range sets.LeftPlaces(s.GetPlaces()) {
+		described.Left = append(described.Left, p.GetAddress())
+	}
+	return described
+}
+
+// AnyZone returns an Admin whose changes of servers and sets are made even if the loss of one zone could then stop more
+// than before. Otherwise they fail with ErrRefused.
+func (a Admin) AnyZone() Admin {
+	a.anyZone = true
+	return a
+}
+
+// PreferZones says in which zones the leader should be, best first, or with none that any will do. The lead goes to the best
+// zone that has a sound server, and returns there after a failure. It fails with ErrNotFound for a zone that has no server.
+func (a Admin) PreferZones(ctx context.Context, zones ...string) error {
+	names, err := zone.ParseList(zones)
+	if err != nil {
+		return invalid(err)
+	}
+	status, err := a.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(status.Members, func(m MemberStatus) bool { return m.Zone == name }) {
+			return &refusal{ErrNotFound, fmt.Sprintf("no server is known to be in zone %s: see `driftproof status`", name)}
+		}
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_PreferZones{PreferZones: &pb.Placement{Preferred: names}}})
+}
+
+// VouchOptions say what a recovery may take over from a log that has perhaps lost its end. Every vouch must have
+// the same. Until enough servers can elect a leader, a second vouch for a server replaces the options of its first.
+type VouchOptions struct {
+	// KeepKeys are the ids of the API keys that stay valid, besides the caller's. Without KeepAllKeys, all others are
+	// revoked, as they may have been in the lost part.
+	KeepKeys    []uint64
+	KeepAllKeys bool
+	// KeepRetention keeps the retention rules. Otherwise they are removed, as they may have been in the lost part.
+	KeepRetention bool
+	// LongestLease is the longest lease that any worker may still believe in. No session is opened until it has run out.
+	// With nil it is an hour if any server is down or has rebooted, and otherwise the longest that they know of. Reopen shortens it.
+	LongestLease *time.Duration
+	// Above is a token that every later one must exceed. It is needed only if the servers' clocks are behind.
+	Above Token
+}
+
+// Vouch is VouchWith with the zero options, which keep no other key and no retention rule.
+func (a Admin) Vouch(ctx context.Context, id uint64) error {
+	return a.VouchWith(ctx, id, VouchOptions{})
+}
+
+// VouchWith lets the cluster do without whatever an unsure server's disk has lost, which may be confirmed appends.
+// Once enough servers can elect a leader, the cluster begins a new epoch, in which every lease has ended.
+func (a Admin) VouchWith(ctx context.Context, id uint64, o VouchOptions) error {
+	options := &pb.VouchOptions{KeepKeys: o.KeepKeys, KeepAllKeys: o.KeepAllKeys, KeepRetention: o.KeepRetention, Above: uint64(o.Above)}
+	if o.LongestLease != nil {
+		ms, err := longestLeaseMs(*o.LongestLease)
+		if err != nil {
+			return err
+		}
+		options.LongestLeaseMs = &ms
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_Member{Member: &pb.MemberRequest{Action: pb.MemberRequest_ACTION_VOUCH, Member: &pb.Member{Id: id}, Vouch: options}}})
+}
+
+// Reopen gives the longest lease that any worker may still believe in, while a recovered or restored cluster waits for that
+// to run out. If it is too short, two workers may both hold a shard, though only one can append.
+func (a Admin) Reopen(ctx context.Context, longestLease time.Duration) error {
+	ms, err := longestLeaseMs(longestLease)
+	if err != nil {
+		return err
+	}
+	return a.do(ctx, &pb.Request{Body: &pb.Request_Reopen{Reopen: &pb.Reopen{LongestLeaseMs: ms}}})
+}
+
+func longestLeaseMs(d time.Duration) (uint32, error) {
+	if err := wire.CheckLongestLease(d); err != nil {
+		return 0, invalid(err)
+	}
+	return uint32((d + time.Millisecond - 1).Milliseconds()), nil
 }

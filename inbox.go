@@ -1,10 +1,25 @@
 package driftproof
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
 
+	"github.com/driftproof/driftproof/internal/client/holder"
+	"github.com/driftproof/driftproof/internal/client/line"
+	"github.com/driftproof/driftproof/internal/client/producer"
+	"github.com/driftproof/driftproof/internal/epoch"
+	"github.com/driftproof/driftproof/internal/inbox"
+	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
 // Inbox is the streams "<Name>/0" and on, which have no holder. Any key that may write there can publish to it with a Producer.
@@ -42,4 +57,435 @@ func inboxInfoOf(p *pb.PoolInfo) *InboxInfo {
 		return nil
 	}
 	return &InboxInfo{Inbox{s.GetName(), int(s.GetShards()), int(s.GetInbox().GetProducers())}, int(p.GetProducers()), int(p.GetNamedProducers())}
+}
+
+// ErrForgotten means that an inbox no longer remembers a producer, since many others have published after it. Nothing more is
+// stored under its id, so go on with a new producer.
+var ErrForgotten = errors.New("the inbox has forgotten the producer")
+
+// ProducerOptions let a producer go on where an earlier process stopped. With none, the inbox issues a new id.
+type ProducerOptions struct {
+	// ID is an earlier Producer.ID, or a name of your own, such as that of the file that is being published. Under one id, a number
+	// must stand for the same event in every process. The events whose numbers the inbox has already are confirmed, and not stored again.
+	// An inbox never forgets a name, and so takes a limited number of them. A recovery of the cluster stops every producer
+	// that has a name, with ErrConflict.
+	ID string
+	// First is the number of the first event that this process sends. The default is 1, or with Resume the first that the inbox lacks.
+	First  uint64
+	Resume bool
+}
+
+// Producer publishes to one inbox. It needs no session and no closing. It numbers its events, and sends each again until it is stored.
+// They are stored once, and those of one partition in the order of the calls. If one is not stored, no later one is.
+type Producer struct {
+	client *Client
+	id     string
+
+	// The client's lock guards these.
+	core    *producer.Producer
+	changed wake.Signal
+	blocked line.Line
+	report  report
+	waiters []publishWaiter // by end
+}
+
+type publishWaiter struct {
+	end  uint64
+	done chan struct{}
+}
+
+// NewProducer looks up an inbox, and returns a producer for it.
+func (c *Client) NewProducer(ctx context.Context, name string, o ProducerOptions) (*Producer, error) {
+	if o.ID == "" && (o.First > 1 || o.Resume) || o.First != 0 && o.Resume {
+		return nil, invalid(errors.New("a producer takes at most one of First and Resume, and either needs an ID"))
+	}
+	if err := checkNames(name, cmp.Or(o.ID, name)); err != nil {
+		return nil, err
+	}
+	reply, err := c.call(ctx, &pb.Request{Body: &pb.Request_FindInbox{FindInbox: &pb.FindInboxRequest{Inbox: name, Producer: o.ID}}}, 0)
+	if err != nil {
+		return nil, err
+	}
+	found := reply.GetInbox()
+	if o.Resume {
+		o.First = found.GetNext()
+	}
+	p := &Producer{client: c, id: cmp.Or(o.ID, inbox.IssueID(found.GetBirth(), rand.Uint64()))}
+	if p.core, err = producer.New(producerHost{c.core, p}, &pb.FindInboxRequest{Inbox: name, Producer: p.id}, found, max(o.First, 1)); err != nil {
+		return nil, publishCause(err)
+	}
+	p.core.Sole = o.ID == ""
+	return p, nil
+}
+
+// ID returns the producer's id.
+func (p *Producer) ID() string { return p.id }
+
+// Next returns the number that the next event gets. These numbers are the producer's own, and not those of a partition.
+func (p *Producer) Next() uint64 {
+	p.client.lock()
+	defer p.client.unlock()
+	return p.core.Next()
+}
+
+// Uncompared counts the events that were confirmed only because the inbox has their numbers. It falls to 0 when a producer that
+// began at 1 reaches the latest event under its id, since all are compared then. If your source ends sooner, it may not be the one
+// that was published before.
+func (p *Producer) Uncompared() uint64 {
+	p.client.lock()
+	defer p.client.unlock()
+	return p.core.Uncompared()
+}
+
+// Publish returns once the events are durable. Many goroutines may call it at once, and their events then travel together.
+// Any error matches ErrNotStored or ErrOutcomeUnknown. If ctx ends during the wait, the events stay on their way.
+func (p *Producer) Publish(ctx context.Context, messages ...Message) error {
+	end, err := p.send(ctx, messages)
+	if err == nil {
+		_, err = p.Await(ctx, end-1)
+	}
+	return err
+}
+
+// Send is Publish without the wait for the outcome, which Flush and Await give. It copies the events, and waits only while
+// about 4 MiB are unconfirmed. Any error, from ctx too, matches ErrNotStored and means that these events were not taken.
+func (p *Producer) Send(ctx context.Context, messages ...Message) error {
+	_, err := p.send(ctx, messages)
+	return err
+}
+
+func (p *Producer) send(ctx context.Context, messages []Message) (end uint64, err error) {
+	if err := wire.CheckMessages(nil, messages); err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNotStored, invalid(err))
+	}
+	c := p.client
+	c.driver.LockToAppend()
+	defer c.unlock()
+	var call *line.Call
+	defer func() { p.blocked.Leave(call) }()
+	for {
+		if err := p.refusal(ctx); err != nil {
+			return 0, fmt.Errorf("%w: %w", ErrNotStored, publishCause(err))
+		}
+		if p.blocked.Admits(call) && !p.core.Full() {
+			c.driver.MayWrite()
+			c.producers[p] = struct{}{}
+			p.core.Add(messages)
+			return p.core.Next(), nil
+		}
+		if call == nil {
+			call = p.blocked.Join()
+		}
+		var changed <-chan struct{} = call.Turn
+		if p.blocked.Admits(call) {
+			changed = p.changed.Wait()
+		}
+		c.unlock()
+		_ = await(ctx, changed) // the next round reports the context's end
+		c.driver.LockToAppend()
+	}
+}
+
+// refusal says why a call gets no numbers, and the caller must return that.
+func (p *Producer) refusal(ctx context.Context) error {
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case p.core.Err() != nil:
+		return p.failure()
+	case p.client.sealed:
+		return ErrClosed
+	}
+	return p.client.core.Err()
+}
+
+// Flush is Await for the last event that was sent, including by the calls that are still waiting for room. Closing the client flushes too.
+func (p *Producer) Flush(ctx context.Context) (next uint64, err error) {
+	c := p.client
+	c.lock()
+	call := p.blocked.Join()
+	c.unlock()
+	err = await(ctx, call.Turn)
+	c.lock()
+	p.blocked.Leave(call)
+	if err != nil {
+		defer c.unlock()
+		return p.core.Stored(), p.unknown(err)
+	}
+	last := p.core.Next() - 1
+	c.unlock()
+	return p.Await(ctx, last)
+}
+
+// Await waits until the event with this number is durable, and returns one past the last number that is known to be. Any error
+// matches ErrOutcomeUnknown. Unless it comes from ctx, the producer has stopped, and a new one with its ID can go on from that number.
+func (p *Producer) Await(ctx context.Context, number uint64) (next uint64, err error) {
+	c := p.client
+	c.lock()
+	defer c.unlock()
+	if p.core.Stored() <= number && p.core.Err() == nil {
+		w := publishWaiter{number + 1, make(chan struct{})}
+		at, _ := slices.BinarySearchFunc(p.waiters, w, func(a, b publishWaiter) int { return cmp.Compare(a.end, b.end) })
+		p.waiters = slices.Insert(p.waiters, at, w)
+		c.unlock()
+		err = await(ctx, w.done)
+		if c.lock(); err != nil {
+			p.waiters = slices.DeleteFunc(p.waiters, func(other publishWaiter) bool { return other == w })
+		}
+	}
+	if next = p.core.Stored(); next > number {
+		return next, nil
+	}
+	return next, p.unknown(cmp.Or(p.failure(), err))
+}
+
+// unknown returns the error about the events that are not confirmed.
+func (p *Producer) unknown(cause error) error {
+	return fmt.Errorf("publishing from number %d on: %w: %w", p.core.Stored(), ErrOutcomeUnknown, p.client.withObstacles(publishCause(cause)))
+}
+
+// failure returns why the producer has stopped, for the caller to report. If none does, closing the client will.
+func (p *Producer) failure() error {
+	if p.core.Err() != nil {
+		p.client.unreported.told(&p.report)
+	}
+	return p.core.Err()
+}
+
+func publishCause(err error) error {
+	if pb.CodeOf(err) == pb.Code_CODE_CONFLICT {
+		return &refusal{ErrConflict, err.Error()}
+	}
+	return public(err)
+}
+
+type producerHost struct {
+	*holder.Core
+	p *Producer
+}
+
+func (h producerHost) After(d time.Duration, f func()) {
+	c := h.p.client
+	c.clock.AfterFunc(d/2+rand.N(d+1), func() {
+		c.lock()
+		defer c.unlock()
+		f()
+	})
+}
+
+func (h producerHost) Changed() {
+	p := h.p
+	stopped, woken := p.core.Err() != nil, 0
+	for ; woken < len(p.waiters) && (stopped || p.waiters[woken].end <= p.core.Stored()); woken++ {
+		close(p.waiters[woken].done)
+	}
+	p.waiters = p.waiters[woken:]
+	p.client.unreported.noteRepeats(&p.report, p.id, !stopped && p.core.AmongRepeats())
+	if stopped {
+		p.client.unreported.note(&p.report, p.unknown(p.core.Err()))
+	} else {
+		h.Published()
+	}
+	if p.changed.Fire(); stopped || p.core.Stored() == p.core.Next() {
+		delete(p.client.producers, p)
+	}
+}
+
+// The reader of block 0 compares the inbox with the pool this often, since either may change. One reader is enough to report that.
+const inboxCheckGap = 5 * time.Second
+
+// inboxCursorForm is a number, and then the checksum of the inbox's name, or "+" to pass over trimmed events, or "!" if it was refused.
+var inboxCursorForm = regexp.MustCompile(`^([0-9]{1,15})(|[+!]| [0-9a-f]+)$`)
+
+// ReadInbox follows the block's partition of an inbox from the block's latest cursor on, and appends the items that handle returns for each event.
+// The inbox must have as many partitions as the pool has blocks. It returns nil once Draining has ended, so a handler can return its result.
+// After an error it may be called again, and goes on where it stopped.
+//
+// Each event's items are stored exactly once. But a later holder handles the event again if they were not stored, so handle should have
+// no other effect. Its items must stay unchanged until the next page. The cursor is the number of the last event that was handled,
+// in decimal, and a checksum of the inbox's name. If later events were trimmed, the error is a *TrimmedError.
+func (b *Block) ReadInbox(inbox string, handle func(Event) ([]Item, error)) error {
+	if b.readingInbox.Swap(true) {
+		return invalid(fmt.Errorf("%s is reading an inbox already, and has only one cursor", b.Name()))
+	}
+	defer b.readingInbox.Store(false)
+	r := inboxReader{block: b, client: b.lease.session.client, inbox: inbox, suffix: " " + checksum([]byte(inbox))}
+	err := r.read(b.Draining(), handle)
+	if cause := context.Cause(b.Draining()); cause != nil && errors.Is(err, cause) {
+		return nil
+	}
+	return err
+}
+
+// inboxReader gathers the items of one page of an inbox, as far as they fit in one batch.
+type inboxReader struct {
+	block         *Block
+	client        *Client
+	inbox, suffix string // the suffix follows the number in its cursors
+	partitions    int
+
+	items               []Item
+	bytes               int
+	sent, last, pageEnd Seq
+}
+
+func (r *inboxReader) partition() string { return fmt.Sprintf("%s/%d", r.inbox, r.block.Index()) }
+
+func (r *inboxReader) read(ctx context.Context, handle func(Event) ([]Item, error)) error {
+	if err := r.checkPartitions(ctx); err != nil {
+		return err
+	} else if err := r.resume(ctx); err != nil {
+		return err
+	}
+	pages, checkedAt := streamPager{pager: pager{client: r.client}, ctx: ctx}, r.client.clock.Now()
+	defer pages.stop()
+	// The cursor fits every history, since it goes back together with the inbox.
+	from := ReadOptions{From: r.last + 1, Mark: epoch.FirstMark, Follow: true}
+	for e, err := range readPages(r.partition(), from, func(request *pb.ReadRequest) (*pb.ReadResponse, error) {
+		if now := r.client.clock.Now(); r.block.Index() == 0 && now.Sub(checkedAt).Abs() >= inboxCheckGap {
+			if err := r.checkPartitions(ctx); err != nil {
+				return nil, err
+			}
+			checkedAt = now
+		}
+		page, err := pages.ask(request)
+		r.pageEnd = Seq(page.GetNext())
+		return page, err
+	}) {
+		if gone, ok := errors.AsType[*TrimmedError](err); ok {
+			err = fmt.Errorf("%w; to go on without those events, run `driftproof pool seek %s --cursor %d+`", err, r.block.Name(), gone.First-1)
+		} else if err == nil {
+			err = r.take(ctx, e, handle)
+		}
+		if err != nil {
+			return errors.Join(err, r.send())
+		}
+	}
+	return r.send()
+}
+
+// checkPartitions refuses an inbox of which some partition would have no reader, or that does not exist and so would look empty for ever.
+func (r *inboxReader) checkPartitions(ctx context.Context) error {
+	in, err := r.client.Admin().Pool(ctx, r.inbox)
+	if errors.Is(err, ErrNotFound) || err == nil && in.Inbox == nil {
+		return &refusal{ErrNotFound, fmt.Sprintf("there is no inbox %q: create it with `driftproof inbox create`", r.inbox)}
+	} else if err != nil {
+		return err
+	}
+	r.partitions = in.Inbox.Partitions
+	pool, err := r.client.Admin().Pool(ctx, strings.TrimSuffix(r.block.Name(), fmt.Sprint("/block/", r.block.Index())))
+	if err == nil && pool.Partitions != in.Inbox.Partitions {
+		return invalid(fmt.Errorf("the inbox %q has %d partitions and the pool %q has %d, and they must be equal", r.inbox, in.Inbox.Partitions, pool.Name, pool.Partitions))
+	}
+	return err
+}
+
+// resume finds the last event that was handled. It refuses a cursor that would pass over others.
+func (r *inboxReader) resume(ctx context.Context) error {
+	cursor := r.block.latestCursor()
+	if len(cursor) == 0 {
+		return nil
+	}
+	refuse := func(why string) error {
+		return invalid(fmt.Errorf("the cursor %q of %s %s: set it with `driftproof pool seek`", cursor, r.block.Name(), why))
+	}
+	const pastEnd = "has been past the end of its partition"
+	fields := inboxCursorForm.FindStringSubmatch(strings.TrimSpace(string(cursor)))
+	switch {
+	case fields == nil:
+		return refuse("is not a number in an inbox")
+	case fields[2] == "!":
+		return refuse(pastEnd)
+	case len(fields[2]) > 1 && fields[2] != r.suffix:
+		return refuse("belongs to another inbox")
+	}
+	number, _ := strconv.ParseUint(fields[1], 10, 64) // its form was checked
+	kept, err := r.client.Describe(ctx, r.partition())
+	if err != nil {
+		return err
+	}
+	if r.last = Seq(number); r.last >= kept.Next { // the refusal must outlast the partition's growth
+		return errors.Join(refuse(pastEnd), r.save("!"))
+	} else if fields[2] == "+" {
+		r.last = max(r.last, kept.First-1)
+	} else if fields[2] == "" && r.last > 0 {
+		if err := r.checkNoOtherInboxFits(ctx); err != nil {
+			return err
+		}
+	}
+	if r.sent = r.last; fields[2] != r.suffix {
+		return r.save(r.suffix)
+	}
+	return nil
+}
+
+// checkNoOtherInboxFits refuses a number up to which the block may have read another inbox. An inbox that has stored an event is never deleted.
+func (r *inboxReader) checkNoOtherInboxFits(ctx context.Context) error {
+	refuse := func(why string) error {
+		return invalid(fmt.Errorf("the cursor %[1]d of %[2]s names no inbox, and %[3]s: "+
+			"if it belongs to %[4]q, run `driftproof pool seek %[2]s --cursor '%[1]d%[5]s'`, and otherwise seek to 0", r.last, r.block.Name(), why, r.inbox, r.suffix))
+	}
+	for _, name := range []string{"a", "b"} { // no prefix covers both
+		if _, err := r.client.Describe(ctx, name); errors.Is(err, ErrDenied) {
+			return refuse("may be that of one which this key does not reach")
+		} else if err != nil {
+			return err
+		}
+	}
+	pools, err := r.client.Admin().Pools(ctx)
+	for _, other := range pools {
+		if other.Inbox == nil || other.Inbox.Partitions != r.partitions || other.Name == r.inbox {
+			continue
+		}
+		if kept, err := r.client.Describe(ctx, fmt.Sprintf("%s/%d", other.Name, r.block.Index())); err != nil {
+			return err
+		} else if r.last < kept.Next {
+			return refuse(fmt.Sprintf("fits %q too", other.Name))
+		}
+	}
+	return err
+}
+
+// take moves past an event, unless it fails.
+func (r *inboxReader) take(ctx context.Context, e Event, handle func(Event) ([]Item, error)) error {
+	items, err := handle(e)
+	if err != nil {
+		return err
+	}
+	if isClosed(r.block.stopping) || r.block.dealt && r.client.closing.Err() != nil { // these end a moment before Draining does
+		<-ctx.Done()
+	}
+	if ctx.Err() != nil { // a function that has swallowed the cancellation may have returned too little
+		return context.Cause(ctx)
+	}
+	if err := cmp.Or(r.block.checkShards(items), wire.CheckSave([]byte(r.suffix), items)); err != nil {
+		return r.block.lease.refuse(invalid(fmt.Errorf("the items for event %d of %s are refused: %w", e.Seq, e.Shard, err)))
+	}
+	bytes := 0
+	for _, item := range items {
+		bytes += len(item.Subject) + len(item.Data)
+	}
+	if r.bytes+bytes > wire.MaxAppendBytes || len(r.items)+len(items) > wire.MaxAppendEvents {
+		if err := r.send(); err != nil {
+			return err
+		}
+	}
+	if r.items, r.bytes, r.last = append(r.items, items...), r.bytes+bytes, e.Seq; e.Seq+1 == r.pageEnd {
+		return r.send()
+	}
+	return nil
+}
+
+func (r *inboxReader) send() error {
+	if r.sent == r.last {
+		return nil
+	}
+	return r.save(r.suffix)
+}
+
+func (r *inboxReader) save(suffix string) error {
+	err := r.block.Send(context.Background(), fmt.Appendf(nil, "%d%s", r.last, suffix), r.items...)
+	clear(r.items)
+	r.items, r.bytes, r.sent = r.items[:0], 0, r.last
+	return err
 }

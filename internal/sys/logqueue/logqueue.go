@@ -1,4 +1,4 @@
-// Package logqueue stands between a node's log and whoever reads it.
+// Package logqueue stands between a node's or a client's log and whoever reads it.
 //
 // Consensus, apply and doors log while they hold their locks. A write to a pipe that nobody reads would stop them,
 // and every server logs at the same election. So lines wait in memory, and are dropped if too many do.

@@ -1,4 +1,4 @@
-package driftproof
+package logqueue
 
 import (
 	"context"
@@ -25,8 +25,11 @@ type logQueue struct {
 	last    <-chan struct{} // is closed once the latest line is written
 }
 
-func queued(log *slog.Logger, clk clock.Clock) *slog.Logger {
-	return slog.New(queuedLog{log.Handler(), &logQueue{clock: clock.Steady(clk), last: closedChannel}})
+// Logger returns a logger for the client, which never waits long for the one that a program has given it.
+func Logger(log *slog.Logger, clk clock.Clock) *slog.Logger {
+	written := make(chan struct{})
+	close(written)
+	return slog.New(queuedLog{log.Handler(), &logQueue{clock: clock.Steady(clk), last: written}})
 }
 
 func (l queuedLog) WithAttrs(attrs []slog.Attr) slog.Handler {
@@ -55,7 +58,10 @@ func (l queuedLog) Handle(ctx context.Context, line slog.Record) error {
 	if ahead == 0 {
 		patient, cancel := clock.WithTimeout(ctx, l.clock, logPatience)
 		defer cancel()
-		_ = await(patient, written) // or else it is written later
+		select {
+		case <-written:
+		case <-patient.Done(): // or else it is written later
+		}
 	}
 	return nil
 }
