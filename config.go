@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/driftproof/driftproof/internal/client/dial"
+	"github.com/driftproof/driftproof/internal/client/setting"
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -97,35 +98,43 @@ type Config struct {
 
 // readEnv fills in what the caller left out.
 func (c *Config) readEnv() (err error) {
-	if addrs := os.Getenv("DRIFTPROOF_ADDR"); len(c.Addrs) == 0 && addrs != "" {
+	env := map[string]string{}
+	for suffix := range strings.FieldsSeq("ADDR CA TLS KEY KEY_FILE ALLOW_CLEARTEXT_KEY EXPECT_CLUSTER ZONE IDENTITY_DIR") {
+		name := "DRIFTPROOF_" + suffix
+		env[name] = setting.Trim(os.Getenv(name))
+		if err := setting.RefuseKey(name, env[name]); err != nil && suffix != "KEY" {
+			return err
+		}
+	}
+	if addrs := env["DRIFTPROOF_ADDR"]; len(c.Addrs) == 0 && addrs != "" {
 		c.Addrs = strings.Split(addrs, ",")
 	}
-	c.IdentityDir = cmp.Or(c.IdentityDir, os.Getenv("DRIFTPROOF_IDENTITY_DIR"))
-	c.Cluster = cmp.Or(c.Cluster, os.Getenv("DRIFTPROOF_EXPECT_CLUSTER"))
-	c.Zone = cmp.Or(c.Zone, os.Getenv(zone.Env))
-	if file := os.Getenv("DRIFTPROOF_KEY_FILE"); c.Key == "" && file != "" {
+	c.IdentityDir = cmp.Or(c.IdentityDir, env["DRIFTPROOF_IDENTITY_DIR"])
+	c.Cluster = cmp.Or(c.Cluster, env["DRIFTPROOF_EXPECT_CLUSTER"])
+	c.Zone = cmp.Or(c.Zone, env[zone.Env])
+	if file := env["DRIFTPROOF_KEY_FILE"]; c.Key == "" && file != "" {
 		if c.Key, err = dial.ReadKey(file); err != nil {
 			return fmt.Errorf("DRIFTPROOF_KEY_FILE: %w", err)
 		}
 	}
-	c.Key = cmp.Or(c.Key, os.Getenv("DRIFTPROOF_KEY"))
+	c.Key = cmp.Or(c.Key, env["DRIFTPROOF_KEY"])
 	if c.TLS == nil {
-		c.CAFile = cmp.Or(c.CAFile, os.Getenv("DRIFTPROOF_CA"))
-		if on, err := envSwitch("DRIFTPROOF_TLS"); err != nil {
+		c.CAFile = cmp.Or(c.CAFile, env["DRIFTPROOF_CA"])
+		if on, err := envSwitch(env, "DRIFTPROOF_TLS"); err != nil {
 			return err
 		} else if on {
 			c.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
 		}
 	}
 	if !c.AllowCleartextKey {
-		c.AllowCleartextKey, err = envSwitch("DRIFTPROOF_ALLOW_CLEARTEXT_KEY")
+		c.AllowCleartextKey, err = envSwitch(env, "DRIFTPROOF_ALLOW_CLEARTEXT_KEY")
 	}
 	return err
 }
 
 // envSwitch takes the same words as the driftproof command does.
-func envSwitch(name string) (bool, error) {
-	switch value := os.Getenv(name); strings.ToLower(value) {
+func envSwitch(env map[string]string, name string) (bool, error) {
+	switch value := env[name]; strings.ToLower(value) {
 	case "true", "1", "yes":
 		return true, nil
 	case "false", "0", "no", "":
@@ -156,6 +165,10 @@ func (c Config) datagramDialer() func(context.Context, string) (net.Conn, error)
 }
 
 func (c Config) withDefaults() (Config, error) {
+	if err := cmp.Or(setting.RefuseKey("Addrs", fmt.Sprint(c.Addrs)), setting.RefuseKey("CAFile", c.CAFile), setting.RefuseKey("Cluster", c.Cluster),
+		setting.RefuseKey("Worker", c.Worker), setting.RefuseKey("Zone", c.Zone), setting.RefuseKey("IdentityDir", c.IdentityDir)); err != nil {
+		return c, invalid(err)
+	}
 	if !c.IgnoreEnv {
 		if err := c.readEnv(); err != nil {
 			return c, invalid(err)
@@ -173,9 +186,12 @@ func (c Config) withDefaults() (Config, error) {
 		}
 		c.Addrs = append(c.Addrs, addr)
 	}
-	c.Key = strings.TrimSpace(c.Key)
-	if !utf8.ValidString(c.Key) || !utf8.ValidString(c.Cluster) {
-		return c, invalid(fmt.Errorf("the key or the cluster id is not valid UTF-8"))
+	c.Key, c.Cluster = setting.Trim(c.Key), setting.Trim(c.Cluster)
+	if err := setting.CheckKey(c.Key); err != nil {
+		return c, invalid(err)
+	}
+	if !utf8.ValidString(c.Cluster) {
+		return c, invalid(fmt.Errorf("the cluster id is not valid UTF-8"))
 	}
 	var err error
 	if c.Zone, err = zone.Parse(c.Zone); err != nil {

@@ -130,6 +130,8 @@ var rules = []struct {
 	{"ReconnectingIsPaced", driftprooftest.Options{}, reconnectingIsPaced},
 	{"AnotherClusterIsNeverUsed", driftprooftest.Options{}, anotherClusterIsNeverUsed},
 	{"KeysAreSentOverTLS", driftprooftest.Options{Servers: 1, Secure: true}, keysAreSentOverTLS},
+	{"AKeyInAnotherSettingIsRefusedAndNotRepeated", driftprooftest.Options{Servers: 1, Secure: true}, aKeyInAnotherSettingIsRefusedAndNotRepeated},
+	{"SettingsAreTakenAsPeopleSaveThem", driftprooftest.Options{Servers: 1, Secure: true}, settingsAreTakenAsPeopleSaveThem},
 	{"ACAThatIsNoRootIsTrusted", driftprooftest.Options{Servers: 1, Secure: true}, aCAThatIsNoRootIsTrusted},
 	{"ARevokedNodeGetsNoKey", driftprooftest.Options{Servers: 1, Secure: true}, aRevokedNodeGetsNoKey},
 }

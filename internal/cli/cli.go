@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -162,7 +163,7 @@ func MainWithRuns(args []string, shape RunShape) int {
 	} else if e, ok := errors.AsType[*kong.ParseError](err); ok {
 		parsed = e.Context
 	}
-	if err != nil {
+	if err = cmp.Or(refuseKeys(parser.Model, args, c.Run.Command), err); err != nil {
 		name := parser.Model.Node
 		if parsed != nil && parsed.Selected() != nil {
 			name = parsed.Selected()
@@ -174,7 +175,7 @@ func MainWithRuns(args []string, shape RunShape) int {
 }
 
 func newParser(c *commands) *kong.Kong {
-	options := []kong.Option{kong.Name("driftproof"), kong.Description(description), kong.ExplicitGroups(groups), kong.PostBuild(unsetEmptyVariables),
+	options := []kong.Option{kong.Name("driftproof"), kong.Description(description), kong.ExplicitGroups(groups), kong.PostBuild(trimVariables),
 		kong.Vars{"version": fmt.Sprintf("driftproof %s %s %s/%s", version.String(), runtime.Version(), runtime.GOOS, runtime.GOARCH)}, kong.Help(printHelp), kong.KindMapper(reflect.String, kong.MapperFunc(exactString)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110})}
 	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {

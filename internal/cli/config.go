@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/driftproof/driftproof/internal/client/setting"
 	"github.com/driftproof/driftproof/internal/storage/archive"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/tomltext"
@@ -40,20 +42,6 @@ func (clusterFlags) BeforeResolve(parsed *kong.Context) error {
 		return values[configKey(flag)], nil
 	}))
 	return nil
-}
-
-// unsetEmptyVariables makes a flag's empty variable count as unset. Kong would parse it as the value.
-func unsetEmptyVariables(parser *kong.Kong) error {
-	return kong.Visit(parser.Model, func(v kong.Visitable, next kong.Next) (err error) {
-		if flag, ok := v.(*kong.Flag); ok {
-			for _, name := range flag.Envs {
-				if os.Getenv(name) == "" {
-					err = errors.Join(err, os.Unsetenv(name))
-				}
-			}
-		}
-		return next(err)
-	})
 }
 
 func configFlag(command *kong.Node) *kong.Flag {
@@ -84,6 +72,9 @@ func (path configFile) load(root *kong.Node) (map[string]any, error) {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if err := cmp.Or(setting.RefuseKey("a name", key), setting.RefuseKey(key, fmt.Sprint(values[key]))); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
 		flag := flags[key]
 		if flag == nil {
 			return nil, fmt.Errorf("%s: unknown key %q; the nearest is %q", path, key, nearest(key, slices.Sorted(maps.Keys(flags))))

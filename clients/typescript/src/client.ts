@@ -4,6 +4,7 @@ import { Block, Share } from "./dealt.js";
 import { findCluster, keepDiscovering } from "./discovery.js";
 import { Doors } from "./doors.js";
 import { closed, invalid } from "./errors.js";
+import { asGiven } from "./given.js";
 import type { Grant } from "./grant.js";
 import type { Lease } from "./lease.js";
 import { Named } from "./named.js";
@@ -44,7 +45,7 @@ export class Client implements AsyncDisposable {
 
   /** Finds the cluster and checks the key. With no options and no environment, it reaches `driftproof dev`. */
   static async connect(options: ClientOptions = {}): Promise<Client> {
-    const settings = new Settings(options);
+    const settings = new Settings(asGiven(options));
     const doors = new Doors(settings);
     try {
       await findCluster(doors, settings);

@@ -12,6 +12,7 @@ from ._dealt import Block, Share
 from ._doors import Doors
 from ._errors import ClosedError, InvalidError
 from ._forks import claim_grpc
+from ._given import refuse_keys, trim, variables
 from ._identity import Identity
 from ._lease import Lease
 from ._named import Named
@@ -70,10 +71,11 @@ class Client:
     ) -> None:
         if not 1 <= lease <= 3600:
             raise InvalidError(f"a lease lasts from 1 to 3600 seconds, not {lease}")
-        identity = Identity(identity_dir or (os.environ.get("DRIFTPROOF_IDENTITY_DIR") if use_env else None))
+        refuse_keys(addrs=addrs, ca_file=ca_file, cluster=cluster, zone=zone, worker=worker, identity_dir=identity_dir)
+        env, key, cluster = variables(os.environ if use_env else {}), key and trim(key), cluster and trim(cluster)
+        identity = Identity(identity_dir or env["DRIFTPROOF_IDENTITY_DIR"])
         self._settings = SessionSettings(lease, worker or f"{socket.gethostname()}:{os.getpid()}", clock, identity)
         check_name(self._settings.worker)
-        env = dict(os.environ) if use_env else {}
         access = Access.resolve(env, addrs, key, ca_file, tls, allow_cleartext_key, cluster, zone)
         self._all_doors, self._connect_timeout = Doors(access, discover, lease), connect_timeout
         self._connected, self._closing = False, asyncio.Event()

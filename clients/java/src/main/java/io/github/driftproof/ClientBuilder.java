@@ -2,6 +2,7 @@ package io.github.driftproof;
 
 import io.github.driftproof.internal.core.Checks;
 import io.github.driftproof.internal.core.Errors;
+import io.github.driftproof.internal.core.Given;
 import io.github.driftproof.internal.core.SleepAwareClock;
 import io.github.driftproof.internal.doors.Doors;
 import io.github.driftproof.internal.identity.Identity;
@@ -55,19 +56,19 @@ public final class ClientBuilder {
    * 127.0.0.1:7400.
    */
   public ClientBuilder addresses(String... doors) {
-    addresses = List.of(doors);
+    addresses = Given.withNoKey("addresses", List.of(doors));
     return this;
   }
 
   /** Sets the API key's secret. The default comes from DRIFTPROOF_KEY_FILE or DRIFTPROOF_KEY. */
   public ClientBuilder key(String secret) {
-    key = Objects.requireNonNull(secret, "secret");
+    key = Given.trim(Objects.requireNonNull(secret, "secret"));
     return this;
   }
 
   /** Turns on TLS, with the CAs in this PEM file. The default is DRIFTPROOF_CA. */
   public ClientBuilder caFile(Path file) {
-    caFile = file.toString();
+    caFile = Given.withNoKey("caFile", file.toString());
     return this;
   }
 
@@ -95,7 +96,7 @@ public final class ClientBuilder {
    * belong.
    */
   public ClientBuilder cluster(String id) {
-    cluster = Objects.requireNonNull(id, "id");
+    cluster = Given.withNoKey("cluster", Given.trim(Objects.requireNonNull(id, "id")));
     return this;
   }
 
@@ -104,7 +105,7 @@ public final class ClientBuilder {
    * the nearest.
    */
   public ClientBuilder zone(String name) {
-    zone = Objects.requireNonNull(name, "name");
+    zone = Given.withNoKey("zone", Objects.requireNonNull(name, "name"));
     return this;
   }
 
@@ -142,7 +143,7 @@ public final class ClientBuilder {
 
   /** Sets a label for people. The default is the host's name and the process id. */
   public ClientBuilder worker(String label) {
-    Checks.name(label, "worker's label");
+    Checks.name(Given.withNoKey("worker", label), "worker's label");
     worker = label;
     return this;
   }
@@ -154,7 +155,7 @@ public final class ClientBuilder {
    * Turn it on unless unfenced work goes on after its death. See journal/takeover.md.
    */
   public ClientBuilder identityDir(Path folder) {
-    identityDir = folder.toString();
+    identityDir = Given.withNoKey("identityDir", folder.toString());
     return this;
   }
 
@@ -181,8 +182,10 @@ public final class ClientBuilder {
 
   /** Finds the cluster, checks the key and returns the client. */
   public Client connect() throws InterruptedException {
+    Map<String, String> variables = Given.variables(env);
     Access access =
-        new Access(addresses, key, caFile, tls, allowCleartextKey, cluster, zone).resolve(env);
+        new Access(addresses, key, caFile, tls, allowCleartextKey, cluster, zone)
+            .resolve(variables);
     var trust = new Trust(access);
     String label = worker.isEmpty() ? hostName() + ":" + ProcessHandle.current().pid() : worker;
     double seconds = lease.toMillis() / 1e3;
@@ -194,8 +197,7 @@ public final class ClientBuilder {
       Waits.resultOrCancel(
           loop.submit(
               Loop.DIRECT, (scope, done) -> doors.connect(scope, limit, () -> done.accept(doors))));
-      String dir =
-          identityDir.isEmpty() ? env.getOrDefault("DRIFTPROOF_IDENTITY_DIR", "") : identityDir;
+      String dir = identityDir.isEmpty() ? variables.get("DRIFTPROOF_IDENTITY_DIR") : identityDir;
       if (!dir.isEmpty() && identity.create(Path.of(dir), doors.cluster())) {
         Takeover.start(doors, identity);
       }
