@@ -25,6 +25,8 @@ type Options struct {
 	Keep time.Duration
 	// Zone, if set, says which other processes are far away.
 	Zone *Zone
+	// RecordDelay is added to each sync of a server's record, which is on another disk than its data and shares none of its faults.
+	RecordDelay time.Duration
 }
 
 // switches is the start of a control file, which both processes map. The options follow, as JSON.

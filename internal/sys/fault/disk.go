@@ -24,6 +24,16 @@ func (inj *Injector) FS(data disk.FS) disk.FS {
 	return &faultyFS{FS: data, switches: inj.switches}
 }
 
+// Record wraps a server's record, which may be nil.
+func (inj *Injector) Record(record disk.FS) disk.FS {
+	if inj == nil || record == nil || inj.recordDelay == 0 {
+		return record
+	}
+	own := new(switches)
+	own.syncDelay.Store(int64(inj.recordDelay))
+	return &faultyFS{FS: record, switches: own}
+}
+
 // faultyFS is a disk that can be slow, full or failing.
 type faultyFS struct {
 	disk.FS

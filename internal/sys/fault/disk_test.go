@@ -174,3 +174,16 @@ func TestCorruptHitsLiveData(t *testing.T) {
 		t.Fatalf("the log begins %q", got["log"][:100])
 	}
 }
+
+func TestARecordHasItsOwnDelayAndNoFaultOfTheData(t *testing.T) {
+	const delay = 30 * time.Millisecond
+	control, inj := newInjector(t, Options{RecordDelay: delay})
+	control.SetFull(true)
+	control.SetFailSyncs(true)
+	f := must(inj.Record(disk.Dir(t.TempDir())).Create("acked"))
+	defer f.Close()
+	start := time.Now()
+	if err := f.Sync(); err != nil || time.Since(start) < delay {
+		t.Errorf("the sync took %v: %v", time.Since(start), err)
+	}
+}

@@ -25,6 +25,8 @@ type Injector struct {
 	zone  *Zone
 	undo  *undoLog // nil unless Options.Undo is set
 
+	recordDelay time.Duration
+
 	mu      sync.Mutex
 	watched Network
 	changed chan struct{} // closed once the network is no longer as watched; nil if nobody is polling
@@ -58,7 +60,7 @@ func Open(path string) (*Injector, error) {
 		return nil, errors.Join(err, c.Close())
 	}
 	c.links.opened.Store(true)
-	inj := &Injector{switches: c.switches, links: c.links, zone: o.Zone}
+	inj := &Injector{switches: c.switches, links: c.links, zone: o.Zone, recordDelay: o.RecordDelay}
 	if o.Undo != "" {
 		inj.undo = &undoLog{dir: o.Undo, keep: max(o.Keep, writeBackAfter)}
 	}
