@@ -231,6 +231,7 @@ The last column marks each entry whose design has been replaced since.
 | [storage-model](storage-model.md) | Model checking storage sets | |
 | [driftlab](driftlab.md) | Scenarios on one machine and on many | |
 | [zones-in-the-lab](zones-in-the-lab.md) | Distances and bad paths for UDP, and what they break in the simulation | |
+| [mending-the-lab](mending-the-lab.md) | Four figures that misled: the start, the record's syncs, reads of history and lost leases | |
 | [measuring](measuring.md) | A cheaper fleet, and the baseline of 038032ff | |
 | [figures-before-version-5](figures-before-version-5.md) | Figures of earlier commits: separate machines, languages, peers, pools, inboxes and subjects | |
 | [figures-of-version-5](figures-of-version-5.md) | Every one-machine run of e48fa161, and each target as met or missed | |

@@ -198,7 +198,7 @@ func machineThreads(machines int, shareConnection bool) int {
 // injectorFor asks for no more than the scenario needs, since an undo log copies all that is overwritten.
 func (h *host) injectorFor(p *process) (o fault.Options, needed bool) {
 	s := h.scenario
-	o.Zone = h.zoneFor(p)
+	o.Zone, o.RecordDelay = h.zoneFor(p), s.Cluster.SyncDelay.Duration
 	needed = o.Zone != nil || p.role.hasDisk() && s.Cluster.SyncDelay.Duration > 0 || p.role == machineRole && s.Fleet.UDP != scenario.UDP{}
 	for _, f := range s.Faults {
 		if !slices.Contains(rolesOf(f.Target.Kind), p.role) {

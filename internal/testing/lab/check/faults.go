@@ -64,9 +64,19 @@ func (fs *faults) revoked(shard uint32, from, to record.Time) bool {
 	return slices.ContainsFunc(fs.revokes[shard], func(at record.Time) bool { return from <= at && at <= to })
 }
 
-// endedBy says whether a fault had begun to end a process of the machine by then.
-func (fs *faults) endedBy(machine int, at record.Time) bool {
-	return slices.ContainsFunc(fs.hits[machine], func(w window) bool { return w.ends && w.start <= at })
+// endedBy says whether a fault had begun to end this very process by then.
+func (fs *faults) endedBy(p *process, at record.Time) bool {
+	first := fs.firstEnd(p)
+	return first != 0 && first <= at
+}
+
+// firstHit returns when a fault first hit any machine, or forever.
+func (fs *faults) firstHit() record.Time {
+	first := forever
+	for _, hits := range fs.hits {
+		first = min(first, hits[0].start)
+	}
+	return first
 }
 
 // firstEnd returns when a fault first began to end this very process, or 0 if none did.

@@ -163,7 +163,7 @@ func (h *history) loadProcess(p *process) error {
 			}
 		},
 	})
-	if errors.Is(err, record.ErrDamaged) && len(h.Dirs) > 1 && h.endedBy(p.Machine, forever) {
+	if errors.Is(err, record.ErrDamaged) && len(h.Dirs) > 1 && h.endedBy(p, forever) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		p.cut, h.partial, err = true, true, nil
@@ -182,7 +182,7 @@ func (h *history) answer(l *lease, at record.Time, a record.Answer) {
 	case record.NotStored:
 		l.refused = cmp.Or(l.refused, l.answered)
 	case record.Unknown:
-		if !h.endedBy(l.process.Machine, at) && at < h.end {
+		if !h.endedBy(l.process, at) && at < h.end {
 			h.violations.add("promise 6: under token %d of %v, a running worker was not told whether number %d was stored",
 				l.token, name(l.shard), l.answered)
 		}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"time"
@@ -91,7 +92,7 @@ func (t *tally) fate(l *lease) (stopped record.Time) {
 	stopped = forever
 	if l.how != 0 {
 		stopped = l.ended
-	} else if silent := record.At(p.At).Add(statusGap); silent < t.end && t.endedBy(p.Machine, silent) {
+	} else if silent := record.At(p.At).Add(statusGap); silent < t.end && t.endedBy(p, silent) {
 		stopped = record.At(p.At)
 	}
 	over := min(stopped, l.succeeded)
@@ -279,13 +280,7 @@ func (t *tally) fill(r *report.Report, back *readBack) {
 	r.HealthySuspended = t.suspensions.report()
 	r.EventsChecked = back.Events
 
-	started := t.allHeld
-	for _, p := range t.processes {
-		if p.Machine != record.Readers {
-			started = min(started, record.At(p.Started))
-		}
-	}
-	r.AcquireAllS = t.allHeld.Sub(started).Round(time.Millisecond).Seconds()
+	r.AcquireAllS = t.start().Round(time.Millisecond).Seconds()
 	r.ReadsChecked = 0
 	for _, reads := range t.reads {
 		r.ReadsChecked += int64(len(reads))
@@ -305,6 +300,28 @@ func (t *tally) fill(r *report.Report, back *readBack) {
 	// Confirmations after the timed part do not count here, or an overloaded service would seem to keep up.
 	r.ConfirmedPerS = math.Round(float64(during) / t.Scenario.Duration.Seconds())
 	t.fillBalance(r)
+}
+
+// start is the time from the first machine's start until every shard had a holder, and every worker a shard. The first
+// workers to connect take all shards, long before the last has connected. A worker that gets its first shard only after
+// another has failed may have been a spare, and does not count.
+func (t *tally) start() time.Duration {
+	began, ended, failed := t.allHeld, t.allHeld, t.firstHit()
+	joined := map[uint32]record.Time{}
+	for _, p := range t.processes {
+		if p.Machine != record.Readers {
+			began = min(began, record.At(p.Started))
+		}
+		for i := range p.leases {
+			if l := &p.leases[i]; l.granted < min(failed, cmp.Or(joined[l.worker], forever)) {
+				joined[l.worker] = l.granted
+			}
+		}
+	}
+	for _, at := range joined {
+		ended = max(ended, at)
+	}
+	return ended.Sub(began)
 }
 
 // stretch covers the seconds from one up to another. What the processes used in them is not in the records.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -187,4 +188,45 @@ func TestAHostThatLostPowerMayLeaveNoRecord(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The last status of a process may be seconds older than the end of the run.
+func TestAProcessThatBeganAfterAKillHoldsItsLeasesToTheEnd(t *testing.T) {
+	for lost, end := range []func(*holder){func(*holder) {}, func(h *holder) { h.end(11*s, record.Lost) }} {
+		w := newWorld(t)
+		w.in.End, w.alive[0] = wall(20*s), 12*s
+		w.in.Faults = []Fault{{Start: wall(-3 * s), End: wall(-2 * s), Machines: []int{0}, Ends: true}}
+		w.grant(0, -ms, 1, w.source.Stream(0)).work(source.Never)
+		end(w.grant(0, -ms, 2, w.source.Stream(1)).work(source.Never))
+		if r := w.judge(); r.HealthyLeasesLost != int64(lost) {
+			t.Errorf("%d healthy leases lost, want %d", r.HealthyLeasesLost, lost)
+		}
+	}
+}
+
+func TestAKillExcusesNoUnknownOutcomeOfALaterProcess(t *testing.T) {
+	w := newWorld(t)
+	w.in.Faults = []Fault{{Start: wall(-3 * s), End: wall(-2 * s), Machines: []int{0}, Ends: true}}
+	w.grant(0, -ms, 1, w.source.Stream(0)).work(5*s).answer(6*s, record.Unknown, 0)
+	if r := w.judge(); len(r.Violations) != 1 || !strings.HasPrefix(r.Violations[0], "promise 6") {
+		t.Errorf("the violations are %q", r.Violations)
+	}
+}
+
+// The first workers to connect take every shard, and hand some on as the others arrive.
+func TestTheStartLastsUntilEveryWorkerHoldsAShard(t *testing.T) {
+	w := newWorld(t)
+	w.grant(0, -900*ms, 1, w.source.Stream(0)).work(source.Never)
+	w.grant(0, -900*ms, 2, w.source.Stream(1)).end(-300*ms, record.Released)
+	w.grant(1, -200*ms, 3, w.source.Stream(1)).work(source.Never)
+	near(t, "acquire_all_s", w.judge().AcquireAllS, 0.8, 0)
+}
+
+func TestASpareWorkersTakeoverIsNoPartOfTheStart(t *testing.T) {
+	w := newWorld(t)
+	for shard := range uint32(2) {
+		w.grant(1, 7*s, 2, w.grant(0, -900*ms, 1, w.source.Stream(shard)).work(3*s).stream).work(source.Never)
+	}
+	w.alive[0], w.in.Faults = 4*s, []Fault{{Start: wall(4 * s), Machines: []int{0}, Ends: true}}
+	near(t, "acquire_all_s", w.judge().AcquireAllS, 0.1, 0)
 }

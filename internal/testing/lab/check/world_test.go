@@ -82,7 +82,7 @@ type holder struct {
 
 func (w *world) grant(machine int, t time.Duration, token uint64, from source.Stream) *holder {
 	h := &holder{world: w, machine: machine, granted: t, stream: from}
-	h.grant = record.Grant{Shard: from.Shard, Token: token, Next: from.N + 1, Held: true}
+	h.grant = record.Grant{Shard: from.Shard, Worker: uint32(machine), Token: token, Next: from.N + 1, Held: true}
 	if from.N > 0 {
 		h.grant.Cursor = from.AppendCursor(nil)
 	}

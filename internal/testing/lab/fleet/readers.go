@@ -255,8 +255,8 @@ func (r *readers) tail(ctx context.Context, c *driftproof.Client, shard uint32) 
 	})
 }
 
-// schedule is the Poisson process of a block of history readers. Whichever of them is free takes
-// the next read, and its time runs from when it was due.
+// schedule is the Poisson process of a block of history readers. They take the reads in
+// turn, and each read's time runs from when it was due.
 type schedule struct {
 	block  scenario.Reader
 	source *source.Source
@@ -273,19 +273,27 @@ func (s *schedule) next() (shard uint32, due time.Duration) {
 	return s.source.Pick(s.block.Pick, s.random.Float64(), s.due), s.due
 }
 
-func (r *readers) history(ctx context.Context, c *driftproof.Client, s *schedule) {
+// run begins each read when it is due, whether or not earlier ones have ended, so that no read waits in the lab.
+func (s *schedule) run(sleepUntil func(time.Duration) bool, read func(shard uint32, due time.Duration)) {
+	var running sync.WaitGroup
+	defer running.Wait()
 	for {
 		shard, due := s.next()
-		if due >= r.source.End() || !r.sleepUntil(ctx, due) {
+		if due >= s.source.End() || !sleepUntil(due) {
 			return
 		}
-		at, began := reading{Stream: r.source.Stream(shard)}, record.Now()
-		if !r.read(ctx, c, &at, false, func(time.Duration) bool { return true }) {
-			return
-		}
-		r.measure(record.HistoryRead, due, record.Now())
-		r.note(&at, began)
+		running.Go(func() { read(shard, due) })
 	}
+}
+
+func (r *readers) history(ctx context.Context, c *driftproof.Client, s *schedule) {
+	s.run(func(due time.Duration) bool { return r.sleepUntil(ctx, due) }, func(shard uint32, due time.Duration) {
+		at, began := reading{Stream: r.source.Stream(shard)}, record.Now()
+		if r.read(ctx, c, &at, false, func(time.Duration) bool { return true }) {
+			r.measure(record.HistoryRead, due, record.Now())
+			r.note(&at, began)
+		}
+	})
 }
 
 // sleepUntil waits for a time of the source's. It returns false once ctx has ended.

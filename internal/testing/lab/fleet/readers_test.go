@@ -1,11 +1,16 @@
 package fleet
 
 import (
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/driftproof/driftproof"
+	"github.com/driftproof/driftproof/internal/testing/lab/scenario"
+	"github.com/driftproof/driftproof/internal/testing/lab/source"
 )
 
 func TestAFeedsDelayLeavesOutOnlyTheWaitToBeStored(t *testing.T) {
@@ -19,4 +24,29 @@ func TestAFeedsDelayLeavesOutOnlyTheWaitToBeStored(t *testing.T) {
 	if want := []time.Duration{10 * s, 11 * s, 3 * s}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
+}
+
+func TestHistoryReadsDoNotWaitForEachOther(t *testing.T) {
+	sc, err := scenario.Load("../../../../scenarios/small.toml", "warmup=1s", "duration=9s", "fault=[]")
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := &schedule{block: scenario.Reader{Pick: "even", Rate: 100}, source: source.New(sc), random: rand.New(rand.NewPCG(1, 1))}
+		var reads, late atomic.Int64
+		epoch := time.Now()
+		s.run(func(due time.Duration) bool {
+			time.Sleep(due - time.Since(epoch))
+			return true
+		}, func(_ uint32, due time.Duration) {
+			if time.Since(epoch) > due {
+				late.Add(1)
+			}
+			time.Sleep(time.Second)
+			reads.Add(1)
+		})
+		if reads.Load() < 900 || late.Load() > 0 {
+			t.Errorf("%d of %d reads began late", late.Load(), reads.Load())
+		}
+	})
 }
