@@ -37,7 +37,7 @@ func (w *workerCmd) workCLI(ctx context.Context) error {
 			err = w.appendLines(command(w.env(), w.Binary, "append", shard, lease), shard, rng)
 			continue
 		}
-		run := command(w.env(), w.Binary, "run", shard, lease, "--", self, "hold", w.Out, w.Name, between(rng, 100, 3000).String())
+		run := command(w.env(), w.Binary, "run", shard, lease, "--no-cgroup", "--", self, "hold", w.Out, w.Name, between(rng, 100, 3000).String())
 		run.Stderr = os.Stderr
 		if err = run.Run(); errors.As(err, new(*exec.ExitError)) {
 			err = nil

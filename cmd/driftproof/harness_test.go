@@ -52,7 +52,8 @@ type shell struct {
 func newShell(t *testing.T) shell {
 	t.Parallel()
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DRIFTPROOF_") })
-	return shell{t, t.TempDir(), append(env, "DRIFTPROOF_TIMEOUT="+patience.String(), "GORACE=atexit_sleep_ms=0", "XDG_STATE_HOME="+t.TempDir())}
+	return shell{t, t.TempDir(), append(env, "DRIFTPROOF_TIMEOUT="+patience.String(), "GORACE=atexit_sleep_ms=0", "DRIFTPROOF_NO_CGROUP=true",
+		"XDG_STATE_HOME="+t.TempDir())}
 }
 
 func (s shell) with(env ...string) shell {

@@ -6,10 +6,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/driftproof/driftproof/internal/guard"
 )
 
 // worker ignores SIGTERM, notes its id, and keeps the output of `run` open while it lives.
@@ -152,11 +155,35 @@ func TestRunSparesProcessesThatItDidNotStart(t *testing.T) {
 	_ = syscall.Kill(e.workers[0], syscall.SIGKILL)
 }
 
+const withNoCgroups = `exec unshare --mount sh -c 'mount -t tmpfs none /sys/fs/cgroup && exec "$@"' sh "$@"`
+
+// canHideCgroups is false for most users, who rarely get a cgroup anyway.
+func canHideCgroups() bool { return exec.Command("sh", "-c", withNoCgroups, "sh", "true").Run() == nil }
+
+func TestRunStartsNoCommandThatCanHaveNoCgroup(t *testing.T) {
+	s, _ := newCluster(t, 1)
+	s = s.with("DRIFTPROOF_NO_CGROUP=false")
+	if guard.CheckCgroup() == nil {
+		if in := s.ok("run", "job", "--", "cat", "/proc/self/cgroup"); !strings.Contains(in, "/driftproof-run-") {
+			t.Errorf("the command ran in\n%s", in)
+		}
+		if !canHideCgroups() {
+			return
+		}
+	}
+	launcher := map[bool]string{true: withNoCgroups, false: `exec "$@"`}[canHideCgroups()]
+	run := func(flags ...string) *command {
+		return s.startProgram("sh", slices.Concat([]string{"-c", launcher, "sh", must(os.Executable()), "run", "job"}, flags, []string{"--", "echo", "ran"})...)
+	}
+	s.equal(run().exits(1, "can have no cgroup", "--no-cgroup"), "")
+	s.equal(run("--no-cgroup").exits(0), "ran\n")
+}
+
 func TestRunEndsAGroupThatItsGuardNeverSaw(t *testing.T) {
 	s, _ := newCluster(t, 1)
 	launchers := map[string]string{"killed": `exec "$@"`, "paused": `exec "$@"`}
-	if exec.Command("unshare", "--mount", "mount", "-t", "tmpfs", "none", "/sys/fs/cgroup").Run() == nil { // others rarely get a cgroup anyway
-		launchers["killed-with-no-cgroup"] = `exec unshare --mount sh -c 'mount -t tmpfs none /sys/fs/cgroup && exec "$@"' sh "$@"`
+	if canHideCgroups() {
+		launchers["killed-with-no-cgroup"] = withNoCgroups
 	}
 	for fault, launcher := range launchers {
 		e := escaped{command: s.startProgram("sh", "-c", launcher, "sh", must(os.Executable()), "run", fault, "--lease", "5s", "--", "sh", "-c",

@@ -23,14 +23,17 @@ const aboveShellsFiles = 40
 
 type runCmd struct {
 	leaseFlags
-	Grace   time.Duration `placeholder:"DURATION" help:"Time between SIGTERM and SIGKILL: a fifth of the lease, or less."`
-	Command []string      `arg:"" help:"The command and its arguments, after --."`
+	Grace    time.Duration `placeholder:"DURATION" help:"Time between SIGTERM and SIGKILL: a fifth of the lease, or less."`
+	NoCgroup bool          `env:"DRIFTPROOF_NO_CGROUP" help:"Start the command even where it can have no cgroup. A process of it may then outlive the lease."`
+	Command  []string      `arg:"" help:"The command and its arguments, after --."`
 }
 
 func (runCmd) Help() string {
 	return `Sets DRIFTPROOF_TOKEN and DRIFTPROOF_SHARD, passes signals on, and exits with the command's code.
 
 If the lease is lost, or about to run out, the command and every process that it started get SIGTERM, and SIGKILL by the time it runs out. The exit code is then 76. They are also killed when the command exits, and when this program dies. A write that was already sent can still arrive late, so give the token to whatever the command writes to.
+
+The command gets a cgroup of its own, which takes Linux and either root or a delegated cgroup. Elsewhere it is started only with --no-cgroup.
 
 Examples:
 
@@ -45,6 +48,11 @@ func (c runCmd) Run(a *app) error {
 	cmd := exec.Command(c.Command[0], c.Command[1:]...)
 	if _, err := exec.LookPath(cmd.Path); err != nil {
 		return cannotRun(err)
+	}
+	if !c.NoCgroup { // before the wait for the lease, which may be long
+		if err := guard.CheckCgroup(); err != nil {
+			return notStarted(err)
+		}
 	}
 	return c.hold(a, driftproof.Hooks{}, func(client *driftproof.Client, lease *driftproof.Lease) error {
 		a.keepSignals()
@@ -66,9 +74,9 @@ func (c runCmd) Run(a *app) error {
 			}
 			defer unix.Close(inherited)
 		}
-		running, err := guard.Start(a.clock, guard.Spec{Path: cmd.Path, Args: cmd.Args, Env: env, Deadline: deadline, Grace: c.Grace}, "guard")
+		running, err := guard.Start(a.clock, guard.Spec{Path: cmd.Path, Args: cmd.Args, Env: env, Deadline: deadline, Grace: c.Grace, NeedsCgroup: !c.NoCgroup}, "guard")
 		if err != nil {
-			return err
+			return notStarted(err)
 		}
 		defer running.Close()
 		return c.supervise(a.clock, lease, running, deadline, signals)
@@ -83,6 +91,15 @@ func (guardCmd) Run(a *app) error {
 		return errors.New("only `driftproof run` starts this command")
 	}
 	return err
+}
+
+// notStarted adds the remedies to an error of the guard's start.
+func notStarted(err error) error {
+	if !errors.Is(err, guard.ErrNoCgroup) {
+		return err
+	}
+	return fmt.Errorf("%w. It was not started, since a process of it could outlive the lease. Run as root, in a unit with Delegate=yes or "+
+		"under `systemd-run --user --scope`, or give --no-cgroup if all that the command writes to checks the token", err)
 }
 
 func cannotRun(err error) error {

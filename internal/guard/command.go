@@ -40,6 +40,8 @@ type Spec struct {
 	// the deadline can no longer be put off. At the deadline they get SIGKILL.
 	Deadline clock.Instant
 	Grace    time.Duration
+	// NeedsCgroup has Start fail with ErrNoCgroup where the command can have none.
+	NeedsCgroup bool
 	// Lifeline is set by Start. It is a descriptor that the guard keeps from the command, or 0.
 	Lifeline int
 }
@@ -83,7 +85,7 @@ func Start(clk clock.Clock, spec Spec, guardArgs ...string) (*Command, error) {
 	}
 	c := &Command{clock: clk, guard: exec.Command(self, guardArgs...), deadline: spec.Deadline, done: make(chan Result, 1)}
 	var unwatched error
-	if c.sentinel, unwatched = newSentinel(); unwatched == nil {
+	if c.sentinel, unwatched = newSentinel(spec.NeedsCgroup); unwatched == nil {
 		spec.Lifeline = c.sentinel.lifeline
 		defer unix.Close(spec.Lifeline)
 	}
@@ -108,9 +110,13 @@ func Start(clk clock.Clock, spec Spec, guardArgs ...string) (*Command, error) {
 		return nil, errors.Join(fmt.Errorf("starting the command's guard: %w", err), c.socket.Close())
 	}
 	if unwatched == nil {
-		unwatched = c.sentinel.watch(c.guard.Process.Pid)
+		unwatched = c.sentinel.watch(c.guard.Process.Pid, spec.NeedsCgroup)
 	}
-	if unwatched != nil {
+	if unwatched != nil && spec.NeedsCgroup {
+		_, _ = c.guard.Process.Kill(), c.socket.Close() // it has not been told what to start
+		_ = c.guard.Wait()
+		return nil, fmt.Errorf("%w: %w", ErrNoCgroup, unwatched)
+	} else if unwatched != nil {
 		fmt.Fprintf(os.Stderr, "driftproof: cannot follow all of the command's processes (%v), so a new process group could outlive the lease "+
 			"if this program and its guard are both paused or killed\n", unwatched)
 	}
@@ -165,6 +171,7 @@ func (c *Command) Close() {
 	if c.sentinel != nil {
 		_ = c.sentinel.shell.Process.Signal(syscall.SIGCONT)
 		_ = c.sentinel.shell.Wait()
+		dropCgroup(c.sentinel.cgroup)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // A sentinel kills every process that the command has started, even while the guard was paused, once the guard's end of a pipe has
 // closed. It is a shell in a session of its own, so that no signal for this program's name or process groups reaches it.
 //
-// It finds them in a cgroup. Where none can be had, it finds them by a mark: a random value of a resource limit that Linux
+// It finds them in a cgroup. Where none can be had and the caller allows that, it finds them by a mark: a random value of a resource limit that Linux
 // does not enforce, which every descendant inherits, and which /proc shows.
 type sentinel struct {
 	shell    *exec.Cmd
@@ -33,7 +33,7 @@ done
 [ "$CGROUP" ] || exit; echo 1 >"$CGROUP/cgroup.kill"
 until rmdir "$CGROUP" || find "$CGROUP" -depth -type d -exec rmdir {} + || [ $((tries += 1)) -gt 100 ]; do sleep 0.05; done`
 
-func newSentinel() (*sentinel, error) {
+func newSentinel(needsCgroup bool) (*sentinel, error) {
 	read, write, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -41,11 +41,13 @@ func newSentinel() (*sentinel, error) {
 	defer read.Close()
 	defer write.Close()
 	s := &sentinel{shell: exec.Command("/bin/sh", "-c", sentinelScript)}
-	s.cgroup, _ = newCgroup() // the mark serves instead
+	if s.cgroup, err = newCgroup(); err != nil && needsCgroup { // or else the mark serves
+		return nil, err
+	}
 	s.shell.Stdin, s.shell.Env = read, []string{"CGROUP=" + s.cgroup, "PATH=/usr/bin:/bin:" + os.Getenv("PATH")}
 	s.shell.Dir, s.shell.SysProcAttr = "/", &syscall.SysProcAttr{Setsid: true}
 	if err := s.shell.Start(); err != nil {
-		_ = os.Remove(s.cgroup)
+		dropCgroup(s.cgroup)
 		return nil, err
 	}
 	if s.lifeline, err = unix.Dup(int(write.Fd())); err != nil {
@@ -55,9 +57,11 @@ func newSentinel() (*sentinel, error) {
 }
 
 // watch takes the guard, before that has started the command.
-func (s *sentinel) watch(guard int) error {
-	if s.cgroup != "" && joinCgroup(s.cgroup, guard) == nil {
-		return nil
+func (s *sentinel) watch(guard int, needsCgroup bool) error {
+	if s.cgroup != "" {
+		if err := joinCgroup(s.cgroup, guard); err == nil || needsCgroup {
+			return err
+		}
 	}
 	mark, pattern := newMark(ownMark())
 	if err := setMark(guard, mark); err != nil {
