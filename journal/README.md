@@ -157,6 +157,7 @@ The last column marks each entry whose design has been replaced since.
 | **Operating** | | |
 | [command-line](command-line.md) | The `driftproof` command | In part, by [run-guard](run-guard.md): how `run` ends processes |
 | [run-guard](run-guard.md) | Keeping every process of `run` within the lease | |
+| [limits-under-run](limits-under-run.md) | Letting the command of `run` see its unit's limits on memory and CPU | |
 | [caught-up](caught-up.md) | When a server may say that it is healthy and ready | |
 | [monitoring](monitoring.md) | Metrics and alerts | |
 | [hottest-shards](hottest-shards.md) | Ranking shards by events and by bytes | |

@@ -27,6 +27,7 @@ for attempt in range(1, 9):
         BIN,
         "run",
         f"job{attempt}",
+        "--no-cgroup",
         "--addr",
         c.door(1),
         "--lease",
