@@ -54,7 +54,7 @@ func (r *runCmd) upgrade(c *cluster) error {
 	nodes := slices.Concat(c.servers, c.setNodes(), c.gateways)
 	t.note("upgrade")
 	together := [][]*process{nodes}
-	if said, _ := c.driftproof("status", "--no-discovery"); strings.Contains(said, "Cluster version 5") {
+	if said, _ := c.driftproof("status", "--no-discovery"); strings.Contains(said, "Cluster version 6") {
 		t.rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 		together = slices.Collect(slices.Chunk(nodes, 1))
 	}
@@ -73,9 +73,9 @@ func (r *runCmd) upgrade(c *cluster) error {
 	}
 	c.rec.probe("upgrade", err == nil, "%v", err)
 	said, _ := c.driftproof("status", "--no-discovery")
-	c.rec.probe("upgrade", strings.Contains(said, "Cluster version 5"), "the status says: %s", said)
+	c.rec.probe("upgrade", strings.Contains(said, "Cluster version 6"), "the status says: %s", said)
 	said, _ = c.driftproof("upgrade", "finish", "--no-discovery")
-	c.rec.probe("upgrade", strings.Contains(said, "now at version 6"), "`upgrade finish` says: %s", said)
+	c.rec.probe("upgrade", strings.Contains(said, "now at version 7"), "`upgrade finish` says: %s", said)
 	c.awaitRepair()
 	c.findLoss()
 	return err

@@ -76,7 +76,8 @@ func (c *oldCluster) wantRevokedKeyRefused() {
 }
 
 func TestTheDataOfEveryReleaseOpensWhole(t *testing.T) {
-	eachKept(t, []string{"v1/cluster", "v2/cluster", "v3/cluster", "v4/cluster", "v4/raised", "v4/founded", "v5/cluster", "v5/raised", "v5/founded"}, func(c *oldCluster) {
+	eachKept(t, []string{"v1/cluster", "v2/cluster", "v3/cluster", "v4/cluster", "v4/raised", "v4/founded", "v5/cluster", "v5/raised", "v5/founded",
+		"v6/cluster", "v6/raised", "v6/founded"}, func(c *oldCluster) {
 		want := func(at int) {
 			c.wantWhole()
 			c.wantVersion(at)
@@ -104,7 +105,7 @@ func TestTheDataOfEveryReleaseOpensWhole(t *testing.T) {
 }
 
 func TestServersThatAnEarlierReleaseFoundedStart(t *testing.T) {
-	eachKept(t, []string{"v3/unstarted", "v4/unstarted", "v5/unstarted"}, func(c *oldCluster) {
+	eachKept(t, []string{"v3/unstarted", "v4/unstarted", "v5/unstarted", "v6/unstarted"}, func(c *oldCluster) {
 		c.check(c.startAll())
 		c.client = c.door(0, "")
 		lease, err := c.client.Acquire(c.ctx, "a")
@@ -118,7 +119,7 @@ func TestServersThatAnEarlierReleaseFoundedStart(t *testing.T) {
 
 // Without a leader, a server cannot tell what the end of its log is worth, and its rules are not those of this program.
 func TestAServerWithEarlierDataServesNothingUntilItsVersionIsRaised(t *testing.T) {
-	eachKept(t, []string{"v2/cluster", "v3/cluster", "v4/cluster"}, func(c *oldCluster) {
+	eachKept(t, []string{"v2/cluster", "v3/cluster", "v4/cluster", "v5/cluster"}, func(c *oldCluster) {
 		all := c.disks
 		c.disks = all[:1]
 		c.check(c.startAll())
@@ -128,7 +129,7 @@ func TestAServerWithEarlierDataServesNothingUntilItsVersionIsRaised(t *testing.T
 			if bytes.Contains(answer, []byte("events")) {
 				c.t.Fatalf("a stale read gave %s", answer)
 			}
-			return bytes.Contains(answer, []byte("serves once a leader has committed version 5"))
+			return bytes.Contains(answer, fmt.Append(nil, "serves once a leader has committed version ", version.Oldest))
 		})
 		c.stopAll()
 		c.disks = all
@@ -184,13 +185,13 @@ func (c *oldCluster) wantRestored(b *backup.Backup, err error) {
 }
 
 func TestABackupFileOfAnEarlierReleaseIsRestored(t *testing.T) {
-	eachKept(t, []string{"v1/cluster", "v3/cluster", "v4/cluster", "v5/cluster"}, func(c *oldCluster) {
+	eachKept(t, []string{"v1/cluster", "v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster"}, func(c *oldCluster) {
 		c.wantRestored(backup.Open(c.ctx, bytes.NewReader(c.read("backup"))))
 	})
 }
 
 func TestARepositoryOfAnEarlierReleaseIsRestored(t *testing.T) {
-	eachKept(t, []string{"v3/cluster", "v4/cluster", "v5/cluster"}, func(c *oldCluster) {
+	eachKept(t, []string{"v3/cluster", "v4/cluster", "v5/cluster", "v6/cluster"}, func(c *oldCluster) {
 		repository := backup.Repository{Objects: archive.New(archive.Folder{FS: c.load("backups"), Dir: "."}, clock.System{}),
 			Scratch: func() (backup.Scratch, error) { return os.CreateTemp(c.t.TempDir(), "") }}
 		if all, err := repository.List(c.ctx); len(all) != 2 || err != nil {

@@ -11,11 +11,13 @@ const (
 	V4 = 4
 	// V5 is the version of release 0.5.0.
 	V5 = 5
-	// V6 guards whatever a program of version 5 does not understand: rules of apply, messages and files.
+	// V6 is the version of release 0.6.0.
 	V6 = 6
+	// V7 guards whatever a program of version 6 does not understand: rules of apply, messages and files.
+	V7 = 7
 
 	// Newest is the highest version that this program supports.
-	Newest = 6
+	Newest = 7
 	// Oldest is the lowest version at which this program serves. It opens data of any earlier one, and its
 	// leader then commits this version before the doors serve.
 	Oldest = Newest - 1

@@ -19,7 +19,7 @@ import (
 // written only once the cluster has that version.
 const (
 	snapshotMagic   = "DPSTATE"
-	snapshotVersion = version.V6
+	snapshotVersion = version.V7
 	blockHeader     = 8
 	// blockTarget is about 100 µs of work.
 	blockTarget = 24 << 10

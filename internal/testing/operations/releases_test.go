@@ -16,7 +16,7 @@ import (
 
 const (
 	// earlierRelease is the commit of the release from which the upgrade is rolling.
-	earlierRelease = "7cd8212f"
+	earlierRelease = "daddc1d4"
 	// nextRelease is the name that the tests give to a build of this checkout.
 	nextRelease = "v9.9.9"
 	checkout    = "../../.."
