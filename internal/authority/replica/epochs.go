@@ -69,8 +69,9 @@ func (r *Replica) firstEpoch(term uint64) [][]byte {
 	return nil
 }
 
-// raiseForEpochs returns the entry that comes before a halt, since no earlier version has one.
-func (r *Replica) raiseForEpochs() []byte { return r.raiseTo(version.V5) }
+// raiseForEpochs returns the entry that takes older data to the first version at which this program serves. It comes
+// before an inquiry and a halt, which the earliest versions do not have.
+func (r *Replica) raiseForEpochs() []byte { return r.raiseTo(uint32(r.versions().Program.Oldest)) }
 
 func (r *Replica) raiseTo(v uint32) []byte {
 	return r.ownCommand(&pb.Request{Body: &pb.Request_SetVersion{SetVersion: &pb.ClusterVersion{Version: v, Release: r.versions().Program.Release}}})

@@ -9,7 +9,7 @@ import (
 )
 
 func TestALeaderHaltsAtEitherVersionWhenItsLogLacksACommit(t *testing.T) {
-	for name, at := range map[string]uint8{"before the upgrade is finished": version.V4, "after it": version.V5} {
+	for name, at := range map[string]uint8{"on older data": version.V4, "before the upgrade is finished": version.Oldest, "after it": version.Newest} {
 		t.Run(name, func(t *testing.T) {
 			r := startAs(t, version.This(), at, 1, true).serving("")
 			r.until("the server has halted", func() bool {

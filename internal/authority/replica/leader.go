@@ -92,11 +92,8 @@ func (r *Replica) enqueue(link uint32, term uint64, entry []byte) error {
 	if e.Version < version.First {
 		return fmt.Errorf("%w %d in a door's bundle", wire.ErrVersion, e.Version)
 	}
-	commands, err := e.Check(uint8(r.version.Load()))
-	if err != nil { // once in the log, it would stop every server
+	if _, err := e.Check(uint8(r.version.Load())); err != nil { // once in the log, it would stop every server
 		return err
-	} else if e.Kind == wire.KindCommands && link != ownLink {
-		entry = r.screenSurplus(entry, e, commands)
 	}
 	entry = bytes.Clone(entry)
 	wire.StampEntry(entry, link, r.cfg.Clock.Wall().UnixMilli())
@@ -164,7 +161,6 @@ func (r *Replica) answer(applied consensus.Entry, out *state.Outcome, behind boo
 		r.checkRecord(applied.Term)
 		return
 	}
-	explainEmptied(e, out.Responses)
 	l := &r.leader
 	l.mu.Lock()
 	l.lanes.Applied(applied.Term, e.Kind, len(applied.Data))

@@ -1,9 +1,6 @@
 package state
 
-import (
-	"github.com/driftproof/driftproof/internal/net/wire"
-	"github.com/driftproof/driftproof/internal/pb"
-)
+import "github.com/driftproof/driftproof/internal/pb"
 
 // A session's surplus is how many more unapplied changes it has than shards. The limit on shards bounds the rest, so a fleet
 // may be granted any number at once. The surplus of all the sessions of a key is bounded.
@@ -14,9 +11,8 @@ const (
 	fewChanges               = 4
 )
 
-func (s *session) surplus() int { return s.surplusOf(len(s.log.changes)) }
-
-func (s *session) surplusOf(n int) int {
+func (s *session) surplus() int {
+	n := len(s.log.changes)
 	for i := 0; n > 0 && i < len(s.holdings); i++ {
 		n -= len(s.holdings[i].shards)
 	}
@@ -51,21 +47,7 @@ func (m *Machine) checkSurplus(s *session, r countedRequest) error {
 	if !m.has(boundedSurplus) {
 		return nil
 	}
-	return m.judgeSurplus(s, s.surplus(), s.mayAdd(r))
-}
-
-// ScreenSurplus is checkSurplus for a request that has yet to be logged. It changes nothing, and leaves other faults to apply.
-func (m *Machine) ScreenSurplus(req *pb.Request) error {
-	for _, r := range []countedRequest{req.GetAcquire(), req.GetRelease(), req.GetJoinPool()} {
-		if s := m.bySecret[wire.Secret(r.GetSession().GetSecret())]; s != nil && !s.barred && r.GetCounter() > s.counter {
-			unapplied := s.log.version() - min(r.GetHave(), s.log.version())
-			return m.judgeSurplus(s, s.surplusOf(int(min(unapplied, uint64(len(s.log.changes))))), s.mayAdd(r))
-		}
-	}
-	return nil
-}
-
-func (m *Machine) judgeSurplus(s *session, own, adds int) error {
+	own, adds := s.surplus(), s.mayAdd(r)
 	switch all := m.surplus[s.key] - s.countedSurplus + own; {
 	case all >= roomySurplus && own > 0 && adds > 0:
 		return errUnapplied(s)
