@@ -8,13 +8,11 @@ import (
 	"math"
 	"time"
 
-	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/retention"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -161,33 +159,8 @@ func (a Admin) TrimWithMark(ctx context.Context, shard string, before Seq, mark 
 	if err := checkNames(shard); err != nil {
 		return ShardInfo{}, err
 	}
-	a.recoveryFloor = cmp.Or(a.recoveryFloor, a.client.finder.RecoveryFloor()) // one for both tries
-	try := func(mark string) (*pb.Response, error) {
-		return a.command(ctx, &pb.Request{Body: &pb.Request_Trim{Trim: &pb.TrimRequest{Shard: shard, Before: uint64(before), Mark: mark}}})
-	}
-	if err := a.checkMarkByReading(ctx, shard, before, mark); err != nil {
-		return ShardInfo{}, err
-	}
-	reply, err := try("") // a cluster of version 5 takes no mark
-	if mark != "" && errors.Is(err, ErrRefused) {
-		reply, err = try(mark)
-	}
+	reply, err := a.command(ctx, &pb.Request{Body: &pb.Request_Trim{Trim: &pb.TrimRequest{Shard: shard, Before: uint64(before), Mark: mark}}})
 	return shardInfoOf(reply.GetShard()), err
-}
-
-// checkMarkByReading checks a trim's mark in a cluster of version 5, which takes one only with a read.
-func (a Admin) checkMarkByReading(ctx context.Context, shard string, before Seq, mark string) error {
-	if mark == "" || mark == epoch.AnyMark || before <= 1 || a.client.finder.Version() >= version.V6 {
-		return nil
-	}
-	read := &pb.ReadRequest{Shard: shard, From: uint64(before), Mark: mark, Limit: 1}
-	_, err := a.client.call(ctx, &pb.Request{Body: &pb.Request_Read{Read: read}}, 0)
-	if _, trimmed := errors.AsType[*TrimmedError](err); trimmed {
-		return nil
-	} else if pb.CodeOf(err) == pb.Code_CODE_WRONG_CLUSTER || errors.As(err, new(*LostEventsError)) {
-		return public(wire.TrimOfLostHistory(shard, uint64(before)))
-	}
-	return err
 }
 
 // Retention limits each stream that it matches. An exact name wins, then the longest prefix.

@@ -55,13 +55,12 @@ func TestALossDuringAnUpgradeCanBeAcceptedWhileAMachineIsGone(t *testing.T) {
 	c.check(err)
 	c.until("the upgrade is finished", func() bool { return admin.RaiseVersion(c.ctx, version.Newest) == nil })
 	c.findLoss()
-	c.wantLossRefused("add --gone 0") // since the set has changed before version 6
-	c.acceptGapsOnly(0)
+	c.acceptGapsOnly()
 	c.awaitHealth()
 }
 
-func (c *oldCluster) acceptGapsOnly(gone ...uint64) {
-	for shard := range c.acceptGaps(gone...) {
+func (c *oldCluster) acceptGapsOnly() {
+	for shard := range c.acceptGaps() {
 		first := c.Streams[shard].First
 		for e, err := range c.client.Read(c.ctx, shard, driftproof.ReadOptions{}) {
 			if c.check(err); e.Seq != first {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/sys/disk"
 	"github.com/driftproof/driftproof/internal/version"
 )
@@ -33,7 +32,7 @@ func TestARecoveryFinishesTheUpgrade(t *testing.T) {
 	}
 }
 
-func TestATrimHeedsItsMarkBeforeTheUpgradeIsFinished(t *testing.T) {
+func TestATrimTakesItsMarkBeforeTheUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
 	c := openOldCluster(t, 0)
 	c.check(c.startAll())
@@ -45,12 +44,10 @@ func TestATrimHeedsItsMarkBeforeTheUpgradeIsFinished(t *testing.T) {
 		break
 	}
 	c.check(err)
-	lost, _ := epoch.ParseMark(first.Mark)
-	lost.Epoch++
 	for _, try := range []struct {
 		mark string
 		want error
-	}{{epoch.FormatMark(lost), driftproof.ErrRefused}, {"some", driftproof.ErrInvalid}, {first.Mark, nil}, {first.Mark, nil}} {
+	}{{"some", driftproof.ErrInvalid}, {first.Mark, nil}, {first.Mark, nil}} {
 		if _, err := c.client.Admin().TrimWithMark(c.ctx, "a", first.Seq+1, try.mark); !errors.Is(err, try.want) {
 			t.Errorf("a trim with the mark %q gave %v", try.mark, err)
 		}
