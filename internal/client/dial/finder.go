@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -40,6 +39,8 @@ type Config struct {
 	Clock                    clock.Clock
 	// Logger hears of doors that a running client cannot use. It may be nil.
 	Logger *slog.Logger
+	// Rand gives the order of the doors and all jitter, and is then the Finder's. It may be nil.
+	Rand *rand.Rand
 }
 
 // Finder remembers a cluster's doors. It is safe for concurrent use.
@@ -71,9 +72,10 @@ func NewFinder(config Config) *Finder {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.sessions, config.revoked = tls.NewLRUClientSessionCache(keptSessions), new(revocations)
 	f := &Finder{config: config, cluster: config.Cluster, failed: failures{}, foreign: strangers{}, obstacles: failures{}, warnedAt: map[string]clock.Instant{}}
-	f.plan = planner{rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), dialing: map[string]int{}, greeting: map[string]int{}, nextDial: config.Clock.Now()}
+	random := cmp.Or(config.Rand, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	f.plan = planner{rand: random, dialing: map[string]int{}, greeting: map[string]int{}, nextDial: config.Clock.Now()}
 	f.plan.directory = directory{given: config.Addrs, zone: config.Zone, discover: !config.NoDiscovery, serversOnly: config.ServersOnly,
-		seed: maphash.MakeSeed(), history: map[string]history{}}
+		seed: random.Uint64(), history: map[string]history{}}
 	return f
 }
 
@@ -178,30 +180,9 @@ func (f *Finder) Plan(s State) (step Step) {
 // Dial returns a connection, or nil if this try has failed. An error means that no try can succeed, since the cluster refuses the
 // key or has been replaced.
 func (f *Finder) Dial(ctx context.Context, step Step) (conn *Conn, refusal error) {
-	began, how := f.config.Clock.Now(), unreached
-	conn, err := f.open(ctx, step.Dial, step.standby, func(trip time.Duration) bool {
-		f.locked(func(now clock.Instant) {
-			if how = abandoned; ctx.Err() == nil && f.plan.connected(step, trip, now) {
-				how = rejected
-			}
-		})
-		return how == rejected
-	})
-	if err == nil {
-		how = welcomed
-	} else if step.standby && pb.IsDoorFull(err) {
-		how = noRoom
-	}
-	tells := ctx.Err() == nil && how != abandoned
-	f.locked(func(now clock.Instant) {
-		if f.plan.ended(step, how, now.Sub(began), now); tells {
-			refusal = f.judge(attempt{step.Dial, conn, err, began}, now)
-		}
-	})
-	if tells {
-		f.noteAttempt(step.Dial, err)
-	}
-	return conn, refusal
+	try := f.Begin(step)
+	conn, err := f.open(ctx, step.Dial, step.standby, func(trip time.Duration) bool { return try.Connected(trip, ctx.Err() != nil) })
+	return conn, try.End(conn, err, ctx.Err() != nil)
 }
 
 var errNoAnswer, errAbandoned = fmt.Errorf("no answer within %v", dialTimeout), errors.New("the connection is not needed")
@@ -223,11 +204,7 @@ func (f *Finder) open(ctx context.Context, addr string, standby bool, proceed fu
 	}
 	switch {
 	case err == nil:
-		f.locked(func(now clock.Instant) {
-			c.Handshake, f.doubtsMTU, f.plan.spared = now.Sub(began), false, c.welcome.Spared
-			f.plan.update(addr, func(h *history) { h.name = c.welcome.Self })
-			f.plan.ejectIfSlow(c, now)
-		})
+		f.noteWelcome(c, began)
 	case errors.Is(err, errNarrow):
 		err = fmt.Errorf("%w: %w", errNoAnswer, err)
 	case patient.Err() != nil && ctx.Err() == nil:

@@ -2,9 +2,10 @@ package dial
 
 import (
 	"cmp"
-	"hash/maphash"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
@@ -41,7 +42,7 @@ type directory struct {
 	given                 []string
 	zone                  string
 	discover, serversOnly bool
-	seed                  maphash.Seed
+	seed                  uint64
 
 	// These are as the active door last told them.
 	listed, servers, slow []string
@@ -167,7 +168,7 @@ func (d *directory) addrOf(c *Conn) string {
 	switch {
 	case c == nil:
 		return ""
-	case d.discover && d.names(c.welcome.Self):
+	case d.discover && d.names(c.welcome.GetSelf()):
 		return c.welcome.Self
 	}
 	return c.Addr
@@ -210,11 +211,18 @@ func (d *directory) rank(active, standby *Conn, now clock.Instant) []candidate {
 		case c.addr == d.spared && d.discover:
 			c.hash = ^uint64(0)
 		default:
-			c.hash = maphash.String(d.seed, c.addr)
+			c.hash = d.hashOf(c.addr)
 		}
 	}
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.tier, b.tier), cmp.Compare(a.hash, b.hash)) })
 	return all
+}
+
+func (d *directory) hashOf(addr string) uint64 {
+	var digest xxhash.Digest
+	digest.ResetWithSeed(d.seed)
+	_, _ = digest.WriteString(addr) // it never fails
+	return digest.Sum64()
 }
 
 // candidates returns each address that the client may use, with as much of its tier as the cluster's lists say.

@@ -2,69 +2,99 @@ package driver
 
 import (
 	"cmp"
-	"context"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/client/dial"
 	"github.com/driftproof/driftproof/internal/client/holder"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // A standby that ranks first is given up if it has not passed its probe within this time.
 const trialTimeout = 2 * time.Second
 
-// doors carries out what the core and the Finder decide about the client's connections. Every new one begins as the standby.
-type doors struct {
-	standby *dial.Conn // or nil
-	need    dial.Need
-	replan  bool        // the Finder may have a new step, though the need is the same
-	timer   clock.Timer // for its next step, or nil
-	onTrial bool        // the timer ends the standby's trial instead
-
-	dials     context.Context // nil while none has begun since the last move
-	stopDials context.CancelFunc
+// DoorHost takes the effects of Doors. Its methods have the rules of a holder.Host's.
+type DoorHost interface {
+	// Dial begins a dial, which ends in Doors.Dialed.
+	Dial(dial.Step)
+	CancelDials()
+	// WakeIn asks for Doors.Wake after so long, or never if that is 0. It replaces the last such request.
+	WakeIn(time.Duration)
+	// Listen has a new connection read.
+	Listen(*dial.Conn)
+	Probe(*dial.Conn)
+	HangUp(*dial.Conn)
+	// HasUnwritten reports whether the connection's socket has yet to take all that was sent.
+	HasUnwritten(*dial.Conn) bool
+	// PathDoor returns the address of the door at which a path is open, or "".
+	PathDoor() string
+	Moved(from, to, why string)
 }
 
-// Searching says why the active door is of no use, or returns "". The lock is held.
-func (d *Driver) Searching() string {
+// Doors carries out what the core and the Finder decide about a client's connections. Every new one begins as the standby.
+// It has no goroutine, timer or socket, so a simulation can run it.
+type Doors struct {
+	core   *holder.Core
+	finder *dial.Finder
+	host   DoorHost
+
+	active, standby *dial.Conn // either may be nil
+	addr            string     // of the latest active connection
+	need            dial.Need
+	replan          bool // the Finder may have a new step, though the need is the same
+	onTrial         bool // the next Wake ends the standby's trial
+}
+
+// NewDoors returns those of a client with no connection yet.
+func NewDoors(core *holder.Core, finder *dial.Finder, host DoorHost) Doors {
+	return Doors{core: core, finder: finder, host: host}
+}
+
+// Active returns the active connection, or nil.
+func (o *Doors) Active() *dial.Conn { return o.active }
+
+// Keeps reports whether a connection is the active one or the standby.
+func (o *Doors) Keeps(conn *dial.Conn) bool { return conn == o.active || conn == o.standby }
+
+// searching says why the active door is of no use, or returns "".
+func (o *Doors) searching() string {
 	switch {
-	case d.Core.Err() != nil:
-	case d.connection.conn == nil:
+	case o.core.Err() != nil:
+	case o.active == nil:
 		return "the connection has ended"
-	case d.Core.Door() == holder.DoorSilent:
+	case o.core.Door() == holder.DoorSilent:
 		return "the door is silent"
-	case d.Core.Door() == holder.DoorCutOff:
+	case o.core.Door() == holder.DoorCutOff:
 		return "the door is cut off from the leader"
 	}
 	return ""
 }
 
-// mindDoors runs whenever the lock is given up.
-func (d *Driver) mindDoors() {
-	if d.Core.Err() != nil {
+// Mind follows every input to the core or to the Doors.
+func (o *Doors) Mind() {
+	if o.core.Err() != nil {
 		return
 	}
-	if d.doors.standby != nil && (d.connection.conn == nil || d.Core.ShouldFailOver() || d.Core.StandbyPassed()) {
-		d.promote()
+	if o.standby != nil && (o.active == nil || o.core.ShouldFailOver() || o.core.StandbyPassed()) {
+		o.promote()
 	}
-	if need := d.need(); need != d.doors.need || d.doors.replan {
-		d.doors.need, d.doors.replan = need, false
-		d.plan()
+	if need := o.needed(); need != o.need || o.replan {
+		o.need, o.replan = need, false
+		o.plan()
 	}
 }
 
-func (d *Driver) need() dial.Need {
-	c := d.Core
-	switch works := d.connection.conn != nil && (c.Door() == holder.DoorWell || d.doors.standby != nil && c.Standby() == holder.DoorWell); {
-	case c.Stranded() && (d.doors.standby == nil || c.Standby() != holder.DoorWell):
+func (o *Doors) needed() dial.Need {
+	c := o.core
+	switch works := o.active != nil && (c.Door() == holder.DoorWell || o.standby != nil && c.Standby() == holder.DoorWell); {
+	case c.Stranded() && (o.standby == nil || c.Standby() != holder.DoorWell):
 		return dial.NeedDoorNow
 	case c.SharesAnOverload():
 		return dial.NeedNothing
 	case works && c.LostOnlyDatagrams():
 		return dial.NeedStandbyLater
-	case works && d.wantsStandby():
+	case works && o.wantsStandby():
 		return dial.NeedStandby
 	case works:
 		return dial.NeedNothing
@@ -77,149 +107,142 @@ func (d *Driver) need() dial.Need {
 }
 
 // wantsStandby is false for most of a fleet with UDP, since datagrams change doors with no handshake anyway.
-func (d *Driver) wantsStandby() bool { return !d.Core.UsesDatagrams() || d.Core.DoorIsSlow() }
+func (o *Doors) wantsStandby() bool { return !o.core.UsesDatagrams() || o.core.DoorIsSlow() }
 
-func (d *Driver) plan() {
-	o := &d.doors
+func (o *Doors) plan() {
 	if o.onTrial && o.need < dial.NeedDoorLater {
 		return
 	}
-	step := d.cfg.Finder.Plan(dial.State{Active: d.connection.conn, Standby: o.standby, Need: o.need, Late: d.Core.AnswersAreLate(), Expiring: d.Core.Expiring(),
-		ActiveSilent: d.Core.Door() == holder.DoorSilent, StandbySilent: d.Core.StandbyIsSilent(), MissesLeader: d.Core.DoorMissesLeader()})
+	c := o.core
+	step := o.finder.Plan(dial.State{Active: o.active, Standby: o.standby, Need: o.need, Late: c.AnswersAreLate(), Expiring: c.Expiring(),
+		ActiveSilent: c.Door() == holder.DoorSilent, StandbySilent: c.StandbyIsSilent(), MissesLeader: c.DoorMissesLeader()})
 	if o.onTrial = step.Promote; step.Promote {
-		d.Core.TryStandby()
+		c.TryStandby()
 		step.Wait = trialTimeout
 	}
 	if step.Dial != "" {
-		if o.dials == nil {
-			o.dials, o.stopDials = context.WithCancel(context.Background())
-		}
-		go d.dial(o.dials, step)
+		o.host.Dial(step)
 	}
-	if d.stopTimer(); step.Wait > 0 {
-		var timer clock.Timer
-		timer = d.cfg.Clock.AfterFunc(step.Wait, func() {
-			d.Lock()
-			defer d.unlockAndRunHooks()
-			if o.replan = true; o.onTrial && o.timer == timer {
-				d.lose(o.standby)
-			}
-		})
-		o.timer = timer
+	o.host.WakeIn(step.Wait)
+}
+
+// Wake follows DoorHost.WakeIn. latest is false for a request that was replaced too late to stop it.
+func (o *Doors) Wake(latest bool) {
+	if o.replan = true; o.onTrial && latest {
+		o.Lose(o.standby)
 	}
 }
 
-func (d *Driver) dial(ctx context.Context, step dial.Step) {
-	conn, refusal := d.cfg.Finder.Dial(ctx, step)
-	d.Lock()
-	defer d.unlockAndRunHooks()
-	switch d.doors.replan = true; {
-	case conn != nil && (ctx.Err() != nil || step.Urgent && d.doors.standby != nil && d.need() < dial.NeedDoorLater):
-		conn.Close()
-	case conn != nil:
-		d.takeStandby(conn)
-	case refusal != nil && ctx.Err() == nil && d.connection.conn == nil:
-		d.Abort(refusal)
+// Dialed takes the end of a dial, with nil if it has failed.
+func (o *Doors) Dialed(step dial.Step, conn *dial.Conn, cancelled bool) {
+	switch o.replan = true; {
+	case conn == nil:
+	case cancelled || step.Urgent && o.standby != nil && o.needed() < dial.NeedDoorLater:
+		o.host.HangUp(conn)
+	default:
+		o.Take(conn)
 	}
 }
 
-func (d *Driver) takeStandby(conn *dial.Conn) {
-	if d.Core.Standby() != holder.DoorWell {
-		d.lose(d.doors.standby)
+// Take makes a new connection the standby.
+func (o *Doors) Take(conn *dial.Conn) {
+	if o.core.Standby() != holder.DoorWell {
+		o.Lose(o.standby)
 	}
-	d.closeStandby()
-	d.doors.standby = conn
-	d.Core.StandbyConnected(conn.Probe, conn.Handshake)
-	go d.receive(conn)
+	o.closeStandby()
+	o.standby = conn
+	o.core.StandbyConnected(o.prober(conn), conn.Handshake)
+	o.host.Listen(conn)
 }
+
+func (o *Doors) prober(conn *dial.Conn) func() { return func() { o.host.Probe(conn) } }
 
 var failures = [...]dial.Failure{holder.DoorWell: dial.Ended, holder.DoorSilent: dial.Silent, holder.DoorCutOff: dial.Stuck}
 
 // promote makes the standby the active connection. The old one becomes the standby, so that going back takes no handshake either.
-func (d *Driver) promote() {
-	old, next, why := d.connection.conn, d.doors.standby, d.Searching()
-	rerouted := d.Core.Rerouted()
+func (o *Doors) promote() {
+	c, old, next, why := o.core, o.active, o.standby, o.searching()
+	rerouted := c.Rerouted()
 	var probe func()
 	if old != nil {
-		if d.Core.ShouldFailOver() {
+		if c.ShouldFailOver() {
 			why = cmp.Or(why, "another door answers sooner")
-			d.cfg.Finder.Eject(old, failures[d.Core.Door()])
+			o.finder.Eject(old, failures[c.Door()])
 		}
 		// A backlog would take the link from its own copies. And two doors that are stuck must not keep the client from a third.
-		if old.Out.Unwritten() > 0 || d.Core.Door() == holder.DoorCutOff || old.Addr == next.Addr || why == "" && !d.wantsStandby() {
-			old.Close()
+		if o.host.HasUnwritten(old) || c.Door() == holder.DoorCutOff || old.Addr == next.Addr || why == "" && !o.wantsStandby() {
+			o.host.HangUp(old)
 			old = nil
 		} else {
-			probe = old.Probe
+			probe = o.prober(old)
 		}
 	}
-	if from := d.connection.addr; from != "" {
-		go d.cfg.Logger.Debug("driftproof: moved to another door", "from", from, "to", next.Addr, "why", cmp.Or(why, "it ranks first"))
+	if o.addr != "" {
+		o.host.Moved(o.addr, next.Addr, cmp.Or(why, "it ranks first"))
 	}
-	d.cancelDials()
-	d.connection.conn, d.connection.addr = next, next.Addr
-	d.doors.standby, d.doors.onTrial, d.doors.replan = old, false, true
-	d.cfg.Finder.Adopt(next)
-	d.heed(next.Welcome())
-	if d.Core.Swapped(probe); d.paths.link != nil && d.paths.link.Addr == next.Addr && rerouted {
-		d.Core.PathIsOwn()
+	o.host.CancelDials()
+	o.active, o.addr = next, next.Addr
+	o.standby, o.onTrial, o.replan = old, false, true
+	o.finder.Adopt(next)
+	o.heed(next.Welcome())
+	if c.Swapped(probe); o.host.PathDoor() == next.Addr && rerouted {
+		c.PathIsOwn()
 	}
 }
 
-// welcomed takes a later Welcome on either connection.
-func (d *Driver) welcomed(conn *dial.Conn, body []byte) error {
-	w, active := &pb.Welcome{}, conn == d.connection.conn
-	if err := wire.ParseMessage(body, w); err != nil {
-		return err
+// Welcomed takes a later Welcome on either connection.
+func (o *Doors) Welcomed(conn *dial.Conn, w *pb.Welcome) {
+	o.finder.Learn(conn, w, conn == o.active)
+	if o.replan = true; conn == o.active {
+		o.heed(w)
 	}
-	d.cfg.Finder.Learn(conn, w, active)
-	if d.doors.replan = true; active {
-		d.heed(w)
-	}
-	return nil
 }
 
-func (d *Driver) heed(w *pb.Welcome) {
-	d.Core.Place(w.GetSlotSets())
-	d.Core.InCrowd(time.Duration(w.GetSpreadMs())*time.Millisecond > wire.MinSpread)
+func (o *Doors) heed(w *pb.Welcome) {
+	o.core.Place(w.GetSlotSets())
+	o.core.InCrowd(time.Duration(w.GetSpreadMs())*time.Millisecond > wire.MinSpread)
 }
 
-// lose gives up either connection for having failed.
-func (d *Driver) lose(conn *dial.Conn) {
-	d.cfg.Finder.Eject(conn, dial.Ended)
-	if d.doors.replan = true; conn == d.doors.standby {
-		d.closeStandby()
+// Lose gives up either connection for having failed.
+func (o *Doors) Lose(conn *dial.Conn) {
+	o.finder.Eject(conn, dial.Ended)
+	if o.replan = true; conn == o.standby {
+		o.closeStandby()
 		return
 	}
-	conn.Close()
-	d.connection.conn = nil
-	d.Core.Disconnected()
+	o.host.HangUp(conn)
+	o.active = nil
+	o.core.Disconnected()
 }
 
-func (d *Driver) closeStandby() {
-	if o := &d.doors; o.standby != nil {
-		o.standby.Close()
+func (o *Doors) closeStandby() {
+	if o.standby != nil {
+		o.host.HangUp(o.standby)
 		o.standby, o.onTrial = nil, false
-		d.Core.StandbyDisconnected()
+		o.core.StandbyDisconnected()
 	}
 }
 
-func (d *Driver) cancelDials() {
-	if o := &d.doors; o.dials != nil {
-		o.stopDials()
-		o.dials = nil
-	}
-}
+// A PathRound is the doors that a client has yet to ask for a path, other than its connection's.
+type PathRound []string
 
-func (d *Driver) stopTimer() {
-	if o := &d.doors; o.timer != nil {
-		o.timer.Stop()
-		o.timer = nil
+// DoorForPath returns the address for holder.Paths.OpenPath, or "" if there is none.
+func (o *Doors) DoorForPath(own bool, try int, round *PathRound) (addr string) {
+	if own {
+		return o.addr
 	}
-}
-
-func (d *Driver) closeDoors() {
-	d.closeStandby()
-	d.cancelDials()
-	d.stopTimer()
+	if try == 0 || len(*round) == 0 {
+		servers, gateways := o.finder.Known()
+		left := func(door string) bool { return door == o.addr || door == o.host.PathDoor() }
+		servers, gateways = slices.DeleteFunc(servers, left), slices.DeleteFunc(gateways, left)
+		first, second := min(len(gateways), 1), min(len(servers), 1) // gateways fail in groups
+		*round = slices.Concat(gateways[:first], servers[:second], gateways[first:], servers[second:])
+		if o.finder.AcrossZones(*round); o.core.DoorMissesLeader() {
+			o.finder.ZoneLast(*round, o.addr)
+		}
+	}
+	if len(*round) > 0 {
+		addr, *round = (*round)[0], (*round)[1:]
+	}
+	return addr
 }

@@ -61,7 +61,8 @@ type Driver struct {
 	Core       *holder.Core
 	paths      paths
 	connection connection
-	doors      doors
+	doors      Doors
+	dials      dials
 	// These call Advance: see holder.Core.Wakes.
 	watchAlarm, alarm alarm
 	// burstAt is the monotonic time at which an append last read the boot clock.
@@ -72,6 +73,7 @@ type Driver struct {
 func New(cfg Config, owner Owner) *Driver {
 	d := &Driver{cfg: cfg, owner: owner, sideRenewals: dial.NewSide(cfg.Finder)}
 	d.Core = holder.New(host{d, owner}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	d.doors = NewDoors(d.Core, cfg.Finder, doorHost{d})
 	d.Core.UseSideRenewals(d.sendSideRenewal)
 	d.watchAlarm.Alarm = clock.NewQuietAlarm(cfg.Clock, func() { d.wake(&d.watchAlarm) })
 	d.alarm.Alarm = clock.NewAlarm(cfg.Clock, func() { d.wake(&d.alarm) })
@@ -82,24 +84,22 @@ func New(cfg Config, owner Owner) *Driver {
 func (d *Driver) Start(conn *dial.Conn) {
 	d.Lock()
 	defer d.Unlock()
-	d.takeStandby(conn)
+	d.doors.Take(conn)
 }
 
 // Door returns the address of the present connection, or "" if there is none. The lock is held.
 func (d *Driver) Door() string {
-	if d.connection.conn == nil {
+	if d.doors.active == nil {
 		return ""
 	}
-	return d.connection.conn.Addr
+	return d.doors.active.Addr
 }
 
 // MayWrite says that the holder of the lock can spare the time to write to the socket when it unlocks.
 func (d *Driver) MayWrite() { d.connection.mayWrite = true }
 
-// connection is the client's way to the cluster: its active door.
+// connection is what the client sends with, besides its active door.
 type connection struct {
-	conn *dial.Conn // nil while there is none
-	addr string     // of the latest connection
 	// datagrams is nil until a door gives a pass, and if the client cannot send any.
 	datagrams *datagram.Sender
 
@@ -141,7 +141,7 @@ func (d *Driver) unlockAndRunHooks() {
 
 // release gives up the lock, and says whether the caller must have the hooks run.
 func (d *Driver) release() bool {
-	d.mindDoors()
+	d.doors.Mind()
 	d.sendStaged()
 	watch, rest := d.Core.Wakes()
 	d.watchAlarm.follow(d.Core, watch)
@@ -197,8 +197,8 @@ func (d *Driver) Abort(cause error) {
 	d.closeDoors()
 	d.watchAlarm.close()
 	d.alarm.close()
-	if conn := d.connection.conn; conn != nil {
-		d.connection.conn = nil
+	if conn := d.doors.active; conn != nil {
+		d.doors.active = nil
 		conn.Out.Close() // a session's close may still be queued
 		d.cfg.Clock.AfterFunc(CloseTimeout, conn.Close)
 	}
@@ -211,7 +211,7 @@ func (d *Driver) noteCarrying(conn *dial.Conn) {
 		if now := d.cfg.Clock.Now(); now.Sub(told) >= wire.Beat {
 			told = now
 			d.Lock()
-			if d.connection.conn == conn {
+			if d.doors.active == conn {
 				d.Core.Carrying()
 			}
 			d.unlockAndRunHooks()
@@ -230,8 +230,8 @@ func (d *Driver) receive(conn *dial.Conn) {
 		}
 
 		d.Lock()
-		active := d.connection.conn == conn
-		switch kept = active || d.doors.standby == conn; {
+		active := d.doors.active == conn
+		switch kept = d.doors.Keeps(conn); {
 		case !kept || err != nil:
 		case t == wire.TypeWelcome:
 			err = d.welcomed(conn, body)
@@ -247,7 +247,7 @@ func (d *Driver) receive(conn *dial.Conn) {
 		}
 		if kept && err != nil {
 			kept = false
-			d.lose(conn)
+			d.doors.Lose(conn)
 		}
 		d.unlockAndRunHooks()
 	}

@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +21,7 @@ type paths struct {
 	flushing bool // a goroutine will send what is staged
 
 	asked map[string]*datagram.Link // by the address of a door that has not answered yet
-	doors []string                  // to try, other than the connection's
+	round PathRound
 }
 
 // pathHost implements holder.Paths and datagram.LinkOwner.
@@ -31,22 +30,10 @@ type pathHost struct{ *Driver }
 var requests = sync.Pool{New: func() any { return new(datagram.Appends) }}
 
 func (h pathHost) OpenPath(own bool, try int) {
-	p, addr := &h.paths, h.connection.addr
-	if !own {
-		if try == 0 || len(p.doors) == 0 {
-			servers, gateways := h.cfg.Finder.Known()
-			left := func(door string) bool { return door == addr || p.link != nil && door == p.link.Addr }
-			servers, gateways = slices.DeleteFunc(servers, left), slices.DeleteFunc(gateways, left)
-			first, second := min(len(gateways), 1), min(len(servers), 1) // gateways fail in groups
-			p.doors = slices.Concat(gateways[:first], servers[:second], gateways[first:], servers[second:])
-			if h.cfg.Finder.AcrossZones(p.doors); h.Core.DoorMissesLeader() {
-				h.cfg.Finder.ZoneLast(p.doors, addr)
-			}
-		}
-		if len(p.doors) == 0 {
-			return
-		}
-		addr, p.doors = p.doors[0], p.doors[1:]
+	p := &h.paths
+	addr := h.doors.DoorForPath(own, try, &p.round)
+	if addr == "" {
+		return
 	}
 	if link := p.asked[addr]; link != nil && link.AskAgain() {
 		return

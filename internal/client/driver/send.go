@@ -14,7 +14,7 @@ type host struct {
 // SendAppend leaves the write to a goroutine, so that a burst shares one. But a caller who can
 // spare the time writes a lone append itself, which is quicker than waking a thread.
 func (h host) SendAppend(item []byte) {
-	out, add := h.connection.conn.Out, func(b []byte) []byte { return append(b, item...) }
+	out, add := h.doors.active.Out, func(b []byte) []byte { return append(b, item...) }
 	if !h.connection.mayWrite || h.Core.InFlight() > len(item) {
 		out.Extend(wire.TypeAppends, add)
 		return
@@ -24,7 +24,7 @@ func (h host) SendAppend(item []byte) {
 }
 
 func (h host) SendRequest(id uint64, r *pb.Request) {
-	out := h.connection.conn.Out
+	out := h.doors.active.Out
 	if !h.connection.mayWrite {
 		out.SendCall(wire.TypeRequest, id, r)
 		return
@@ -35,12 +35,12 @@ func (h host) SendRequest(id uint64, r *pb.Request) {
 
 // SendProbe must not leave a staged renewal to a goroutine, for which a starved process can wait longer than a lease.
 func (h host) SendProbe() {
-	if out := h.connection.conn.Out; h.connection.mayWrite {
+	if out := h.doors.active.Out; h.connection.mayWrite {
 		out.Stage(wire.TypeProbe, wire.AppendProbe)
 		h.connection.staged = out
 	} else {
-		h.connection.conn.Probe()
+		h.doors.active.Probe()
 	}
 }
 
-func (h host) Unreachable() bool { return h.connection.conn.Unreachable() }
+func (h host) Unreachable() bool { return h.doors.active.Unreachable() }

@@ -14,10 +14,10 @@ const sideRenewalTimeout = 5 * time.Second
 
 // sendSideRenewal sends a renewal on another connection to the present door. The lock is held.
 func (d *Driver) sendSideRenewal(r *pb.RenewRequest) {
-	if !d.connection.conn.Backlogged() && !d.Core.Receiving() {
+	if !d.doors.active.Backlogged() && !d.Core.Receiving() {
 		return // the door is slow to read, and a handshake would slow it further
 	}
-	addr := d.connection.addr
+	addr := d.doors.addr
 	go func() {
 		ctx, cancel := clock.WithTimeout(context.Background(), d.cfg.Clock, sideRenewalTimeout)
 		defer cancel()
