@@ -219,7 +219,7 @@ func TestTheFirstClientLearnsThatItIsInACrowd(t *testing.T) {
 		r.greet()
 		r.door.tellMore()
 	}
-	for range 2 * wire.MinSpread / leaveEvery / toldInABeat {
+	for range 2 * wire.MinSpread / leaveEvery / ToldInABeat {
 		r.door.tellMore()
 	}
 	for welcome := new(pb.Welcome); int64(welcome.GetSpreadMs()) <= wire.MinSpread.Milliseconds(); {

@@ -18,12 +18,19 @@ type handshakes struct {
 	turns chan struct{}
 	voter Voter
 	clock clock.Clock // a steady one
+	pace  HandshakePace
+}
 
-	// These are onBeat's.
+// HandshakePace says how long a turn at handshakes rests. It has no clock or goroutine, so a simulation can run it.
+type HandshakePace struct {
+	// These are OnBeat's.
 	beatAt  clock.Instant
 	late    uint16 // a bit for each of the latest beats
 	starved atomic.Bool
 }
+
+// HandshakeTurns returns how many handshakes run at a time.
+func HandshakeTurns(cores int) int { return max(cores/2, 1) }
 
 // While the door's server is overloaded, a turn rests for this many times as long as it was used. Handshakes then get a
 // sixteenth of the cores, and cannot starve the apply of the renewals whose lateness brings them.
@@ -40,17 +47,34 @@ const longestWait = 3 * time.Second
 const lateBeats, lateBy = 2, 10 * time.Millisecond
 
 func newHandshakes(cfg Config) *handshakes {
-	return &handshakes{turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), voter: cfg.Voter, clock: clock.Steady(cfg.Clock)}
+	return &handshakes{turns: make(chan struct{}, HandshakeTurns(runtime.GOMAXPROCS(0))), voter: cfg.Voter, clock: clock.Steady(cfg.Clock)}
 }
 
-func (h *handshakes) onBeat() {
-	now := h.clock.Now()
-	if h.late <<= 1; h.beatAt != 0 && now.Sub(h.beatAt) >= beat+lateBy {
-		h.late |= 1
+func (h *handshakes) onBeat() { h.pace.OnBeat(h.clock.Now()) }
+
+// OnBeat takes the time of each of the door's beats.
+func (p *HandshakePace) OnBeat(now clock.Instant) {
+	if p.late <<= 1; p.beatAt != 0 && now.Sub(p.beatAt) >= beat+lateBy {
+		p.late |= 1
 	}
-	h.beatAt = now
-	h.starved.Store(bits.OnesCount16(h.late) >= lateBeats)
+	p.beatAt = now
+	p.starved.Store(bits.OnesCount16(p.late) >= lateBeats)
 }
+
+// Rest returns the rest after a turn that was used for so long. overloaded is the word of the door's server.
+func (p *HandshakePace) Rest(used time.Duration, turns, cores int, overloaded bool) time.Duration {
+	times := 0
+	if p.starved.Load() {
+		times = max(starvedShare*turns/cores-1, 0)
+	}
+	if overloaded {
+		times = max(times, restPerTurn)
+	}
+	return min(time.Duration(times)*used, longestRest)
+}
+
+// Drops reports whether a handshake has waited too long for its turn.
+func (*HandshakePace) Drops(waited time.Duration) bool { return waited > longestWait }
 
 func (h *handshakes) begin() clock.Instant {
 	h.turns <- struct{}{}
@@ -58,18 +82,12 @@ func (h *handshakes) begin() clock.Instant {
 }
 
 func (h *handshakes) end(began clock.Instant) {
-	rest := 0
-	if h.starved.Load() {
-		rest = starvedShare*cap(h.turns)/runtime.GOMAXPROCS(0) - 1
-	}
-	if h.voter != nil && h.voter.Overloaded() {
-		rest = max(rest, restPerTurn)
-	}
+	rest := h.pace.Rest(h.clock.Now().Sub(began), cap(h.turns), runtime.GOMAXPROCS(0), h.voter != nil && h.voter.Overloaded())
 	if rest <= 0 {
 		<-h.turns
 		return
 	}
-	h.clock.AfterFunc(min(time.Duration(rest)*h.clock.Now().Sub(began), longestRest), func() { <-h.turns })
+	h.clock.AfterFunc(rest, func() { <-h.turns })
 }
 
 // pacedConn lies beneath a door's TLS. It holds a turn from when the client's hello is whole until the
@@ -99,7 +117,7 @@ func (c *pacedConn) awaitTurn() error {
 	came := c.handshakes.clock.Now()
 	c.began = c.handshakes.begin()
 	c.hasTurn.Store(true)
-	if c.began.Sub(came) > longestWait || socket.HungUp(c.Conn) {
+	if c.handshakes.pace.Drops(c.began.Sub(came)) || socket.HungUp(c.Conn) {
 		c.hasTurn.Store(false)
 		<-c.handshakes.turns
 		return net.ErrClosed

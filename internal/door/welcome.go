@@ -15,9 +15,9 @@ import (
 // the door knows how many they are.
 const leaveEvery = 2 * time.Millisecond
 
-// A door tells so many clients of a change in each beat. Thousands of packets at once would hold up its answers to
+// ToldInABeat is how many clients a door tells of a change in each beat. Thousands of packets at once would hold up its answers to
 // probes, just when another door has failed, and its own clients would take it for silent.
-const toldInABeat = 256
+const ToldInABeat = 256
 
 // announce tells clients which doors there are and how the sets share the slots, if that has changed.
 func (d *Door) announce(t *pb.Topology) {
@@ -80,9 +80,10 @@ func (d *Door) followSlowness(passed time.Duration) (changed bool) {
 	return true
 }
 
-func (d *Door) spread() time.Duration {
-	return max(time.Duration(d.inUse())*leaveEvery, wire.MinSpread)
-}
+func (d *Door) spread() time.Duration { return Spread(d.inUse()) }
+
+// Spread returns the time over which so many clients can leave a door at leisure.
+func Spread(clients int) time.Duration { return max(time.Duration(clients)*leaveEvery, wire.MinSpread) }
 
 // tellAll has every client sent the latest Welcome, beginning at once. d.mu is held.
 func (d *Door) tellAll() {
@@ -92,7 +93,7 @@ func (d *Door) tellAll() {
 			d.untold = append(d.untold, c)
 		}
 	}
-	d.tellSome(toldInABeat)
+	d.tellSome(ToldInABeat)
 }
 
 func (d *Door) tellSome(n int) {
@@ -114,7 +115,7 @@ func (d *Door) tellMore() {
 	if d.followSlowness(beat) {
 		d.tellAll()
 	} else {
-		d.tellSome(toldInABeat)
+		d.tellSome(ToldInABeat)
 	}
 }
 

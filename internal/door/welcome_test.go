@@ -14,7 +14,7 @@ func (r *rig) crowd(size int) (clients []*client) {
 	for range size {
 		clients = append(clients, r.greet())
 	}
-	for range size / toldInABeat {
+	for range size / ToldInABeat {
 		r.door.tellMore()
 	}
 	welcomesOf(clients)
@@ -38,9 +38,9 @@ func welcomesOf(clients []*client) (all []*pb.Welcome) {
 
 func TestACrowdIsToldOfAChangeLittleByLittle(t *testing.T) {
 	r := newRig(t)
-	clients, gateways := r.crowd(toldInABeat+50), []string{r.addr, "another:1"}
+	clients, gateways := r.crowd(ToldInABeat+50), []string{r.addr, "another:1"}
 	r.door.announce(&pb.Topology{Members: r.servers.Members(), Gateways: gateways})
-	for _, want := range []int{toldInABeat, 50, 0} {
+	for _, want := range []int{ToldInABeat, 50, 0} {
 		told := welcomesOf(clients)
 		if len(told) != want || want > 0 && !slices.Equal(told[0].GetDoors(), gateways) {
 			t.Fatalf("%d clients were told in a beat, and not %d", len(told), want)

@@ -26,6 +26,8 @@ type Config struct {
 	Clock    clock.Clock
 	// InServer says that the door belongs to a server, which could lead.
 	InServer bool
+	// Go, unless it is nil, takes the place of a new goroutine for each bundle, so that a simulation can run them in turn.
+	Go func(func())
 }
 
 // Bundler has a queue for each set, so that a slow one holds up no other, and a link to each storage node.

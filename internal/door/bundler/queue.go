@@ -109,7 +109,7 @@ func (q *queue) startAllButOne(now clock.Instant, early time.Duration, queued bo
 func (q *queue) startAll(now clock.Instant, early time.Duration) {
 	b, wait := q.core.due(now, early)
 	for ; b != nil; b, wait = q.core.due(now, early) {
-		go q.ship(b)
+		q.startShipping(b)
 	}
 	q.wakeAfter(now, wait)
 	asked, wait := q.core.dueQuestion(now, early)
@@ -117,6 +117,14 @@ func (q *queue) startAll(now clock.Instant, early time.Duration) {
 		go q.screen(asked)
 	}
 	q.wakeAfter(now, wait)
+}
+
+func (q *queue) startShipping(b *bundle) {
+	if start := q.bundler.cfg.Go; start != nil {
+		start(func() { q.ship(b) })
+	} else {
+		go q.ship(b)
+	}
 }
 
 // wakeAfter sees to what would otherwise wait for the next append or answer, if the load has paused.

@@ -31,6 +31,8 @@ type Config struct {
 	Net    *transport.Network
 	Clock  clock.Clock
 	Logger *slog.Logger
+	// Submit, unless it is nil, takes every entry in place of the links. It is for a simulation, which never calls Start.
+	Submit func(number uint64, entry []byte, b Bundle)
 }
 
 // Events tell the door what the servers say. They are called from the links' goroutines, and must not block.
@@ -131,6 +133,10 @@ func (u *Upstream) NextNumber() uint64 { return u.numbers.Add(1) }
 
 // Submit sends an entry to the leader, and to each later one until b has its results.
 func (u *Upstream) Submit(number uint64, entry []byte, b Bundle) {
+	if u.cfg.Submit != nil {
+		u.cfg.Submit(number, entry, b)
+		return
+	}
 	var out *wire.Outbox
 	u.mu.Lock()
 	u.inFlight = append(u.inFlight, sent{number, entry, b})

@@ -86,8 +86,15 @@ func (u *Upstream) InTouch() bool {
 // Touch is InTouch, and also reports whether that leader has left two probes in a row unanswered.
 func (u *Upstream) Touch() (inTouch, late bool) {
 	defer u.mu.UnlockLow(u.mu.LockLow())
-	inTouch = u.leader != nil && u.leader.alive()
-	return inTouch, inTouch && u.leader.bundlesSilent.Load() > 2
+	if u.leader == nil || u.leader.topology == nil {
+		return false, false
+	}
+	return TouchAfter(u.leader.bundlesSilent.Load())
+}
+
+// TouchAfter is Touch for a leader that has been silent for so many beats.
+func TouchAfter(beats int64) (inTouch, late bool) {
+	return beats <= quietBeats, beats <= quietBeats && beats > 2
 }
 
 // Carrying reports whether the leader's answers wait for a large entry that is still on its way to its followers.
