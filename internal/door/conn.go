@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof/internal/door/bundler"
+	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
@@ -67,7 +68,8 @@ type conn struct {
 	gone        bool                     // guarded by sessions.mu
 
 	// These are the reader's.
-	publisher *publisher // nil until it publishes
+	publisher *publisher     // nil until it publishes
+	lookedUp  inbox.Producer // the latest that it has asked about
 	phase     phase
 	tellAt    int64  // the beat from which the client is told that the frame being read is still arriving
 	next      *frame // one that was too slow to handle in a round
@@ -250,6 +252,9 @@ func (c *conn) onRequest(body []byte) error {
 	}
 	if err := wire.ParseMessage(body, req); err != nil {
 		return err
+	}
+	if find := req.GetFindInbox(); find != nil {
+		c.lookedUp, _ = inbox.ParseID(find.GetProducer()) // the server refuses an id that is not valid
 	}
 	if wire.AllowsMore(req) {
 		c.door.upstream.Queries.Allow(from.conn, from.call, req.GetPushBytes())

@@ -9,10 +9,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/driftproof/driftproof/internal/door/bundler"
-	"github.com/driftproof/driftproof/internal/epoch"
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/version"
 )
 
 // To a door, a publish is an append that comes in a request. Its producer has coded it, and the servers decide it.
@@ -62,8 +62,8 @@ type publisher struct {
 }
 
 func (c *conn) onPublish(id uint64, item []byte) {
-	if c.door.lacksEpoch(item) {
-		c.out.SendCall(wire.TypeReply, id, pb.Failure(inbox.ErrNoEpoch))
+	if err := c.checkEpoch(item); err != nil {
+		c.out.SendCall(wire.TypeReply, id, pb.Failure(err))
 		return
 	}
 	if c.publisher == nil {
@@ -76,19 +76,22 @@ func (c *conn) onPublish(id uint64, item []byte) {
 	}
 }
 
-// lacksEpoch reports whether the servers would fence a publish for naming no epoch. A client of 0.5.0 would send that again for ever.
-func (d *Door) lacksEpoch(item []byte) bool {
-	present := d.upstream.Epochs().ForPublishes()
-	if present&epoch.Strict == 0 {
-		return false
-	}
+// checkEpoch refuses a publish that names no epoch, if the servers would fence it and its client would send it again for ever.
+// A client of 0.6.0 that began at version 5 must get through, since it names the epoch as soon as it has looked its producer up.
+func (c *conn) checkEpoch(item []byte) error {
 	var a wire.Append
 	if _, _, _, err := wire.ParseTagged(item, &a); err != nil || !a.IsSave() {
-		return false
+		return nil //nolint:nilerr // the intake refuses it
 	}
 	save, err := a.Save()
-	head, ok := inbox.ParseHead(save.Cursor)
-	return err == nil && ok && head.Epoch == 0 && head.Producer.IsStopped(0, present)
+	switch head, ok := inbox.ParseHead(save.Cursor); {
+	case err != nil || !ok || head.Epoch != 0:
+	case head.Producer.IsStopped(0, c.door.upstream.Epochs().ForPublishes()):
+		return inbox.ErrNoEpoch
+	case head.Producer == c.lookedUp && c.door.version() >= version.V7:
+		return pb.Errorf(pb.Code_CODE_REFUSED, "from cluster version 7 on, a publish must name its epoch: rebuild this program with a client of 0.6.0 or later")
+	}
+	return nil
 }
 
 func (p *publisher) begin(id uint64) (tag uint32) {

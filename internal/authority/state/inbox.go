@@ -108,6 +108,8 @@ func (m *Machine) judgePublish(p *pool, a *wire.Append) (s wire.Save, h inbox.He
 		return s, h, wire.Fenced
 	case h.Epoch != 0 && h.Epoch != m.publishEpoch(), h.Producer.IsStopped(h.Epoch, m.publishEpoch()):
 		return s, h, wire.Fenced
+	case h.Epoch == 0 && m.has(summedPublishes): // a sender from before version 6 then looks the epoch up
+		return s, h, wire.Fenced
 	case m.halt != nil: // which stops all other appends by ending their sessions
 		return s, h, wire.Fenced
 	case m.Authorize(h.Key, pb.Role_ROLE_WRITE, p.inbox.reach) != nil || wire.Binding(a.Secret) != wire.BindingOf(m.key(h.Key)):
@@ -145,6 +147,9 @@ func (m *Machine) publishEpoch() uint32 {
 func (ap *appender) publish(p *pool, a *wire.Append, place int) wire.Status {
 	s, h, status := ap.m.judgePublish(p, a)
 	if status == wire.Stored {
+		if ap.m.has(summedPublishes) {
+			p.inbox.beginSum(&h)
+		}
 		p.inbox.advance(&h, s.Number+uint64(a.Events()))
 		ap.numberParts(p, &s, inbox.Token, place)
 	}

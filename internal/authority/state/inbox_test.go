@@ -9,7 +9,6 @@ import (
 	"github.com/driftproof/driftproof/internal/inbox"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -167,10 +166,6 @@ func TestAnInboxThatHasLostEventsConfirmsNoEarlierRepeat(t *testing.T) {
 	if got := repeatAfterLoss(t, version.V6, acceptLossOf(1)); got != wire.Repeated {
 		t.Errorf("after another inbox's loss, the repeat is %v", got)
 	}
-}
-
-func TestKnownBugEventsThatWereLostBeforeVersion6PassForRepeats(t *testing.T) {
-	knownbug.Expect(t, repeatAfterLoss(t, version.V5, acceptLossOf(0)) == wire.Repeated, "a lost event that is published again is confirmed, and not stored")
 }
 
 func TestAnInboxForgetsTheProducerThatWasIdleForLongest(t *testing.T) {

@@ -58,8 +58,9 @@ const (
 	lapsedTrims      applyRule = version.V6 // a trim, a skip of an event or a seek to a cursor from before a recovery is refused, where its sender took a new stamp
 
 	// Of inboxes.
-	runningSums    applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent
-	doubtedRepeats applyRule = version.V6 // after a loss, an inbox confirms no repeat of an earlier event
+	runningSums     applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent
+	doubtedRepeats  applyRule = version.V6 // after a loss, an inbox confirms no repeat of an earlier event
+	summedPublishes applyRule = version.V7 // every publish names its epoch, so every producer that goes on has a running checksum
 
 	// Of storage.
 	drainedEnds    applyRule = version.V6 // a set that loses slots records where the streams end
