@@ -270,10 +270,10 @@ func (p *planner) newRound(s State, now clock.Instant) []string {
 	}
 	for _, addr := range addrs {
 		switch {
-		case p.greeting[addr] > 0 && p.names(addr): // a paused door answers when it wakes, and a busy one needs no more work
+		case p.greeting[addr] > 0 && p.isOneDoor(addr): // a paused door answers when it wakes, and a busy one needs no more work
 		case addr == at || addr == beside:
 			// Only the old connection may be broken, or the address may lead to another door this time.
-			if addr == at && s.ActiveSilent || addr == beside && s.StandbySilent || !p.names(addr) {
+			if addr == at && s.ActiveSilent || addr == beside && s.StandbySilent || !p.names(addr) || len(addrs) == 1 {
 				own = append(own, addr)
 			}
 		case slices.Contains(p.serversOrGiven(), addr):
@@ -285,6 +285,12 @@ func (p *planner) newRound(s State, now clock.Instant) []string {
 		}
 	}
 	return slices.Concat(first, servers, others, own)
+}
+
+// isOneDoor reports whether an address is taken for a single door's. Gateways may all advertise their load balancer's, so
+// theirs count only if the client has found others to try.
+func (p *planner) isOneDoor(addr string) bool {
+	return slices.Contains(p.servers, addr) || p.discover && len(p.listed) > 1 && p.names(addr)
 }
 
 // serversOrGiven returns the addresses at which the client may find the cluster's servers.

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"syscall"
+
+	"github.com/driftproof/driftproof/internal/net/socket"
 )
 
 // A Notifier is a socket that hands over what arrives, and so needs no goroutine to read it.
@@ -24,9 +27,11 @@ func receive(ctx context.Context, conn net.Conn, take func([]byte), failed func(
 }
 
 func readUntilClosed(conn net.Conn, take func([]byte), failed func()) {
+	answered := sync.OnceFunc(func() { socket.Answered(conn) })
 	for packet := make([]byte, MaxSize); ; {
 		n, err := conn.Read(packet)
 		if err == nil {
+			answered()
 			take(packet[:n])
 		} else if failed(); !isAboutOneDatagram(err) {
 			return

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdh"
 	"net"
@@ -16,6 +17,9 @@ import (
 const (
 	// A socket is closed once nothing has been sent on it for between this long and twice that.
 	linger = 5 * time.Second
+	// A socket that has been unanswered for this long is used no more. A new one may lead to a name's next address, or to
+	// another door behind a load balancer.
+	mostSilence = time.Second
 	// maxWaiting bounds the datagrams that wait for one socket. It is there for clients with many sessions.
 	maxWaiting = 1 << 16
 )
@@ -37,6 +41,8 @@ type Config struct {
 type Sender struct {
 	config Config
 	key    func() *ecdh.PrivateKey
+	ctx    context.Context // ends at Close
+	stop   context.CancelFunc
 
 	mu             sync.Mutex
 	permitted      *pass // the latest that came with a permit
@@ -44,7 +50,6 @@ type Sender struct {
 	pass, previous *pass
 	order          []string // the doors, from the one that answered last; nil while there are no routes
 	routes         map[string]*route
-	closed         bool
 }
 
 // route is the socket for one door.
@@ -53,12 +58,16 @@ type route struct {
 	stop    context.CancelFunc
 	bell    wake.Bell
 	waiting [][]byte
-	used    bool // since the last check for idleness
-	refused bool // the door's host has said that nothing listens there
+	askedAt *clock.Instant // of the first datagram since the last answer, or nil
+	used    bool           // since the last check for idleness
+	refused bool           // the door's host has said that nothing listens there
 }
 
 // NewSender returns a Sender that has no pass yet.
-func NewSender(config Config) *Sender { return &Sender{config: config, key: sync.OnceValue(NewKey)} }
+func NewSender(config Config) *Sender {
+	ctx, stop := context.WithCancel(context.Background())
+	return &Sender{config: config, key: sync.OnceValue(NewKey), ctx: ctx, stop: stop}
+}
 
 // SetPass takes a pass from a door, and reports whether it is usable.
 func (s *Sender) SetPass(given *pb.Pass) bool {
@@ -83,7 +92,7 @@ func (s *Sender) SetPass(given *pb.Pass) bool {
 func (s *Sender) Send(r *pb.RenewRequest, try int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.pass == nil || s.closed {
+	if s.pass == nil || s.ctx.Err() != nil {
 		return
 	}
 	if s.order == nil || try >= len(s.order) && try%len(s.order) == 0 {
@@ -93,10 +102,11 @@ func (s *Sender) Send(r *pb.RenewRequest, try int) {
 		return
 	}
 	addr := s.doorFor(try)
-	to := s.routes[addr]
-	if to == nil {
-		to = s.open(addr)
+	to, now := s.routes[addr], s.config.Clock.Now()
+	if to == nil || to.askedAt != nil && now.Sub(*to.askedAt) >= mostSilence {
+		to = s.open(addr) // the old one still takes late answers
 	}
+	to.askedAt = cmp.Or(to.askedAt, &now)
 	if to.used = true; len(to.waiting) < maxWaiting {
 		to.waiting = append(to.waiting, s.pass.sealRequest(r))
 	}
@@ -137,7 +147,7 @@ func (s *Sender) learnDoors() {
 }
 
 func (s *Sender) open(addr string) *route {
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancel(s.ctx)
 	r := &route{addr: addr, stop: stop, bell: wake.NewBell()}
 	if s.routes == nil {
 		s.routes = map[string]*route{}
@@ -151,12 +161,14 @@ func (s *Sender) open(addr string) *route {
 func (s *Sender) closeIfIdle(r *route) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r.used && !r.refused && !s.closed {
+	if r.used && !r.refused && s.ctx.Err() == nil {
 		r.used = false
 		s.config.Clock.AfterFunc(linger, func() { s.closeIfIdle(r) })
 		return
 	}
-	r.stop()
+	if r.stop(); s.routes[r.addr] != r {
+		return
+	}
 	if delete(s.routes, r.addr); len(s.routes) == 0 {
 		s.routes, s.order = nil, nil
 	}
@@ -202,7 +214,7 @@ func (s *Sender) receive(r *route, packet []byte) {
 		about, response, err = s.previous.openReply(packet)
 	}
 	if i := slices.IndexFunc(s.order, func(addr string) bool { return r != nil && addr == r.addr }); err == nil && i >= 0 {
-		s.order[0], s.order[i], r.refused = s.order[i], s.order[0], false
+		s.order[0], s.order[i], r.refused, r.askedAt = s.order[i], s.order[0], false, nil
 	}
 	s.mu.Unlock()
 	if err != nil {
@@ -216,11 +228,4 @@ func (s *Sender) receive(r *route, packet []byte) {
 }
 
 // Close closes the sockets.
-func (s *Sender) Close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.closed = true
-	for _, r := range s.routes {
-		r.stop()
-	}
-}
+func (s *Sender) Close() { s.stop() }

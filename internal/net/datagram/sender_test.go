@@ -1,10 +1,15 @@
 package datagram
 
 import (
+	"context"
+	"errors"
+	"net"
 	"testing"
+	"time"
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
@@ -34,7 +39,7 @@ func TestRepliesUnderTheOldPassAreAllTakenThoughEachBringsANewOne(t *testing.T) 
 }
 
 func TestDoorsThatRefusedAreTriedAgainOnceTheOthersHaveFailed(t *testing.T) {
-	s := NewSender(Config{Doors: func() (servers, others []string) { return []string{"a", "cut off", "b"}, nil }})
+	s := NewSender(Config{Clock: new(clock.Manual), Doors: func() (servers, others []string) { return []string{"a", "cut off", "b"}, nil }})
 	s.pass, s.routes = issue(newDoor(NewSecret())), map[string]*route{}
 	for _, addr := range []string{"a", "cut off", "b"} {
 		s.routes[addr] = &route{refused: addr != "cut off", bell: wake.NewBell()}
@@ -49,6 +54,31 @@ func TestDoorsThatRefusedAreTriedAgainOnceTheOthersHaveFailed(t *testing.T) {
 		if len(r.waiting) == 0 {
 			t.Errorf("%s was never tried", addr)
 		}
+	}
+}
+
+func TestOnlyASocketThatStaysUnansweredIsReplaced(t *testing.T) {
+	clk, door := new(clock.Manual), newDoor(NewSecret())
+	s := NewSender(Config{Clock: clk, Doors: func() (servers, others []string) { return nil, []string{"balancer"} }, Answered: func(Renewal, *pb.Response) {},
+		Dial: func(context.Context, string) (net.Conn, error) { return nil, errors.ErrUnsupported }})
+	defer s.Close()
+	s.pass = issue(door)
+	sendAfter := func(pause time.Duration) *route {
+		clk.Advance(pause)
+		s.Send(renewal, 0)
+		return s.routes["balancer"]
+	}
+	first := sendAfter(0)
+	if sendAfter(mostSilence/2) != first {
+		t.Error("a socket was replaced too soon")
+	}
+	second := sendAfter(mostSilence / 2)
+	if second == first {
+		t.Error("a silent socket was kept")
+	}
+	s.receive(second, must(door.Open(s.pass.sealRequest(renewal))).Reply(confirmation(0)))
+	if sendAfter(linger-mostSilence) != second {
+		t.Error("a socket that has answered was replaced, or went with the old one")
 	}
 }
 

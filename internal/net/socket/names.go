@@ -38,12 +38,18 @@ type names struct {
 	mu     sync.Mutex
 	byHost map[string]*name
 	quiet  bool
+	// places has each address's place in line for the next dial. One that has had no turn is at 0.
+	places map[endpoint]int
+	turns  int
 }
+
+type endpoint struct{ network, addr string }
+
+func endpointOf(a net.Addr) endpoint { return endpoint{a.Network(), a.String()} }
 
 type name struct {
 	addrs  []net.IPAddr
 	lookup *lookup // under way, or nil
-	dials  int
 }
 
 type lookup struct {
@@ -139,21 +145,46 @@ func (ns *names) addresses(ctx context.Context, host string, logger *slog.Logger
 	return nil, &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}
 }
 
-// inTurn has each dial of a name begin at its next address of the preferred family. The kernel of a hung process still
-// takes connections, so the first address would win every time.
-func (ns *names) inTurn(host string, addrs []net.IPAddr) []net.IPAddr {
+// inTurn has a dial begin at the address that has waited longest for its turn, in whatever order the name server answers.
+// The kernel of a hung process still takes connections, and no dial of UDP fails, so the first address would win every time.
+func (ns *names) inTurn(network string, ips []net.IPAddr, port string) (addrs []string) {
+	for _, ip := range ips {
+		addrs = append(addrs, net.JoinHostPort(ip.String(), port))
+	}
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	n, preferred := ns.byHost[host], 1
-	if n == nil {
-		return addrs
+	if ns.places == nil || len(ns.places) >= maxNames {
+		ns.places = map[endpoint]int{}
 	}
-	for preferred < len(addrs) && (addrs[preferred].IP.To4() == nil) == (addrs[0].IP.To4() == nil) {
-		preferred++
+	slices.SortStableFunc(addrs, func(a, b string) int { return ns.places[endpoint{network, a}] - ns.places[endpoint{network, b}] })
+	ns.turns++
+	ns.places[endpoint{network, addrs[0]}] = ns.turns
+	return addrs
+}
+
+// connected counts the turn of an address that has outrun the first. Datagrams begin where a connection was made.
+func (ns *names) connected(conn net.Conn) {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	ns.turns++
+	to := endpointOf(conn.RemoteAddr())
+	ns.places[to] = ns.turns
+	if to.network = "udp"; ns.places[to] == 0 {
+		ns.places[to] = -ns.turns
 	}
-	first := n.dials % preferred
-	n.dials++
-	return slices.Concat(addrs[first:], addrs[:first])
+}
+
+// Answered says that a datagram has come on a socket. If that was dialled by name, its address is the next to be dialled.
+func Answered(conn net.Conn) { machineNames.answered(conn) }
+
+func (ns *names) answered(conn net.Conn) {
+	if to, ok := conn.RemoteAddr().(*net.UDPAddr); ok {
+		ns.mu.Lock()
+		defer ns.mu.Unlock()
+		if ns.turns++; ns.places[endpointOf(to)] != 0 {
+			ns.places[endpointOf(to)] = -ns.turns
+		}
+	}
 }
 
 // dial returns the first connection to any of a name's addresses, or else the first failure.
@@ -162,13 +193,11 @@ func (ns *names) dial(ctx context.Context, network, addr string, logger *slog.Lo
 	if !ok {
 		return new(net.Dialer).DialContext(ctx, network, addr)
 	}
-	addrs, err := ns.addresses(ctx, host, logger)
+	ips, err := ns.addresses(ctx, host, logger)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
-	if network == "tcp" {
-		addrs = ns.inTurn(host, addrs)
-	}
+	addrs := ns.inTurn(network, ips, port)
 	type result struct {
 		conn net.Conn
 		err  error
@@ -177,8 +206,8 @@ func (ns *names) dial(ctx context.Context, network, addr string, logger *slog.Lo
 	defer cancel()
 	results, returned := make(chan result), make(chan struct{})
 	defer close(returned)
-	try := func(ip net.IPAddr) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, net.JoinHostPort(ip.String(), port))
+	try := func(addr string) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
 		select {
 		case results <- result{conn, err}:
 		case <-returned:
@@ -200,6 +229,7 @@ func (ns *names) dial(ctx context.Context, network, addr string, logger *slog.Lo
 		case <-due:
 		case r := <-results:
 			if r.err == nil {
+				ns.connected(r.conn)
 				return r.conn, nil
 			}
 			err, failed = cmp.Or(err, r.err), failed+1

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -129,28 +130,62 @@ func TestAPreparedNameIsDialledAtEachOfItsAddresses(t *testing.T) {
 	}
 }
 
-func TestDialsOfANameBeginAtEachOfItsAddresses(t *testing.T) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+// twoAddresses returns listeners that never accept, as if their processes hung.
+func twoAddresses(t *testing.T) (first, second net.Listener, port string) {
+	first, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer l.Close()
-	_, port, _ := net.SplitHostPort(l.Addr().String())
-	other, err := net.Listen("tcp", "127.0.0.2:"+port)
-	if err != nil {
+	t.Cleanup(func() { _ = first.Close() })
+	_, port, _ = net.SplitHostPort(first.Addr().String())
+	if second, err = net.Listen("tcp", "127.0.0.2:"+port); err != nil {
 		t.Skip("there is no second loopback address:", err)
 	}
-	defer other.Close()
-	ns := &names{clock: new(clock.Manual), resolve: func(context.Context, string) ([]net.IPAddr, error) {
-		return []net.IPAddr{{IP: net.IPv4(127, 0, 0, 1)}, {IP: net.IPv4(127, 0, 0, 2)}, {IP: net.IPv6loopback}}, nil
-	}}
-	for _, want := range []net.Listener{l, other, l, other} { // neither accepts, as if its process hung
-		conn, err := ns.dial(t.Context(), "tcp", "db:"+port, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if _ = conn.Close(); conn.RemoteAddr().String() != want.Addr().String() {
-			t.Fatalf("a dial reached %v, and not %v", conn.RemoteAddr(), want.Addr())
+	t.Cleanup(func() { _ = second.Close() })
+	return first, second, port
+}
+
+func (ns *names) mustReach(t *testing.T, network, port string, want net.Listener) net.Conn {
+	t.Helper()
+	conn, err := ns.dial(t.Context(), network, "db:"+port, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _ = conn.Close(); conn.RemoteAddr().String() != want.Addr().String() {
+		t.Fatalf("a dial of %s reached %v, and not %v", network, conn.RemoteAddr(), want.Addr())
+	}
+	return conn
+}
+
+func TestDialsOfANameBeginAtEachOfItsAddresses(t *testing.T) {
+	first, second, port := twoAddresses(t)
+	for _, rotates := range []bool{false, true} {
+		ips := []net.IPAddr{{IP: net.IPv4(127, 0, 0, 1)}, {IP: net.IPv4(127, 0, 0, 2)}, {IP: net.IPv6loopback}}
+		ns := &names{clock: new(clock.Manual), resolve: func(context.Context, string) ([]net.IPAddr, error) {
+			answer := slices.Clone(ips)
+			if rotates {
+				slices.Reverse(ips[:2])
+			}
+			return answer, nil
+		}}
+		for _, want := range []net.Listener{first, second, first, second, first, second} {
+			ns.mustReach(t, "tcp", port, want)
 		}
 	}
+}
+
+func TestDatagramsBeginWhereAConnectionWasMadeAndMoveOnUntilAnswered(t *testing.T) {
+	first, second, port := twoAddresses(t)
+	ns := &names{clock: new(clock.Manual), resolve: func(context.Context, string) ([]net.IPAddr, error) {
+		return []net.IPAddr{{IP: net.IPv4(127, 0, 0, 1)}, {IP: net.IPv4(127, 0, 0, 2)}}, nil
+	}}
+	_ = first.Close()
+	ns.mustReach(t, "tcp", port, second)
+	ns.mustReach(t, "udp", port, second)
+	ns.mustReach(t, "tcp", port, second)
+	for range 2 {
+		ns.answered(ns.mustReach(t, "udp", port, first))
+	}
+	ns.mustReach(t, "udp", port, first)
+	ns.mustReach(t, "udp", port, second)
 }
