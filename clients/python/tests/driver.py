@@ -5,9 +5,11 @@ import base64
 import contextlib
 import json
 import os
+import socket
 import sys
 import time
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import Any
 
 import driftproof
@@ -246,7 +248,14 @@ class Driver:
             say(id=command["id"], error=kind, message=str(error), outcome=outcome, seq=first)
 
 
+def look_up_in_file(_host: str, port: str, *_: object, **__: object) -> list[tuple[Any, ...]]:
+    ips = [line.split()[0] for line in Path(os.environ["DRIVER_HOSTS"]).read_text().splitlines()]
+    return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (ip, int(port))) for ip in ips]
+
+
 async def main() -> None:
+    if "DRIVER_HOSTS" in os.environ:
+        vars(socket)["getaddrinfo"] = look_up_in_file
     driver, running = Driver(), set[asyncio.Task[None]]()
     while line := await asyncio.to_thread(sys.stdin.readline):
         running.add(task := asyncio.create_task(driver.answer(json.loads(line))))

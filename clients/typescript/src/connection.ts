@@ -9,7 +9,6 @@ import {
   type OutgoingHttpHeaders,
   type SecureClientSessionOptions,
 } from "node:http2";
-import type { Socket } from "node:net";
 import { type Client, createClient } from "@connectrpc/connect";
 import { createGrpcTransport } from "@connectrpc/connect-node";
 import { Driftproof } from "./gen/driftproof/v1/driftproof_pb.js";
@@ -128,7 +127,8 @@ class Link {
   readonly closed: Promise<void>;
   readonly #session: ClientHttp2Session;
   readonly #connected: Promise<void>;
-  #socket: Socket | undefined;
+  /** Destroys the socket, even while it is connecting. */
+  readonly #hangUp = new AbortController();
   #isRevoked = () => false;
   #streams = 0;
   #ending = false;
@@ -139,6 +139,7 @@ class Link {
   constructor(authority: string, options: SecureClientSessionOptions, revoked: Revoked, onClose: () => void) {
     const session = connect(authority, {
       ...options,
+      ...{ signal: this.#hangUp.signal }, // which goes on to the socket
       checkServerIdentity: (host, certificate) => {
         const holder = holderOf(certificate);
         this.#isRevoked = () => revoked.has(holder);
@@ -147,8 +148,7 @@ class Link {
     });
     this.#session = session;
     this.#connected = new Promise((resolve, reject) => {
-      session.once("connect", (_, socket) => {
-        this.#socket = socket;
+      session.once("connect", () => {
         if (!session.destroyed) {
           session.setLocalWindowSize(RECEIVE_WINDOW);
           this.#watchForSilence();
@@ -228,9 +228,10 @@ class Link {
   destroy(): void {
     this.#ending = true;
     setImmediate(() => {
-      const { closed } = this.#session;
+      const { closed, connecting } = this.#session;
       this.#session.destroy(new Error("the connection was closed"), constants.NGHTTP2_CANCEL);
-      if (closed) this.#socket?.destroy(); // after a goodbye, Node would wait for the door to hang up
+      // Node would wait for the door to hang up after its goodbye, or to answer the connect, and would fail no call meanwhile.
+      if (closed || connecting) this.#hangUp.abort();
     });
   }
 }

@@ -46,9 +46,13 @@ export class Directory {
     };
   }
 
-  /** Any other address may lead to another door each time. */
+  /**
+   * Any other address may lead to another door each time. Gateways may all advertise their load balancer's, so theirs
+   * count only if the client has found others to try.
+   */
   namesANode(addr: string): boolean {
-    return this.gateways.includes(addr) || this.servers.includes(addr);
+    const { gateways, servers, settings } = this;
+    return servers.includes(addr) || (settings.discover && gateways.length > 1 && gateways.includes(addr));
   }
 
   noteOwn(addr: string): void {

@@ -79,11 +79,16 @@ export class Door {
   #connection(traffic: Traffic): Connection {
     this.left.throwIfAborted();
     if (traffic === "sessions" && performance.now() < this.#sharedUntil) return this.#connection("appends");
-    const spareGapMs = () => (traffic === "sessions" || this.#directory.namesANode(this.addr) ? 0 : this.#spareGapMs);
+    const spareGapMs = () => (traffic === "sessions" ? 0 : this.#spareGap());
     const connection =
       this.#connections.get(traffic) ?? new Connection(this.addr, this.#directory.settings, this.#lookup, spareGapMs);
     this.#connections.set(traffic, connection);
     return connection;
+  }
+
+  /** A single node is more likely to be busy than to have lost a handshake, so it gets the longest. */
+  #spareGap(): number {
+    return this.answers > 0 && this.#directory.namesANode(this.addr) ? MOST_SPARE_GAP_MS : this.#spareGapMs;
   }
 
   /** Runs one call, and turns its failure into the service's refusal, or into NoAnswerError. */

@@ -16,7 +16,8 @@ export class Names {
   readonly #resolve: Resolve;
   readonly #known = new Map<string, LookupAddress[]>();
   readonly #lookups = new Map<string, Promise<unknown>>();
-  readonly #visits = new Map<string, number>();
+  /** For each door, the addresses that have had a turn, with the latest last. */
+  readonly #turns = new Map<string, string[]>();
 
   constructor(resolve: Resolve = (host) => lookup(host, { all: true, hints: ADDRCONFIG })) {
     this.#resolve = resolve;
@@ -37,24 +38,34 @@ export class Names {
   }
 
   /** For the options of a socket. */
-  readonly lookup = this.#lookupFrom(0);
+  readonly lookup = this.#lookupFrom((known) => known[0]);
 
   /**
-   * Is the same for all the sockets of one visit to a door. Each visit begins at the name's next address of the preferred
-   * family. The kernel of a hung process still takes connections, so the first address would win every time.
+   * Is the same for all the sockets of one visit to a door. Each visit begins at the address that has waited longest for
+   * its turn, in whatever order the name server answers. The kernel of a hung process still takes connections, so the
+   * first address would win every time.
    */
   nextLookup(addr: string): LookupFunction {
-    const visits = this.#visits.get(addr) ?? 0;
-    this.#visits.set(addr, visits + 1);
-    return this.#lookupFrom(visits);
+    let first: LookupAddress | undefined;
+    return this.#lookupFrom((known) => {
+      first = known.find(({ address }) => address === first?.address) ?? this.#takeTurn(addr, known);
+      return first;
+    });
   }
 
-  #lookupFrom(turn: number): LookupFunction {
+  #takeTurn(addr: string, known: LookupAddress[]): LookupAddress | undefined {
+    const had = this.#turns.get(addr) ?? [];
+    const [first, ...rest] = [...known].sort((a, b) => had.indexOf(a.address) - had.indexOf(b.address));
+    const others = had.filter((each) => rest.some(({ address }) => address === each));
+    if (first) this.#turns.set(addr, [...others, first.address]);
+    return first;
+  }
+
+  #lookupFrom(choose: (known: LookupAddress[]) => LookupAddress | undefined): LookupFunction {
     return (host, { all }, done) => {
       this.addresses(host).then(
         (known) => {
-          const preferred = known.filter(({ family }) => family === known[0]?.family);
-          const first = preferred[turn % preferred.length];
+          const first = choose(known);
           if (first && !all) done(null, first.address, first.family);
           else done(null, first ? [...new Set([first, ...known])] : []);
         },

@@ -1,5 +1,8 @@
 // Puts the package under the conformance suite. clients/conformance/README.md describes the protocol.
 
+import dns from "node:dns/promises";
+import { readFile } from "node:fs/promises";
+import { syncBuiltinESMExports } from "node:module";
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
 import {
@@ -44,6 +47,14 @@ let connecting: Promise<Client> | undefined;
 let producer: Producer;
 let offset = 0;
 let calls = 0;
+
+const hosts = process.env.DRIVER_HOSTS;
+if (hosts) {
+  const lookup = async () =>
+    (await readFile(hosts, "utf8")).match(/^\S+/gm)?.map((address) => ({ address, family: 4 }));
+  Object.assign(dns, { lookup });
+  syncBuiltinESMExports();
+}
 
 function say(fields: object): void {
   process.stdout.write(`${JSON.stringify(fields)}\n`);

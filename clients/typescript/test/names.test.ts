@@ -25,13 +25,16 @@ test("a name's last address serves while its lookup is slow or fails", async () 
   assert.deepEqual([await address(), await address(), lookups], ["192.0.2.3", "192.0.2.3", 1]);
 });
 
-test("each visit begins at the next address of the preferred family, and stays with it", async () => {
-  const names = new Names(async () =>
-    ["192.0.2.1", "192.0.2.2", "::1"].map((address) => ({ address, family: address === "::1" ? 6 : 4 })),
-  );
-  for (const want of ["192.0.2.1", "192.0.2.2", "192.0.2.1"]) {
-    const lookup = names.nextLookup("db:7400");
-    for (let i = 0; i < 2; i++)
-      assert.equal(await new Promise((got) => lookup("db", {}, (_, address) => got(address))), want);
-  }
-});
+for (const rotates of [false, true]) {
+  test(`each visit begins at the next address and stays with it, if answers ${rotates ? "rotate" : "keep their order"}`, async () => {
+    const known = ["192.0.2.1", "192.0.2.2", "::1"].map((address) => ({ address, family: address === "::1" ? 6 : 4 }));
+    const names = new Names(async () => structuredClone(known));
+    for (const want of ["192.0.2.1", "192.0.2.2", "::1", "192.0.2.1", "192.0.2.2"]) {
+      const lookup = names.nextLookup("db:7400");
+      for (let i = 0; i < 2; i++) {
+        assert.equal(await new Promise((got) => lookup("db", {}, (_, address) => got(address))), want);
+        if (rotates) known.unshift(...known.splice(1, 1));
+      }
+    }
+  });
+}

@@ -44,8 +44,11 @@ class Directory:
         return self.gateways or (self.discover and self.servers) or set(self.access.addrs)
 
     def names_a_node(self, addr: str) -> bool:
-        """Any other address may lead to another door each time."""
-        return addr in self.gateways or addr in self.servers
+        """Any other address may lead to another door each time.
+
+        Gateways may all advertise their load balancer's, so theirs count only if the client has found others to try.
+        """
+        return addr in self.servers or (self.discover and len(self.gateways) > 1 and addr in self.gateways)
 
     def note_own(self, addr: str) -> None:
         self.strangers.discard(addr)

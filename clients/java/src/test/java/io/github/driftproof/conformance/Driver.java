@@ -57,6 +57,9 @@ public final class Driver {
 
   /** Runs each command of the input. */
   public static void main(String[] arguments) {
+    if (System.getenv("DRIVER_HOSTS") != null) {
+      System.setProperty("jdk.net.hosts.file", System.getenv("DRIVER_HOSTS"));
+    }
     var driver = new Driver();
     ExecutorService threads = Executors.newCachedThreadPool();
     new BufferedReader(new InputStreamReader(System.in, UTF_8))

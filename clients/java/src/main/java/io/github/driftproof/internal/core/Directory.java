@@ -116,9 +116,12 @@ public final class Directory {
     return discovers && !servers.isEmpty() ? servers : seeds;
   }
 
-  /** Any other address may lead to another door each time. */
+  /**
+   * Any other address may lead to another door each time. Gateways may all advertise their load
+   * balancer's, so theirs count only if the client has found others to try.
+   */
   public boolean namesANode(String addr) {
-    return gateways.contains(addr) || servers.contains(addr);
+    return servers.contains(addr) || (discovers && gateways.size() > 1 && gateways.contains(addr));
   }
 
   public void noteOwn(String addr) {

@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.security.SignatureException;
 import java.security.cert.CertPathBuilderException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -44,8 +45,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final int QUIET_SECONDS = 5;
   private static final int HANDSHAKE_SECONDS = 20;
 
-  /** A name's next address is tried after this long. */
-  private static final int NEXT_ADDRESS_MS = 1500;
+  /** How long an address has to itself before the name's next one is dialled beside it. */
+  private static final int HEAD_START_MS = 100;
 
   private static final double SPARE_GAP_GROWTH = 1.5;
   private static final String OUTRUN = "another connection was quicker";
@@ -54,6 +55,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final String addr;
   private final double dialledAt = Loop.now();
   private final List<Exchange> waiting = new ArrayList<>();
+  private final List<Channel> dials = new ArrayList<>();
   private Future<?> handshakeLimit;
   private Channel channel;
   private boolean ready;
@@ -88,7 +90,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         .thenAcceptAsync(
             ips -> {
               SSLEngine engine = network.trust().engineFor(addr);
-              loop.io(() -> connection.connect(ips, engine));
+              loop.io(() -> connection.connect(ips.iterator(), engine));
             },
             loop::help)
         .exceptionally(
@@ -161,26 +163,32 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void connect(List<InetAddress> ips, SSLEngine engine) {
-    if (failure != null) {
+  private void connect(Iterator<InetAddress> ips, SSLEngine engine) {
+    if (failure != null || channel != null || !ips.hasNext()) {
       return;
     }
     ChannelFuture connecting =
         new Bootstrap()
             .group(loop.thread())
             .channelFactory(NumberedChannel.FACTORY)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, ips.size() > 1 ? NEXT_ADDRESS_MS : 0)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
             .handler(new IdleStateHandler(QUIET_SECONDS, 0, 0))
-            .connect(ips.get(0), Access.portOf(addr));
-    channel = connecting.channel();
+            .connect(ips.next(), Access.portOf(addr));
+    dials.add(connecting.channel());
+    if (ips.hasNext()) {
+      loop.thread().schedule(() -> connect(ips, engine), HEAD_START_MS, TimeUnit.MILLISECONDS);
+    }
     connecting.addListener(
         connected -> {
+          dials.remove(connecting.channel());
           if (connected.isSuccess()) {
+            channel = connecting.channel();
+            List.copyOf(dials).forEach(Channel::close);
             // The handlers must not also hear that the channel has become active.
             loop.io(() -> secure(engine));
-          } else if (ips.size() > 1) {
-            connect(ips.subList(1, ips.size()), engine);
-          } else {
+          } else if (ips.hasNext()) {
+            connect(ips, engine);
+          } else if (channel == null && dials.isEmpty()) {
             close(describe(connected.cause()));
           }
         });
@@ -294,6 +302,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (failure == null) {
       failure = why;
       dropSpare();
+      List.copyOf(dials).forEach(Channel::close);
       handshakeLimit.cancel(false);
       waiting.forEach(exchange -> exchange.end(why));
       waiting.clear();

@@ -227,6 +227,11 @@ public final class Door {
     return connection;
   }
 
+  /** A single node is more likely to be busy than to have lost a handshake, so it gets longest. */
+  private double spareGap() {
+    return answers > 0 && directory.namesANode(addr) ? MOST_SPARE_GAP : spareGap;
+  }
+
   private Connection dial() {
     return Connection.dial(network, addr, finder.get());
   }
@@ -310,7 +315,7 @@ public final class Door {
               message -> loop.post(() -> scope.run(() -> replied(message))),
               (headers, why) -> loop.post(() -> scope.finish(() -> ended(headers, why))));
       boolean lane = bulk || Loop.now() < sharedUntil;
-      double gap = lane && !directory.namesANode(addr) ? spareGap : 0;
+      double gap = lane ? spareGap() : 0;
       loop.io(left ? () -> exchange.end(LEFT) : () -> connection(lane, gap).open(exchange));
       calls.put(exchange, outlasts);
       scope.onCancel(

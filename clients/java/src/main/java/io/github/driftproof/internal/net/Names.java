@@ -5,12 +5,15 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /**
@@ -31,7 +34,8 @@ public final class Names {
   private final Map<String, CompletableFuture<List<InetAddress>>> lookups =
       new ConcurrentHashMap<>();
 
-  private final Map<String, Integer> visits = new ConcurrentHashMap<>();
+  /** For each door, the addresses that have had a turn, with the latest last. */
+  private final Map<String, List<InetAddress>> turns = new HashMap<>();
 
   Names(Executor helpers, Resolver resolver) {
     this.helpers = helpers;
@@ -58,19 +62,25 @@ public final class Names {
 
   /**
    * Returns {@link #find} for all the connections of one visit to a door. Each visit begins at the
-   * name's next address of the preferred family. The kernel of a hung process still takes
-   * connections, so the first address would win every time.
+   * address that has waited longest for its turn, in whatever order the name server answers. The
+   * kernel of a hung process still takes connections, so the first address would win every time.
    */
   Supplier<CompletableFuture<List<InetAddress>>> nextFinder(String addr) {
-    int turn = visits.merge(addr, 1, Integer::sum) - 1;
-    return () -> find(addr).thenApply(ips -> rotated(ips, turn));
+    var first = new AtomicReference<InetAddress>();
+    return () -> find(addr).thenApply(ips -> inTurn(addr, ips, first));
   }
 
-  private static List<InetAddress> rotated(List<InetAddress> ips, int turn) {
-    long preferred = ips.stream().takeWhile(ips.get(0).getClass()::isInstance).count();
-    List<InetAddress> inTurn = new ArrayList<>(ips);
-    Collections.rotate(inTurn, -Math.floorMod(turn, (int) preferred));
-    return inTurn;
+  private synchronized List<InetAddress> inTurn(
+      String addr, List<InetAddress> ips, AtomicReference<InetAddress> first) {
+    List<InetAddress> order = new ArrayList<>(ips);
+    if (!order.contains(first.get())) {
+      List<InetAddress> had = turns.computeIfAbsent(addr, unused -> new ArrayList<>());
+      first.set(Collections.min(ips, Comparator.comparingInt(had::indexOf)));
+      had.removeIf(ip -> ip.equals(first.get()) || !ips.contains(ip));
+      had.add(first.get());
+    }
+    Collections.rotate(order, -order.indexOf(first.get()));
+    return order;
   }
 
   private List<InetAddress> resolve(String host) {
