@@ -10,8 +10,7 @@ import (
 
 // reconnectPast has a holder lose its connections, and its address lead elsewhere for a while, as a load balancer's may.
 // It returns how long the next append took.
-func (w *world) reconnectPast(elsewhere string) time.Duration {
-	d := w.driver(longLease)
+func (d *driver) reconnectPast(elsewhere string) time.Duration {
 	d.acquire("dock")
 	d.append("dock", "", "a").succeeds()
 	began := time.Now()
@@ -25,12 +24,12 @@ func (w *world) reconnectPast(elsewhere string) time.Duration {
 }
 
 func aStrangerBehindABalancerEndsNoLease(w *world) {
-	w.reconnectPast(driftprooftest.New(w.T, single).Leader())
+	w.driver(longLease).reconnectPast(driftprooftest.New(w.T, single).Leader())
 }
 
 func aHungDoorBehindABalancerIsPassedOver(w *world) {
 	hung, _ := listenToBoth(w.T)
-	w.equal("it was quicker than the limit on a handshake", w.reconnectPast(hung.Addr().String()) < 10*time.Second, true)
+	w.equal("it was quicker than the limit on a handshake", w.driver(longLease).reconnectPast(hung.Addr().String()) < 10*time.Second, true)
 }
 
 // A client that has a second connection for events makes it at its first append.
@@ -55,10 +54,10 @@ type roundRobin struct {
 	turns   atomic.Int64 // the odd ones are the peer's
 }
 
-func (w *world) roundRobin() *roundRobin {
+func (w *world) roundRobin(door string) *roundRobin {
 	hung, _ := listenToBoth(w.T)
 	l, _ := listenToBoth(w.T)
-	b, door := &roundRobin{addr: l.Addr().String()}, w.cluster.Servers()[0]
+	b := &roundRobin{addr: l.Addr().String()}
 	w.serve(l, func(conn net.Conn) {
 		if b.hasPeer.Load() && b.turns.Add(1)%2 == 1 {
 			relayTo(conn, hung.Addr().String())
@@ -75,7 +74,7 @@ func aHungHandshakeForEventsIsOutrun(w *world) {
 		if shard == "after" {
 			w.revokeAStranger()
 		}
-		b := w.roundRobin()
+		b := w.roundRobin(w.cluster.Servers()[0])
 		d := w.driver(longLease, "DRIFTPROOF_ADDR="+b.addr)
 		d.acquire(shard)
 		b.hasPeer.Store(true)
@@ -88,7 +87,7 @@ func aHungHandshakeForEventsIsOutrun(w *world) {
 
 func aBalancerThatAlternatesWithAHungDoorCostsNoLease(w *world) {
 	w.revokeAStranger()
-	b := w.roundRobin()
+	b := w.roundRobin(w.cluster.Servers()[0])
 	path := newNetwork(w.T, []string{b.addr})
 	d := w.driver(longLease, "DRIFTPROOF_ADDR="+path.addrs[0])
 	d.acquire("dock")

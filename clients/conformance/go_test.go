@@ -88,6 +88,9 @@ func failureOf(err error) reply {
 }
 
 func (d *goDriver) run() {
+	if hosts := os.Getenv("DRIVER_HOSTS"); hosts != "" {
+		resolveFrom(hosts)
+	}
 	d.working, d.stop = context.WithCancel(context.Background())
 	d.client = sync.OnceValues(func() (*driftproof.Client, error) {
 		lease, err := time.ParseDuration(os.Getenv("DRIVER_LEASE_MS") + "ms")

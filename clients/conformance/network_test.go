@@ -33,6 +33,8 @@ type network struct {
 	hangUp atomic.Int64
 	// While forgetting is set, a door silently forgets each connection on which the client sends. It resets that at any later byte.
 	forgetting atomic.Bool
+	// freezeAbove, if not 0, has the next longer read from the client lost, with all that follows it. The connection stays open.
+	freezeAbove atomic.Int64
 
 	// moved, unless it is nil, has what has taken the place of each door.
 	moved atomic.Pointer[[]string]
@@ -50,21 +52,29 @@ type network struct {
 }
 
 func newNetwork(t *testing.T, doors []string) *network {
-	n := &network{held: make([]direction, len(doors)), conns: map[net.Conn]bool{}, withheld: map[direction]int{}}
+	listeners, relays := make([]net.Listener, len(doors)), make([]net.PacketConn, len(doors))
+	for i := range doors {
+		listeners[i], relays[i] = listenToBoth(t)
+	}
+	return networkAt(t, listeners, relays, doors, func() {})
+}
+
+func networkAt(t *testing.T, listeners []net.Listener, relays []net.PacketConn, doors []string, accepted func()) *network {
+	n := &network{relays: relays, held: make([]direction, len(doors)), conns: map[net.Conn]bool{}, withheld: map[direction]int{}}
 	n.answered = make([]atomic.Int64, len(doors))
 	n.open = make([]atomic.Int64, len(doors))
 	n.changed = sync.NewCond(&n.mu)
 	t.Cleanup(n.reset)
-	for i, door := range doors {
-		l, relay := listenToBoth(t)
-		n.addrs, n.relays = append(n.addrs, l.Addr().String()), append(n.relays, relay)
+	for i, l := range listeners {
+		n.addrs = append(n.addrs, l.Addr().String())
 		go func() {
 			for {
 				client, err := l.Accept()
 				if err != nil {
 					return
 				}
-				go n.join(i, client, door)
+				accepted()
+				go n.join(i, client, doors[i])
 			}
 		}()
 	}
@@ -73,19 +83,33 @@ func newNetwork(t *testing.T, doors []string) *network {
 
 // listenToBoth finds a port that is free for UDP too.
 func listenToBoth(t *testing.T) (net.Listener, net.PacketConn) {
-	for {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
+	listeners, relays := listenToAll(t, "127.0.0.1")
+	return listeners[0], relays[0]
+}
+
+// listenToAll finds a port that is free for TCP and UDP at each of these addresses.
+func listenToAll(t *testing.T, ips ...string) (listeners []net.Listener, relays []net.PacketConn) {
+	port := "0"
+	for _, ip := range ips {
+		var relay net.PacketConn
+		l, err := net.Listen("tcp", net.JoinHostPort(ip, port))
+		if err == nil {
+			t.Cleanup(func() { _ = l.Close() })
+			_, port, _ = net.SplitHostPort(l.Addr().String())
+			relay, err = net.ListenPacket("udp", l.Addr().String())
+		}
+		switch {
+		case errors.Is(err, syscall.EADDRINUSE):
+			return listenToAll(t, ips...)
+		case errors.Is(err, syscall.EADDRNOTAVAIL) && len(listeners) > 0:
+			t.Skip("there is no second loopback address:", err)
+		case err != nil:
 			t.Fatal(err)
 		}
-		t.Cleanup(func() { _ = l.Close() })
-		if relay, err := net.ListenPacket("udp", l.Addr().String()); err == nil {
-			t.Cleanup(func() { _ = relay.Close() })
-			return l, relay
-		} else if !errors.Is(err, syscall.EADDRINUSE) {
-			t.Fatal(err)
-		}
+		t.Cleanup(func() { _ = relay.Close() })
+		listeners, relays = append(listeners, l), append(relays, relay)
 	}
+	return listeners, relays
 }
 
 // relayDatagrams lets UDP pass between the client and each door, whatever happens to its connections.
@@ -156,6 +180,10 @@ func (n *network) carry(door int, way direction, from, to net.Conn) {
 			forgotten = true
 			continue
 		} else if forgotten {
+			return
+		}
+		if above := n.freezeAbove.Load(); way == requests && above > 0 && int64(size) > above && n.freezeAbove.CompareAndSwap(above, 0) {
+			_, _ = io.Copy(io.Discard, from)
 			return
 		}
 		if mtu := n.mtu.Load(); mtu > 0 && int64(size) > mtu {
