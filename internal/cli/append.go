@@ -28,7 +28,7 @@ type appendCmd struct {
 func (appendCmd) Help() string {
 	return `Takes the lease at once, prints each event's number as it is confirmed, and releases the lease at the end of the input. It waits out failovers and outages. If the lease is lost, it says which lines were stored and exits with code 76.
 
-A line feed ends an event, and every other byte is kept, a carriage return too. A blank line is an empty event. A last line needs no line feed, unless it ends a pipe: its writer may have been stopped halfway, so that takes --complete. A line over 1 MiB is an error, and nothing after it is appended.
+A line feed ends an event, and every other byte is kept, a carriage return too. A blank line is an empty event. A last line without a line feed takes --complete, since its writer may not have finished it. A line over 1 MiB is an error, and nothing after it is appended.
 
 Examples:
 
@@ -61,7 +61,7 @@ func (c appendCmd) Run(a *app) error {
 		}
 		done := make(chan outcome)
 		go func() {
-			end, err := appendLines(ctx, a, lease, c.Subject, c.input(false))
+			end, err := appendLines(ctx, a, lease, c.Subject, c.input())
 			done <- outcome{end, err}
 		}()
 		for {

@@ -24,11 +24,8 @@ type lineInput struct {
 }
 
 // input returns standard input. A pipe ends in the same way whether its writer has finished or was killed, and
-// so does a log that is still growing.
-func (f inputFlags) input(mayGrow bool) lineInput {
-	info, err := os.Stdin.Stat()
-	return lineInput{os.Stdin, !f.Complete && (mayGrow || err != nil || isPipe(info.Mode()))}
-}
+// so does a file that is still growing.
+func (f inputFlags) input() lineInput { return lineInput{os.Stdin, !f.Complete} }
 
 var errStopped = errors.New("stopped")
 

@@ -21,7 +21,7 @@ type publishCmd struct {
 func (publishCmd) Help() string {
 	return `Splits its input as "append" does, and exits once every line is durable. It waits out failovers and outages, and stores each line once.
 
-If it stops early, it says how to run it again so that no line is stored twice. To be safe from a kill too, choose the id yourself. An id stands for one input: its line 5 must always be the same, and an input that differs or is shorter is refused. The input may grow, so a last line without a line feed then takes --complete. An inbox never forgets an id that you chose, and so takes a limited number of them.
+If it stops early, it says how to run it again so that no line is stored twice. To be safe from a kill too, choose the id yourself. An id stands for one input: its line 5 must always be the same, and an input that differs or is shorter is refused. The input may grow. An inbox never forgets an id that you chose, and so takes a limited number of them.
 
 Examples:
 
@@ -90,7 +90,7 @@ const leftOut = "Lines left out without a comparison, since the inbox has their 
 
 // publishLines waits for the outcome of all that it sent, and returns one past the last number that is stored.
 func (c publishCmd) publishLines(a *app, producer *driftproof.Producer) (uint64, error) {
-	err := sendLines(a.ctx, c.input(c.Producer != nil), nil, func(lines [][]byte) error { return producer.Send(a.ctx, c.Subject.messages(lines)...) })
+	err := sendLines(a.ctx, c.input(), nil, func(lines [][]byte) error { return producer.Send(a.ctx, c.Subject.messages(lines)...) })
 	end, flushErr := producer.Flush(a.ctx)
 	if a.ctx.Err() != nil {
 		waiting, cancel := clock.WithTimeout(context.Background(), a.clock, a.connection.Timeout)
