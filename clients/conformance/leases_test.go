@@ -41,6 +41,28 @@ func waitersOfOneClientKeepTheirPlaces(w *world) {
 		holder, token = next.driver, token+1
 		w.equal("the next token", next.succeeds().Token, token)
 	}
+	aWaiterGetsItsPlaceOrIsRefused(w)
+}
+
+// A call that waits outside the service's queue would be overtaken. Every client has room for 64 in it.
+func aWaiterGetsItsPlaceOrIsRefused(w *world) {
+	const places = 64
+	holder, shared := w.driver(longLease), w.driver(longLease)
+	holder.acquire("gate")
+	acquire := command{Op: "acquire", Shard: "gate", Wait: true}
+	first := shared.start(acquire)
+	w.await("the first is queued", func() bool { return w.describe("gate").Waiters == 1 })
+	for range places - 1 {
+		shared.start(acquire)
+	}
+	w.await("all are queued", func() bool { return w.describe("gate").Waiters == places })
+	further := shared.start(acquire)
+	w.await("one more is queued or refused", func() bool { return len(further.replied) > 0 || w.describe("gate").Waiters > places })
+	if len(further.replied) > 0 {
+		further.fails("busy")
+	}
+	holder.do(command{Op: "release", Shard: "gate"})
+	first.succeeds()
 }
 
 func aWaitersSessionIsClosedWhenIdle(w *world) {

@@ -4,7 +4,7 @@ import * as pb from "./gen/driftproof/v1/driftproof_pb.js";
  * Why a call failed.
  *
  * - `invalid`: an argument is malformed or past a limit. `not_found`: there is no such pool or inbox.
- * - `busy`: an acquire that does not wait found the shard held.
+ * - `busy`: an acquire that does not wait found the shard held, or 64 calls of the client already hold or await it.
  * - `lost`: the service has ended the lease. `conflict`: another writer has used its numbers. After either, acquire
  *   the shard again and resume from its cursor.
  * - `released`: the holder has released the lease. `draining`, only as the reason of `lease.signal`: it is asked to.

@@ -5,7 +5,7 @@ import { Session } from "./session.js";
 import type { Settings } from "./settings.js";
 import { unlessAborted } from "./waiting.js";
 
-// Further waiters for one name join the service's queue as places become free.
+// This bounds the calls for one name too, since a further one would have no place, and be overtaken.
 const MOST_SESSIONS = 64;
 
 /**
@@ -72,7 +72,13 @@ export class Named {
     const usable = this.sessions.filter(({ open }) => open);
     const free = usable.find(({ holdings }) => shard === undefined || !holdings.claims(shard));
     if (free) return free;
-    if (usable[0] && usable.length >= MOST_SESSIONS) return usable[0];
+    if (usable.length >= MOST_SESSIONS) {
+      throw new DriftproofError(
+        "busy",
+        `${MOST_SESSIONS} calls of this client already hold or await the shard ${JSON.stringify(shard)}, which is its ` +
+          "limit: let them take turns at a lock of your own, or use more clients",
+      );
+    }
     const session = new Session(this.#doors, this.#settings);
     if (usable.length > 0) session.closeWhenIdle();
     this.sessions = [...this.sessions.filter(({ finished }) => !finished), session];

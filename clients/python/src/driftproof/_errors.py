@@ -16,7 +16,7 @@ class NotFoundError(DriftproofError):
 
 
 class BusyError(DriftproofError):
-    """An acquire that does not wait found the shard held."""
+    """An acquire that does not wait found the shard held, or 64 calls of the client already hold or await it."""
 
 
 class LostError(DriftproofError):

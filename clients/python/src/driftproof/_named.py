@@ -9,7 +9,7 @@ from ._errors import BusyError, ClosedError, SessionEndedError
 from ._lease import Lease
 from ._session import Session, SessionSettings
 
-_MOST_SESSIONS = 64  # further waiters for one name join the service's queue as places become free
+_MOST_SESSIONS = 64  # and so the most calls for one name, since a further one would have no place, and be overtaken
 
 
 class Named:
@@ -58,7 +58,10 @@ class Named:
         if free := next((s for s in usable if shard is None or not s.claims(shard)), None):
             return free
         if len(usable) >= _MOST_SESSIONS:
-            return usable[0]
+            raise BusyError(
+                f"{_MOST_SESSIONS} calls of this client already hold or await the shard {shard!r}, which is its limit: "
+                "let them take turns at a lock of your own, or use more clients"
+            )
         session = Session(self._doors, self._settings, spare=bool(usable))
         self.sessions = [*(s for s in self.sessions if not s.finished), session]
         return session

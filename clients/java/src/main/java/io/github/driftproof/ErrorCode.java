@@ -6,7 +6,7 @@ public enum ErrorCode {
   INVALID,
   /** There is no such pool, group or inbox. */
   NOT_FOUND,
-  /** An acquire that does not wait found the shard held. */
+  /** An acquire that does not wait found the shard held, or 64 calls already hold or await it. */
   BUSY,
   /** The service has ended the lease: it was revoked, or its session ended. */
   LOST,

@@ -1,5 +1,6 @@
 package io.github.driftproof.internal.session;
 
+import io.github.driftproof.ErrorCode;
 import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.loop.Scope;
 import java.util.ArrayDeque;
@@ -16,7 +17,7 @@ import java.util.function.Predicate;
  * shard's queue, so a second call for a name uses a spare session.
  */
 public final class Named {
-  /** Further waiters for one name join the service's queue as places become free. */
+  /** This bounds the calls for one name too, since a further one would have no place. */
   private static final int MOST_SESSIONS = 64;
 
   private final Setup setup;
@@ -57,16 +58,13 @@ public final class Named {
     Scope turn = attempt.child();
     var claim = new Claims.Claim(shard, attempt, turn::cancel, granted);
     if (wait) {
+      Predicate<Session> hasPlace = session -> !session.claims.has(shard);
       lineUp(
-          shard,
-          turn,
-          () ->
-              turn.soon(
-                  () -> sessionFor(session -> !session.claims.has(shard)).claims.add(claim, true)));
+          shard, turn, () -> turn.soon(() -> sessionFor(shard, hasPlace).claims.add(claim, true)));
     } else if (lines.containsKey(shard)) {
       throw Claims.heldHere(shard);
     } else {
-      sessionFor(session -> true).claims.add(claim, false);
+      sessionFor(shard, session -> true).claims.add(claim, false);
     }
   }
 
@@ -88,14 +86,21 @@ public final class Named {
         });
   }
 
-  private Session sessionFor(Predicate<Session> fits) {
+  private Session sessionFor(String shard, Predicate<Session> fits) {
     if (closed) {
       throw Errors.closed();
     }
     List<Session> open = sessions.open();
     Optional<Session> found = open.stream().filter(fits).findFirst();
-    if (found.isPresent() || open.size() >= MOST_SESSIONS) {
-      return found.orElse(open.get(0));
+    if (found.isPresent()) {
+      return found.get();
+    } else if (open.size() >= MOST_SESSIONS) {
+      throw Errors.of(
+          ErrorCode.BUSY,
+          "%d calls of this client already hold or await the shard \"%s\", which is its limit: let"
+              + " them take turns at a lock of your own, or use more clients",
+          MOST_SESSIONS,
+          shard);
     }
     Session session = sessions.add(Grant::startRelease);
     if (!open.isEmpty()) {
