@@ -50,7 +50,7 @@ type Appender[T any] interface {
 // up to the last, so that this need not be shown again. A "!" says that the source was seen not to fit the cursor, so that it must be.
 //
 // Calls take turns, and once one has returned ErrSourceChanged, all do. If the connection to the source breaks, return from
-// the handler or call ResumeSource again. Check is not enough then, since it does not compare the last item.
+// the handler, or call Check before you read on.
 type Source[T any] struct {
 	mu      sync.Mutex
 	refusal error
@@ -61,6 +61,8 @@ type Source[T any] struct {
 	due     uint64 // the first number that is not stored
 	// unchecked is set until the item before due has been read again, or may be done without.
 	unchecked bool
+	// missed is set if the latest Check did not get that item, though the source had older ones.
+	missed bool
 	// What the latest cursor says. The first two are empty if it is a count alone.
 	savedHistory, savedItem string
 	mark                    string
@@ -99,7 +101,7 @@ func ResumeSource[T any](to Appender[T], info SourceInfo) (*Source[T], error) {
 	if s.recreated() && (!shown || !info.Copies) {
 		return nil, errRecreated
 	}
-	if err := s.Check(info); err != nil {
+	if err := s.check(info, nil); err != nil {
 		return nil, err
 	}
 	if !s.unchecked && s.savedHistory == "" {
@@ -119,7 +121,7 @@ func (s *Source[T]) placed() (*Source[T], error) {
 func (s *Source[T]) save(ctx context.Context, due uint64, item string, events ...T) error {
 	err := s.to.Send(ctx, s.cursor(due, s.history, item), events...)
 	if err == nil {
-		s.due, s.unchecked, s.savedHistory, s.savedItem, s.mark = due, false, s.history, item, ""
+		s.due, s.unchecked, s.missed, s.savedHistory, s.savedItem, s.mark = due, false, false, s.history, item, ""
 		s.starting = s.starting && item == noItem
 	}
 	return err
@@ -172,12 +174,18 @@ func (s *Source[T]) inTurn(call func() error) error {
 
 // Check compares the cursor with what the source says now. Call it every few seconds while the source is quiet: if that has
 // dropped the last stored item, Check notes so in the cursor, without which the next grant would refuse to go on. Call it
-// also before you send a reader's first item, or its first after a quiet time, since the source may have begun again meanwhile.
-func (s *Source[T]) Check(info SourceInfo) error {
-	return s.inTurn(func() error { return s.check(info) })
+// also before you send a reader's first item, or its first after a quiet time or a reconnect, since the source may have changed meanwhile.
+//
+// Only the last stored item shows whether numbers were used again, so Check may call identify with its number. That must read the item
+// from the source anew, and return the identity that Send would get for it, or nil if it is gone. It must not call the Source.
+func (s *Source[T]) Check(info SourceInfo, identify func(number uint64) (identity []byte, err error)) error {
+	if identify == nil {
+		return invalid(errors.New("checking a source takes a function that reads one of its items"))
+	}
+	return s.inTurn(func() error { return s.check(info, identify) })
 }
 
-func (s *Source[T]) check(info SourceInfo) error {
+func (s *Source[T]) check(info SourceInfo, identify func(uint64) ([]byte, error)) error {
 	first, otherHistory := max(info.First, s.origin), checksum([]byte(info.History)) != s.history
 	switch {
 	case otherHistory && s.savedHistory == "": // the next grant would trust the count, whatever items it then finds
@@ -199,7 +207,13 @@ func (s *Source[T]) check(info SourceInfo) error {
 	case first == s.due:
 		return s.note(agedMark)
 	}
-	return nil
+	s.missed = true
+	identity, err := identify(s.due - 1)
+	if err != nil || identity == nil {
+		return err
+	}
+	s.missed = false
+	return s.compareLast(context.Background(), checksum(identity))
 }
 
 func (s *Source[T]) knowsLast() bool { return s.savedItem != "" && s.savedItem != noItem }
@@ -243,7 +257,7 @@ func (s *Source[T]) send(ctx context.Context, number uint64, item string, events
 		return s.doubt(fmt.Errorf("%w: it gave item %d where %d was due", ErrSourceChanged, number, s.due))
 	case number > s.due:
 		return s.dropped(number)
-	case s.unchecked:
+	case s.unchecked || s.missed:
 		if err := s.doWithoutLast(); err != nil {
 			return err
 		}

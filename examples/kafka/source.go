@@ -47,6 +47,7 @@ type partition struct {
 	// The cursor was checked against this topic, in this leader epoch or a later one.
 	topicID string
 	epoch   int32
+	last    []byte // the identity of the latest record
 	// uncommitted has the records that passAborted has fetched and not yet used.
 	uncommitted []*kgo.Record
 	emptyPolls  atomic.Int32 // since any of a batch last arrived, or none was due
@@ -92,7 +93,7 @@ func (p *partition) resume() error {
 		return err
 	}
 	p.topicID, p.epoch = info.History, max(p.epoch, epoch)
-	p.consume(kafka)
+	p.consume(kafka, p.source.Next())
 	for checks := time.Tick(patience); ; {
 		select {
 		case <-checks:
@@ -159,15 +160,40 @@ func (p *partition) fetchUncommitted() error {
 		return err
 	}
 	defer kafka.Close()
-	for p.consume(kafka); len(p.uncommitted) == 0 && err == nil; {
+	for p.consume(kafka, p.source.Next()); len(p.uncommitted) == 0 && err == nil; {
 		p.uncommitted, err = p.poll(kafka)
 	}
 	return err
 }
 
+func identity(r *kgo.Record) []byte {
+	return fmt.Appendf(nil, "%d %d %s %s", r.LeaderEpoch, r.Timestamp.UnixMilli(), r.Key, r.Value)
+}
+
+// identify reads the last stored record again.
+func (p *partition) identify(offset uint64) ([]byte, error) {
+	kafka, err := new(partition).connect(kgo.ReadUncommitted()) // this fetch is no progress of the reader's
+	if err != nil {
+		return nil, err
+	}
+	defer kafka.Close()
+	kafka.UpdateFetchMaxBytes(1, 1) // one batch
+	p.consume(kafka, offset)
+	ctx, cancel := context.WithTimeout(p.block.Draining(), patience)
+	defer cancel()
+	fetches := kafka.PollRecords(ctx, 1)
+	if records := fetches.Records(); len(records) > 0 && uint64(records[0].Offset) == offset {
+		return identity(records[0]), nil
+	} else if err := fetches.Err(); err != nil && !errors.Is(err, kerr.OffsetOutOfRange) && !errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("reading the record at offset %d again: %w", offset, err)
+	}
+	// It was compacted, or is slow to come. After a loss, resume would begin again. A reader that does not must return nil here.
+	return p.last, nil
+}
+
 func (p *partition) send(r *kgo.Record, items ...driftproof.Item) error {
-	identity := fmt.Appendf(nil, "%d %d %s %s", r.LeaderEpoch, r.Timestamp.UnixMilli(), r.Key, r.Value)
-	if err := p.source.Send(context.Background(), uint64(r.Offset), identity, items...); err != nil {
+	p.last = identity(r)
+	if err := p.source.Send(context.Background(), uint64(r.Offset), p.last, items...); err != nil {
 		return fmt.Errorf("storing the record at offset %d: %w", r.Offset, err)
 	}
 	return nil
@@ -183,8 +209,8 @@ func (p *partition) connect(level kgo.IsolationLevel, hooks ...kgo.Hook) (*kgo.C
 		kgo.ConsumeResetOffset(kgo.NoResetOffset())) // fail if Kafka no longer has the offset
 }
 
-func (p *partition) consume(kafka *kgo.Client) {
-	kafka.AddConsumePartitions(map[string]map[int32]kgo.Offset{topic: {int32(p.block.Index()): kgo.NewOffset().At(int64(p.source.Next()))}})
+func (p *partition) consume(kafka *kgo.Client, from uint64) {
+	kafka.AddConsumePartitions(map[string]map[int32]kgo.Offset{topic: {int32(p.block.Index()): kgo.NewOffset().At(int64(from))}})
 }
 
 // poll returns the next records. If none come for a while, it checks that Kafka answers, and still has the same partition.
@@ -199,7 +225,7 @@ func (p *partition) poll(kafka *kgo.Client) ([]*kgo.Record, error) {
 	for _, fetch := range fetches {
 		for _, t := range fetch.Topics {
 			if id := string(t.TopicID[:]); t.TopicID != [16]byte{} && id != p.topicID {
-				return nil, p.source.Check(driftproof.SourceInfo{History: id})
+				return nil, p.source.Check(driftproof.SourceInfo{History: id}, p.identify)
 			}
 		}
 	}
@@ -214,7 +240,7 @@ func (p *partition) checkQuiet(kafka *kgo.Client) error {
 	info, _, err := p.describe(kafka)
 	if err != nil {
 		return err
-	} else if err := p.source.Check(info); err != nil {
+	} else if err := p.source.Check(info, p.identify); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(p.block.Draining(), patience)

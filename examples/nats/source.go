@@ -77,7 +77,8 @@ func copyPartition(b *driftproof.Block) error {
 	if err != nil {
 		return err
 	}
-	checkQuiet := func(ctx context.Context) error { return check(ctx, source, stream, math.MaxUint64) }
+	var last []byte // the identity of the latest message
+	checkQuiet := func(ctx context.Context) error { return check(ctx, source, stream, math.MaxUint64, last) }
 	for delivery := uint64(1); b.Draining().Err() == nil; delivery++ {
 		msg, err := next(b.Draining(), consumer, messages.receive, delivery, checkQuiet)
 		if err != nil {
@@ -92,7 +93,7 @@ func copyPartition(b *driftproof.Block) error {
 		}
 		// The consumer names its stream, which may have begun again since the cursor was checked. Later, the count of deliveries shows that.
 		if delivery == 1 {
-			if err := check(b.Draining(), source, stream, meta.Sequence.Stream); err != nil {
+			if err := check(b.Draining(), source, stream, meta.Sequence.Stream, last); err != nil {
 				return err
 			}
 		}
@@ -100,16 +101,20 @@ func copyPartition(b *driftproof.Block) error {
 		if msg.Header.Get(jetstream.MarkerReasonHeader) == "" || len(msg.Data) > 0 { // NATS may add a marker when a subject's last message goes
 			items = append(items, itemOf(b, msg.Subject[strings.LastIndexByte(msg.Subject, '.')+1:], msg.Data))
 		}
-		identity := append(binary.AppendVarint(nil, meta.Timestamp.UnixNano()), msg.Data...)
-		if err := source.Send(context.Background(), meta.Sequence.Stream, identity, items...); err != nil {
+		last = identity(meta.Timestamp, msg.Data)
+		if err := source.Send(context.Background(), meta.Sequence.Stream, last, items...); err != nil {
 			return fmt.Errorf("storing message %d: %w", meta.Sequence.Stream, err)
 		}
 	}
 	return nil
 }
 
+func identity(written time.Time, data []byte) []byte {
+	return append(binary.AppendVarint(nil, written.UnixNano()), data...)
+}
+
 // check compares the cursor with the stream. The messages from the number received on are on their way, so the stream need not have them.
-func check(ctx context.Context, source *driftproof.Source[driftproof.Item], stream jetstream.Stream, received uint64) error {
+func check(ctx context.Context, source *driftproof.Source[driftproof.Item], stream jetstream.Stream, received uint64, last []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	info, err := stream.Info(ctx)
@@ -121,7 +126,16 @@ func check(ctx context.Context, source *driftproof.Source[driftproof.Item], stre
 		return err
 	}
 	now.First = min(now.First, received)
-	return source.Check(now)
+	return source.Check(now, func(number uint64) ([]byte, error) {
+		msg, err := stream.GetMsg(ctx, number)
+		if errors.Is(err, jetstream.ErrMsgNotFound) {
+			// It was deleted, since the consumer would not have outlasted a loss. A reader that reconnects must return nil here.
+			return last, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("reading message %d again: %w", number, err)
+		}
+		return identity(msg.Time, msg.Data), nil
+	})
 }
 
 // describe refuses the answer of a replica that knows no leader. It may be behind, which would look like lost messages.

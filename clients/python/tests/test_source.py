@@ -29,14 +29,26 @@ class Letters:
                 never_reuses=step.get("never_reuses", False),
             )
 
+        async def check(items: str) -> None:
+            async def identify(number: int) -> str | None:
+                return items[number - 1].strip(".") or None
+
+            await source.check(info(items), identify)
+
+        async def read_on(items: str) -> None:
+            for number in range(source.next, len(items) + 1):
+                if (item := items[number - 1].encode()) != b".":
+                    await source.send(number, item, item)
+
         source = await driftproof.resume_source(self, info(step.get("at_first", step["items"])))
         if "at_first" in step:
-            await source.check(info(step["items"]))
-        for number in range(source.next, len(step["items"]) + 1):
-            if (item := step["items"][number - 1].encode()) != b".":
-                await source.send(number, item, item)
+            await check(step["items"])
+        await read_on(step["items"])
         if "then" in step:
-            await source.check(info(step["then"]))
+            await check(step["then"])
+        if "reconnect" in step:
+            await check(step["reconnect"])
+            await read_on(step["reconnect"])
 
 
 async def blocks_and_leases_fit(block: driftproof.Block, lease: driftproof.Lease, info: driftproof.SourceInfo) -> None:
@@ -65,8 +77,12 @@ class Sources(unittest.IsolatedAsyncioTestCase):
         letters = Letters()
         source = await driftproof.resume_source(letters, driftproof.SourceInfo(history="", first=0, end=1))
         await source.send(0, "a", b"a")
-        await asyncio.gather(source.send(1, "b", b"b"), source.check(driftproof.SourceInfo(history="", first=1, end=2)))
+
+        async def check(first: int, end: int) -> None:
+            await source.check(driftproof.SourceInfo(history="", first=first, end=end), lambda _: asyncio.sleep(0, "b"))
+
+        await asyncio.gather(source.send(1, "b", b"b"), check(1, 2))
         self.assertEqual(letters.cursor.split()[0], b"2")
-        for call in source.check(driftproof.SourceInfo(history="", first=0, end=0)), source.send(2, "z", b"z"):
+        for call in check(0, 0), source.send(2, "z", b"z"):
             with self.assertRaises(driftproof.SourceChangedError):
                 await call

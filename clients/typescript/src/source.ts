@@ -75,7 +75,7 @@ export async function resumeSource<T>(to: Appender<T>, info: SourceInfo): Promis
 
 /**
  * Keeps a source's cursor. Calls take turns, and once one has rejected with `source_changed`, all do. If the connection
- * to the source breaks, return from the handler or call `resumeSource` again.
+ * to the source breaks, return from the handler, or call `check` before you read on.
  */
 export class Source<T> {
   readonly #to: Appender<T>;
@@ -86,6 +86,8 @@ export class Source<T> {
   #due: number;
   /** Is set until the item before `#due` has been read again, or may be done without. */
   #unchecked = false;
+  /** Is set if the latest check did not get that item, though the source had older ones. */
+  #missed = false;
   /** What the latest cursor says. All are empty if it is a count alone. */
   #saved = { history: "", item: "", mark: "" };
   /** With no cursor, these are the numbers at which it may start, until it has stored an item. */
@@ -117,7 +119,7 @@ export class Source<T> {
       this.#saved = { history, item, mark };
       const shown = this.#unchecked && info.first < this.#due && this.#due <= info.end;
       if (this.#recreated && !(shown && info.copies)) throw this.#changed(RECREATED);
-      await this.check(info);
+      await this.#check(info);
     } else {
       this.#starts = { earliest: this.#due, latest: info.end };
     }
@@ -132,12 +134,28 @@ export class Source<T> {
   /**
    * Compares the cursor with what the source says now. Call it every few seconds while the source is quiet: if that
    * has dropped the last stored item, this notes so in the cursor, without which the next grant would refuse to go on.
-   * Call it also before you send a reader's first item, or its first after a quiet time, since the source may have
-   * begun again meanwhile.
+   * Call it also before you send a reader's first item, or its first after a quiet time or a reconnect, since the
+   * source may have changed meanwhile.
+   *
+   * It may call `identify` with the number of the last stored item. That must read the item from the source anew, and
+   * give the identity that `send` would get for it, or undefined if it is gone. It must not call this object.
    */
-  async check(info: SourceInfo): Promise<void> {
+  async check(
+    info: SourceInfo,
+    identify: (number: number) => Data | undefined | Promise<Data | undefined>,
+  ): Promise<void> {
     checkNumbers(info);
-    await this.#inTurn(() => this.#check(info));
+    if (typeof identify !== "function") throw invalid("checking a source takes a function that reads one of its items");
+    await this.#inTurn(async () => {
+      await this.#check(info);
+      if (!this.#knowsLast || this.#unchecked || info.first >= this.#due) return;
+      this.#missed = true;
+      const identity = await identify(this.#due - 1);
+      if (identity === undefined || identity === null) return;
+      const item = checksum(identity);
+      this.#missed = false;
+      await this.#compareLast(item);
+    });
   }
 
   #inTurn(call: () => Promise<void>): Promise<void> {
@@ -180,7 +198,7 @@ export class Source<T> {
     if (number < this.#due && !this.#mayStartAt(number))
       throw await this.#doubt(`it gave item ${number} where ${this.#due} was due`);
     if (number > this.#due) throw this.#dropped(number);
-    if (this.#unchecked) this.#doWithoutLast();
+    if (this.#unchecked || this.#missed) this.#doWithoutLast();
     await this.#save(number + 1, item, events);
   }
 
@@ -250,7 +268,7 @@ export class Source<T> {
     await this.#to.send(events, { cursor: this.#cursor(due, this.#history, item) });
     if (item !== NO_ITEM) this.#starts = undefined;
     this.#due = due;
-    this.#unchecked = false;
+    this.#unchecked = this.#missed = false;
     this.#saved = { history: this.#history, item, mark: "" };
   }
 

@@ -3,7 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { type Block, type Data, type Lease, resumeSource, type SourceInfo } from "../src/index.js";
 
-type Step = Partial<Record<"history" | "at_first" | "then" | "seek" | "refusal" | "cursor", string>> &
+type Step = Partial<Record<"history" | "at_first" | "then" | "reconnect" | "seek" | "refusal" | "cursor", string>> &
   Partial<Record<"copies" | "never_reuses", boolean>> & { items: string; stored: string };
 
 const path = new URL("../../../conformance/testdata/sources.json", import.meta.url);
@@ -28,12 +28,20 @@ class Letters {
       neverReuses: step.never_reuses,
     });
     const source = await resumeSource<string>(this, info(step.at_first ?? step.items));
-    if (step.at_first) await source.check(info(step.items));
-    for (let number = source.next; number <= step.items.length; number++) {
-      const item = step.items.charAt(number - 1);
-      if (item !== ".") await source.send(number, item, item);
+    const check = (items: string) => source.check(info(items), (n) => items.charAt(n - 1).match(/[^.]/)?.[0]);
+    const readOn = async (items: string) => {
+      for (let number = source.next; number <= items.length; number++) {
+        const item = items.charAt(number - 1);
+        if (item !== ".") await source.send(number, item, item);
+      }
+    };
+    if (step.at_first) await check(step.items);
+    await readOn(step.items);
+    if (step.then !== undefined) await check(step.then);
+    if (step.reconnect !== undefined) {
+      await check(step.reconnect);
+      await readOn(step.reconnect);
     }
-    if (step.then !== undefined) await source.check(info(step.then));
   }
 }
 
@@ -59,8 +67,9 @@ test("calls take turns, and a refusal lasts", async () => {
   const letters = new Letters();
   const source = await resumeSource<string>(letters, { history: "", first: 0, end: 1 });
   await source.send(0, "a", "a");
-  await Promise.all([source.send(1, "b", "b"), source.check({ history: "", first: 1, end: 2 })]);
+  const check = (first: number, end: number) => source.check({ history: "", first, end }, () => "b");
+  await Promise.all([source.send(1, "b", "b"), check(1, 2)]);
   assert.match(letters.cursor.toString(), /^2 /);
-  await assert.rejects(source.check({ history: "", first: 0, end: 0 }), /has lost items/);
+  await assert.rejects(check(0, 0), /has lost items/);
   await assert.rejects(source.send(2, "z", "z"), /has lost items/);
 });

@@ -28,6 +28,7 @@ type letters struct {
 
 	neverReuses bool
 	atFirst     string // unless it is empty, what the source has until its reader is open
+	reconnect   string // unless it is empty, what the source has when the reader at last checks it and reads on
 }
 
 func (l *letters) Cursor() []byte { return l.cursor }
@@ -47,27 +48,48 @@ func (l *letters) read(history, items string, origin uint64, later ...string) er
 		return driftproof.SourceInfo{History: history, Origin: origin, First: first, End: end, Copies: l.copies, NeverReuses: l.neverReuses}
 	}
 	source, err := driftproof.ResumeSource(l, info(cmp.Or(l.atFirst, items)))
-	if err == nil && l.atFirst != "" {
-		err = source.Check(info(items))
-	}
 	if err != nil {
 		return err
 	}
-	for n := source.Next(); n < info(items).End && err == nil; n++ {
-		if item := items[n-origin]; item != '.' {
-			err = source.Send(context.Background(), n, []byte{item}, item)
+	check := func(items string) error {
+		return source.Check(info(items), func(n uint64) ([]byte, error) {
+			if item := items[n-origin]; item != '.' {
+				return []byte{item}, nil
+			}
+			return nil, nil
+		})
+	}
+	readOn := func(items string) (err error) {
+		for n := source.Next(); n < info(items).End && err == nil; n++ {
+			if item := items[n-origin]; item != '.' {
+				err = source.Send(context.Background(), n, []byte{item}, item)
+			}
+		}
+		return err
+	}
+	if l.atFirst != "" {
+		if err := check(items); err != nil {
+			return err
 		}
 	}
+	err = readOn(items)
 	for _, items := range later {
-		err = errors.Join(err, source.Check(info(items)))
+		err = errors.Join(err, check(items))
+	}
+	if err == nil && l.reconnect != "" {
+		if err = check(l.reconnect); err == nil {
+			err = readOn(l.reconnect)
+		}
 	}
 	return err
 }
 
+func noItem(uint64) ([]byte, error) { return nil, nil }
+
 // The other clients follow the same stories.
 func TestSourceStories(t *testing.T) {
 	var stories map[string][]struct {
-		History, Items, Then, Seek, Refusal, Stored, Cursor string
+		History, Items, Then, Reconnect, Seek, Refusal, Stored, Cursor string
 
 		Copies      bool
 		NeverReuses bool   `json:"never_reuses"`
@@ -77,7 +99,7 @@ func TestSourceStories(t *testing.T) {
 	for name, steps := range stories {
 		var l letters
 		for _, step := range steps {
-			if l.copies, l.neverReuses, l.atFirst = step.Copies, step.NeverReuses, step.AtFirst; step.Seek != "" {
+			if l.copies, l.neverReuses, l.atFirst, l.reconnect = step.Copies, step.NeverReuses, step.AtFirst, step.Reconnect; step.Seek != "" {
 				l.cursor = []byte(step.Seek)
 			}
 			err := l.read(step.History, step.Items, 1, strings.Fields(step.Then)...)
@@ -130,11 +152,19 @@ func TestASourceThatWasRefusedTakesNothingMore(t *testing.T) {
 	var l letters
 	source := must(driftproof.ResumeSource(&l, driftproof.SourceInfo{}))(t)
 	check(t, source.Send(t.Context(), 0, nil, 'a'))
-	wantError(t, source.Check(driftproof.SourceInfo{}), driftproof.ErrSourceChanged)
+	wantError(t, source.Check(driftproof.SourceInfo{}, noItem), driftproof.ErrSourceChanged)
 	wantError(t, source.Send(t.Context(), 1, nil, 'z'), driftproof.ErrSourceChanged)
 }
 
-// This is what the manual tells a handler to do after a reconnect.
+func TestACheckThatCouldNotCompareLetsNothingFollow(t *testing.T) {
+	var l letters
+	source := must(driftproof.ResumeSource(&l, driftproof.SourceInfo{}))(t)
+	check(t, source.Send(t.Context(), 0, []byte("a"), 'a'))
+	wantError(t, source.Check(driftproof.SourceInfo{End: 2}, nil), driftproof.ErrInvalid)
+	wantError(t, source.Check(driftproof.SourceInfo{End: 2}, func(uint64) ([]byte, error) { return nil, os.ErrClosed }), os.ErrClosed)
+	wantError(t, source.Send(t.Context(), 1, nil, 'z'), driftproof.ErrSourceChanged)
+}
+
 func TestResumingAgainComparesTheLastItem(t *testing.T) {
 	ctx, cluster := start(t, oneServer)
 	lease := must(cluster.Client(longLease).Acquire(ctx, "dock"))(t)
@@ -203,7 +233,7 @@ func TestACountAloneIsNotTrustedInASourceThatWasSeenToChange(t *testing.T) {
 	l := letters{cursor: []byte("3"), copies: true}
 	source, err := driftproof.ResumeSource(&l, driftproof.SourceInfo{End: 3})
 	check(t, err)
-	for _, err := range []error{source.Check(driftproof.SourceInfo{History: "new", End: 5}), l.read("new", "vwxyz", 0)} {
+	for _, err := range []error{source.Check(driftproof.SourceInfo{History: "new", End: 5}, noItem), l.read("new", "vwxyz", 0)} {
 		if !errors.Is(err, driftproof.ErrSourceChanged) || l.stored != "" {
 			t.Fatalf("it stored %q, and gave %v", l.stored, err)
 		}

@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Generic, Protocol, TypeVar
 
@@ -70,13 +71,14 @@ async def resume_source(to: _Appender[T_contra], info: SourceInfo) -> "Source[T_
 class Source(Generic[T_contra]):
     """Keeps a source's cursor. Calls take turns, and once one has raised SourceChangedError, all do.
 
-    If the connection to the source breaks, return from the handler or call `resume_source` again.
+    If the connection to the source breaks, return from the handler, or call `check` before you read on.
     """
 
     def __init__(self, to: _Appender[T_contra], info: SourceInfo) -> None:
         self._to, self._origin, self._never_reuses = to, info.origin, info.never_reuses
         self._history, self._due = checksum(info.history), max(info.first, info.origin)
         self._unchecked = False  # until the item before `_due` has been read again, or may be done without
+        self._missed = False  # the latest check did not get that item, though the source had older ones
         self._saved_history = self._saved_item = self._mark = ""  # what the latest cursor says
         self._starts = range(0)  # with no cursor, the numbers at which it may start, until it has stored an item
         self._turn = asyncio.Lock()
@@ -92,7 +94,7 @@ class Source(Generic[T_contra]):
             self._due, self._unchecked = info.origin + int(count), int(count) > 0
             if self._recreated and not (self._unchecked and info.first < self._due <= info.end and info.copies):
                 raise self._changed(_RECREATED)
-            await self.check(info)
+            await self._check(info)
         else:
             self._starts = range(self._due, info.end + 1)
         if not self._unchecked and not self._saved_history:
@@ -103,20 +105,28 @@ class Source(Generic[T_contra]):
         """The number of the item to read next. At first that is the last one stored, if the source still has it."""
         return self._due - self._unchecked
 
-    async def check(self, info: SourceInfo) -> None:
+    async def check(self, info: SourceInfo, identify: Callable[[int], Awaitable[str | bytes | None]]) -> None:
         """Compare the cursor with what the source says now.
 
         Call it every few seconds while the source is quiet: if that has dropped the last stored item, this notes so in
         the cursor, without which the next grant would refuse to go on. Call it also before you send a reader's first
-        item, or its first after a quiet time, since the source may have begun again meanwhile.
+        item, or its first after a quiet time or a reconnect, since the source may have changed meanwhile.
+
+        It may await `identify` with the number of the last stored item. That must read the item from the source anew,
+        and return the identity that `send` would get for it, or None if it is gone. It must not call this object.
         """
         async with self._turn:
             if self._refusal:
                 raise self._changed(self._refusal)
-            await self._check(info, max(info.first, self._origin))
+            await self._check(info)
+            if self._knows_last and not self._unchecked and info.first < self._due:
+                self._missed = True
+                if (identity := await identify(self._due - 1)) is not None:
+                    self._missed = False
+                    await self._compare_last(checksum(identity))
 
-    async def _check(self, info: SourceInfo, first: int) -> None:
-        due, outdated = self._due, "or an outdated server has answered"
+    async def _check(self, info: SourceInfo) -> None:
+        due, first, outdated = self._due, max(info.first, self._origin), "or an outdated server has answered"
         if checksum(info.history) != self._history:
             # With a count alone, the next grant would trust it, whatever items it then finds.
             raise self._changed(_RECREATED) if self._saved_history else await self._doubt(_RECREATED)
@@ -154,7 +164,7 @@ class Source(Generic[T_contra]):
             raise await self._doubt(f"it gave item {number} where {self._due} was due")
         if number > self._due:
             raise self._dropped(number)
-        if self._unchecked:
+        if self._unchecked or self._missed:
             self._do_without_last()
         await self._save(number + 1, item, *events)
 
@@ -212,7 +222,7 @@ class Source(Generic[T_contra]):
 
     async def _save(self, due: int, item: str, *events: T_contra) -> None:
         await self._to.send(*events, cursor=self._cursor(due, self._history, item))
-        self._due, self._unchecked = due, False
+        self._due, self._unchecked, self._missed = due, False, False
         self._saved_history, self._saved_item, self._mark = self._history, item, ""
         if item != _NO_ITEM:
             self._starts = range(0)

@@ -19,9 +19,10 @@ func main() {
 	for n := source.Next(); n < 4; n++ {
 		need(source.Send(bg, n, []byte{byte(n)}, random(10)), "a send")
 	}
-	need(source.Check(info(4, 4)), "a check")
+	identify := func(n uint64) ([]byte, error) { return []byte{byte(n)}, nil }
+	need(source.Check(info(4, 4), identify), "a check")
 	if !control {
-		_ = source.Check(info(1, 2)) // this grant may fail
+		_ = source.Check(info(1, 2), identify) // this grant may fail
 	}
 	need(lease.Release(bg), "the release")
 	_, err := driftproof.ResumeSource(must(client.Acquire(bg, "s")), info(4, 5))

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.github.driftproof.internal.core.Errors;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,12 +16,23 @@ import java.util.regex.Pattern;
  *
  * <p>Read from {@link #next} on, and give each item to {@link #send}. A method fails with {@link
  * ErrorCode#SOURCE_CHANGED} rather than skip any item, and all later calls then do. Calls take
- * turns. If the connection to the source breaks, return from the handler or resume the source
- * again.
+ * turns. If the connection to the source breaks, return from the handler, or call {@link #check}
+ * before you read on.
  *
  * @param <T> a {@link Message} for a lease, or an {@link Item} for a block
  */
 public final class Source<T> {
+  /**
+   * Reads one item from the source anew. It must not call the {@code Source}.
+   *
+   * @param <E> what else it may throw
+   */
+  @FunctionalInterface
+  public interface Identifier<E extends Exception> {
+    /** Returns the identity that {@link Source#send} would get, or null if the item is gone. */
+    byte[] identify(long number) throws E, InterruptedException;
+  }
+
   interface Sink<T> {
     void send(List<T> events, Cursor cursor) throws InterruptedException;
   }
@@ -44,6 +56,9 @@ public final class Source<T> {
    * without.
    */
   private boolean unchecked;
+
+  /** This is set if the latest check did not get that item, though the source had older ones. */
+  private boolean missed;
 
   // These three are what the latest cursor says.
   private String savedHistory = "";
@@ -87,7 +102,7 @@ public final class Source<T> {
       if (source.isRecreated() && !(hasLast && info.copies())) {
         throw source.changed(RECREATED);
       }
-      source.check(info);
+      source.compare(info);
     } else {
       source.earliestStart = source.due;
       source.latestStart = info.end();
@@ -131,13 +146,27 @@ public final class Source<T> {
    * Compares the cursor with what the source says now. Call it every few seconds while the source
    * is quiet: if that has dropped the last stored item, this notes so in the cursor, without which
    * the next grant would refuse to go on. Call it also before you send a reader's first item, or
-   * its first after a quiet time, since the source may have begun again meanwhile.
+   * its first after a quiet time or a reconnect, since the source may have changed meanwhile. Only
+   * the last stored item shows whether numbers were used again, so it may ask for that.
    */
-  public void check(SourceInfo info) throws InterruptedException {
-    inTurn(() -> compare(info));
+  public <E extends Exception> void check(SourceInfo info, Identifier<E> items)
+      throws E, InterruptedException {
+    Objects.requireNonNull(items, "items");
+    this.<E>inTurn(
+        () -> {
+          compare(info);
+          if (knowsLast() && !unchecked && info.first() < due) {
+            missed = true;
+            byte[] identity = items.identify(due - 1);
+            if (identity != null) {
+              missed = false;
+              compareLast(checksum(identity));
+            }
+          }
+        });
   }
 
-  private void inTurn(Holding.Task<RuntimeException> call) throws InterruptedException {
+  private <E extends Exception> void inTurn(Holding.Task<E> call) throws E, InterruptedException {
     turn.lockInterruptibly();
     try {
       if (refusal != null) {
@@ -209,7 +238,7 @@ public final class Source<T> {
       throw doubt("it gave item %d where %d was due", number, due);
     } else if (number > due) {
       throw dropped(number);
-    } else if (unchecked) {
+    } else if (unchecked || missed) {
       doWithoutLast();
     }
     save(number + 1, item, events);
@@ -272,6 +301,7 @@ public final class Source<T> {
     }
     due = next;
     unchecked = false;
+    missed = false;
     savedHistory = history;
     savedItem = item;
     mark = "";

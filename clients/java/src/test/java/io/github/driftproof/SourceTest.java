@@ -47,16 +47,34 @@ class SourceTest {
     String atFirst = step.has("at_first") ? text(step, "at_first") : items;
     Source<String> source = Source.resume(this::store, cursor, info(step, atFirst));
     if (step.has("at_first")) {
-      source.check(info(step, items));
+      check(source, step, items);
     }
+    readOn(source, items);
+    if (step.has("then")) {
+      check(source, step, text(step, "then"));
+    }
+    if (step.has("reconnect")) {
+      check(source, step, text(step, "reconnect"));
+      readOn(source, text(step, "reconnect"));
+    }
+  }
+
+  private static void check(Source<String> source, JsonObject step, String items)
+      throws InterruptedException {
+    source.check(
+        info(step, items),
+        number -> {
+          char item = items.charAt((int) number - 1);
+          return item == '.' ? null : new byte[] {(byte) item};
+        });
+  }
+
+  private static void readOn(Source<String> source, String items) throws InterruptedException {
     for (int number = (int) source.next(); number <= items.length(); number++) {
       String item = items.substring(number - 1, number);
       if (!item.equals(".")) {
         source.send(number, item.getBytes(UTF_8), List.of(item));
       }
-    }
-    if (step.has("then")) {
-      source.check(info(step, text(step, "then")));
     }
   }
 
