@@ -14,20 +14,23 @@ import (
 	"github.com/driftproof/driftproof"
 )
 
-// Batch is what an upstream queue delivers for one shard.
-type Batch struct {
-	Position []byte
-	Scans    [][]byte
+// Queue is an upstream source, which can replay each shard.
+type Queue interface {
+	// Describe gives the identity of a shard's source, and the range of numbers that it has.
+	Describe(shard string) driftproof.SourceInfo
+	// From yields its items in order, from a number on, and waits for more until ctx ends or its connection breaks.
+	From(ctx context.Context, shard string, number uint64) iter.Seq[Scan]
 }
 
-// Source replays each shard in order, from just after a position, until the context ends.
-type Source interface {
-	After(ctx context.Context, shard string, position []byte) iter.Seq[Batch]
+type Scan struct {
+	Number         uint64
+	TimeAndContent []byte // tells it from any other item that could get its number
+	Data           []byte
 }
 
 // These stand for what the application has.
 var (
-	source Source
+	queue  Queue
 	client *driftproof.Client
 	lease  *driftproof.Lease
 )
@@ -58,12 +61,16 @@ func ExampleClient_Work() {
 	defer stop()
 
 	err := client.Work(ctx, "scans", func(l *driftproof.Lease) error { // once for each grant; returning releases
-		for batch := range source.After(l.Draining(), l.Shard(), l.Cursor()) { // ends on recall, shutdown or loss
-			if err := l.Send(context.Background(), batch.Position, batch.Scans...); err != nil { // waits out a suspension
+		source, err := driftproof.ResumeSource(l, queue.Describe(l.Shard())) // fails rather than skip an item
+		if err != nil {
+			return err
+		}
+		for scan := range queue.From(l.Draining(), l.Shard(), source.Next()) {
+			if err := source.Send(context.Background(), scan.Number, scan.TimeAndContent, scan.Data); err != nil {
 				return err
 			}
 		}
-		_, err := l.Flush(context.Background())
+		_, err = l.Flush(context.Background())
 		return err
 	})
 	if err != nil {

@@ -312,3 +312,8 @@ that the new list have nothing more. See [unsteady tests](unsteady-tests.md). A 
 `ARevokedNodeGetsNoKey` failed for Python in 3 to 10% of runs on crowded cores. **The fault is the product's:** gRPC dials again by itself if a connection breaks just as a call begins, and offers no way to check that connection's certificate.
 It is in the known issues. A race may not block CI, so the test now lets Python make each of its two connections once unchecked, and says so if it does. It waits for six tries and not two, so a client that checks nothing still fails. **That is weaker.**
 A second reader agreed: a client that always sent one or two unchecked requests at a break would pass. The other three clients are tested as before. We first let the address pass after the break and not before it, but then 7 of 72 runs failed.
+
+## A file's last line, and a source's check
+
+`TestAWriterThatIsKilledLeavesNoHalfLine` demanded that a file's last line be stored without a line feed. It now gives `--complete`, and a new test demands the refusal without that.
+The tests of sources give `Check` its new argument, and demand all that they did.
