@@ -9,7 +9,6 @@ import (
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 type memberCmd struct {
@@ -153,11 +152,7 @@ func (c memberReplaceCmd) Run(a *app) error {
 	if onlyShrinks(status, c.Old, c.New.id) {
 		return fmt.Errorf("server %d votes already, so this would only remove a server: name a new one, or run `driftproof member remove %d`", c.New.id, c.Old)
 	}
-	var replaces uint64
-	if status.ClusterVersion >= version.V5 {
-		replaces = c.Old
-	}
-	if err := (memberAddCmd{c.anyZoneFlag, c.New}).add(a, replaces); err != nil {
+	if err := (memberAddCmd{c.anyZoneFlag, c.New}).add(a, c.Old); err != nil {
 		return err
 	}
 	if err := a.withClient(func(client *driftproof.Client) error {

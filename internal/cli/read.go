@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/driftproof/driftproof"
-	"github.com/driftproof/driftproof/internal/epoch"
 )
 
 type readCmd struct {
@@ -48,9 +47,6 @@ func (c readCmd) Run(a *app) error {
 	}
 	if c.Last != nil {
 		options.Last, options.FromNow = int(*c.Last), *c.Last == 0
-	}
-	if options.Mark == "any" { // so that the advice below works at a server of 0.5.0 too
-		options.Mark = epoch.FirstMark
 	}
 	if c.Since != "" {
 		var err error

@@ -14,14 +14,3 @@ func TestAnOldGatewayThatOnlyFollowersKnowStopsAnUpgrade(t *testing.T) {
 		}
 	}
 }
-
-func TestAVouchForAServerIsRefusedOnlyBesideANewerServer(t *testing.T) {
-	for other, refused := range map[driftproof.NodeProgram]bool{
-		{Node: "server 1", NewestVersion: 6}: true, {Node: "server 1", NewestVersion: 5}: false, {Node: "gateway a:1", NewestVersion: 6}: false,
-	} {
-		s := driftproof.Status{Programs: []driftproof.NodeProgram{other, {Node: "server 2", NewestVersion: 5}}}
-		if err := checkSameRelease(s, 2); (err != nil) != refused {
-			t.Errorf("beside %+v, the vouch gave %v", other, err)
-		}
-	}
-}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/driftproof/driftproof"
@@ -69,10 +68,6 @@ func (c memberVouchCmd) Run(a *app) error {
 		return fmt.Errorf("nothing was done.\n\n%s\n\nTo vouch for server %d, add --accept-risk", vouchRisk, c.ID)
 	}
 	vouch := func(admin driftproof.Admin, ctx context.Context, id uint64) error {
-		status, _ := admin.Status(ctx) // the vouch reports whatever keeps this from being answered
-		if err := checkSameRelease(status, id); err != nil {
-			return err
-		}
 		return admin.VouchWith(ctx, id, options)
 	}
 	if err := c.act(a, (*driftproof.Client).Admin, vouch, "now trusts its disk"); err != nil {
@@ -82,17 +77,6 @@ func (c memberVouchCmd) Run(a *app) error {
 	if c.LongestLease == nil {
 		notef("without --longest-lease, a recovery opens no session for about an hour if any server is down or has rebooted. " +
 			"Once there is a leader, shorten that with `driftproof reopen --longest-lease DURATION`")
-	}
-	return nil
-}
-
-// checkSameRelease refuses for a server of an earlier release, which would accept a vouch, and then exit if a newer one led the recovery.
-func checkSameRelease(s driftproof.Status, id uint64) error {
-	own := slices.IndexFunc(s.Programs, func(p driftproof.NodeProgram) bool { return p.Node == fmt.Sprint("server ", id) })
-	for _, p := range s.Programs {
-		if own >= 0 && strings.HasPrefix(p.Node, "server ") && p.NewestVersion > s.Programs[own].NewestVersion {
-			return fmt.Errorf("server %d runs an earlier release than %s, and a recovery ends the upgrade: start every server on the newer release, and vouch again", id, p.Node)
-		}
 	}
 	return nil
 }

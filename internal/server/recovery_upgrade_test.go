@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"github.com/driftproof/driftproof"
@@ -52,21 +51,4 @@ func TestATrimTakesItsMarkBeforeTheUpgradeIsFinished(t *testing.T) {
 			t.Errorf("a trim with the mark %q gave %v", try.mark, err)
 		}
 	}
-}
-
-// The server that is vouched for finds no fault with the others' releases, as one of 0.5.0 would not.
-func TestNewerServersKeepAnEarlierOneFromTakingAVouch(t *testing.T) {
-	t.Parallel()
-	c := openOldCluster(t, 0)
-	c.programs = map[int]version.Program{1: {Release: "0.5.0", Oldest: version.V5, Newest: version.V5}}
-	c.disks[1], c.disks[2], c.witnesses = c.newDisk(), c.newDisk(), []*disk.Mem{c.newDisk(), c.newDisk(), c.newDisk()}
-	c.check(c.startAll())
-	c.client = c.door(0, c.Admin)
-	c.until("the vouch is refused for the release", func() bool {
-		err := c.client.Admin().VouchWith(c.ctx, 2, noWait)
-		if err == nil {
-			t.Fatal("the vouch was taken")
-		}
-		return errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), "server 2 runs an earlier release")
-	})
 }

@@ -3,7 +3,6 @@ package server_test
 import (
 	"archive/zip"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -51,7 +50,6 @@ type oldCluster struct {
 	bucket           *disk.Mem
 	servers          []server.Running
 	program          version.Program
-	programs         map[int]version.Program // by disk, in place of that
 }
 
 type oldStream struct {
@@ -157,7 +155,7 @@ func (c *oldCluster) startAll() (failure error) {
 	for i, mem := range c.disks {
 		var s server.Running
 		var err error
-		node.Program = cmp.Or(c.programs[i], c.program)
+		node.Program = c.program
 		node.Logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", i+1)
 		if j := i - len(c.Doors); j < 0 {
 			s, err = server.Start(server.Config{Node: node, ID: uint64(i + 1), FS: mem, Witness: c.witnesses[i], Storage: options})

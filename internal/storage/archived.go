@@ -13,7 +13,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage/catalog"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/varint"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 func newPlaces(cfg *Config) (*archiver.Places, error) {
@@ -99,9 +98,6 @@ func (a archivedSet) AskToFind(ctx context.Context, peer *pb.Member, info run.In
 }
 
 func (a archivedSet) AskIfLost(ctx context.Context, peer *pb.Member, info run.Info) error {
-	if a.s.cfg.Net.Versions().Current() < version.V6 {
-		return wire.ErrVersion
-	}
 	return a.askAbout(ctx, peer, typeCheckLost, info)
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -81,7 +80,7 @@ func (n *Node) updateRemotes() {
 		n.core.SetDistance(id, n.config.Net.Distance(id))
 		n.noteArrival(id, r)
 		r.redialStalledBulk()
-		if n.config.Net.Versions().Current() >= version.V6 && r.control.ping() && !slices.Contains(n.unsent, r.control) {
+		if r.control.ping() && !slices.Contains(n.unsent, r.control) {
 			n.unsent = append(n.unsent, r.control)
 		}
 		member := find(members, id) != nil

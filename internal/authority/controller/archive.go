@@ -19,7 +19,6 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/archiver"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // The leader alone decides where the archive is: it attaches the first place, commits each move, and empties the places that were left.
@@ -53,8 +52,6 @@ type archiveView struct {
 func (c *Controller) viewArchive(s *RaftView) (v archiveView, err error) {
 	if !s.Leading {
 		return v, c.unavailable("does not lead")
-	} else if c.server.Version() < version.V5 {
-		return v, pb.Errorf(pb.Code_CODE_REFUSED, "the cluster records its archive only from version %d: run `driftproof upgrade finish` first", version.V5)
 	}
 	_, err = c.server.ViewAs(s, func(m *state.Machine) error {
 		if v.places, v.sets = m.ArchivePlaces(), m.Sets(); v.places == nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/recovery"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A vouch of version 4 began no epoch, so nothing has brought the storage nodes into line with it.
@@ -40,8 +39,8 @@ func (c *Controller) tryOldTrims(ctx context.Context, s *RaftView, n *Node) (don
 			}
 		}
 		return nil
-	}); err != nil || vouch == 0 || c.server.Version() < version.V6 {
-		return err == nil && vouch == 0
+	}); err != nil || vouch == 0 {
+		return err == nil
 	}
 	for _, set := range listed {
 		order, err := c.orderFor(ctx, s, &pb.SetReport{Set: uint32(set)})

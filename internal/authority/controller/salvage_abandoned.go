@@ -52,7 +52,7 @@ func (c *Controller) findAbandonedIn(ctx context.Context, v *survey, src query.S
 	}
 	var adding sync.Mutex
 	return onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
-		if err := v.strays.checkCanSearch(m); err != nil {
+		if err := v.strays.checkAnswered(m); err != nil {
 			return err
 		}
 		err := c.salvager(m).SurveyAbandoned(ctx, src.Set, lost, func(h salvage.Holding) {

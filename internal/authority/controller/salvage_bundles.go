@@ -18,7 +18,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/storage/salvage"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A node may still have bundles of a lost run's windows. If it or the state has kept their verdicts, the run's stand-in gets those events.
@@ -35,9 +34,6 @@ func (c *Controller) onEveryHolder(ctx context.Context, v *survey, set wire.SetI
 
 // addNoted adds the windows whose verdicts those nodes have kept themselves.
 func (c *Controller) addNoted(ctx context.Context, v *survey, set wire.SetID, kept *[]state.KeptWindow) error {
-	if c.server.Version() < version.V5 {
-		return nil
-	}
 	var adding sync.Mutex
 	err := c.onEveryHolder(ctx, v, set, func(ctx context.Context, node storage.Salvager) error {
 		return node.SurveyVerdicts(ctx, set, func(w *pb.NotedWindow) {

@@ -14,7 +14,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage/run"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // An operator accepts the loss that a dry run has listed. So the leader remembers that, and refuses to give up more.
@@ -122,14 +121,11 @@ func (p *lossPlan) digest() uint64 {
 	return sum | 1
 }
 
-// list remembers a dry run, and gives its answer a listing. Before version 6 it has none, since a request could not name it.
+// list remembers a dry run, and gives its answer a listing.
 func (c *Controller) list(s *RaftView, r LossRequest, p *lossPlan, answer *pb.StorageSet) error {
-	m, _ := c.server.RLock()
-	named := m.Version() >= version.V6
-	c.server.RUnlock()
 	last := c.listedTo(r.Key)
 	p.listing, p.covering = last.listing, last.covering
-	if named && (answer.GetMissing() > 0 || len(p.streams) > 0) {
+	if answer.GetMissing() > 0 || len(p.streams) > 0 {
 		digest := p.digest()
 		if p.listing == 0 || p.checkListed(last, c.nameOf) != nil {
 			p.listing, p.covering = r.Stamp, nil

@@ -15,7 +15,6 @@ import (
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/remote"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A set's events may also lie on nodes that it does not list, and in objects that its ledger does not name.
@@ -109,17 +108,12 @@ func (c *Controller) unaskedFor(v *survey, streams []wire.ShardID) (nodes []uint
 	return slices.Compact(nodes)
 }
 
-var (
-	errMustUpgrade = errors.New("its release cannot search for lost events, so it must be upgraded first")
-	errMissedPoll  = errors.New("it did not answer in time, so try again")
-)
+var errMissedPoll = errors.New("it did not answer in time, so try again")
 
-// checkCanSearch fails unless a node has reported a release that can search for lost events.
-func (s *strays) checkCanSearch(m *pb.SetMember) error {
-	if report := s.reports[m.GetId()]; report.NodeReport == nil {
+// checkAnswered fails unless a node has answered the survey's poll.
+func (s *strays) checkAnswered(m *pb.SetMember) error {
+	if s.reports[m.GetId()].NodeReport == nil {
 		return errMissedPoll
-	} else if report.GetNewestVersion() < version.V6 {
-		return errMustUpgrade
 	}
 	return nil
 }
@@ -127,7 +121,7 @@ func (s *strays) checkCanSearch(m *pb.SetMember) error {
 // onEachStray has a set's strays do something in turn. It goes on after a failure, and returns the first.
 func (c *Controller) onEachStray(v *survey, set wire.SetID, do func(*pb.SetMember, storage.Salvager) error) (failure error) {
 	for _, m := range v.strays.of[set] {
-		err := v.strays.checkCanSearch(m)
+		err := v.strays.checkAnswered(m)
 		if err == nil {
 			node := storage.Dial(c.cfg.Net, c.cfg.Clock, m)
 			err = do(m, node)
@@ -145,7 +139,7 @@ func (c *Controller) takeStrayCopies(ctx context.Context, v *survey) (_ bool, fa
 	take := func(src query.Source, from *pb.Member) error {
 		var refusal atomic.Pointer[error] // which must not interrupt the other members
 		err := onEachNode(ctx, src, func(ctx context.Context, m *pb.SetMember) error {
-			if err := v.strays.checkCanSearch(m); from.GetId() == 0 && err != nil {
+			if err := v.strays.checkAnswered(m); from.GetId() == 0 && err != nil {
 				return err
 			}
 			some, err := c.salvager(m).TakeCopies(ctx, src.Set, from)

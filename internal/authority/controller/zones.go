@@ -9,7 +9,6 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
-	"github.com/driftproof/driftproof/internal/version"
 	"github.com/driftproof/driftproof/internal/zone"
 )
 
@@ -75,7 +74,7 @@ func (p Placement) describe(h *Health, views []sets.View) {
 // recordZones runs on every server, once in each UpkeepPause.
 func (c *Controller) recordZones() {
 	s := c.server.Raft()
-	if !s.Leading || c.server.Version() < version.V5 {
+	if !s.Leading {
 		return
 	}
 	views, err := c.viewSets(s)
@@ -137,7 +136,7 @@ func (c *Controller) CheckServerZones(ctx context.Context, req *pb.MemberRequest
 }
 
 func (c *Controller) refuseZones(what string, needed []string) error {
-	if len(needed) == 0 || c.server.Version() < version.V5 { // until then, no request can override the check
+	if len(needed) == 0 {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_REFUSED, "nothing was changed, because the loss of zone %s would then stop %s: choose a node in another zone, or add --any-zone",

@@ -9,7 +9,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/storage"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // Compare holds a repeated append against what was stored. The answer is Stored only if its events and its cursor
@@ -57,23 +56,13 @@ func (a Call) Compare(req *pb.CompareRequest) (*pb.Response, error) {
 		case known && !bytes.Equal(cursor, req.GetCursor()):
 			status = wire.Conflict
 		case !inBundle && status == wire.Stored:
-			status = a.unmarked()
+			status = wire.Unmarked
 		case !known:
 			status = wire.Repeated
 		}
 		return err
 	})
 	return compared(status), err
-}
-
-// unmarked is the answer about events that have no fingerprint. Below version 5 no door can end their token, so it claims nothing.
-func (a Call) unmarked() (status wire.Status) {
-	a.server.Peek(func(m *state.Machine) {
-		if status = wire.Repeated; m.Version() >= version.V5 {
-			status = wire.Unmarked
-		}
-	})
-	return status
 }
 
 func compared(status wire.Status) *pb.Response {

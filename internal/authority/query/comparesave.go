@@ -59,7 +59,7 @@ func (a Call) findSave(ctx context.Context, s stream, token wire.Token, batch wi
 		case !found || s.mayBeMark(e):
 			status = wire.Repeated
 		case e.Token == token && !e.Batch.Known():
-			return a.unmarked(), nil
+			return wire.Unmarked, nil
 		case early(e) != (seq < at):
 			status = wire.Repeated
 		}

@@ -23,7 +23,6 @@ import (
 	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/storage/run"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // cutTimeout bounds the wait for a backup's cut to be committed, applied here and sealed.
@@ -222,9 +221,7 @@ func (r *Replica) reachCut(marks []uint64) {
 		t.manifest.Mark = epoch.FormatMark(t.at)
 	}
 	for _, m := range r.raft.Load().Members {
-		if r.machine.Version() >= version.V6 {
-			t.manifest.Servers = strings.TrimSpace(t.manifest.Servers + " " + m.GetPeerAddr())
-		}
+		t.manifest.Servers = strings.TrimSpace(t.manifest.Servers + " " + m.GetPeerAddr())
 	}
 	t.snapshot, t.trims = r.machine.BeginBackup(), r.machine.BeginBackup()
 	t.sources, t.dropTrimmed = query.AllSources(r.machine), r.controller.HoldTrimmed()

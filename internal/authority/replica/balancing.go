@@ -7,7 +7,6 @@ import (
 	"github.com/driftproof/driftproof/internal/authority/balance"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // balancing is a server's measure of the pools' load. Every server keeps one, so that it can describe a pool.
@@ -42,7 +41,7 @@ func (r *Replica) endSpan() {
 	b.meter.Store(&meter)
 
 	s := r.raft.Load()
-	if !s.Leading || r.version.Load() < version.V5 {
+	if !s.Leading {
 		return
 	}
 	for _, command := range b.planner.Plan(r.viewState, meter) {

@@ -13,7 +13,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -53,7 +52,7 @@ func (r *Replica) keepBars() {
 	r.tasks.Go(func() { clock.Every(r.ctx, r.cfg.Clock, beat, b.update) })
 	r.tasks.Go(func() {
 		clock.Every(r.ctx, r.cfg.Clock, time.Second, func() {
-			if r.passes.age(r.raft.Load().Leading && r.versions().Current() >= version.V6) {
+			if r.passes.age(r.raft.Load().Leading) {
 				r.announce()
 			}
 		})

@@ -182,9 +182,6 @@ func TestARepeatOfABatchFromBeforeVersion4EndsOnlyItsOwnLease(t *testing.T) {
 		send(l, 3, cursors[1], a)
 	}
 	r.bent.Store(&bentHistory{beforeRead: func(context.Context, wire.Seq) error { return nil }}) // the bundles are gone
-	if got := send(overlapping, 2, "", b); got != wire.Repeated {
-		t.Errorf("before version 5, the overlap got %v", got)
-	}
 	r.raise()
 	if retry, overlap := send(retrying, 1, "2", a, b), send(overlapping, 2, "", b); retry != wire.Fenced || overlap != wire.Fenced {
 		t.Errorf("the retry got %v, and the overlap %v", retry, overlap)

@@ -12,7 +12,6 @@ import (
 	"github.com/driftproof/driftproof/internal/health"
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -151,10 +150,8 @@ func (r *Replica) announce() {
 	leads := s.Leading && r.checkVersion() == nil && !r.epochs.halt.unproven.Load() // a gateway would keep the term of a log that has gone back
 	t := &pb.Topology{Term: s.Term, Leading: leads, Serving: s.Serving(), Lagging: s.Lagging || r.doors.diskHangs.Load(), DiskFull: r.diskFull(),
 		Members: s.Members, MembersIndex: s.MembersIndex, Gateways: r.doors.gatewaysLocked(), Zones: r.doors.zonesLocked(s.Members),
-		PassSecret: r.passes.current(), KeptPassSecrets: r.passes.all(), Version: r.clusterVersion(), Epochs: r.doors.reached.Load().chain()}
-	if r.versions().Current() >= version.V6 {
-		t.Revocations, t.PassAges, t.ExpiredBefore = r.doors.revocations.Load(), r.passes.knownAges(), r.cfg.Net.ExpiredBefore()
-	}
+		PassSecret: r.passes.current(), KeptPassSecrets: r.passes.all(), Version: r.clusterVersion(), Epochs: r.doors.reached.Load().chain(),
+		Revocations: r.doors.revocations.Load(), PassAges: r.passes.knownAges(), ExpiredBefore: r.cfg.Net.ExpiredBefore()}
 	if t.Leading {
 		t.Layout, t.SlowDoors = r.layout.Load(), r.doors.slow
 		if !slices.ContainsFunc(t.Gateways, func(addr string) bool { return !slices.Contains(t.SlowDoors, addr) }) {

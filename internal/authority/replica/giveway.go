@@ -13,7 +13,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
 	"github.com/driftproof/driftproof/internal/storage/monitor"
-	"github.com/driftproof/driftproof/internal/version"
 	"github.com/driftproof/driftproof/internal/zone"
 )
 
@@ -63,9 +62,7 @@ func (r *Replica) places(p controller.Placement) map[uint64]health.Place {
 			own.Stops, own.Lacks = append(own.Stops, wire.SetID(set)), append(own.Lacks, wire.SetID(set))
 		}
 	}
-	if r.versions().Current() >= version.V6 { // or else some servers may not say
-		own.Doors, own.OldDoors = r.servedDoors()
-	}
+	own.Doors, own.OldDoors = r.servedDoors()
 	places[r.cfg.ID] = own
 	return places
 }

@@ -59,7 +59,6 @@ type layout struct {
 	stopped []uint32
 	doubted []*nodeLink
 	erasure erasure
-	marks   bool // the cluster has reached marksFrom
 }
 
 type nodeLink struct {
@@ -88,7 +87,7 @@ func (s *Bundler) OnTopology(t *pb.Topology) {
 	s.meters.setRates(t.GetKeyRates(), s.cfg.Clock.Now())
 	old := s.layout.Load()
 	next := &layout{Placement: sets.PlacementOf(t.GetLayout()), queues: slices.Clone(old.queues), nodes: map[uint64]*nodeLink{},
-		stopped: t.GetStoppedSets(), erasure: erasureOf(t), marks: t.GetVersion().GetVersion() >= marksFrom}
+		stopped: t.GetStoppedSets(), erasure: erasureOf(t)}
 	for id, set := range t.GetLayout().GetSets() {
 		if id == len(next.queues) {
 			next.queues = append(next.queues, s.newQueue(wire.SetID(id)))

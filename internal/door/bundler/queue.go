@@ -77,11 +77,7 @@ func (q *queue) refusal() wire.Status {
 
 // credit needs the lock.
 func (q *queue) credit() wire.Credit {
-	credit := wire.Credit{Set: q.set, Bytes: q.core.credit()}
-	if q.bundler.layout.Load().marks {
-		credit.Mark = q.core.erasure.mark
-	}
-	return credit
+	return wire.Credit{Set: q.set, Bytes: q.core.credit(), Mark: q.core.erasure.mark}
 }
 
 // sendDue follows a round of reading. What is due before the middle of the next round goes now.

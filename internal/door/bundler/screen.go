@@ -7,11 +7,7 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
-
-// marksFrom is the cluster version from which every door reads marks, and every server can screen without a barrier.
-const marksFrom = version.V5
 
 func erasureOf(t *pb.Topology) erasure {
 	index := t.GetLayout().GetErasure()
@@ -38,10 +34,7 @@ func (q *queue) screen(asked *question) {
 // ask goes on until a server has answered, as a bundle waits for a leader. It is false if the door closes first.
 func (s *Bundler) ask(q *question) (statuses []byte, ok bool) {
 	for replied := make(chan []byte, 1); ; {
-		req := &pb.Request{Body: &pb.Request_Screen{Screen: q.heads}}
-		if s.layout.Load().marks {
-			req.ScreenFor = q.erasure
-		}
+		req := &pb.Request{Body: &pb.Request_Screen{Screen: q.heads}, ScreenFor: q.erasure}
 		s.cfg.Upstream.Queries.Add(req, func(response []byte) { replied <- bytes.Clone(response) })
 		select {
 		case <-s.ctx.Done():

@@ -16,7 +16,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 const (
@@ -99,9 +98,7 @@ func (l *link) onBeat() {
 	if max(l.bundlesSilent.Add(1), l.queriesSilent.Add(1), renewalsSilent) > deadBeats {
 		l.hangUp()
 	}
-	if u.probesQueries() {
-		l.queries.Send(wire.TypeProbe, func(b []byte) []byte { return b })
-	}
+	l.queries.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	if renewalsSilent%quietBeats == 0 {
 		l.renewals.Send(wire.TypeProbe, func(b []byte) []byte { return b })
 	}
@@ -112,9 +109,6 @@ func (l *link) onBeat() {
 	blocked := u.Blocked().Less(u.cfg.Net.Distance(l.id))
 	l.bundles.Send(wire.TypeProbe, func(b []byte) []byte { return blocked.AppendTo(probe.AppendTo(b)) })
 }
-
-// probesQueries is false while a server may be of a release that hangs up on such a probe.
-func (u *Upstream) probesQueries() bool { return u.cfg.Net.Versions().Current() >= version.V6 }
 
 func (l *link) dial(ctx context.Context, service transport.Service) (net.Conn, error) {
 	dialing, cancel := clock.WithTimeout(ctx, l.upstream.cfg.Clock, DialTimeout)
@@ -181,11 +175,7 @@ func (l *link) read(conn net.Conn, silent *atomic.Int64) error {
 	u := l.upstream
 	frames := wire.NewReader(conn)
 	frames.Limit = wire.MaxLinkFrame
-	heard := func() {
-		if silent.Store(0); silent == &l.bundlesSilent && !u.probesQueries() {
-			l.queriesSilent.Store(0)
-		}
-	}
+	heard := func() { silent.Store(0) }
 	frames.Partial = heard
 	for {
 		t, body, err := frames.Next()

@@ -3,7 +3,6 @@ package upstream
 import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // The lead takes seconds to move to a server that a cut-off door reaches, and a short lease would end meanwhile. So that door
@@ -23,7 +22,7 @@ func (u *Upstream) relayServer() uint64 {
 	}
 	for i := range u.links {
 		l := u.links[(i+u.cutOffBeats)%len(u.links)]
-		if l.id != u.cfg.Server && l.ready() && !u.hasLeft(l.topology) && u.cfg.Net.Versions().Current() >= version.V6 {
+		if l.id != u.cfg.Server && l.ready() && !u.hasLeft(l.topology) {
 			return l.id
 		}
 	}

@@ -9,16 +9,12 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/testing/doortest"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 func TestACutOffDoorRelaysEachRenewalOnce(t *testing.T) {
 	u, servers := start(t)
 	leader, follower, timers := servers[0], servers[1], new(clock.Manual)
 	u.Renewals.clock = timers
-	if err := u.cfg.Net.Versions().Learn(version.V6, ""); err != nil {
-		t.Fatal(err)
-	}
 	const sessions = maxRenewalEntries + 2 // so that some are in entries, and some wait
 	var answers atomic.Int64
 	for session := range uint64(sessions) {

@@ -18,7 +18,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/disk"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // A list of bars, in a frame and in a storage node's file, is a version u8 and then each holder as a u64.
@@ -148,7 +147,7 @@ type peer struct {
 
 // TellBars gives a storage node this node's list. The caller repeats that, so a failure does not matter.
 func (n *Network) TellBars(ctx context.Context, to *pb.Member) {
-	if a, _ := n.clones.answerer(to.GetId()); n.config.TLS == nil || a.program.Newest < version.V5 {
+	if _, reached := n.clones.answerer(to.GetId()); n.config.TLS == nil || !reached {
 		return
 	}
 	ctx, cancel := clock.WithTimeout(ctx, n.config.Clock, handshakeTimeout)
