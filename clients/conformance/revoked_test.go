@@ -2,19 +2,21 @@ package conformance
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/tls"
 	"io"
 	"net"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/security"
 )
 
-// A revokedNode has a certificate that the cluster has revoked, and says that nothing is revoked.
+// A revokedNode has a certificate that the cluster has revoked, and does not say so.
 type revokedNode struct {
 	addr string
 	// ended counts its connections, and trusted those on which anything else was asked of it.
@@ -34,7 +36,7 @@ func (w *world) certificate(server uint64, renewed bool) tls.Certificate {
 	return cert
 }
 
-func (w *world) revokedNode(server uint64, renewed bool) *revokedNode {
+func (w *world) revokedNode(server uint64, renewed bool, accuses ...string) *revokedNode {
 	cert := w.certificate(server, renewed)
 	w.must(w.client.Admin().RevokeCertificate(w.ctx, cert.Leaf))
 	l, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: []string{"h2", "http/1.1"}})
@@ -44,7 +46,7 @@ func (w *world) revokedNode(server uint64, renewed bool) *revokedNode {
 		defer n.ended.Add(1)
 		request := make([]byte, 4096)
 		if size, _ := conn.Read(request); strings.HasPrefix(string(request), "GET /revoked ") && !strings.Contains(string(request), "dp_") {
-			_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\nContent-Length: 0\r\n\r\n")
+			_, _ = io.WriteString(conn, "HTTP/1.0 200 OK\r\n\r\n"+strings.Join(accuses, "\n"))
 		} else if size > 0 {
 			n.trusted.Add(1)
 		}
@@ -122,18 +124,22 @@ func doorsWithNoListEndTheAsking(w *world) {
 	})
 }
 
-func aRevokedNodeGetsNoKey(w *world) {
-	doorsWithNoListEndTheAsking(w)
-	sound := w.cluster.Servers()[0]
-	nodes := []*revokedNode{w.revokedNode(9, false), w.revokedNode(0, false), w.revokedNode(0, true)}
+func (w *world) awaitRevocations(count int) {
 	w.await("the door knows of the revocations", func() bool {
-		conn, err := tls.Dial("tcp", sound, w.cluster.Config().TLS)
+		conn, err := tls.Dial("tcp", w.cluster.Servers()[0], w.cluster.Config().TLS)
 		w.must(err)
 		defer conn.Close()
 		_, _ = io.WriteString(conn, "GET /revoked HTTP/1.0\r\n\r\n")
 		answer, _ := io.ReadAll(conn)
-		return strings.Count(string(answer), "/"+w.client.Cluster()) == len(nodes)
+		return strings.Count(string(answer), "/"+w.client.Cluster()) >= count
 	})
+}
+
+func aRevokedNodeGetsNoKey(w *world) {
+	doorsWithNoListEndTheAsking(w)
+	sound := w.cluster.Servers()[0]
+	nodes := []*revokedNode{w.revokedNode(9, false), w.revokedNode(0, false), w.revokedNode(0, true)}
+	w.awaitRevocations(len(nodes))
 	// A new client hears of it from its other address.
 	for _, n := range nodes {
 		d := w.driver(longLease, "DRIFTPROOF_ADDR="+n.addr+","+sound)
@@ -161,28 +167,111 @@ func aRevokedNodeGetsNoKey(w *world) {
 	// A running client remembers it when its only address passes to that node.
 	var target atomic.Value
 	target.Store(sound)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	w.must(err)
-	w.serve(l, func(conn net.Conn) { relayTo(conn, target.Load().(string)) })
-	d := w.driver(longLease, "DRIFTPROOF_ADDR="+l.Addr().String(), "DRIVER_NO_UDP=1")
+	var split atomic.Bool // leads only the handshakes that offer HTTP/2 to the target, as gRPC's do
+	name := w.listen(func(conn net.Conn) {
+		hello, to := make([]byte, 4096), target.Load().(string)
+		size, _ := conn.Read(hello)
+		if split.Load() && !bytes.Contains(hello[:size], []byte("\x02h2")) {
+			to = sound
+		}
+		if far, err := net.Dial("tcp", to); err == nil {
+			go func() { _, _ = io.Copy(far, io.MultiReader(bytes.NewReader(hello[:size]), conn)); _ = far.Close() }()
+			_, _ = io.Copy(conn, far)
+		}
+	})
+	d := w.driver(longLease, "DRIFTPROOF_ADDR="+name, "DRIVER_NO_UDP=1")
 	d.acquire("dock")
 	n := nodes[1]
 	before := n.ended.Load()
-	tries, unchecked := int64(2), int64(0)
-	if w.program[0] == "python3" {
-		// Its gRPC can dial each of its two connections again unchecked as they break. That race is among the README's known issues.
-		tries, unchecked = 6, 2
-	}
 	target.Store(n.addr)
 	w.cluster.Stop(sound)
 	appending := d.append("dock", "", "a")
-	w.await("the client has tried the revoked node", func() bool { return n.ended.Load() >= before+tries })
-	if sent := n.trusted.Load(); sent > unchecked {
-		w.Fatalf("a running client sent %d requests to a revoked node", sent)
-	} else if sent > 0 {
-		w.Logf("known bug: %d connections were made unchecked", sent)
-	}
-	target.Store(sound)
+	w.await("the client has tried the revoked node", func() bool { return n.ended.Load() >= before+2 })
+	w.equal("the requests that a running client sent to a revoked node", n.trusted.Load(), 0)
+
+	// A look at the certificate says nothing of where the next connection goes.
+	split.Store(true)
 	w.cluster.Start(sound)
+	before = n.ended.Load()
+	w.await("the client has tried it twice more, or got past it", func() bool { return n.ended.Load() >= before+2 || len(appending.replied) > 0 })
+	w.equal("the requests that went to a revoked node after a look at a sound one", n.trusted.Load(), 0)
+	target.Store(sound)
 	appending.succeeds()
+}
+
+func (w *world) listen(handle func(net.Conn)) (addr string) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	w.must(err)
+	w.serve(l, handle)
+	return l.Addr().String()
+}
+
+// lateDoor leads to the sound door, except that it hands the connections of its first while to meanwhile.
+func (w *world) lateDoor(while time.Duration, meanwhile func(conn net.Conn, left time.Duration)) string {
+	first := sync.OnceValue(time.Now)
+	return w.listen(func(conn net.Conn) {
+		if left := while - time.Since(first()); left > 0 {
+			meanwhile(conn, left)
+		}
+		relayTo(conn, w.cluster.Servers()[0])
+	})
+}
+
+func silent(_ net.Conn, left time.Duration) { time.Sleep(left) }
+
+// crowded drops a handshake as a door does when too many wait.
+func crowded(conn net.Conn, _ time.Duration) {
+	full := func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, net.ErrClosed }
+	_ = tls.Server(conn, &tls.Config{GetConfigForClient: full}).Handshake()
+	_ = conn.Close()
+}
+
+func noKeyIsSentBeforeTheRevocationsAreKnown(w *world) {
+	sound, paused := w.cluster.Servers()[0], w.listen(func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) })
+	cases := map[string][]string{
+		"a slow door":      {w.lateDoor(3*time.Second, silent)},
+		"a crowded door":   {w.lateDoor(8*time.Second, crowded)},
+		"two silent doors": {w.lateDoor(7*time.Second, silent), w.lateDoor(7*time.Second, silent)},
+	}
+	nodes := map[string]*revokedNode{}
+	for name := range cases {
+		nodes[name] = w.revokedNode(0, false)
+	}
+	slanderer := w.revokedNode(0, false, "1/"+w.client.Cluster())
+	w.awaitRevocations(len(cases) + 1)
+	acquire := func(shard string, addrs ...string) call {
+		return w.driver(longLease, "DRIFTPROOF_ADDR="+strings.Join(addrs, ",")).start(command{Op: "acquire", Shard: shard})
+	}
+	calls := []call{acquire("one of two is paused", sound, paused), acquire("one of three is paused", sound, paused, w.lateDoor(0, nil))}
+	for name, doors := range cases {
+		calls = append(calls, acquire(name, append(doors, nodes[name].addr)...))
+	}
+	// A revoked node that calls the sound one revoked may keep a client out, but gets no key.
+	nodes["a door that it calls revoked"] = slanderer
+	acquire("slandered", slanderer.addr, w.lateDoor(time.Second, silent))
+	w.await("the client has come back to the revoked node", func() bool { return slanderer.ended.Load() >= 2 })
+	var failure string
+	for _, c := range calls {
+		failure = cmp.Or(failure, c.outcome().Message)
+	}
+	for name, n := range nodes {
+		if sent := n.trusted.Load(); sent > 0 {
+			w.Errorf("%d requests went to a revoked node beside %s", sent, name)
+		}
+	}
+	w.equal("what kept a client out", failure, "")
+}
+
+// A client that trusts only certificates which it has seen must come to see them all.
+func aBalancerWithManyDoorsServesAfterARevocation(w *world) {
+	w.revokeAStranger()
+	var doors []string
+	var turn, asked atomic.Int64
+	for range 6 { // each has a certificate of its own
+		doors = append(doors, w.earlierDoors(1, w.cluster.Servers()[0], &asked)...)
+	}
+	balancer := w.listen(func(conn net.Conn) { relayTo(conn, doors[int(turn.Add(1))%len(doors)]) })
+	d := w.driver(longLease, "DRIFTPROOF_ADDR="+balancer, "DRIVER_NO_UDP=1")
+	d.acquire("dock")
+	d.append("dock", "", "a").succeeds()
 }

@@ -3,27 +3,17 @@ package conformance
 import (
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
-	"io"
 	"os"
 	"path/filepath"
-	"strings"
 )
 
 // revokeAStranger revokes a certificate that no node uses, and waits until the door tells its clients.
 func (w *world) revokeAStranger() {
 	w.revokedNode(0, false)
-	w.await("the door knows of the revocation", func() bool {
-		conn, err := tls.Dial("tcp", w.cluster.Servers()[0], w.cluster.Config().TLS)
-		w.must(err)
-		defer conn.Close()
-		_, _ = io.WriteString(conn, "GET /revoked HTTP/1.0\r\n\r\n")
-		answer, _ := io.ReadAll(conn)
-		return strings.Contains(string(answer), "/"+w.client.Cluster())
-	})
+	w.awaitRevocations(1)
 }
 
 // The client's file has the cluster's CA as another has issued it, and not that other.

@@ -21,7 +21,10 @@ export async function findCluster(doors: Doors, settings: Settings): Promise<voi
     timeout.abort(new DriftproofError("unavailable", message));
   }, settings.connectTimeoutMs);
   try {
-    if (settings.tls) await settings.revoked.ask(settings.addrs, settings.ca());
+    const waitingFor = (obstacle: string) => {
+      doors.watch.obstacle = obstacle;
+    };
+    if (settings.tls) await settings.revoked.ask(settings.addrs, () => settings.ca(), signal, waitingFor);
     for (let pauseMs = 200; !doors.directory.cluster; pauseMs = Math.min(2 * pauseMs, LONGEST_IDENTIFY_PAUSE_MS)) {
       await identify(doors, settings, signal);
       if (!doors.directory.cluster) await pause(jitter(pauseMs), signal);

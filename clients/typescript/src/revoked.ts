@@ -1,15 +1,33 @@
 import { createHash } from "node:crypto";
 import { get } from "node:https";
-import { checkServerIdentity, type PeerCertificate } from "node:tls";
+import { checkServerIdentity, type PeerCertificate, TLSSocket } from "node:tls";
 import { names } from "./names.js";
 import { contextTrusting } from "./trust.js";
-import { pause, sharedController } from "./waiting.js";
+import { jitter, onAbort, pause, within } from "./waiting.js";
 
-// A new client asks its addresses until most have answered, or MOST_ANSWERS, since some may be revoked nodes.
+// A new client needs the answers of most addresses, or MOST_ANSWERS, since some may be revoked nodes.
 const MOST_ANSWERS = 3;
-const ASK_GAP_MS = 100;
-const ASK_LIMIT_MS = 2000;
+const ASK_GAP_MS = 500;
+// A crowded door ends a handshake within 3 s, so one that is silent for this long is dead or paused.
+const SILENT_AFTER_MS = 5000;
+const LONGEST_ASK_MS = 20_000;
+const FIRST_PAUSE_MS = 200;
+const LONGEST_PAUSE_MS = 4000;
 const LONGEST_ANSWER = 256 << 10;
+
+/** An absent address has no door of the cluster. A crowded door has dropped the handshake, since too many wait. */
+interface Failure {
+  kind: "absent" | "crowded" | "unknown";
+  message: string;
+}
+const SILENT: Failure = { kind: "unknown", message: "no answer" };
+
+function failureOf(error: NodeJS.ErrnoException, socket: unknown): Failure {
+  const unverified = socket instanceof TLSSocket && socket.authorizationError;
+  const absent = unverified || error.code === "ECONNREFUSED" || error.syscall === "getaddrinfo";
+  const kind = absent ? "absent" : /alert.internal.error/i.test(error.message) ? "crowded" : "unknown";
+  return { kind, message: error.message || String(error.code) };
+}
 
 /** Returns the name by which a node is revoked, or "" if the certificate is not a node's. */
 export function holderOf({ subjectaltname, subject, serialNumber }: PeerCertificate): string {
@@ -32,40 +50,88 @@ export class Revoked extends Set<string> {
     return checkServerIdentity(host, certificate);
   }
 
-  /** Asks the addresses, with no key, which nodes are revoked. */
-  async ask(addrs: readonly string[], ca: string | undefined): Promise<void> {
+  /** Asks the addresses, with no key, which nodes are revoked. See journal/asking-before-the-key.md. */
+  async ask(
+    addrs: readonly string[],
+    ca: () => string | undefined,
+    signal: AbortSignal,
+    waitingFor: (obstacle: string) => void,
+  ): Promise<void> {
     if (addrs.length < 2) return;
-    const enough = Math.min(Math.floor(addrs.length / 2) + 1, MOST_ANSWERS);
-    const asking = sharedController();
-    const options = {
-      agent: false,
-      checkServerIdentity: this.check.bind(this),
-      lookup: names.lookup,
-      secureContext: contextTrusting(ca),
-      signal: asking.signal,
-    };
-    const fetch = (addr: string) =>
-      new Promise<string>((resolve, reject) => {
-        const request = get(`https://${addr}/revoked`, options, (response) => {
-          if (response.statusCode === 404) resolve(""); // its release has no list, and so neither has its cluster
-          let text = "";
-          response.on("data", (more) => {
-            text += more;
-            if (text.length > LONGEST_ANSWER) request.destroy();
-          });
-          response.on("error", reject).on("end", () => (response.statusCode === 200 ? resolve(text) : reject()));
-        }).on("error", reject);
-      });
-    let answers = 0;
     const first = Math.floor(Math.random() * addrs.length);
-    const timer = setTimeout(() => asking.abort(), ASK_LIMIT_MS);
-    await Promise.allSettled(
-      [...addrs.slice(first), ...addrs.slice(0, first)].map(async (addr, i) => {
-        await pause(Math.max(i + 1 - enough, 0) * ASK_GAP_MS, asking.signal);
-        for (const holder of (await fetch(addr)).match(/\S+/g) ?? []) this.add(holder);
-        if (++answers === enough) asking.abort();
-      }),
-    );
-    clearTimeout(timer);
+    const failed = new Map([...addrs.slice(first), ...addrs.slice(0, first)].map((addr) => [addr, SILENT]));
+    const mayFail = addrs.length - Math.min(Math.floor(addrs.length / 2) + 1, MOST_ANSWERS);
+    const count = (kind: Failure["kind"]) => [...failed.values()].filter((each) => each.kind === kind).length;
+    let waited = false;
+    const patience = setTimeout(() => {
+      waited = true;
+    }, SILENT_AFTER_MS);
+    try {
+      for (let round = 0; ; round++) {
+        await this.#askEach(failed, mayFail, ca(), Math.min(SILENT_AFTER_MS * 2 ** round, LONGEST_ASK_MS), signal);
+        signal.throwIfAborted();
+        const excused = count("unknown") <= (waited ? addrs.length / 2 : 0);
+        if (failed.size <= mayFail || (excused && failed.size < addrs.length && count("crowded") === 0)) return;
+        const each = [...failed].map(([addr, { message }]) => `${addr}: ${message}`).join("; ");
+        waitingFor(`too few addresses say which certificates are revoked (${each})`);
+        await pause(jitter(Math.min(FIRST_PAUSE_MS * 2 ** round, LONGEST_PAUSE_MS)), signal);
+      }
+    } finally {
+      clearTimeout(patience);
+    }
+  }
+
+  /** Asks as many at once as must still answer, and one more after each gap in which nothing happens. */
+  async #askEach(
+    failed: Map<string, Failure>,
+    mayFail: number,
+    ca: string | undefined,
+    limitMs: number,
+    signal: AbortSignal,
+  ): Promise<void> {
+    const unasked = [...failed.keys()];
+    const running = new Map<AbortController, Promise<void>>();
+    const hangUp = () => {
+      for (const question of running.keys()) question.abort();
+    };
+    const start = (addr: string) => {
+      const question = new AbortController();
+      const timer = setTimeout(() => question.abort(), limitMs);
+      const ended = this.#fetch(addr, ca, question.signal).then((failure) => {
+        clearTimeout(timer);
+        running.delete(question);
+        if (failure) failed.set(addr, question.signal.aborted ? SILENT : failure);
+        else failed.delete(addr);
+      });
+      running.set(question, ended);
+    };
+    const stop = onAbort(signal, hangUp);
+    for (let spares = 0; failed.size > mayFail && !signal.aborted && running.size + unasked.length > 0; ) {
+      unasked.splice(0, Math.max(failed.size - mayFail + spares - running.size, 0)).forEach(start);
+      if (!(await within(ASK_GAP_MS, Promise.race(running.values())))) spares++;
+    }
+    stop();
+    hangUp();
+  }
+
+  /** It hears any node, or a revoked one could keep the sound ones from being heard by calling them revoked. */
+  #fetch(addr: string, ca: string | undefined, signal: AbortSignal): Promise<Failure | undefined> {
+    const options = { agent: false, lookup: names.lookup, secureContext: contextTrusting(ca), signal };
+    return new Promise((resolve) => {
+      const fail = (error: Error) => resolve(failureOf(error, request.socket));
+      const request = get(`https://${addr}/revoked`, options, (response) => {
+        let text = "";
+        response.on("data", (more) => {
+          text += more;
+          if (text.length > LONGEST_ANSWER) request.destroy();
+        });
+        response.on("error", fail).on("end", () => {
+          if (response.statusCode === 200) for (const holder of text.match(/\S+/g) ?? []) this.add(holder);
+          // With a 404 its release has no list, and so neither has its cluster.
+          else if (response.statusCode !== 404) fail(new Error("the door hears no server"));
+          resolve(undefined);
+        });
+      }).on("error", fail);
+    });
   }
 }

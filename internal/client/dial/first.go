@@ -3,17 +3,21 @@ package dial
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/wake"
 )
 
-// First connects to the best door that the cluster has. It tries each address once, and its error says what went wrong with each.
+// First connects to the best door that the cluster has. It waits for doors that are crowded, and its error says what went wrong with each address.
 func (f *Finder) First(ctx context.Context) (*Conn, error) {
-	f.config.LearnRevoked(ctx, f.config.Clock, f.config.Addrs)
+	if err := f.config.LearnRevoked(ctx, f.config.Clock, f.config.Addrs); err != nil {
+		return nil, err
+	}
 	c, err := f.race(ctx, f.ranked())
 	if err == nil && f.config.Cluster == "" {
 		c, err = f.identify(ctx, c)
@@ -47,14 +51,28 @@ type attempt struct {
 	began clock.Instant
 }
 
-// race dials one address after another, and takes the first door that answers. It waits for no dial to time out.
+// race takes the first door that answers. It tries again while a door is crowded, since a caller who did would ask afresh what is revoked.
 func (f *Finder) race(ctx context.Context, addrs []string) (*Conn, error) {
+	for pause := (pauses{}); ; {
+		failed := failures{}
+		c, err := f.raceOnce(ctx, addrs, failed)
+		if pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE || failed.count(isCrowded) == 0 {
+			return c, err
+		}
+		if ended := pause.wait(ctx, f.config.Clock); ended != nil {
+			return nil, fmt.Errorf("%w: the doors are crowded (%s)", ended, failed)
+		}
+	}
+}
+
+// raceOnce dials one address after another. It waits for no dial to time out.
+func (f *Finder) raceOnce(ctx context.Context, addrs []string, failed failures) (*Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	clk, results, due := f.config.Clock, make(chan attempt), wake.NewBell()
 	timer := clk.AfterFunc(dialTimeout, due.Ring)
 	defer timer.Stop()
-	failed, started, connected := failures{}, 0, make(chan struct{}, len(addrs))
+	started, connected := 0, make(chan struct{}, len(addrs))
 	next := func() {
 		if started == len(addrs) {
 			return

@@ -1,28 +1,12 @@
 package dial
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"io"
-	"math/rand/v2"
-	"slices"
-	"strings"
 	"sync"
-	"time"
 
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/sys/clock"
-)
-
-const (
-	// A new client asks its addresses which certificates are revoked until most have answered, or mostAnswers, since some may be revoked nodes.
-	mostAnswers = 3
-	// It asks one more after each failure or askGap, and gives up after askLimit.
-	askGap, askLimit = 100 * time.Millisecond, 2 * time.Second
-	maxAnswer        = 256 << 10
 )
 
 var errRevoked = errors.New("its certificate has been revoked")
@@ -65,71 +49,4 @@ func (r *revocations) enforce(config *tls.Config) {
 		}
 		return callers(state)
 	}
-}
-
-// LearnRevoked asks the addresses, with no key, which nodes later connections must refuse.
-func (a *Access) LearnRevoked(ctx context.Context, clk clock.Clock, addrs []string) {
-	if a.revoked == nil {
-		a.revoked = new(revocations)
-	}
-	if addrs = slices.Compact(slices.Sorted(slices.Values(addrs))); !a.usesTLS() || len(addrs) < 2 {
-		return
-	}
-	enoughAnswers := min(len(addrs)/2+1, mostAnswers)
-	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	ctx, cancel := clock.WithTimeout(ctx, clk, askLimit)
-	defer cancel()
-	ended, due := make(chan error, len(addrs)), make(chan struct{}, len(addrs))
-	gap := clk.AfterFunc(askGap, func() { due <- struct{}{} })
-	defer gap.Stop()
-	var asked, answered, failed int
-	next := func() {
-		if asked < len(addrs) {
-			go func(addr string) { ended <- a.askRevoked(ctx, addr) }(addrs[asked])
-			asked++
-			gap.Reset(askGap)
-		}
-	}
-	for range enoughAnswers {
-		next()
-	}
-	for answered < enoughAnswers && answered+failed < len(addrs) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-due:
-			next()
-		case err := <-ended:
-			if err == nil {
-				answered++
-			} else {
-				failed++
-				next()
-			}
-		}
-	}
-}
-
-func (a Access) askRevoked(ctx context.Context, addr string) error {
-	raw, stream, err := a.connect(ctx, addr)
-	if err != nil {
-		return err
-	}
-	defer raw.Close()
-	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	if _, err := fmt.Fprintf(stream, "GET /revoked HTTP/1.0\r\nHost: %s\r\n\r\n", addr); err != nil {
-		return err
-	}
-	answer, err := io.ReadAll(io.LimitReader(stream, maxAnswer))
-	if err != nil {
-		return err
-	}
-	head, body, _ := strings.Cut(string(answer), "\r\n\r\n")
-	if _, status, _ := strings.Cut(head, " "); strings.HasPrefix(status, "404") { // its release has no list, and so neither has its cluster
-		return nil
-	} else if !strings.HasPrefix(status, "200") {
-		return errors.New("the door does not say which certificates are revoked")
-	}
-	a.revoked.learn(&pb.Revocations{Revoked: strings.Fields(body)})
-	return nil
 }

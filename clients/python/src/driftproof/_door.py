@@ -109,7 +109,8 @@ class Door:
         self._look = Look(directory.revoked, addr)
         self._opened_at, self._spare_gap = now(), 0.0  # the gap is known once it has answered
         self._racing: asyncio.Task[bool] | None = None  # to make the connection for events
-        self._outrun: list[Any] = []  # channels that a spare has replaced, on which older calls may still finish
+        self._outrun: list[Any] = []  # channels that have been replaced, on which older calls may still finish
+        self._pins: dict[Any, set[str]] = {}  # the holders whose certificates a channel trusts in place of the CA
 
     def race_with(self, rival: "Door") -> None:
         """Share the look at the certificate with an earlier dial of this address, if that is still under way."""
@@ -136,6 +137,8 @@ class Door:
 
     async def _checked_channel(self, bulk: bool) -> Any:
         if self._directory.revoked.holders:
+            if not self._trusts_only_the_sound(bulk):
+                self._retire(bulk)
             await self._check_certificate(bulk)
         target = "" if bulk in self._channels else await self._directory.names.target(self.addr)
         self._check_open()
@@ -143,11 +146,28 @@ class Door:
             self._channels[bulk] = self._new_channel(target)
         return self._channels[bulk]
 
+    def _trusts_only_the_sound(self, bulk: bool) -> bool:
+        pins = self._pins.get(self._channels.get(bulk))
+        return pins is not None and pins.isdisjoint(self._directory.revoked.holders)
+
+    def _retire(self, bulk: bool) -> None:
+        if channel := self._channels.pop(bulk, None):
+            self._outrun.append(channel)
+            self._reached.pop(channel, None)
+            self._pins.pop(channel, None)
+
     def _new_channel(self, target: str) -> Any:
         options = [*_OPTIONS, ("grpc.default_authority", self.addr)]  # which the certificate must name
         if not self._directory.access.tls:
             return grpc.aio.insecure_channel(target, options)
-        return grpc.aio.secure_channel(target, grpc.ssl_channel_credentials(self._directory.read_ca()), options)
+        if not self._directory.revoked.holders:
+            return grpc.aio.secure_channel(target, grpc.ssl_channel_credentials(self._directory.read_ca()), options)
+        if not (pins := self._directory.revoked.sound()):
+            self.obstacle = "its certificate has not been checked"
+            raise NoAnswerError(self.obstacle)
+        channel = grpc.aio.secure_channel(target, grpc.ssl_channel_credentials("".join(pins).encode()), options)
+        self._pins[channel] = set(pins.values())
+        return channel
 
     async def _race(self) -> bool:
         """Make the connection for events, and return False if its certificate stands in the way.
@@ -174,18 +194,20 @@ class Door:
                 holder = await self._look.holder()
                 if isinstance(holder, Exception) or holder in revoked:
                     return
-            channel = self._new_channel(await self._directory.names.target(self.addr))
+            try:
+                channel = self._new_channel(await self._directory.names.target(self.addr))
+            except NoAnswerError:
+                return
             try:
                 await self._connect(channel)
                 ready = channel.get_state() == grpc.ChannelConnectivity.READY
                 if ready and not ended.done() and not self.left.is_set():
-                    if outrun := self._channels.get(True):
-                        self._outrun.append(outrun)
-                        self._reached.pop(outrun, None)
+                    self._retire(True)
                     self._channels[True] = channel
                     end(True)
             finally:
                 if channel is not self._channels.get(True):
+                    self._pins.pop(channel, None)
                     await channel.close()
 
         gap, latest = self._spare_gap, None
@@ -325,6 +347,8 @@ class Door:
                 return NoAnswerError(str(refusal))
         elif refusal is None:
             directory.strangers.discard(self.addr)
+            if self._pins and "handshake" in (error.details() or "").lower():
+                directory.revoked.survey(self.addr)
         return refusal or (_TryAgainError if "driftproof-code" in headers else NoAnswerError)(error.details())
 
     def _forget(self, call: Any) -> None:

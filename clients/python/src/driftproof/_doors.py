@@ -92,7 +92,7 @@ class Doors:
         try:
             async with asyncio.timeout(patience):
                 if self._directory.access.tls:
-                    await self._directory.revoked.ask(set(self._directory.access.addrs))
+                    await self._directory.revoked.ask(set(self._directory.access.addrs), self._note_obstacle)
                 pause = 0.2
                 while not self.cluster and not await self._identify():
                     await asyncio.sleep(random.uniform(pause / 2, pause))
@@ -102,6 +102,9 @@ class Doors:
         except TimeoutError:
             raise UnavailableError(f"no door answered within {patience:g} s: {self.watch.obstacle}") from None
         self._tasks.start(self._keep_learning())
+
+    def _note_obstacle(self, obstacle: str) -> None:
+        self.watch.obstacle = obstacle
 
     async def _identify(self) -> bool:
         """Find the cluster that the addresses mean, if enough of them answer. Another may have taken one of them."""
@@ -165,3 +168,4 @@ class Doors:
     async def close(self) -> None:
         self._tasks.cancel()
         await self.watch.close()
+        self._directory.revoked.close()

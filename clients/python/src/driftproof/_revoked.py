@@ -7,6 +7,7 @@ import hashlib
 import math
 import random
 import re
+import socket
 import ssl
 from collections.abc import AsyncIterator, Callable, Collection
 from typing import Any
@@ -14,10 +15,20 @@ from typing import Any
 from ._names import Names
 from ._tasks import Tasks, now
 
-# A new client asks its addresses until most have answered, or _MOST_ANSWERS, since some may be revoked nodes.
-_MOST_ANSWERS, _ASK_GAP, _ASK_LIMIT = 3, 0.1, 2.0
-_HANDSHAKE_LIMIT = 20.0
+# A new client needs the answers of most addresses, or _MOST_ANSWERS, since some may be revoked nodes.
+# A crowded door ends a handshake within 3 s, so one that is silent for _SILENT_AFTER is dead or paused.
+_MOST_ANSWERS, _ASK_GAP, _SILENT_AFTER = 3, 0.5, 5.0
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.2, 4.0
+_NEXT_IP_AFTER, _HANDSHAKE_LIMIT = 0.1, 20.0
+_WIDEST_SURVEY = 64
 _LONGEST_ANSWER = 256 << 10
+# These show that no door of the cluster is at an address.
+_ABSENT = (ConnectionRefusedError, socket.gaierror, ssl.SSLCertVerificationError)
+
+
+def _is_crowded(error: Exception) -> bool:
+    """A door drops a handshake with this alert when too many are waiting."""
+    return isinstance(error, ssl.SSLError) and "ALERT_INTERNAL_ERROR" in str(error)
 
 
 def holder_of(certificate: dict[str, Any]) -> str:
@@ -48,13 +59,41 @@ class Revoked:
     def __init__(self, read_ca: Callable[[], bytes | None], names: Names) -> None:
         self.holders: set[str] = set()
         self._read_ca, self._names = read_ca, names
+        self._checked: dict[str, str] = {}  # the holder of each certificate that has passed a handshake, by its PEM
+        self._checked_by: bytes | None = None  # the CAs
+        self._surveys: dict[str, list[asyncio.Task[str | Exception]]] = {}
+
+    def _current(self) -> dict[str, str]:
+        if (ca := self._read_ca()) != self._checked_by:
+            self._checked, self._checked_by = {}, ca
+        return self._checked
+
+    def sound(self) -> dict[str, str]:
+        """Return the certificates that gRPC may trust once any node is revoked, with their holders.
+
+        It dials again by itself and shows no certificate, so with the CA it would let a revoked node have the key.
+        """
+        return {pem: holder for pem, holder in self._current().items() if holder not in self.holders}
+
+    def survey(self, addr: str) -> None:
+        """Check more of the certificates behind a load balancer, since gRPC has met one that it does not know."""
+        looks = self._surveys.setdefault(addr, [])
+        if all(look.done() for look in looks):
+            width = min(2 * len(self._checked), _WIDEST_SURVEY)
+            looks[:] = (asyncio.create_task(self.holder_at(addr, _SILENT_AFTER)) for _ in range(width))
+
+    def close(self) -> None:
+        for looks in self._surveys.values():
+            for look in looks:
+                look.cancel()
 
     @contextlib.asynccontextmanager
     async def _connect(self, addr: str) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
         """Like gRPC, try a name's next address while the last is silent."""
         host, _, port = addr.rpartition(":")
         host, context = host.strip("[]").rstrip("."), _context_trusting(self._read_ca())
-        dials, failure = Tasks(), OSError(f"cannot look up {host}")
+        dials = Tasks()
+        failure: OSError = socket.gaierror(f"cannot look up {host}")
         made: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
 
         async def dial(ip: str, delay: float) -> None:
@@ -68,7 +107,7 @@ class Revoked:
 
         try:
             for i, ip in enumerate(await self._names.ips(addr)):
-                dials.start(dial(ip, i * _ASK_GAP))
+                dials.start(dial(ip, i * _NEXT_IP_AFTER))
             await dials.wait()
             if not made:
                 raise failure
@@ -78,45 +117,74 @@ class Revoked:
             for _, writer in made:
                 writer.transport.abort()
 
-    async def holder_at(self, addr: str) -> str | Exception:
+    async def holder_at(self, addr: str, limit: float = _HANDSHAKE_LIMIT) -> str | Exception:
         """gRPC shows a client no certificate, so this takes a handshake of its own."""
+        checked = self._current()
         try:
-            async with asyncio.timeout(_HANDSHAKE_LIMIT), self._connect(addr) as (_, writer):
-                return holder_of(writer.get_extra_info("peercert"))
+            async with asyncio.timeout(limit), self._connect(addr) as (_, writer):
+                coded = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
+                holder = checked[ssl.DER_cert_to_PEM_cert(coded)] = holder_of(writer.get_extra_info("peercert"))
+                return holder
         except (OSError, ValueError) as error:
             return error
 
-    async def ask(self, addrs: Collection[str]) -> None:
-        """Ask the addresses, with no key, which nodes are revoked."""
-        asking, answers, enough = Tasks(), 0, min(len(addrs) // 2 + 1, _MOST_ANSWERS)
-
-        async def ask_one(addr: str, delay: float) -> None:
-            nonlocal answers
-            await asyncio.sleep(delay)
-            with contextlib.suppress(OSError, ValueError):
-                async with self._connect(addr) as (reader, writer):
-                    if holder_of(writer.get_extra_info("peercert")) in self.holders:
-                        return
-                    writer.write(f"GET /revoked HTTP/1.0\r\nHost: {addr}\r\n\r\n".encode())
-                    answer = b""
-                    while more := await reader.read(_LONGEST_ANSWER - len(answer)):
-                        answer += more
-                if re.match(rb"\S+ 200", answer):
-                    self.holders.update(answer.partition(b"\r\n\r\n")[2].decode().split())
-                # With a 404 its release has no list, and so neither has its cluster.
-                if re.match(rb"\S+ (200|404)", answer) and (answers := answers + 1) == enough:
-                    asking.cancel()
-
+    async def ask(self, addrs: Collection[str], waiting_for: Callable[[str], None]) -> None:
+        """Ask the addresses, with no key, which nodes are revoked. See journal/asking-before-the-key.md."""
         if len(addrs) <= 1:
             return
+        failed: dict[str, Exception] = dict.fromkeys(random.sample(sorted(addrs), len(addrs)), TimeoutError())
+        may_fail = len(addrs) - min(len(addrs) // 2 + 1, _MOST_ANSWERS)
+        began, limit, pause = now(), _SILENT_AFTER, _FIRST_PAUSE
+        while True:
+            await self._ask_each(failed, may_fail, limit)
+            unknown = sum(not isinstance(error, _ABSENT) for error in failed.values())
+            excused = not unknown or (now() - began >= _SILENT_AFTER and 2 * unknown <= len(addrs))
+            if len(failed) <= may_fail or (
+                excused and len(failed) < len(addrs) and not any(map(_is_crowded, failed.values()))
+            ):
+                return
+            each = "; ".join(f"{addr}: {str(error) or 'no answer'}" for addr, error in sorted(failed.items()))
+            waiting_for(f"too few addresses say which certificates are revoked ({each})")
+            await asyncio.sleep(random.uniform(pause / 2, pause))
+            limit, pause = min(2 * limit, _HANDSHAKE_LIMIT), min(2 * pause, _LONGEST_PAUSE)
+
+    async def _ask_each(self, failed: dict[str, Exception], may_fail: int, limit: float) -> None:
+        """Ask as many at once as must still answer, and one more after each gap in which nothing happens."""
+        unasked, spares = list(failed), 0
+        running: dict[asyncio.Task[Exception | None], str] = {}
         try:
-            for i, addr in enumerate(random.sample(sorted(addrs), len(addrs)), 1):
-                asking.start(ask_one(addr, (i - enough) * _ASK_GAP))
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_ASK_LIMIT):
-                    await asking.wait()
+            while len(failed) > may_fail and (unasked or running):
+                while unasked and len(running) < len(failed) - may_fail + spares:
+                    addr = unasked.pop()
+                    running[asyncio.create_task(self._fetch(addr, limit))] = addr
+                ended, _ = await asyncio.wait(running, timeout=_ASK_GAP, return_when=asyncio.FIRST_COMPLETED)
+                spares += not ended
+                for task in ended:
+                    if error := task.result():
+                        failed[running.pop(task)] = error
+                    else:
+                        del failed[running.pop(task)]
         finally:
-            asking.cancel()
+            for task in running:
+                task.cancel()
+
+    async def _fetch(self, addr: str, limit: float) -> Exception | None:
+        """It hears any node, or a revoked one could keep the sound ones from being heard by calling them revoked."""
+        try:
+            async with asyncio.timeout(limit), self._connect(addr) as (reader, writer):
+                writer.write(f"GET /revoked HTTP/1.0\r\nHost: {addr}\r\n\r\n".encode())
+                answer = b""
+                while more := await reader.read(_LONGEST_ANSWER - len(answer)):
+                    answer += more
+            if re.match(rb"\S+ 200", answer):
+                self.holders.update(answer.partition(b"\r\n\r\n")[2].decode().split())
+            elif not re.match(
+                rb"\S+ 404", answer
+            ):  # with a 404 its release has no list, and so neither has its cluster
+                return OSError("the door hears no server")
+        except (OSError, ValueError) as error:
+            return error
+        return None
 
 
 class Look:

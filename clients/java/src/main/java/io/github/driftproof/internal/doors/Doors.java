@@ -10,6 +10,7 @@ import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.loop.Turns;
 import io.github.driftproof.internal.loop.Waits;
+import io.github.driftproof.internal.net.Asking;
 import io.github.driftproof.internal.net.Network;
 import io.github.driftproof.internal.net.NoAnswer;
 import io.github.driftproof.internal.net.Rpc;
@@ -192,7 +193,8 @@ public final class Doors {
                     limit,
                     watch.obstacle)));
     Runnable enter = () -> learn(scope, () -> atDoor(scope, visit -> settle(scope, visit, then)));
-    network.trust().revoked().ask(network, scope, () -> identify(scope, new Pauses(0.2, 2), enter));
+    Runnable find = () -> identify(scope, new Pauses(0.2, 2), enter);
+    new Asking(network, scope, obstacle -> watch.obstacle = obstacle, find).start();
   }
 
   private void identify(Scope scope, Pauses pauses, Runnable then) {
