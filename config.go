@@ -57,6 +57,7 @@ type Config struct {
 	AllowCleartextKey bool
 	// Cluster is the id that the cluster must have. The default is $DRIFTPROOF_EXPECT_CLUSTER, or else the one
 	// that Key was made for, or else that of the cluster to which most of Addrs belong.
+	// Beyond loopback, a client needs a key, TLS or this id.
 	Cluster string
 	// IgnoreEnv takes no default from the environment. It is off so that one environment serves workers
 	// and commands alike. Turn it on in a program that starts a cluster of its own, or talks to several.
@@ -198,6 +199,12 @@ func (c Config) withDefaults() (Config, error) {
 		return c, invalid(err)
 	}
 	c.Cluster = cmp.Or(c.Cluster, security.ClusterOfKey(c.Key))
+	for _, addr := range c.Addrs {
+		if c.Key == "" && c.TLS == nil && c.CAFile == "" && c.Cluster == "" && !dial.NamesLoopback(addr) && !strings.HasPrefix(addr, ":") {
+			return c, invalid(fmt.Errorf("nothing says which cluster is meant at %s, which is beyond loopback: "+
+				"set DRIFTPROOF_CA and a key, or for a cluster that runs with --insecure set DRIFTPROOF_EXPECT_CLUSTER to its id", addr))
+		}
+	}
 	c.Lease = cmp.Or(c.Lease, DefaultLease)
 	if c.Worker == "" {
 		host, _ := os.Hostname() // the process id alone still makes a label

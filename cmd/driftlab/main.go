@@ -183,6 +183,7 @@ type readBackCommand struct {
 	scenarioArgs
 	tlsFlag
 	Addr  []string    `required:"" placeholder:"HOST:PORT" help:"The door of each server to read, with its host as in --servers. The ports count up from the hosts' --port."`
+	Start string      `placeholder:"TIME" help:"What the hosts were given, which says which cluster is meant. It is needed without --tls."`
 	Slice check.Slice `placeholder:"I/N" help:"Read only one of N parts of the streams, such as 2/3. For a scenario with drain_servers."`
 	Out   string      `required:"" placeholder:"FILE" help:"Where to write the outcome."`
 }
@@ -192,7 +193,13 @@ func (c *readBackCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(c.Out, func(w io.Writer) error { return lab.ReadBack(ctx, s, c.Addr, c.Slice, lab.Credentials(c.TLS), w) })
+	var start time.Time
+	if c.Start != "" || c.TLS == "" {
+		if start, err = lab.ParseTime(c.Start); err != nil {
+			return fmt.Errorf("--start, which is needed without --tls: %w", err)
+		}
+	}
+	return writeFile(c.Out, func(w io.Writer) error { return lab.ReadBack(ctx, s, c.Addr, c.Slice, lab.Credentials(c.TLS), start, w) })
 }
 
 type mergeCommand struct {

@@ -31,7 +31,7 @@ export interface ClientOptions {
   allowCleartextKey?: boolean | undefined;
   /**
    * The cluster's id. The default is $DRIFTPROOF_EXPECT_CLUSTER, or else the one that the key was made for, or else
-   * that to which most of `addrs` belong.
+   * that to which most of `addrs` belong. Beyond loopback, a client needs a key, TLS or this id.
    */
   cluster?: string | undefined;
   /** The zone whose doors it prefers. The default is $DRIFTPROOF_ZONE. With none, it prefers the nearest. */
@@ -112,6 +112,12 @@ export class Settings {
     for (const addr of this.addrs) {
       const objection = this.objection(addr);
       if (objection) throw invalid(objection);
+      if (!this.#key && !this.tls && !this.cluster && !isLoopback(addr)) {
+        throw invalid(
+          `nothing says which cluster is meant at ${addr}, which is beyond loopback: set DRIFTPROOF_CA and a key, ` +
+            "or for a cluster that runs with --insecure set DRIFTPROOF_EXPECT_CLUSTER to its id",
+        );
+      }
     }
     this.ca();
   }
@@ -122,10 +128,10 @@ export class Settings {
 
   /** Says why the client must not connect to an address. */
   objection(addr: string): string | undefined {
-    const host = /^(\[[\da-f:.]+\]|[\w.-]+):\d{1,5}$/i.exec(addr)?.[1]?.toLowerCase();
-    if (!host || !URL.canParse(`http://${addr}`)) return `the address ${JSON.stringify(addr)} is not host:port`;
-    const loopback = host === "localhost" || host === "[::1]" || (isIPv4(host) && host.startsWith("127."));
-    if (!this.#key || this.tls || loopback || this.#allowCleartextKey) return undefined;
+    if (!/^(\[[\da-f:.]+\]|[\w.-]+):\d{1,5}$/i.test(addr) || !URL.canParse(`http://${addr}`)) {
+      return `the address ${JSON.stringify(addr)} is not host:port`;
+    }
+    if (!this.#key || this.tls || isLoopback(addr) || this.#allowCleartextKey) return undefined;
     return `the key would go to ${addr} without TLS: set DRIFTPROOF_CA, or DRIFTPROOF_ALLOW_CLEARTEXT_KEY=true`;
   }
 
@@ -141,6 +147,11 @@ export class Settings {
     }
     return this.#ca;
   }
+}
+
+function isLoopback(addr: string): boolean {
+  const host = addr.slice(0, addr.lastIndexOf(":")).toLowerCase();
+  return host === "localhost" || host === "[::1]" || (isIPv4(host) && host.startsWith("127."));
 }
 
 function read(what: string, path: string): string {

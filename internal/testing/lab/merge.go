@@ -39,6 +39,11 @@ func Merge(ctx context.Context, s *scenario.Scenario, o MergeOptions) (*report.R
 	if err != nil {
 		return nil, err
 	}
+	run, err := readRun(s, o.Records)
+	if err != nil {
+		return nil, err
+	}
+	a.Cluster = clusterOf(run.epoch)
 	r, err := merge(ctx, s, o, a, nil)
 	if err != nil {
 		return nil, err
@@ -48,7 +53,8 @@ func Merge(ctx context.Context, s *scenario.Scenario, o MergeOptions) (*report.R
 
 // ReadBack reads every event from the servers at some doors, once the hosts have ended their fleets,
 // and writes what Merge needs to know of them. On a server's own host, that spares the network.
-func ReadBack(ctx context.Context, s *scenario.Scenario, doors []string, slice check.Slice, c Credentials, w io.Writer) error {
+// The run's start, which may be zero with TLS or on loopback, says which cluster is meant.
+func ReadBack(ctx context.Context, s *scenario.Scenario, doors []string, slice check.Slice, c Credentials, start time.Time, w io.Writer) error {
 	if slice.Of > 0 && !s.Cluster.DrainServers {
 		return errors.New("--slice needs cluster.drain_servers: otherwise each server has a copy of its own to read")
 	}
@@ -56,7 +62,7 @@ func ReadBack(ctx context.Context, s *scenario.Scenario, doors []string, slice c
 	if err != nil {
 		return err
 	}
-	in := check.Input{Scenario: s, Servers: doors, Slice: slice, Key: a.Key}
+	in := check.Input{Scenario: s, Servers: doors, Slice: slice, Key: a.Key, Cluster: clusterOf(start)}
 	if in.TLS, err = a.tls(); err != nil {
 		return err
 	}
@@ -76,7 +82,7 @@ func merge(ctx context.Context, s *scenario.Scenario, o MergeOptions, a access, 
 	}
 	in := check.Input{
 		Scenario: s, Dirs: fleetRecordsIn(o.Records), Epoch: run.epoch, End: run.ended, Faults: run.faultsToCheck(), Skew: o.Skew,
-		Servers: run.doors, Key: a.Key, ReadBacks: append(readBacksIn(o.Records), o.ReadBacks...), Trail: trail,
+		Servers: run.doors, Key: a.Key, Cluster: a.Cluster, ReadBacks: append(readBacksIn(o.Records), o.ReadBacks...), Trail: trail,
 	}
 	if in.TLS, err = a.tls(); err != nil {
 		return nil, err

@@ -47,6 +47,14 @@ const (
 	peerPorts    = 80
 )
 
+// clusterOf returns the id of the cluster of a run across hosts, or "" if its start is not known.
+func clusterOf(start time.Time) string {
+	if start.IsZero() {
+		return ""
+	}
+	return "driftlab-" + strconv.FormatInt(start.UnixMilli(), 36)
+}
+
 // RunPart runs one host's part of a scenario. After a power cut, call it again with the same
 // arguments: the host's servers go on from their disks, and the record notes the gap.
 func RunPart(ctx context.Context, s *scenario.Scenario, part Part, o Options) (err error) {
@@ -75,6 +83,7 @@ func RunPart(ctx context.Context, s *scenario.Scenario, part Part, o Options) (e
 	if h.access, err = part.TLS.access(); err != nil {
 		return err
 	}
+	h.access.Cluster = clusterOf(part.Start)
 	if err := h.layOutAcross(&part); err != nil {
 		return err
 	}
@@ -145,7 +154,7 @@ func (p *Part) storagePorts(i int) int {
 
 // layOutAcross works out every host's processes, and founds this host's servers if that is not yet done.
 func (h *host) layOutAcross(part *Part) error {
-	cluster := "driftlab-" + strconv.FormatInt(part.Start.UnixMilli(), 36)
+	cluster := clusterOf(part.Start)
 	addr := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(part.Port+offset)) }
 	listen := part.Self
 	if part.Bind != "" {

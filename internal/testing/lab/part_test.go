@@ -101,7 +101,7 @@ func acrossHosts(t *testing.T, c Credentials) {
 			t.Fatal(err)
 		}
 		defer back.Close()
-		if err := ReadBack(t.Context(), s, []string{fmt.Sprint(host, ":", shared.Port+i)}, check.Slice{}, shared.TLS, back); err != nil {
+		if err := ReadBack(t.Context(), s, []string{fmt.Sprint(host, ":", shared.Port+i)}, check.Slice{}, shared.TLS, shared.Start, back); err != nil {
 			t.Fatal(err)
 		}
 		backs = append(backs, back.Name())
@@ -181,7 +181,7 @@ func TestStorageSetsAcrossHosts(t *testing.T) {
 	for i := range shared.Servers {
 		var back bytes.Buffer
 		backs = append(backs, filepath.Join(t.TempDir(), "read-back"))
-		err := ReadBack(t.Context(), s, []string{fmt.Sprint(a, ":", shared.Port+i)}, check.Slice{Number: i + 1, Of: 3}, shared.TLS, &back)
+		err := ReadBack(t.Context(), s, []string{fmt.Sprint(a, ":", shared.Port+i)}, check.Slice{Number: i + 1, Of: 3}, shared.TLS, shared.Start, &back)
 		if err := errors.Join(err, os.WriteFile(backs[i], back.Bytes(), 0o600)); err != nil {
 			t.Fatal(err)
 		}

@@ -12,7 +12,7 @@ import (
 
 // startTrail begins to check the events on this host's servers as the run goes.
 func (h *host) startTrail(ctx context.Context) (err error) {
-	in := check.Input{Scenario: h.scenario, Servers: doorsOf(h.own(serverRole)), Key: h.access.Key}
+	in := check.Input{Scenario: h.scenario, Servers: doorsOf(h.own(serverRole)), Key: h.access.Key, Cluster: h.access.Cluster}
 	if in.TLS, err = h.access.tls(); err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (h *host) finishTrail(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	in := check.Input{Scenario: h.scenario, Servers: doorsOf(h.own(serverRole)), Trail: h.trail, Slice: h.trail.Slice, TLS: secure, Key: h.access.Key}
+	in := check.Input{Scenario: h.scenario, Servers: doorsOf(h.own(serverRole)), Trail: h.trail, Slice: h.trail.Slice, TLS: secure, Key: h.access.Key, Cluster: h.access.Cluster}
 	if err := check.ReadBack(ctx, in, &back); err != nil {
 		return err
 	}

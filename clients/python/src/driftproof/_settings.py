@@ -40,6 +40,14 @@ def check_name(name: str, what: str = "name") -> None:
         raise InvalidError(f"a {what} has 1 to 255 bytes, and this one has {len(name.encode())}")
 
 
+def _is_loopback(addr: str) -> bool:
+    host = addr.rpartition(":")[0].strip("[]")
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"
+
+
 def _switch(env: Mapping[str, str], name: str) -> bool:
     value = env.get(name, "").lower()
     if value not in ("true", "1", "yes", "false", "0", "no", ""):
@@ -115,6 +123,11 @@ class Access:
         for addr in access.addrs:
             if objection := access.objection(addr):
                 raise InvalidError(objection)
+            if not (access.key or access.tls or access.cluster or _is_loopback(addr)):
+                raise InvalidError(
+                    f"nothing says which cluster is meant at {addr}, which is beyond loopback: set DRIFTPROOF_CA and a"
+                    " key, or for a cluster that runs with --insecure set DRIFTPROOF_EXPECT_CLUSTER to its id"
+                )
         access.read_ca()
         return access
 
@@ -122,12 +135,7 @@ class Access:
         """Say why the client must not connect to an address."""
         if not _ADDRESS.fullmatch(addr):
             return f"the address {addr!r} is not host:port"
-        host = addr.rpartition(":")[0].strip("[]")
-        try:
-            local = ipaddress.ip_address(host).is_loopback
-        except ValueError:
-            local = host.lower() == "localhost"
-        if self.key and not (self.tls or local or self.allow_cleartext_key):
+        if self.key and not (self.tls or _is_loopback(addr) or self.allow_cleartext_key):
             return f"the key would go to {addr} without TLS: set DRIFTPROOF_CA, or DRIFTPROOF_ALLOW_CLEARTEXT_KEY=true"
         return None
 

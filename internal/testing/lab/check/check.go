@@ -37,10 +37,11 @@ type Input struct {
 	// Skew is the most by which the hosts' wall clocks differ. Comparisons between processes allow for it.
 	Skew time.Duration
 
-	// Servers has the door of each server to read back from, with TLS and Key if it needs them.
+	// Servers has the door of each server to read back from, with TLS, Key and Cluster if it needs them.
 	Servers []string
 	TLS     *tls.Config
 	Key     string
+	Cluster string
 	// Slice, unless zero, limits ReadBack to some of the streams.
 	Slice Slice
 	// ReadBacks are files from the function ReadBack. The servers that they cover are not read again.

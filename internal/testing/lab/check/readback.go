@@ -56,7 +56,7 @@ type readBack struct {
 func (b *readBack) stream(shard uint32) stream { return b.Streams.stream(shard) }
 
 // ReadBack does the part of Run that needs the servers, and writes the outcome for Input.ReadBacks.
-// It uses the input's Scenario, Servers, TLS, Key and Trail.
+// It uses the input's Scenario, Servers, TLS, Key, Cluster and Trail.
 func ReadBack(ctx context.Context, in Input, w io.Writer) error {
 	back, err := readServers(ctx, in)
 	if err != nil {
@@ -239,7 +239,7 @@ func (s *server) progress() { s.watchdog.Reset(serverPatience) }
 
 func (s *server) dial(ctx context.Context) (*driftproof.Client, error) {
 	for {
-		c, err := driftproof.Dial(ctx, driftproof.Config{Addrs: []string{s.addr}, NoDiscovery: true, LocalReads: true, TLS: s.in.TLS, Key: s.in.Key, IgnoreEnv: true})
+		c, err := driftproof.Dial(ctx, driftproof.Config{Addrs: []string{s.addr}, NoDiscovery: true, LocalReads: true, TLS: s.in.TLS, Key: s.in.Key, Cluster: s.in.Cluster, IgnoreEnv: true})
 		if !errors.Is(err, driftproof.ErrUnavailable) || ctx.Err() != nil {
 			return c, err
 		}

@@ -37,7 +37,7 @@ type Config struct {
 	// These go to the client, and may be left out.
 	Dial, DialDatagrams func(ctx context.Context, addr string) (net.Conn, error)
 	TLS                 *tls.Config
-	Key                 string
+	Key, Cluster        string
 	// SharesPort lets a machine send datagrams in its own way, through Injector, which may be nil.
 	SharesPort bool
 	Injector   *fault.Injector
@@ -105,7 +105,7 @@ func (p *process) connect(ctx context.Context, cfg driftproof.Config) *driftproo
 	if cfg.Addrs == nil {
 		cfg.Addrs = p.Addrs
 	}
-	cfg.Dialer, cfg.TLS, cfg.Key, cfg.IgnoreEnv = p.Dial, p.TLS, p.Key, !p.ReadsEnv
+	cfg.Dialer, cfg.TLS, cfg.Key, cfg.Cluster, cfg.IgnoreEnv = p.Dial, p.TLS, p.Key, p.Cluster, !p.ReadsEnv
 	if cfg.DatagramDialer == nil {
 		cfg.DatagramDialer = p.DialDatagrams
 	}

@@ -72,6 +72,13 @@ public record Access(
                 + " DRIFTPROOF_ALLOW_CLEARTEXT_KEY=true",
             addr);
       }
+      if (key.isEmpty() && !tls && cluster.isEmpty() && !isLoopback(hostOf(addr))) {
+        throw Errors.invalid(
+            "nothing says which cluster is meant at %s, which is beyond loopback: set DRIFTPROOF_CA"
+                + " and a key, or for a cluster that runs with --insecure set"
+                + " DRIFTPROOF_EXPECT_CLUSTER to its id",
+            addr);
+      }
     }
   }
 
