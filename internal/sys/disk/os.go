@@ -23,7 +23,7 @@ func (d Dir) open(name string, flag int) (File, error) {
 	if err != nil {
 		return nil, quotaIsFull(err)
 	}
-	return osFile{f}, nil
+	return osFile{f, new(cacheBypass)}, nil
 }
 
 // quotaIsFull makes an exhausted quota match ENOSPC: it too ends when space is freed.
@@ -119,7 +119,14 @@ func usableBytes(st *unix.Statfs_t) uint64 {
 	return freeBytes(st)
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	bypass *cacheBypass
+}
+
+func (f osFile) ReadAt(p []byte, offset int64) (int, error) {
+	return f.bypass.read(f.File.ReadAt, f.readDirect, p, offset)
+}
 
 func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.WriteAt(p, offset)

@@ -14,3 +14,5 @@ func (osFile) WriteBack(_, _ int64) error { return nil }
 func (f osFile) Links() (int, error) { return f.statLinks() }
 
 func (osFile) Punch(_, _ int64) error { return errors.ErrUnsupported }
+
+func (osFile) readDirect([]byte, int64) (int, error) { return 0, errors.ErrUnsupported }

@@ -2,6 +2,8 @@ package disk
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +37,51 @@ func (f osFile) Links() (int, error) {
 		return f.statLinks()
 	}
 	return int(st.Nlink), nil
+}
+
+// readDirect is ReadAt past the page cache. It opens the file again, since O_DIRECT would hold for every user of this descriptor.
+func (f osFile) readDirect(p []byte, offset int64) (n int, err error) {
+	var direct int
+	if f.call("open", func(fd int) (err error) {
+		direct, err = unix.Open(fmt.Sprint("/proc/self/fd/", fd), unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+		return err
+	}) != nil {
+		return 0, errors.ErrUnsupported
+	}
+	defer unix.Close(direct)
+	for _, block := range []int{SectorSize, 4096} { // the device refuses less than its own
+		switch n, err = readBlocks(direct, p, offset, block); {
+		case err == nil, errors.Is(err, io.EOF):
+			return n, err
+		case errors.Is(err, unix.EIO):
+			return n, &os.PathError{Op: "read", Path: f.Name(), Err: err}
+		}
+	}
+	return 0, errors.ErrUnsupported
+}
+
+// readBlocks reads the whole blocks under p, into memory that begins at a page.
+func readBlocks(fd int, p []byte, offset int64, block int) (int, error) {
+	skip := int(offset % int64(block))
+	buffer, err := unix.Mmap(-1, 0, (skip+len(p)+block-1)/block*block, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Munmap(buffer) //nolint:errcheck // it fails only for memory that is not mapped
+	got := 0
+	for more := true; more && got < len(buffer); {
+		n, err := unix.Pread(fd, buffer[got:], offset-int64(skip-got))
+		if errors.Is(err, unix.EINTR) {
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		got, more = got+n, n > 0 && n%block == 0
+	}
+	if n := copy(p, buffer[min(skip, got):got]); n < len(p) {
+		return n, io.EOF
+	}
+	return len(p), nil
 }
 
 func (f osFile) call(name string, call func(fd int) error) error {

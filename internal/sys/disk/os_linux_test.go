@@ -89,3 +89,25 @@ func TestAFileSystemWithNoInodesLeftIsFull(t *testing.T) {
 		}
 	}
 }
+
+func TestADirectReadGivesWhatACachedOneDoes(t *testing.T) {
+	dir, data := Dir(t.TempDir()), bytes.Repeat([]byte("unsynced "), 1000)
+	file, err := dir.Create("f")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if _, err := file.WriteAt(data, 0); errors.Join(err, dir.Remove("f")) != nil {
+		t.Fatal(err)
+	}
+	for _, c := range [][2]int{{0, 4096}, {1, 2}, {500, 5000}, {8990, 10}, {8990, 11}, {8000, 1 << 20}, {9000, 1}, {9100, 1}, {20000, 5}} {
+		got, want := make([]byte, c[1]), make([]byte, c[1])
+		n, err := file.(osFile).readDirect(got, int64(c[0]))
+		if errors.Is(err, errors.ErrUnsupported) {
+			t.Skip(err)
+		}
+		if wantN, wantErr := file.ReadAt(want, int64(c[0])); n != wantN || !errors.Is(err, wantErr) || !bytes.Equal(got, want) {
+			t.Errorf("%d bytes at %d gave %d and %v, and not %d and %v", c[1], c[0], n, err, wantN, wantErr)
+		}
+	}
+}
