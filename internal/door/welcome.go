@@ -68,7 +68,7 @@ func (d *Door) Revocations() *pb.Revocations {
 // Telling a crowd is work that makes a door slow, or keeps it so. So the word must first stand for a quarter of the time that they take to leave.
 func (d *Door) followSlowness(passed time.Duration) (changed bool) {
 	was := d.leaveMs.Load() > 0
-	if d.calledSlow.Store(slices.Contains(d.slowDoors, d.welcome.GetSelf())); !d.calledSlow.Load() {
+	if d.calledSlow.Store(slices.Contains(d.slowDoors, d.welcome.GetSelf())); !d.calledSlow.Load() && !d.draining {
 		d.slowFor = 0
 		d.leaveMs.Store(0)
 		return was
@@ -125,6 +125,8 @@ func (d *Door) currentWelcome() *pb.Welcome {
 	w.NoStandbys, w.RecoveryFloor = !d.takesStandbys(), new(d.recoveryFloor)
 	if w.Slow, w.SpreadMs = d.slowDoors, uint32(d.spread().Milliseconds()); d.leaveMs.Load() == 0 {
 		w.Slow = slices.DeleteFunc(slices.Clone(w.Slow), func(addr string) bool { return addr == w.GetSelf() })
+	} else if !slices.Contains(w.Slow, w.GetSelf()) { // it drains
+		w.Slow = append(slices.Clone(w.Slow), w.GetSelf())
 	}
 	return w
 }
@@ -144,7 +146,7 @@ func (d *Door) greet(c *conn) {
 	c.out.SendMessage(wire.TypeWelcome, w)
 }
 
-// LeaveWithinMs returns the time over which clients should leave this door for being slow, or 0 if they should stay.
+// LeaveWithinMs returns the time over which clients should leave this door, which is slow or drains, or 0 if they should stay.
 func (d *Door) LeaveWithinMs() uint32 { return d.leaveMs.Load() }
 
 // touch is Upstream.Touch. A door also counts as late while it alone gets nothing stored on a set, so that clients which wait fail over at once.

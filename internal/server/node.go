@@ -206,6 +206,9 @@ func (n *Node) openDoor(network *transport.Network, server uint64, r *replica.Re
 	n.serveDatagrams(d, clients.Addr().(*net.TCPAddr))
 	d.Serve(clients, site.Serve)
 	return func() {
+		if r == nil { // a server that lingered would leave the cluster without a spare for longer
+			d.Drain()
+		}
 		site.Close()
 		d.Close()
 	}

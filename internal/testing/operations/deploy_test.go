@@ -13,9 +13,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/driftproof/driftproof/internal/door"
 	"github.com/driftproof/driftproof/internal/local"
 )
 
@@ -85,6 +87,21 @@ func TestKubernetesKeepsServersApartAndUp(t *testing.T) {
 	equal("a set has its own budget", budget("spec.selector.matchLabels"), storage("spec.template.metadata.labels"))
 	equal("roll.sh takes one name for all", storage("spec.template.metadata.labels.app"), budget("metadata.name"))
 	equal("one storage node at a time", budget("spec.maxUnavailable"), 1)
+
+	gateways, service := manifest(t, "gateways.yaml", "StatefulSet"), manifest(t, "gateways.yaml", "Service")
+	budget, labels := manifest(t, "gateways.yaml", "PodDisruptionBudget"), gateways("spec.template.metadata.labels")
+	equal("gateways have their own budget", budget("spec.selector.matchLabels"), labels)
+	equal("roll.sh takes one name for all", gateways("spec.template.metadata.labels.app"), budget("metadata.name"))
+	equal("one gateway at a time", budget("spec.maxUnavailable"), 1)
+	equal("a rolling update ignores the gateways' budget", gateways("spec.updateStrategy.type"), "OnDelete")
+	equal("the Service names the gateways", service("spec.selector"), labels)
+	equal("a gateway keeps its name while it drains", service("spec.publishNotReadyAddresses"), true)
+	for _, ports := range []any{service("spec.ports"), gateways("spec.template.spec.containers.ports")} {
+		check(t, contains(fmt.Sprint(ports), "protocol:UDP"))
+	}
+	if grace, _ := gateways("spec.template.spec.terminationGracePeriodSeconds").(int); time.Duration(grace)*time.Second <= door.LongestDrain {
+		t.Errorf("a gateway is killed after %d s, before it has drained", grace)
+	}
 }
 
 // fakeKubectl stands for a cluster whose outdated pods are files. It refuses every other eviction, as the budget would.

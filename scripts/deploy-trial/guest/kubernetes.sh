@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Follows deploy/README.md with five servers and a storage set.
+# Follows deploy/README.md with five servers, a storage set and three gateways.
 
 explain() {
 	tail -n 8 /root/k8s/*.log /var/log/containers/*.log | cut -c 1-300
@@ -50,5 +50,28 @@ in_zone west 8
 say roll.sh for the set
 kubectl rollout restart statefulset driftproof-set1
 STATEFULSET=driftproof-set1 timeout 900 deploy/kubernetes/roll.sh
+kept_all
+
+say gateways
+driftproof enroll /root/kubernetes --gateway "$(seq -s, -f 'driftproof-gateway-%g.driftproof-gateway.default.svc' 3)" >/dev/null
+for n in 1 2 3; do kubectl create secret generic driftproof-gateway-$n --from-file /root/kubernetes/gateway-$n; done
+kubectl apply -f deploy/kubernetes/gateways.yaml
+kubectl wait statefulset driftproof-gateway --for 'jsonpath={.status.readyReplicas}=3' --timeout 5m
+same "$(driftproof status --json | jq '.gateways | length')" 3
+{ for _ in {1..20}; do echo scan && sleep 0.5; done; } | driftproof append scans >/dev/null
+datagrams=$(for n in 1 2 3; do
+	curl -fsS --cacert "$DRIFTPROOF_CA" -H "Authorization: Bearer $(<"$DRIFTPROOF_KEY_FILE")" "https://driftproof-gateway-$n.driftproof-gateway.default.svc:7400/metrics"
+done | awk '/^driftproof_door_path_datagrams_total/ { sum += $2 } END { print sum + 0 }')
+say "the gateways got $datagrams datagrams"
+((datagrams > 0))
+
+say roll.sh for the gateways, while a lease is held
+driftproof run held -- sh -c 'touch /root/held; while [ -e /root/held ]; do sleep 1; done' &
+holder=$!
+eventually test -e /root/held
+kubectl rollout restart statefulset driftproof-gateway
+STATEFULSET=driftproof-gateway timeout 900 deploy/kubernetes/roll.sh
+rm /root/held
+wait $holder
 kept_all
 driftproof status
