@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -23,27 +24,38 @@ func TestARepeatThatCannotBeComparedIsNotConfirmed(t *testing.T) {
 		}
 		return nil
 	}})
-	l := r.acquire("a")
-	for i, step := range []struct {
-		seq            wire.Seq
-		events, cursor string // a byte for each event
-		want           wire.Status
-	}{
-		{1, "abc", "x", wire.Stored},
-		{1, "abc", "x", wire.Repeated}, {1, "zzc", "x", wire.Repeated}, {1, "z", "x", wire.Repeated},
-		{1, "abz", "x", wire.Conflict}, {1, "abc", "z", wire.Conflict},
-		{4, "d", "y", wire.Stored}, {5, "e", "z", wire.Stored},
-		{4, "d", "y", wire.Repeated}, {4, "d", "other", wire.Repeated}, {4, "z", "y", wire.Conflict},
-		{5, "e", "z", wire.Repeated}, // for all that is kept, it may be the end of a longer batch
-	} {
+	send := func(l lease, seq wire.Seq, bytes, cursor string) wire.Status { // a byte for each event
 		var events [][]byte
-		for _, b := range []byte(step.events) {
+		for _, b := range []byte(bytes) {
 			events = append(events, []byte{b})
 		}
-		a := wire.Append{Secret: wire.Secret(l.session.Secret), Shard: wire.ShardID(l.grant.ShardId), Token: wire.Token(l.grant.Token),
-			Seq: step.seq, Cursor: []byte(step.cursor)}
-		if got := must(r.door.Append(r.ctx, r.root, &door.Batch{Append: a, Events: events})); got != step.want {
-			t.Errorf("step %d: %v, not %v", i, got, step.want)
+		a := wire.Append{Secret: wire.Secret(l.session.Secret), Shard: wire.ShardID(l.grant.ShardId), Token: wire.Token(l.grant.Token), Seq: seq, Cursor: []byte(cursor)}
+		return must(r.door.Append(r.ctx, r.root, &door.Batch{Append: a, Events: events}))
+	}
+	repeats := []struct {
+		later          bool // two more batches have been stored
+		seq            wire.Seq
+		events, cursor string
+		want           wire.Status
+	}{
+		{false, 1, "abc", "x", wire.Repeated}, {false, 1, "zzc", "x", wire.Repeated}, {false, 1, "z", "x", wire.Repeated},
+		{false, 1, "abz", "x", wire.Conflict}, {false, 1, "abc", "z", wire.Conflict},
+		{true, 4, "d", "y", wire.Fenced}, {true, 4, "d", "other", wire.Fenced}, {true, 4, "z", "y", wire.Conflict},
+		{true, 5, "e", "z", wire.Fenced}, // for all that is kept, it may be the end of a longer batch
+	}
+	var leases []lease // one for each, since a repeat may end its lease
+	for i, repeat := range repeats {
+		l := r.acquire(fmt.Sprint("shard", i))
+		if send(l, 1, "abc", "x"); repeat.later {
+			send(l, 4, "d", "y")
+			send(l, 5, "e", "z")
+		}
+		leases = append(leases, l)
+	}
+	r.raise()
+	for i, repeat := range repeats {
+		if got := send(leases[i], repeat.seq, repeat.events, repeat.cursor); got != repeat.want {
+			t.Errorf("repeat %d: %v, not %v", i, got, repeat.want)
 		}
 	}
 }
