@@ -134,6 +134,8 @@ func (u *port) Read(b []byte) (int, error) {
 	return copy(b, d.data), err
 }
 
+func (u *port) RemoteAddr() net.Addr { return net.UDPAddrFromAddrPort(u.far) }
+
 func (u *port) Close() error {
 	u.process.w.locked(func() {
 		u.closed = true
