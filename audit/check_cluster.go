@@ -88,11 +88,11 @@ func (c *checker) checkReady() {
 	}
 }
 
-// checkRetention requires that no rule deletes early. Within the bound, the leader's clock may be a tenth fast.
+// checkRetention requires that no rule deletes early.
 func (c *checker) checkRetention() {
 	for _, e := range c.entries[kindAged] {
 		if !c.outsideBound(e) {
-			c.require("retention", e.At-e.Began >= int64(keptAge)*10/11, e.String)
+			c.require("retention", e.At-e.Began >= int64(keptAge), e.String)
 		}
 	}
 	for _, e := range c.entries[kindCrowded] {

@@ -15,7 +15,7 @@ import (
 	"github.com/driftproof/driftproof/internal/sys/priority"
 )
 
-// An event may be kept for a sixteenth longer than its age limit. The leader takes a little of that, and the rest is spent in two halves. The time up to which events
+// An event may be kept for a sixteenth longer than the age that the leader gives, which is spent in two halves. The time up to which events
 // expire moves in steps of an ageSteps-th of the limit, so most sweeps have nothing to do. And a run that spans
 // less than one step expires whole, when its last event does, which spares reading its blocks.
 const ageSteps = 36

@@ -7,28 +7,58 @@ import (
 	"github.com/driftproof/driftproof/internal/testing/knownbug"
 )
 
+// counted is the time that a server's ticks have counted for while it led, plus a constant.
+func (s *server) counted() time.Duration { return time.Duration(s.clock) - s.core.time.outran }
+
 func TestOnlyALeadersClockThatOutrunsAMajorityIsDiscounted(t *testing.T) {
-	const length = 20 * time.Second
+	const length, slack = 20 * time.Second, 4 * beatEvery
+	// backed is the time that passes on the clocks of a majority. An event would go early if more were counted.
 	for name, c := range map[string]struct {
-		fault       func(leader *server, followers []*server)
-		least, most time.Duration
+		fault  func(leader *server, followers []*server)
+		backed time.Duration
 	}{
-		"a fast leader":                          {func(l *server, _ []*server) { l.drift = 8 * ms }, length, length + longestLead + time.Second},
-		"a fast leader beside a frozen follower": {func(l *server, f []*server) { l.drift, f[0].frozen = 8*ms, true }, length, length + longestLead + time.Second},
-		"a leader that is a fifth fast":          {func(l *server, _ []*server) { l.drift = ms / 5 }, length, length + longestLead + time.Second/4},
-		"drift within the bound":                 {func(l *server, f []*server) { l.drift, f[0].drift, f[1].drift = ms/10, -ms/10, -ms/10 }, 18 * time.Second, 18*time.Second + longestLead + time.Second/4},
-		"a slow follower":                        {func(_ *server, f []*server) { f[0].drift = -ms / 2 }, length, length + time.Second},
-		"a frozen and a cut-off one":             {func(_ *server, f []*server) { f[0].frozen, f[1].cut = true, true }, length, length + time.Second},
+		"a fast leader":                           {func(l *server, _ []*server) { l.drift = 8 * ms }, length},
+		"a fast leader beside a frozen follower":  {func(l *server, f []*server) { l.drift, f[0].frozen = 8*ms, true }, length},
+		"a leader that is a fifth fast":           {func(l *server, _ []*server) { l.drift = ms / 5 }, length},
+		"drift within the bound":                  {func(l *server, f []*server) { l.drift, f[0].drift, f[1].drift = ms/10, -ms/10, -ms/10 }, 18 * time.Second},
+		"a slow follower":                         {func(_ *server, f []*server) { f[0].drift = -ms / 2 }, length},
+		"a frozen follower":                       {func(_ *server, f []*server) { f[0].frozen = true }, length},
+		"a fast leader that hears no other clock": {func(l *server, f []*server) { l.drift, f[0].frozen, f[1].cut = ms, true, true }, 0},
 	} {
 		w := newWorld(t, 3, 1)
 		w.load = 0
 		leader := w.leader()
-		began := leader.clock
+		began := leader.counted()
 		c.fault(leader, w.followers())
 		w.run(length)
-		if counted := leader.clock.Sub(began) - leader.core.time.outran; w.leader() != leader || counted < c.least || counted > c.most {
-			t.Errorf("with %s, %v counted as %v, or the lead moved", name, length, counted)
+		if counted := leader.counted() - began; w.leader() != leader || (counted-c.backed).Abs() > slack {
+			t.Errorf("with %s, %v counted as %v, or the lead moved", name, c.backed, counted)
 		}
+	}
+}
+
+// The clock is slow at first, so that the followers' readings get as far ahead as they can.
+func TestAFastLeaderCountsNoMoreThanAnAgeLimitAllowsFor(t *testing.T) {
+	const age = 30 * time.Second
+	w := newWorld(t, 3, 1)
+	w.load = 0
+	leader := w.leader()
+	leader.drift = -ms / 2
+	w.run(20 * time.Second)
+	began := leader.counted()
+	leader.drift = ms
+	for _, f := range w.followers() {
+		f.drift = ms / 10
+	}
+	for i := range 10 {
+		f := w.followers()[i%2]
+		f.kill()
+		f.start()
+		f.clock = 0
+		w.run(age / 10)
+	}
+	if counted := leader.counted() - began; w.leader() != leader || counted > MostCounted(age, 100_000) {
+		t.Errorf("%v counted as %v, or the lead moved", age, counted)
 	}
 }
 
@@ -36,6 +66,8 @@ func TestFollowersThatWereAwayHoldNoTimeBack(t *testing.T) {
 	w := newWorld(t, 3, 1)
 	w.load = 0
 	leader := w.leader()
+	w.run(time.Second)
+	before := leader.core.time.outran
 	for _, leaveAndReturn := range []func(*server){
 		func(f *server) { f.paused = !f.paused },
 		func(f *server) { f.cut = !f.cut },
@@ -55,24 +87,15 @@ func TestFollowersThatWereAwayHoldNoTimeBack(t *testing.T) {
 			leaveAndReturn(f)
 		}
 	}
-	if w.leader() != leader || leader.core.time.outran != 0 {
-		t.Errorf("%v were discounted, or the lead moved", leader.core.time.outran)
+	// A new process backs nothing before its second answer.
+	if lost := leader.core.time.outran - before; w.leader() != leader || lost > 2*beatEvery {
+		t.Errorf("%v were discounted, or the lead moved", lost)
 	}
-}
-
-func TestKnownBugAFastClockThatNoOtherChecksDrivesServiceTime(t *testing.T) {
-	w := newWorld(t, 3, 1)
-	w.load = 0
-	leader, followers := w.leader(), w.followers()
-	began := leader.clock
-	leader.drift, followers[0].frozen, followers[1].cut = ms, true, true
-	w.run(20 * time.Second)
-	knownbug.Expect(t, leader.clock.Sub(began)-leader.core.time.outran > 30*time.Second, "a leader's time counts twice as fast as real time")
 }
 
 func TestKnownBugOneSlowClockHoldsTimeBackWhileAServerIsDown(t *testing.T) {
 	shown := true
-	for _, down := range []bool{true, false} { // a frozen clock gives no reading, like a server of release 0.5.0
+	for _, down := range []bool{true, false} {
 		w := newWorld(t, 3, 1)
 		w.load = 0
 		leader, followers := w.leader(), w.followers()

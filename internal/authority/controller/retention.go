@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/driftproof/driftproof/internal/authority/consensus"
 	"github.com/driftproof/driftproof/internal/authority/query"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -31,8 +32,6 @@ const (
 	restsPerAge, leastRestCap = 32, 5 * time.Second
 	// Each age limit has a sweep of its own, so that one which falls in the archive holds up no other. Past this many, they share.
 	maxAgeSweeps = 8
-	// An age limit is lengthened by this part of it. From 10 minutes on, that covers what a leader's clock may gain on a majority's.
-	ageMargin = 160
 	// trimBatch streams take the state machine about 100 µs. A sweep has so many batches on their way at once.
 	trimBatch, trimsAtOnce = 2048, 4
 )
@@ -50,7 +49,8 @@ type retention struct {
 	// floor changes with a recovery.
 	floor wire.Token
 	// counted says that no other rules have this version, so that a change cannot go unnoticed.
-	counted bool
+	counted  bool
+	driftPPM uint64
 
 	// Once repeating has ended, no sweep begins again. running counts those that may, or are under way.
 	repeating context.Context
@@ -68,13 +68,14 @@ type retention struct {
 func (c *Controller) updateSweeps() {
 	s := c.server.Raft()
 	var rules []*pb.RetentionRule
-	var version uint64
+	var version, driftPPM uint64
 	var floor wire.Token
 	var counted bool
 	var sources []query.Source
 	if _, err := c.server.ViewAs(s, func(m *state.Machine) error {
 		if sources, floor, counted = query.AllSources(m), m.RecoveryFloor(), m.CountsRules(); s.Leading {
 			rules, version = m.Rules()
+			driftPPM = m.DriftPPM()
 		}
 		return nil
 	}); err != nil {
@@ -87,7 +88,7 @@ func (c *Controller) updateSweeps() {
 		}
 	}
 	if c.retention == nil && len(rules) > 0 {
-		c.retention = &retention{Controller: c, leading: s, rules: rules, version: version, floor: floor, counted: counted, earlier: earlier}
+		c.retention = &retention{Controller: c, leading: s, rules: rules, version: version, floor: floor, counted: counted, driftPPM: driftPPM, earlier: earlier}
 		c.retention.ctx, c.retention.stop = context.WithCancel(s.Ctx)
 		c.retention.repeating, c.retention.finish = context.WithCancel(c.retention.ctx)
 	}
@@ -144,7 +145,7 @@ func (t *retention) start(sets int) {
 func (t *retention) ageGroups() (groups [][]time.Duration) {
 	var ages []time.Duration
 	for _, rule := range t.rules {
-		if age := ageOf(rule); age > 0 {
+		if age := t.ageOf(rule); age > 0 {
 			ages = append(ages, age)
 		}
 	}
@@ -270,13 +271,13 @@ func (t *retention) stillDue(m *state.Machine, found *pb.TrimMany) *pb.TrimMany 
 	return due
 }
 
-func ageOf(rule *pb.RetentionRule) time.Duration {
+// ageOf returns the service time after which an event is sure to have reached a rule's age, or zero if the rule has none.
+func (t *retention) ageOf(rule *pb.RetentionRule) time.Duration {
 	if rule.GetMaxAgeMs() == 0 {
 		return 0
 	}
 	age := time.Duration(min(rule.GetMaxAgeMs(), math.MaxInt64/2/uint64(time.Millisecond))) * time.Millisecond
-	// An event's service time is that of the tick before it, which makes it seem older than it is.
-	return age + age/ageMargin + wire.TickCap
+	return consensus.MostCounted(age, t.driftPPM)
 }
 
 // limits returns the sweep's Retention for a set. Only the streams that keep events, and that the set may hold, have a limit.
@@ -308,7 +309,7 @@ func (s *sweep) byAge(set wire.SetID, ages []time.Duration) error {
 		return nil
 	}
 	return s.expire(set, s.limits(set, func(m *state.Machine, id wire.ShardID) storage.Limit {
-		if age := ageOf(m.RetentionAmong(s.rules, id)); slices.Contains(ages, age) {
+		if age := s.ageOf(m.RetentionAmong(s.rules, id)); slices.Contains(ages, age) {
 			return storage.Limit{Age: age}
 		}
 		return storage.Limit{}

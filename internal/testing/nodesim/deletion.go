@@ -95,12 +95,12 @@ func (o operator) retain(none driftproof.Retention, lasts time.Duration) {
 	}
 }
 
-// checkAge requires that the last event that an age limit has deleted was old enough, by the fastest clock.
+// checkAge requires that the last event that an age limit has deleted was old enough.
 func (l *ledger) checkAge(who, shard string, s *stream, first seq) {
 	if !s.ruled || first <= s.asked || l.w.setup.WildClocks {
 		return
 	}
-	if age := l.w.now() - s.offers[first-2].at; age < s.maxAge*10/11 {
+	if age := l.w.now() - s.offers[first-2].at; age < s.maxAge {
 		l.w.failf("%s found number %d of %s deleted, which is at most %v old, under a limit of %v", who, first-1, shard, age, s.maxAge)
 	}
 }

@@ -8,26 +8,9 @@ import (
 	"github.com/driftproof/driftproof"
 )
 
-func TestALeadersFastClockDeletesNoYoungEvent(t *testing.T) {
-	tellWith(t, func(s *setup) { s.Lease = time.Minute }, func(w *world, _ dice) {
-		ctx := context.Background()
-		c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
-		w.must(c.Admin().PutRetention(ctx, driftproof.Retention{Name: "young", MaxAge: time.Minute}), "setting the rule")
-		l, err := c.Acquire(ctx, "young")
-		w.must(err, "acquiring")
-		_, err = l.Append(nil, []byte("a"))
-		w.must(err, "appending")
-		leader := w.leader()
-		w.locked(func() { leader.process.setClock(0, 5) })
-		for _, first := range []driftproof.Seq{1, 2} {
-			w.sleep(39 * time.Second)
-			info, err := c.Describe(ctx, "young")
-			w.assert(err == nil && info.First == first, "the stream begins at %d, and not at %d: %v", info.First, first, err)
-		}
-	})
-}
-
-func TestALeaderThatIsAFifthFastDeletesNoEventBeforeItsAge(t *testing.T) {
+// ageOut fails unless an event lasts for its limit of a minute, and is gone soon after, while the servers' clocks run at these rates.
+func ageOut(t *testing.T, leaderRate, otherRate float64) {
+	t.Helper()
 	tellWith(t, func(s *setup) { s.Lease = time.Minute }, func(w *world, _ dice) {
 		ctx := context.Background()
 		c := w.cluster.connect(ctx, w.observer, driftproof.Config{})
@@ -39,12 +22,22 @@ func TestALeaderThatIsAFifthFastDeletesNoEventBeforeItsAge(t *testing.T) {
 		leader, servers := w.leader(), w.cluster.serversNow()
 		w.locked(func() {
 			for _, n := range servers {
-				n.process.setClock(0, 1)
+				n.process.setClock(0, otherRate)
 			}
-			leader.process.setClock(0, 1.2)
+			leader.process.setClock(0, leaderRate)
 		})
-		w.sleep(56 * time.Second)
-		info, err := c.Describe(ctx, "young")
-		w.assert(err == nil && info.First == 1, "the stream begins at %d: %v", info.First, err)
+		for i, wait := range []time.Duration{time.Minute, 18 * time.Second} {
+			w.sleep(wait)
+			info, err := c.Describe(ctx, "young")
+			w.assert(err == nil && info.First == driftproof.Seq(i+1), "the stream begins at %d, and not at %d: %v", info.First, i+1, err)
+		}
 	})
+}
+
+func TestALeadersFastClockDeletesNoYoungEvent(t *testing.T) { ageOut(t, 5, 1) }
+
+func TestALeaderThatIsAFifthFastDeletesNoEventBeforeItsAge(t *testing.T) { ageOut(t, 1.2, 1) }
+
+func TestClocksAtTheFastEndOfTheDriftBoundDeleteNoEventBeforeItsAge(t *testing.T) {
+	ageOut(t, 1.1, 1.1)
 }
