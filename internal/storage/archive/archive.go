@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -69,6 +70,8 @@ type Archive struct {
 	bucket Bucket
 	clock  clock.Clock
 	chunks *lru.Cache[chunk, []byte]
+	// listings has a *listing as a key for each that is under way.
+	listings sync.Map
 }
 
 type chunk struct {
@@ -129,7 +132,7 @@ func (a *Archive) callOnce(ctx context.Context, timeout time.Duration, f func(co
 
 // List returns the names of all objects.
 func (a *Archive) List(ctx context.Context) (names []string, _ error) {
-	err := a.call(ctx, "listing", quickTries, 10*callTimeout, func(ctx context.Context) (err error) {
+	err := a.callInPages(ctx, "listing", func(ctx context.Context) (err error) {
 		names, err = a.bucket.List(ctx)
 		return err
 	})

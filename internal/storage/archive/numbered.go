@@ -2,11 +2,14 @@ package archive
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
 
 // LaterFolders takes this archive as a cluster's folder 0, and returns the numbers of its other folders at the same address.
+// A refusal does not show that there is none, since other keys may have made one.
 func (a *Archive) LaterFolders(ctx context.Context) (numbers []uint32, _ error) {
 	var first string
 	var names []string
@@ -22,9 +25,7 @@ func (a *Archive) LaterFolders(ctx context.Context) (numbers []uint32, _ error) 
 			})
 		case *s3:
 			first = strings.TrimSuffix(b.prefix, "/")
-			if _, names, err = b.list(ctx, first+"."); refusalIn(err).code == "AccessDenied" {
-				return nil // the keys are good for one folder only, so the cluster has used no other here
-			}
+			names, err = b.foldersLike(ctx, first+".")
 		}
 		return err
 	})
@@ -34,4 +35,19 @@ func (a *Archive) LaterFolders(ctx context.Context) (numbers []uint32, _ error) 
 		}
 	}
 	return numbers, err
+}
+
+// foldersLike returns the whole paths of the folders that begin with a prefix.
+func (s *s3) foldersLike(ctx context.Context, prefix string) ([]string, error) {
+	objects, folders, err := s.list(ctx, prefix)
+	if refusalIn(err).code == "AccessDenied" {
+		return nil, fmt.Errorf("let the keys list the prefix %q, under which the cluster may have other folders: %w", prefix, err)
+	}
+	for _, object := range objects { // a store that ignores the delimiter lists what is in the folders
+		if rest, _, inFolder := strings.Cut(object, "/"); inFolder {
+			folders = append(folders, prefix+rest)
+		}
+	}
+	slices.Sort(folders)
+	return slices.Compact(folders), err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
@@ -50,6 +51,7 @@ func newS3Client(address s3Address) *s3Client {
 		// Many stores know none of the newer checksums, nor a wait before the body.
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 		ContinueHeaderThresholdBytes: -1, DisableS3ExpressSessionAuth: new(true),
+		APIOptions: []func(*middleware.Stack) error{leaveEncodingUnsigned},
 	}
 	if endpoint := address.endpoint.Scheme + "://" + address.endpoint.Host; endpoint != defaultEndpoint { // or else it is that of the region
 		options.BaseEndpoint = &endpoint
@@ -58,11 +60,21 @@ func newS3Client(address s3Address) *s3Client {
 	return c
 }
 
+// leaveEncodingUnsigned has Accept-Encoding set after the signing. Google's front end changes that header before it checks the signature.
+func leaveEncodingUnsigned(stack *middleware.Stack) error {
+	setter, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
+	if err != nil {
+		return err
+	}
+	return stack.Finalize.Add(setter, middleware.After)
+}
+
 // request makes one request. Its reply is never nil, and its error is a refusal if the store has answered.
 func request[In, Out any](ctx context.Context, c *s3Client, call func(context.Context, *In, ...func(*sdk.Options)) (*Out, error), in *In) (*Out, error) {
 	keys, noKeys := c.keys.find(ctx)
 	out, err := call(ctx, in, func(o *sdk.Options) { o.Region, o.Credentials = *c.region.Load(), keys })
 	if err == nil {
+		noteAnswered(ctx)
 		return out, nil
 	}
 	if failed, unanswered := errors.AsType[*url.Error](err); unanswered {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -56,7 +57,7 @@ func (a *Archive) abortUploads(ctx context.Context, prefix string, match func(na
 	if !ok {
 		return nil
 	}
-	return a.call(ctx, "aborting unfinished uploads", quickTries, 10*callTimeout, func(ctx context.Context) error { return b.abortUploads(ctx, prefix, match) })
+	return a.callInPages(ctx, "aborting unfinished uploads", func(ctx context.Context) error { return b.abortUploads(ctx, prefix, match) })
 }
 
 func uploadTimeout(bytes int64) time.Duration {
@@ -95,6 +96,21 @@ func (a *Archive) PutRevocable(ctx context.Context, name string, data *io.Sectio
 		}
 		return a.tieUpload(ctx, b, name, upload, beside, listed)
 	})
+}
+
+// CheckRevocable fails if the store lacks what PutRevocable needs. It begins an upload, and gives it up.
+func (a *Archive) CheckRevocable(ctx context.Context, beside string, listed func(written string) error) error {
+	b, inParts := a.bucket.(multipart)
+	if !inParts {
+		return nil
+	}
+	name, tied := beside+".trial", errors.New("the upload could go on")
+	if err := a.putInParts(ctx, b, name, io.NewSectionReader(strings.NewReader(""), 0, 0), func(_, upload string) error {
+		return cmp.Or(a.tieUpload(ctx, b, name, upload, beside, listed), tied)
+	}); !errors.Is(err, tied) {
+		return err
+	}
+	return nil
 }
 
 type keepExisting struct{}

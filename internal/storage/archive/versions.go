@@ -22,7 +22,7 @@ func (a *Archive) DeleteVersions(ctx context.Context, match func(name string) bo
 	if !ok {
 		return nil
 	}
-	return a.call(ctx, "deleting old versions", quickTries, 10*callTimeout, func(ctx context.Context) error { return b.deleteVersions(ctx, match) })
+	return a.callInPages(ctx, "deleting old versions", func(ctx context.Context) error { return b.deleteVersions(ctx, match) })
 }
 
 // eachVersion visits the versions of the objects whose names come after one, or of all if that is "".
@@ -69,7 +69,7 @@ func (a *Archive) OldVersions(ctx context.Context) (names []string, _ error) {
 	if !ok {
 		return nil, nil
 	}
-	err := a.call(ctx, "listing old versions", quickTries, 10*callTimeout, func(ctx context.Context) error {
+	err := a.callInPages(ctx, "listing old versions", func(ctx context.Context) error {
 		err := b.eachVersion(ctx, "", func(name string, v types.ObjectVersion) {
 			if !aws.ToBool(v.IsLatest) {
 				names = append(names, name)

@@ -157,8 +157,10 @@ func (c *Claimer) write(ctx context.Context, o Offer) (err error) {
 		return err
 	} else if there.checkOpen(names) != nil {
 		return errNotListed(claimName(there.ArchivePlace))
+	} else if o.BySetting { // it may have runs of an earlier release, and the status says if it takes no more
+		return nil
 	}
-	return nil
+	return there.CheckRevocable(ctx, openName(there.ArchivePlace), there.checkListed(ctx, c.Places.cfg.Clock, there.checkOpen))
 }
 
 // Withdraw deletes the claim that is pending, if any. Under a mount point, the cluster's folder would pass for one that an operator has made.

@@ -89,13 +89,18 @@ func errNotListed(name string) error {
 // put sends an object with events, but only into an upload that is shown to lie beside another object. check must fail unless
 // a listing is of the right place. Two requests may reach two places, so one listing must show both that and the upload.
 func (p place) put(ctx context.Context, c clock.Clock, name string, data *io.SectionReader, beside string, check func(names []string) error) error {
-	return p.PutRevocable(ctx, name, data, beside, func(written string) error {
+	return p.PutRevocable(ctx, name, data, beside, p.checkListed(ctx, c, check))
+}
+
+// checkListed returns a function that checks the first listing to show an object.
+func (p place) checkListed(ctx context.Context, c clock.Clock, check func(names []string) error) func(written string) error {
+	return func(written string) error {
 		names, err := p.listWith(ctx, c, written)
 		if err != nil {
 			return err
 		}
 		return check(names)
-	})
+	}
 }
 
 // checkUploadsGo fails unless the set may send objects to a place.

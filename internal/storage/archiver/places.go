@@ -156,10 +156,16 @@ func (p *Places) Note(err error, shown bool) { p.noted.Store(&note{err, shown}) 
 // Noted returns what Note was last given.
 func (p *Places) Noted() error { return cmp.Or(p.noted.Load(), new(note)).err }
 
-// Problem returns the same for the node's report, if it is to be shown.
+// Problem returns the same for the node's report, if it is to be shown. Otherwise it tells of a listing that hangs.
 func (p *Places) Problem() string {
 	if n := p.noted.Load(); n != nil && n.err != nil && n.shown {
 		return strings.ToValidUTF8(n.err.Error(), "?")
+	}
+	holding, _ := p.holding() // a place that cannot be opened has no listing
+	for _, at := range holding {
+		if err := at.CheckListings(); err != nil {
+			return fmt.Sprintf("cannot %s: %v", sets.WriteArchive, err)
+		}
 	}
 	return ""
 }
