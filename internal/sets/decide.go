@@ -51,6 +51,8 @@ type Report struct {
 	Due []uint64
 	// Silences has an element for each set: see Follow.
 	Silences []Silence
+	// Unknown says that there is no NodeReport, and that this does not show the node to be down.
+	Unknown bool
 }
 
 // Of returns what the report says of a set, or nil.
@@ -127,6 +129,8 @@ func (v View) HasCopy(m *pb.SetMember, r Report) bool {
 // Trouble says why one of a set's nodes is not a whole and working copy, or returns "".
 func (v View) Trouble(m *pb.SetMember, r Report) string {
 	switch own := r.Of(v.ID); {
+	case r.Unknown:
+		return "its state is unknown, since the connections to " + m.GetPeerAddr() + " were reset"
 	case r.NodeReport == nil:
 		return "does not answer at " + m.GetPeerAddr()
 	case v.onlyArchiveFails(m, r):

@@ -119,23 +119,32 @@ func (r *Remote) do(ctx context.Context, call rpc.Call) error {
 // away waits for a node without holding a reader's turn. If another node may do better, the error has CODE_UNAVAILABLE.
 func away(ctx context.Context, wait func() error) error {
 	err := turns.Away(ctx, wait)
-	silent := errors.Is(err, rpc.ErrUnreachable)
+	silent, reset := errors.Is(err, rpc.ErrUnreachable), errors.Is(err, rpc.ErrReset)
 	if !silent && !errors.Is(err, turns.ErrTooManyAside) {
 		return err
 	}
 	if err = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a storage node cannot be asked now: %v", err); silent {
-		return silence{err}
+		return silence{err, reset}
 	}
 	return err
 }
 
 // silence is the error of a call that got no answer.
-type silence struct{ error }
+type silence struct {
+	error
+	reset bool
+}
 
 func (s silence) Unwrap() error { return s.error }
 
 // WasSilent reports whether a node failed a call by giving no answer at all.
 func WasSilent(err error) bool { return errors.As(err, new(silence)) }
+
+// WasReset reports whether that was because the call's connection was reset.
+func WasReset(err error) bool {
+	s, _ := errors.AsType[silence](err)
+	return s.reset
+}
 
 // Impatient returns the same node for a reader that has others to ask. Its reads give up on silence sooner.
 func (r *Remote) Impatient() Host { return impatient{r} }

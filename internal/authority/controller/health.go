@@ -43,7 +43,7 @@ func judgeSets(views []sets.View, voters []*pb.SetMember, reports map[uint64]set
 			node.Problem, node.DiskFreeBytes = v.Trouble(m, report), monitor.Unclaimed(report.NodeReport)
 			node.SealedBytes, node.SealedEvents = report.Of(v.ID).GetRunBytes(), report.Of(v.ID).GetRunEvents()
 			// A new leader does not give up on a node before it has asked.
-			if _, asked := reports[m.GetId()]; report.NodeReport != nil || !asked {
+			if _, asked := reports[m.GetId()]; report.NodeReport != nil || !asked || report.Unknown {
 				if answering = append(answering, m); !v.CannotStore(report) {
 					storing = append(storing, m)
 				}

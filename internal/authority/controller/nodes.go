@@ -57,6 +57,7 @@ type Node struct {
 	silentUntil  atomic.Int64 // the beat until which that question counts against it all the same
 	questions    atomic.Int32 // unanswered
 	timedOut     atomic.Bool  // it kept the leader waiting for its last report
+	excusedUntil atomic.Int64 // see isUnknown
 	polled       atomic.Bool  // as in HeardAll
 	recovering   atomic.Bool
 	ledgers      ledgerSender

@@ -135,7 +135,8 @@ func (c *Controller) poll(leading context.Context, s *RaftView, n *Node) {
 	defer cancel()
 	asked := c.cfg.Clock.Now()
 	var due []*pb.SetReport
-	report.NodeReport, due, _ = c.askReport(ctx, n) // status says that it does not answer
+	report.NodeReport, due, err = c.askReport(ctx, n)
+	report.Unknown = c.Nodes.isUnknown(n, err)
 	if leading.Err() == nil {
 		c.recoverNode(leading, s, n, due)
 		c.noteSpeed(n, report.NodeReport, c.cfg.Clock.Now().Sub(asked))

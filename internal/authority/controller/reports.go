@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sets"
+	"github.com/driftproof/driftproof/internal/storage"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
@@ -95,7 +96,8 @@ func (c *Controller) askEach(awaited map[*Node]*answer, views []sets.View, repor
 		case <-a.final:
 		case <-ctx.Done(): // the server's own disk may hang
 		}
-		if reports[n.id] = (sets.Report{NodeReport: a.latest.Load()}); a.latest.Load() == nil && ctx.Err() != nil {
+		report := a.latest.Load()
+		if reports[n.id] = (sets.Report{NodeReport: report, Unknown: report == nil && a.unknown.Load()}); report == nil && ctx.Err() != nil {
 			n.timedOut.Store(true)
 		}
 	}
@@ -103,8 +105,9 @@ func (c *Controller) askEach(awaited map[*Node]*answer, views []sets.View, repor
 
 // answer is one node's part in a fresh poll.
 type answer struct {
-	latest atomic.Pointer[pb.NodeReport]
-	final  chan struct{}
+	latest  atomic.Pointer[pb.NodeReport]
+	unknown atomic.Bool
+	final   chan struct{}
 }
 
 // askUntilCaughtUp asks again while a node's only fault is that the latest bundles have yet to reach its disk.
@@ -112,7 +115,7 @@ func (c *Controller) askUntilCaughtUp(ctx context.Context, n *Node, views []sets
 	defer close(a.final)
 	for pause := pollGap / 4; ; pause = min(2*pause, beat) {
 		report, _, err := c.askReport(ctx, n)
-		if err != nil {
+		if a.unknown.Store(c.Nodes.isUnknown(n, err)); err != nil {
 			return // status says that it does not answer, or goes by its last report
 		}
 		a.latest.Store(report)
@@ -120,6 +123,17 @@ func (c *Controller) askUntilCaughtUp(ctx context.Context, n *Node, views []sets
 			return
 		}
 	}
+}
+
+// excusedBeats is how long after a node's last report a reset says nothing of it. One that resets every connection is of no use either.
+const excusedBeats = int64(5 * time.Second / beat)
+
+// isUnknown takes the outcome of each request for a report, and says whether it has failed without showing that the node is down.
+func (ns *Nodes) isUnknown(n *Node, err error) bool {
+	if err == nil {
+		n.excusedUntil.Store(ns.beats.Load() + excusedBeats)
+	}
+	return storage.WasReset(err) && ns.beats.Load() < n.excusedUntil.Load()
 }
 
 // LatestReports returns what the sets' nodes said at the leader's last polls.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/net/transport"
@@ -45,6 +46,9 @@ const (
 
 // ErrUnreachable is wrapped when a call got no answer.
 var ErrUnreachable = errors.New("no answer")
+
+// ErrReset is such a failure, in which the callee had taken the connection. It shows nothing about any other connection.
+var ErrReset = fmt.Errorf("%w", ErrUnreachable)
 
 // Conn is one side of a call. Send may be called concurrently.
 type Conn struct {
@@ -262,7 +266,11 @@ func unreachable(ctx context.Context, to *pb.Member, cause error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return fmt.Errorf("%w from node %d: %v", ErrUnreachable, to.GetId(), cause) //nolint:errorlint // its code is not the callee's
+	kind := ErrUnreachable
+	if errors.Is(cause, syscall.ECONNRESET) || errors.Is(cause, syscall.EPIPE) {
+		kind = ErrReset
+	}
+	return fmt.Errorf("%w from node %d: %v", kind, to.GetId(), cause) //nolint:errorlint // its code is not the callee's
 }
 
 // exchange is one attempt at a call.

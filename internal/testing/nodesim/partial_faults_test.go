@@ -328,52 +328,58 @@ func TestTheStatusNamesALinkThatNoMoveOfTheLeadCanMend(t *testing.T) {
 	})
 }
 
-func TestASetDoesNotCountAsStoppedOnceItsRoundTripGrows(t *testing.T) {
-	tellOfResets(t, func(_ *world, reset func()) { reset() })
+func TestASetDoesNotCountAsStoppedOnceItsRoundTripGrows(t *testing.T) { tellOfResets(t, 2*time.Second) }
+
+// The second reset strikes the connections that the first has made necessary, before they have carried an answer.
+func TestASetDoesNotCountAsStoppedWhenNewConnectionsAreReset(t *testing.T) {
+	tellOfResets(t, 2*time.Second, 750*time.Millisecond)
 }
 
-// The first reset comes between two statuses, so that the next one needs new connections. The second strikes those before their answers.
-func TestASetDoesNotCountAsStoppedWhenNewConnectionsAreReset(t *testing.T) {
-	tellOfResets(t, func(w *world, reset func()) {
-		w.within("the next status", func() {
-			for last := w.statusAfter(0).ServiceTime; w.statusAfter(0).ServiceTime == last; {
-				w.sleep(time.Millisecond)
-			}
-			reset()
-			w.sleep(750 * time.Millisecond)
-			reset()
-		})
+// Each try of some status is reset during its handshake, whenever that status began.
+func TestASetDoesNotCountAsStoppedWhenEveryTryOfAStatusIsReset(t *testing.T) {
+	tellOfResets(t, 2*time.Second, 500*time.Millisecond, 500*time.Millisecond, 500*time.Millisecond, 500*time.Millisecond, 500*time.Millisecond)
+}
+
+func TestASetThatResetsEveryConnectionCountsAsStopped(t *testing.T) {
+	tellOfLinks(t, func(w *world, d dice) {
+		w.resetFarSet(w.withASet(d), append([]time.Duration{2 * time.Second}, slices.Repeat([]time.Duration{500 * time.Millisecond}, 16)...))
+		status := w.statusAfter(0)
+		w.assert(status.Health == driftproof.Down, "the status is %v: %q", status.Health, status.Reasons)
 	})
 }
 
-// tellOfResets moves a set far away, and then lets strike reset all its connections.
-func tellOfResets(t *testing.T, strike func(w *world, reset func())) {
+func tellOfResets(t *testing.T, pauses ...time.Duration) {
 	tellOfLinks(t, func(w *world, d dice) {
 		set, before := w.withASet(d), w.statusAfter(time.Second)
-		w.locked(func() {
-			w.setup.RoundTrip = 300 * time.Millisecond
-			for _, h := range w.net.hosts {
-				if h.zone = 0; slices.Contains(set, h) {
-					h.zone = 1
-				}
-			}
-		})
-		w.sleep(2 * time.Second)
-		strike(w, func() {
-			w.locked(func() { // so that each poll needs a new connection
-				for _, h := range set {
-					for _, c := range h.process.conns {
-						c.abort()
-						c.peer.abort()
-					}
-				}
-			})
-		})
+		w.resetFarSet(set, pauses)
 		for range 40 {
 			status := w.statusAfter(300 * time.Millisecond)
 			w.assert(status.Health != driftproof.Down && status.Term == before.Term, "in term %d, the status is %v: %q", status.Term, status.Health, status.Reasons)
 		}
 	})
+}
+
+// resetFarSet moves a set far away, and resets all its connections after each pause.
+func (w *world) resetFarSet(set []*host, pauses []time.Duration) {
+	w.locked(func() {
+		w.setup.RoundTrip = 300 * time.Millisecond
+		for _, h := range w.net.hosts {
+			if h.zone = 0; slices.Contains(set, h) {
+				h.zone = 1
+			}
+		}
+	})
+	for _, pause := range pauses {
+		w.sleep(pause)
+		w.locked(func() { // so that each poll needs a new connection
+			for _, h := range set {
+				for _, c := range h.process.conns {
+					c.abort()
+					c.peer.abort()
+				}
+			}
+		})
+	}
 }
 
 func TestADoorThatIsCutFromAQuietSetIsSoonLeft(t *testing.T) {
