@@ -59,6 +59,11 @@ Only the bucket that began an upload takes its parts, so it is enough to tie the
 One listing of uploads shows both, so they are in one bucket. It completes the twin, and one listing of objects shows that beside the claim. This costs six more requests for each run. MinIO lists no uploads by prefix, but it can copy. A store that can do neither takes no run.
 The test tries every pattern of up to three switches between two buckets. Garage itself was not tried.
 
+For 0.7.0 we meant to refuse every store without `UploadPartCopy`, on the word of [a note](bugs/wrong-bucket-takes-a-first-or-a-split-upload.md) from before the twin. But we could not make the fault show.
+Twelve requests precede an upload's first event. With the upload begun in the wrong bucket, we routed the other eleven in all 2,048 ways, for both kinds of refusal, and it took no event.
+Refusing would have ended archiving and erasures for clusters that use such a store, and ClickHouse's pull request 49390 says that Google's is one. So the twin stays.
+`archive attach` and `archive move` now begin a trial upload, and refuse a store that can do neither. A node's `--archive` is still attached, since it may lead to runs of an earlier release, which must stay readable.
+
 ## What erasure still leaves
 
 The manual exempted three kinds of bucket. One that was moved away from is now emptied, and a wrong one takes nothing in any store.

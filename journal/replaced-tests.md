@@ -300,7 +300,7 @@ A second reader found it weaker: the new refusal came before the vouch's own che
 `TestASetDoesNotCountAsStoppedWhenNewConnectionsAreReset` failed once in ten runs, just after it was written. Its first reset is there to take the idle connections away, but came at a fixed time, at which it
 could strike a handshake too. By the time of the failure, both [tries of one status](bugs/one-reset-makes-the-status-say-down.md) were then reset, after which "does not answer" is the intended verdict.
 The first reset now waits for the gap between two statuses. **That is weaker,** in that no status meets two resets of new connections. The older test, whose one reset comes at a fixed time, is unchanged. A second reader agreed.
-It still fails in 12 of 12 runs without the fix, and passed 600 of 600 with it.
+It still fails in 12 of 12 runs without the fix, and passed 600 of 600 with it. Its fixed times came back with [a second fix](bugs/two-resets-make-the-status-say-down.md).
 
 ## A change of leader before a loss is accepted
 
@@ -317,3 +317,14 @@ A second reader agreed: a client that always sent one or two unchecked requests 
 
 `TestAWriterThatIsKilledLeavesNoHalfLine` demanded that a file's last line be stored without a line feed. It now gives `--complete`, and a new test demands the refusal without that.
 The tests of sources give `Check` its new argument, and demand all that they did.
+
+## Age limits and service time
+
+These went with [a fix](bugs/age-rules-delete-early-within-the-drift-bound.md).
+
+| Test | Change |
+| --- | --- |
+| `TestOnlyALeadersClockThatOutrunsAMajorityIsDiscounted` | Each band is 120 ms around a majority's time, where some were over 3 s. Beside a frozen and a cut-off follower it demanded that time go on, and now demands that it stand |
+| `TestFollowersThatWereAwayHoldNoTimeBack` | **Weaker:** it allows 60 ms to be lost in all, where it allowed none. A new process backs nothing before its second answer |
+| `TestALeadersFastClockDeletesNoYoungEvent`, `TestALeaderThatIsAFifthFastDeletesNoEventBeforeItsAge` | Both demand the whole minute, where 39 and 56 s were enough, and the deletion by 78 s |
+| The simulation's and the audit's checks of age rules | They demand the whole limit, where ten elevenths were enough |
