@@ -21,3 +21,5 @@ None has been tried, and it is open. Repeating both moves in order brought the 3
 ## Test
 
 The trial `disks-from-before-a-move-and-back-miss-the-archive` shows the failed reads, and not the accepted loss.
+
+The trial's mock was at fault for the failed reads, and the trial is gone. [The loss that remained](accept-loss-takes-a-refused-listing-for-no-folder.md) is fixed.
