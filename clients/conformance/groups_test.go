@@ -61,6 +61,21 @@ func anEmptyOwnPositionMeansTheBeginning(w *world) {
 	w.consumeThrough(command{}, "dock 1 a")
 	add("b")
 	w.consumeThrough(command{Own: true}, "dock 1 a", "dock 2 b")
+	anEmptyOwnPositionIsRefusedAfterASeek(w, add)
+}
+
+// The position may have been dropped so that the consumer would follow the seek.
+func anEmptyOwnPositionIsRefusedAfterASeek(w *world, add func(...string)) {
+	w.must(w.client.Admin().Seek(w.ctx, "billing", driftproof.SeekOptions{Now: true}))
+	add("c")
+	w.consumeThrough(command{}, "dock 3 c") // which overwrites the seek's position
+	d, before := w.driver(longLease), w.describe("billing/0").Token
+	d.start(command{Op: "consume", Pool: "billing", Own: true})
+	w.await("it has failed twice, or has events", func() bool { return w.describe("billing/0").Token > before+2 || len(d.consumed()) > 0 })
+	w.equal("its events", d.consumed(), "[]")
+	w.must(w.client.Admin().Seek(w.ctx, "billing", driftproof.SeekOptions{Start: true}))
+	w.await("it has all events", func() bool { return len(d.consumed()) >= 3 })
+	w.equal("its events", d.consumed(), "[dock 1 a dock 2 b dock 3 c]")
 }
 
 // A save would count as progress, and the share would stay with that consumer.

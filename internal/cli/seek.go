@@ -20,7 +20,7 @@ type groupSeekCmd struct {
 }
 
 func (groupSeekCmd) Help() string {
-	return `Consumers can keep running. Each share is revoked, and its next holder begins at the new position. A consumer that keeps its position in its own database is not moved.
+	return `Consumers can keep running. Each share is revoked, and its next holder begins at the new position. A consumer that keeps its position in its own database is not moved. After --since or --now it is refused if it has no position, until the whole group is moved with --start.
 
 Examples:
 

@@ -2573,7 +2573,10 @@ type PublishRequest struct {
 	Mark string `protobuf:"bytes,6,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Lets the call have events and no producer. It is off because such a call is stored twice if it is made twice.
 	// Set it if your readers tolerate that. See journal/bugs/publish-without-a-producer-is-stored-twice.md.
-	AtLeastOnce   bool `protobuf:"varint,7,opt,name=at_least_once,json=atLeastOnce,proto3" json:"at_least_once,omitempty"`
+	AtLeastOnce bool `protobuf:"varint,7,opt,name=at_least_once,json=atLeastOnce,proto3" json:"at_least_once,omitempty"`
+	// Lets a call succeed with `uncompared` set, where it would get CONFLICT. It is off because such an answer confirms
+	// nothing. Set it to go over a source again from number 1, in several calls. See journal/uncompared-repeats.md.
+	Replay        bool `protobuf:"varint,8,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2657,6 +2660,13 @@ func (x *PublishRequest) GetAtLeastOnce() bool {
 	return false
 }
 
+func (x *PublishRequest) GetReplay() bool {
+	if x != nil {
+		return x.Replay
+	}
+	return false
+}
+
 type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These two are left out if the call had events and no producer.
@@ -2666,7 +2676,10 @@ type PublishResponse struct {
 	// How many of the call's first events had been stored before.
 	Repeated uint32 `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	// For the producer's next call. It is empty before cluster version 6.
-	Mark          string `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark string `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The inbox has these numbers, but compares their events only when a later call reaches its latest. Until an answer
+	// comes without this, they are not confirmed.
+	Uncompared    bool `protobuf:"varint,5,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2727,6 +2740,13 @@ func (x *PublishResponse) GetMark() string {
 		return x.Mark
 	}
 	return ""
+}
+
+func (x *PublishResponse) GetUncompared() bool {
+	if x != nil {
+		return x.Uncompared
+	}
+	return false
 }
 
 type StampRequest struct {
@@ -6932,7 +6952,7 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"c\n" +
 	"\x12ListShardsResponse\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.driftproof.v1.ShardInfoR\x06shards\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xc6\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xde\x01\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\fR\x06events\x12\x1a\n" +
@@ -6940,12 +6960,16 @@ const file_driftproof_v1_driftproof_proto_rawDesc = "" +
 	"\bproducer\x18\x04 \x01(\tR\bproducer\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04mark\x18\x06 \x01(\tR\x04mark\x12\"\n" +
-	"\rat_least_once\x18\a \x01(\bR\vatLeastOnce\"q\n" +
+	"\rat_least_once\x18\a \x01(\bR\vatLeastOnce\x12\x16\n" +
+	"\x06replay\x18\b \x01(\bR\x06replay\"\x91\x01\n" +
 	"\x0fPublishResponse\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x1a\n" +
 	"\brepeated\x18\x03 \x01(\rR\brepeated\x12\x12\n" +
-	"\x04mark\x18\x04 \x01(\tR\x04mark\"\x0e\n" +
+	"\x04mark\x18\x04 \x01(\tR\x04mark\x12\x1e\n" +
+	"\n" +
+	"uncompared\x18\x05 \x01(\bR\n" +
+	"uncompared\"\x0e\n" +
 	"\fStampRequest\"%\n" +
 	"\rStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\"\xf4\x02\n" +

@@ -2174,7 +2174,11 @@ type Inbox struct {
 	// An inbox.Opening. It is empty before version 6.
 	Opening []byte `protobuf:"bytes,11,opt,name=opening,proto3" json:"opening,omitempty"`
 	// The producer's events with lower numbers may have gone with a loss that was accepted. It is 0 before version 6.
-	Doubted       uint64 `protobuf:"varint,12,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted uint64 `protobuf:"varint,12,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// The number at which its last publish began, or `next` if that is not known, and the running checksum before that
+	// number. They are 0 before version 7.
+	LastPublish   uint64 `protobuf:"varint,13,opt,name=last_publish,json=lastPublish,proto3" json:"last_publish,omitempty"`
+	SumBeforeLast uint64 `protobuf:"fixed64,14,opt,name=sum_before_last,json=sumBeforeLast,proto3" json:"sum_before_last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2289,6 +2293,20 @@ func (x *Inbox) GetOpening() []byte {
 func (x *Inbox) GetDoubted() uint64 {
 	if x != nil {
 		return x.Doubted
+	}
+	return 0
+}
+
+func (x *Inbox) GetLastPublish() uint64 {
+	if x != nil {
+		return x.LastPublish
+	}
+	return 0
+}
+
+func (x *Inbox) GetSumBeforeLast() uint64 {
+	if x != nil {
+		return x.SumBeforeLast
 	}
 	return 0
 }
@@ -4472,7 +4490,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x04body\"D\n" +
 	"\x10FindInboxRequest\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x1a\n" +
-	"\bproducer\x18\x02 \x01(\tR\bproducer\"\xc2\x02\n" +
+	"\bproducer\x18\x02 \x01(\tR\bproducer\"\x8d\x03\n" +
 	"\x05Inbox\x12\x1f\n" +
 	"\vfirst_shard\x18\x01 \x01(\rR\n" +
 	"firstShard\x12\x1e\n" +
@@ -4490,7 +4508,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	" \x01(\x06R\n" +
 	"runningSum\x12\x18\n" +
 	"\aopening\x18\v \x01(\fR\aopening\x12\x18\n" +
-	"\adoubted\x18\f \x01(\x04R\adoubted\"\xbe\x01\n" +
+	"\adoubted\x18\f \x01(\x04R\adoubted\x12!\n" +
+	"\flast_publish\x18\r \x01(\x04R\vlastPublish\x12&\n" +
+	"\x0fsum_before_last\x18\x0e \x01(\x06R\rsumBeforeLast\"\xbe\x01\n" +
 	"\fPackedEvents\x12\x14\n" +
 	"\x05heads\x18\x01 \x01(\fR\x05heads\x12\x1a\n" +
 	"\bpayloads\x18\x02 \x03(\fR\bpayloads\x123\n" +

@@ -138,6 +138,11 @@ func (f *feedPage) begin(req *pb.FeedRequest) (err error) {
 			if err = refreshGroup(m, f.key, req.GetGroup(), f.group); err != nil { // it may skip more than it did before a wait
 				return err
 			}
+			if len(req.GetPosition()) == 0 && !f.group.Resized() {
+				if err = m.CheckEmptyPosition(req.GetGroup(), req.GetPart()); err != nil {
+					return err
+				}
+			}
 			if start, _ := state.ParseStart(req.GetPosition()); start.SinceUnixMilli != 0 {
 				f.stretches, f.accounted = m.StretchesFrom(start.SinceUnixMilli), m.Accounted(start.Index)
 				if after, through := m.Unsurveyed(); after >= through {

@@ -32,6 +32,8 @@ type Group struct {
 	widest *idRange
 	// resumeAt is the service time at which a pause for a resize ends, or 0 if there is none.
 	resumeAt time.Duration
+	// moved says that a seek has passed over events since the whole group last went to the start.
+	moved bool
 	// firstShares is what Shares was before the first resize, or 0.
 	firstShares uint32
 	// Earlier has the cursors of its shares before each of its last resizes, the latest first. It is never changed in place.

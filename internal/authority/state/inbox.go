@@ -150,7 +150,9 @@ func (ap *appender) publish(p *pool, a *wire.Append, place int) wire.Status {
 		if ap.m.has(summedPublishes) {
 			p.inbox.beginSum(&h)
 		}
-		p.inbox.advance(&h, s.Number+uint64(a.Events()))
+		if known := p.inbox.advance(&h, s.Number+uint64(a.Events())); ap.m.has(lastPublishes) {
+			known.last = lastPublish{s.Number, known.sum - h.Added}
+		}
 		ap.numberParts(p, &s, inbox.Token, place)
 	}
 	return status
@@ -190,6 +192,9 @@ func (m *Machine) findInbox(key uint64, r *pb.FindInboxRequest) (*pb.Response, e
 		found.Next, found.FirstSum, found.LastSum = known.next, known.firstSum, known.lastSum
 		if m.has(runningSums) {
 			found.RunningSum, found.Opening = known.sum, []byte(p.inbox.openings[id])
+		}
+		if m.has(lastPublishes) {
+			found.LastPublish, found.SumBeforeLast = cmp.Or(known.last.number, known.next), known.last.sumBefore
 		}
 		if found.Doubted = known.doubted; known.doubted != 0 {
 			found.FirstSum++ // a Go client of 0.5.0 confirms repeats by itself, and this stops one that begins at 1

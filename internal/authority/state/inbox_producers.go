@@ -32,9 +32,13 @@ type producer struct {
 	next              uint64
 	sum               uint64 // the running checksum, or 0 if any publish has come without one
 	doubted           uint64 // what next was when the inbox last lost events, or 0
+	last              lastPublish
 	firstSum, lastSum uint32
 	older, newer      uint32 // places in the ring, by the last publish
 }
+
+// lastPublish lets the inbox compare a retry from a sender that knows no running checksum. It is zero before version 7.
+type lastPublish struct{ number, sumBefore uint64 }
 
 func newProducers() producers {
 	return producers{records: make([]producer, 1), places: map[inbox.Producer]uint32{}, openings: map[inbox.Producer]inbox.Opening{}}
@@ -59,8 +63,8 @@ func (ps *producers) find(id inbox.Producer) (*producer, error) {
 	return newProducer, nil
 }
 
-// advance notes a publish that find has allowed.
-func (ps *producers) advance(h *inbox.Head, next uint64) {
+// advance notes a publish that find has allowed, and returns the producer's record.
+func (ps *producers) advance(h *inbox.Head, next uint64) *producer {
 	place := ps.places[h.Producer]
 	if place == 0 {
 		place = ps.add(producer{id: h.Producer, sum: inbox.EmptySum, firstSum: h.FirstSum})
@@ -78,6 +82,7 @@ func (ps *producers) advance(h *inbox.Head, next uint64) {
 	} else if p.sum != 0 {
 		p.sum += h.Added
 	}
+	return p
 }
 
 func (ps *producers) add(p producer) uint32 {
@@ -177,5 +182,18 @@ func (m *Machine) readRunningSums(d *decoder) {
 		if opening := d.bytes(inbox.MaxOpeningBytes); len(opening) > 0 {
 			in.openings[p.id] = inbox.Opening(opening)
 		}
+	}
+}
+
+func (m *Machine) appendLastPublishes(b []byte) []byte {
+	for _, p := range m.allProducers {
+		b = varint.Append(b, p.last.number, p.last.sumBefore)
+	}
+	return b
+}
+
+func (m *Machine) readLastPublishes(d *decoder) {
+	for _, p := range m.allProducers {
+		p.last = lastPublish{d.upTo(p.next), d.any()}
 	}
 }

@@ -22,6 +22,8 @@ var sections = []struct {
 	{version.V6, (*Machine).appendRestoredEpochs, (*Machine).readRestoredEpochs},
 	{version.V6, (*Machine).appendResizePauses, (*Machine).readResizePauses},
 	{version.V6, (*Machine).appendListedLosses, (*Machine).readListedLosses},
+	{version.V7, (*Machine).appendGroupMoves, (*Machine).readGroupMoves},
+	{version.V7, (*Machine).appendLastPublishes, (*Machine).readLastPublishes},
 }
 
 func (m *Machine) appendSections(b []byte) []byte {

@@ -72,6 +72,7 @@ func (m *Machine) seek(key uint64, r *pb.SeekRequest, apply bool) error {
 	if whole != nil {
 		whole.skipped = nil
 	}
+	m.noteMove(ids[0], r, whole != nil)
 	return nil
 }
 

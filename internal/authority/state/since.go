@@ -27,6 +27,7 @@ const (
 	shortTurnovers  applyRule = version.V6 // a turnover lasts no longer than a deploy, where departures kept it going for an hour
 	keptTrials      applyRule = version.V6 // rebalancing leaves a block alone that has just been moved away from where it failed
 	keptResizes     applyRule = version.V6 // a group keeps its cursors from before its last resizes, however many shares it had
+	notedMoves      applyRule = version.V7 // a group remembers that a seek has moved it
 	ownSplits       applyRule = version.V6 // a new group is split by a pool that it reads, where any pool counted
 	undoneAdoptions applyRule = version.V6 // events from before an adoption do not keep the pool from being deleted
 	countedNames    applyRule = version.V6 // the limit on names counts their bytes, where it counted the memory that they took
@@ -59,6 +60,7 @@ const (
 
 	// Of inboxes.
 	runningSums     applyRule = version.V6 // a publish may name its epoch, and a checksum of all that its producer has sent
+	lastPublishes   applyRule = version.V7 // an inbox remembers where each producer's last publish began
 	doubtedRepeats  applyRule = version.V6 // after a loss, an inbox confirms no repeat of an earlier event
 	summedPublishes applyRule = version.V7 // every publish names its epoch, so every producer that goes on has a running checksum
 
