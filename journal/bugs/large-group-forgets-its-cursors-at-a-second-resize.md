@@ -25,3 +25,5 @@ Up to 2 MiB of cursors for each group, where it was 128 KiB.
 ## Test
 
 `TestALargeGroupKeepsItsCursorsOverSeveralResizes`.
+
+[A second fix](group-reports-handled-events-as-missed-after-17-resizes.md) closed the rest.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"math"
+	"slices"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/net/wire"
@@ -10,22 +11,27 @@ import (
 
 // SplitGroup returns the command that resizes a consumer group. A new share has streams of every old one, so each
 // begins at the last log index that all the old ones had passed. A command that must fail has no positions. Apply refuses it, and so knows its late copies.
-func SplitGroup(m *state.Machine, cluster string, key uint64, r *pb.ResizeGroupRequest) *pb.SplitGroup {
+// If apply cannot tell why, cause says it.
+func SplitGroup(m *state.Machine, cluster string, key uint64, r *pb.ResizeGroupRequest) (_ *pb.SplitGroup, cause error) {
 	sum, err := m.CheckResize(key, r)
 	split := &pb.SplitGroup{Resize: r, OldPositions: sum}
 	group, log := m.GroupNamed(r.GetName()), m.Log()
 	if err != nil || group.Shares == r.GetShares() {
-		return split
+		return split, nil
 	}
 	from := place{After: math.MaxUint64}
 	for cursor := range m.Positions(r.GetName()) {
 		old, ok := passedBy(group, cursor, newPosition(cluster, &pb.FeedRequest{}).Cluster, log)
 		if !ok {
-			return split
+			return split, nil
 		}
 		if old.At.After < from.After {
 			from = old.At
 		}
+	}
+	if kept, dropped := m.CursorsAfterResize(r.GetName()); areNeeded(group, kept, dropped, from.After) {
+		return split, pb.Errorf(pb.Code_CODE_INVALID, "%q has not caught up with where it was %d resizes ago, and cannot remember more of them: "+
+			"let it catch up first, or seek the whole group", r.GetName(), len(kept))
 	}
 	first, count := m.WidestRange(r.GetName())
 	for share := range r.GetShares() {
@@ -35,7 +41,24 @@ func SplitGroup(m *state.Machine, cluster string, key uint64, r *pb.ResizeGroupR
 		p.Epoch, p.Lineage, p.OwnPrefix = reached.GetEpoch(), reached.GetLineage(), true
 		split.Positions = append(split.Positions, p.encode())
 	}
-	return split
+	return split, nil
+}
+
+// areNeeded reports whether beforeResizes could answer otherwise without some old cursors, for the events after a log index.
+func areNeeded(group *state.Group, kept, dropped [][][]byte, after uint64) bool {
+	leadsBack := func(cursor []byte) bool {
+		p, ok := positionOf(group, cursor)
+		return ok && p.Began == 0
+	}
+	isAhead := func(cursor []byte) bool {
+		p, ok := positionOf(group, cursor)
+		if p.Began == group.Index { // which is assumed without it
+			p.Began = 0
+		}
+		return ok && p.highest() > after
+	}
+	return !slices.ContainsFunc(kept, func(cursors [][]byte) bool { return !slices.ContainsFunc(cursors, leadsBack) }) &&
+		slices.ContainsFunc(slices.Concat(dropped...), isAhead)
 }
 
 // beforeResizes returns the log index at which the feed of a stream began, or else that a share had passed some of its events before a resize.

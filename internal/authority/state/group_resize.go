@@ -75,10 +75,7 @@ func (m *Machine) splitGroup(key uint64, r *pb.SplitGroup) error {
 		return err
 	}
 	p, shares := m.poolsBy[r.GetResize().GetName()], r.GetResize().GetShares()
-	var old [][]byte
-	for cursor := range m.Positions(p.name) {
-		old = append(old, slices.Clone(cursor))
-	}
+	earlier, _ := m.CursorsAfterResize(p.name)
 	switch {
 	case shares == p.size:
 		return nil
@@ -106,22 +103,27 @@ func (m *Machine) splitGroup(key uint64, r *pb.SplitGroup) error {
 	if p.group.firstShares == 0 {
 		p.group.firstShares = p.group.Shares
 	}
-	p.group.Shares, p.group.Earlier = shares, m.latestCursors(append([][][]byte{old}, p.group.Earlier...))
+	p.group.Shares, p.group.Earlier = shares, earlier
 	return nil
 }
 
 // leastResizes are always remembered, which takes at most 2 MiB of cursors.
 const leastResizes = 16
 
-// latestCursors drops the resizes before those, once a group has more old cursors than it may have shares.
-func (m *Machine) latestCursors(earlier [][][]byte) [][][]byte {
-	room := maxShares
+// CursorsAfterResize returns what a resize would leave in a group's Earlier, and what it would drop. It drops the resizes before
+// the last leastResizes, once a group has more old cursors than it may have shares.
+func (m *Machine) CursorsAfterResize(group string) (kept, dropped [][][]byte) {
+	var present [][]byte
+	for cursor := range m.Positions(group) {
+		present = append(present, slices.Clone(cursor))
+	}
+	earlier, room := append([][][]byte{present}, m.poolsBy[group].group.Earlier...), maxShares
 	for i, cursors := range earlier {
 		if room -= len(cursors); room < 0 && (i >= leastResizes || !m.has(keptResizes)) {
-			return earlier[:i]
+			return earlier[:i], earlier[i:]
 		}
 	}
-	return earlier
+	return earlier, nil
 }
 
 // Resized says whether the group has another number of shares than at its creation.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
-	"github.com/driftproof/driftproof/internal/testing/knownbug"
 	"github.com/driftproof/driftproof/internal/version"
 )
 
@@ -58,8 +57,4 @@ func TestALargeGroupKeepsItsCursorsOverSeveralResizes(t *testing.T) {
 	if !remembersResizes(t, 2) || !remembersResizes(t, 16) {
 		t.Error("it has forgotten some")
 	}
-}
-
-func TestKnownBugALargeGroupForgetsItsCursorsAfterManyResizes(t *testing.T) {
-	knownbug.Expect(t, !remembersResizes(t, 17), "a group forgets the cursors from before its last 16 resizes")
 }

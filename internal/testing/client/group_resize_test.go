@@ -2,6 +2,9 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/driftproof/driftproof"
@@ -90,21 +93,7 @@ func trimAroundResizes(t *testing.T, freed bool) {
 	admin := d.client.Admin()
 	check(t, admin.ResizeGroup(d.ctx, "g", 2))
 	d.write(4)
-	ctx, stop := context.WithCancel(d.ctx)
-	check(t, d.client.Consume(ctx, "g", func(s *driftproof.Share) error {
-		if uint32(s.Index()) != (storage.Share{Of: 2}).ShareOf(1) { // the id of the dock. The other share stays at the start
-			<-s.Draining().Done()
-			return nil
-		}
-		for page, err := range s.Pages(driftproof.PageOptions{}) {
-			if err != nil || page.CaughtUp {
-				stop()
-				<-s.Draining().Done()
-			}
-		}
-		return nil
-	}))
-	stop()
+	d.readOneOfTwoShares()
 	d.write(2)
 	check(t, admin.ResizeGroup(d.ctx, "g", 3))
 	check(t, admin.ResizeGroup(d.ctx, "g", 1))
@@ -118,4 +107,67 @@ func trimAroundResizes(t *testing.T, freed bool) {
 	d.trim(8)
 	check(t, admin.ResizeGroup(d.ctx, "g", 1))
 	d.wantTrimmed()
+}
+
+// readOneOfTwoShares lets the dock's share catch up.
+func (d dock) readOneOfTwoShares() {
+	ctx, stop := context.WithCancel(d.ctx)
+	defer stop()
+	check(d.t, d.client.Consume(ctx, "g", func(s *driftproof.Share) error {
+		if uint32(s.Index()) != (storage.Share{Of: 2}).ShareOf(1) { // the id of the dock. The other share stays at the start
+			<-s.Draining().Done()
+			return nil
+		}
+		for page, err := range s.Pages(driftproof.PageOptions{}) {
+			if err != nil || page.CaughtUp {
+				stop()
+				<-s.Draining().Done()
+			}
+		}
+		return nil
+	}))
+}
+
+func TestNoResizeForgetsWhatAShareHasHandled(t *testing.T) {
+	for name, wayOut := range map[string]func(dock){
+		"catching up": func(d dock) {
+			ctx, stop := context.WithCancel(d.ctx)
+			defer stop()
+			var behind atomic.Int64
+			behind.Store(int64(must(d.client.Admin().Pool(ctx, "g"))(d.t).Shards))
+			check(d.t, d.client.Consume(ctx, "g", func(s *driftproof.Share) error {
+				counted := false
+				for page, err := range s.Pages(driftproof.PageOptions{}) {
+					if _, missed := errors.AsType[*driftproof.TrimmedError](err); missed {
+						d.t.Errorf("events that were handled are reported as missed: %v", err)
+						stop()
+					} else if page.CaughtUp && !counted {
+						if counted = true; behind.Add(-1) == 0 {
+							stop()
+						}
+					}
+				}
+				return nil
+			}))
+		},
+		"a seek": func(d dock) { check(d.t, d.client.Admin().Seek(d.ctx, "g", driftproof.SeekOptions{Start: true})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDock(t)
+			admin := d.client.Admin()
+			check(t, admin.ResizeGroup(d.ctx, "g", 2))
+			d.write(4)
+			d.readOneOfTwoShares()
+			var err error
+			for shares := 64; shares < 84 && err == nil; shares++ {
+				err = admin.ResizeGroup(d.ctx, "g", shares)
+			}
+			d.trim(5)
+			wayOut(d)
+			if wantError(t, err, driftproof.ErrInvalid); !strings.Contains(err.Error(), "catch up") {
+				t.Errorf("the refusal says %v", err)
+			}
+			eventually(t, "the group is resized", func() bool { return admin.ResizeGroup(d.ctx, "g", 3) == nil })
+		})
+	}
 }
