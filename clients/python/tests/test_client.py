@@ -100,7 +100,7 @@ class OnACluster(unittest.IsolatedAsyncioTestCase):
             raise socket.gaierror
 
         with mock.patch("socket.getaddrinfo", hang):
-            self.assertIn("127.0.0.1]", await names.target(addr))
+            self.assertRegex(await names.next_target(addr)(), r"^ipv[46]:.*127\.0\.0\.1")
             door = watch.open(addr)
             self.assertNotEqual((await door.probe()).name, "DEAD", door.obstacle)
             door.leave()

@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import unittest
+from unittest import mock
 
 import grpc
 
-from driftproof import _door
+from driftproof import _door, _silence
 
 SIZE, RATE = 800_000, 100_000  # bytes, and bytes a second
 
@@ -37,5 +38,7 @@ class SlowLinkTest(unittest.IsolatedAsyncioTestCase):
         link = await asyncio.start_server(relay, "127.0.0.1", 0)
         self.addCleanup(link.close)
         addr = f"127.0.0.1:{link.sockets[0].getsockname()[1]}"
-        async with grpc.aio.insecure_channel(addr, _door._OPTIONS) as channel:
-            self.assertEqual(len(await channel.unary_unary("/Test/Page")(b"")), SIZE)
+        silence = _silence.Silence(addr, lambda: True)
+        async with grpc.aio.insecure_channel(addr, [*_door._OPTIONS, *silence.options]) as channel:
+            with mock.patch.object(_silence, "_LIMIT", SIZE / RATE / 3), silence:
+                self.assertEqual(len(await channel.unary_unary("/Test/Page")(b"")), SIZE)

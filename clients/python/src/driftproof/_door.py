@@ -15,6 +15,7 @@ from google.protobuf.unknown_fields import UnknownFieldSet
 from ._directory import Directory
 from ._errors import DriftproofError, InvalidError, WrongClusterError, exception_for
 from ._revoked import Look
+from ._silence import Silence
 from ._tasks import Tasks, now
 from .v1 import driftproof_pb2 as pb
 
@@ -30,10 +31,6 @@ _OPTIONS = [
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),
     ("grpc.initial_reconnect_backoff_ms", 20_000),  # the client dials again by itself, with its own backoff
-    # Calls have no timeout, so these end a connection that carries no byte for 10 s. A slow one is kept.
-    ("grpc.keepalive_time_ms", 5000),
-    ("grpc.keepalive_timeout_ms", 5000),
-    ("grpc.http2.max_pings_without_data", 0),
     ("grpc.max_receive_message_length", 64 << 20),
 ]
 
@@ -103,6 +100,8 @@ class Door:
         self._calls: dict[Any, bool] = {}  # those under way, and whether each may finish after the door is left
         self._channels: dict[bool, Any] = {}  # by whether it is for events
         self._reached: dict[Any, str] = {}  # which door has last answered on each channel
+        self._silences: dict[Any, Silence] = {}  # calls have no timeout, so one watches each channel
+        self._target = directory.names.next_target(addr)
         self._shared_until = math.inf if standby else -math.inf
         self._holder: str | Exception = ""  # of its certificate, or why that could not be seen
         self._looking: asyncio.Task[None] | None = None  # at its certificate
@@ -123,7 +122,7 @@ class Door:
 
     async def _channel(self, bulk: bool) -> Any:
         bulk = bulk or now() < self._shared_until
-        if bulk and self._spare_gap and not self._directory.names_a_node(self.addr):
+        if bulk and self._spare_gap:
             self._check_open()
             if (not self._racing or self._racing.done()) and _connects(self._channels.get(True)):
                 self._racing = self._closing.start(self._race())
@@ -140,7 +139,7 @@ class Door:
             if not self._trusts_only_the_sound(bulk):
                 self._retire(bulk)
             await self._check_certificate(bulk)
-        target = "" if bulk in self._channels else await self._directory.names.target(self.addr)
+        target = "" if bulk in self._channels else await self._target()
         self._check_open()
         if bulk not in self._channels:
             self._channels[bulk] = self._new_channel(target)
@@ -157,7 +156,13 @@ class Door:
             self._pins.pop(channel, None)
 
     def _new_channel(self, target: str) -> Any:
-        options = [*_OPTIONS, ("grpc.default_authority", self.addr)]  # which the certificate must name
+        silence = Silence(self.addr, lambda: bool(channel.get_state() == grpc.ChannelConnectivity.READY))
+        # The certificate must name the authority.
+        channel = self._secured(target, [*_OPTIONS, *silence.options, ("grpc.default_authority", self.addr)])
+        self._silences[channel] = silence
+        return channel
+
+    def _secured(self, target: str, options: list[tuple[str, Any]]) -> Any:
         if not self._directory.access.tls:
             return grpc.aio.insecure_channel(target, options)
         if not self._directory.revoked.holders:
@@ -195,7 +200,7 @@ class Door:
                 if isinstance(holder, Exception) or holder in revoked:
                     return
             try:
-                channel = self._new_channel(await self._directory.names.target(self.addr))
+                channel = self._new_channel(await self._target())
             except NoAnswerError:
                 return
             try:
@@ -208,9 +213,11 @@ class Door:
             finally:
                 if channel is not self._channels.get(True):
                     self._pins.pop(channel, None)
+                    del self._silences[channel]
                     await channel.close()
 
-        gap, latest = self._spare_gap, None
+        # A single node is more likely to be busy than to have lost a handshake, so it gets the longest.
+        gap, latest = _MOST_SPARE_GAP if self._directory.names_a_node(self.addr) else self._spare_gap, None
         try:
             dials.start(first())
             while not (await asyncio.wait([ended], timeout=gap))[0]:
@@ -257,7 +264,7 @@ class Door:
         call = channel.unary_unary(method)(request, timeout=outlast, metadata=self._directory.metadata)
         self._calls[call] = outlast is not None
         try:
-            with self.translating():
+            with self.translating(), self._silences[channel]:
                 reply: bytes = await call
                 headers = dict(tuple(await call.initial_metadata()))
         finally:
@@ -273,10 +280,6 @@ class Door:
         if headers.get("driftproof-cluster") == self._directory.cluster:
             self._directory.founding = headers.get("driftproof-founding", self._directory.founding)
         return reply
-
-    @property
-    def carries_events(self) -> bool:
-        return True in self._channels
 
     @property
     def is_split(self) -> bool:
@@ -311,10 +314,11 @@ class Door:
     @contextlib.asynccontextmanager
     async def follow(self, request: pb.ReadRequest, seconds: float) -> AsyncIterator["Stream"]:
         """It keeps no channel open, since its reader may never come back."""
-        method = (await self._channel(bulk=True)).unary_stream(SERVICE + "Follow")
+        channel = await self._channel(bulk=True)
+        method = channel.unary_stream(SERVICE + "Follow")
         call = method(request.SerializeToString(), timeout=seconds, metadata=self._directory.metadata)
         try:
-            yield Stream(self, call)
+            yield Stream(self, call, channel)
         finally:
             call.cancel()
 
@@ -373,11 +377,11 @@ class Door:
 
 
 class Stream:
-    def __init__(self, door: Door, call: Any) -> None:
-        self._door, self._call = door, call
+    def __init__(self, door: Door, call: Any, channel: Any) -> None:
+        self._door, self._call, self._channel = door, call, channel
 
     async def read(self) -> bytes:
-        with self._door.translating():
+        with self._door.translating(), self._door._silences[self._channel]:
             data = await self._call.read()
         if not isinstance(data, bytes):
             raise NoAnswerError("the door ended the stream")
@@ -385,9 +389,7 @@ class Stream:
 
 
 class AppendStream(Stream):
-    def __init__(self, door: Door, call: Any, channel: Any) -> None:
-        super().__init__(door, call)
-        self._channel, self._answered = channel, False
+    _answered = False
 
     async def send(self, request: pb.AppendManyRequest) -> None:
         with contextlib.suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):  # receive says why

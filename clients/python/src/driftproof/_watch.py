@@ -165,7 +165,7 @@ class Watch:
             if health is Health.WELL:
                 self._wins = 0
                 self._stop("compare")
-                if self._overdue and (door.is_split or (door.carries_events and now() - began >= _STUCK_AFTER)):
+                if self._overdue and door.is_split:
                     self._start("cross-check", self._cross_check, door)
             # An election is sat out.
             self._cut_off = leaderless_at is not None and now() - leaderless_at >= _LEAST_PATIENCE
@@ -197,17 +197,13 @@ class Watch:
         return probe.result()
 
     async def _cross_check(self, door: Door) -> None:
-        """Probe the connection for events, which shows at once if its door has forgotten it.
-
-        On a slow link that waits behind the events, so it has a time limit only if it leads to another door.
-        """
+        """Probe the connection for events, which leads to another door. On a slow link that waits behind the events."""
         last, failed_at = self._failed_cross_check
         limit = max(_STUCK_AFTER + _LEAST_PATIENCE, 2 * last if now() - failed_at < _CROSS_CHECK_MEMORY else 0)
 
         def give_up() -> None:
-            if door.is_split:
-                self._failed_cross_check = limit, now()
-                self.stuck(door, "cross-check")
+            self._failed_cross_check = limit, now()
+            self.stuck(door, "cross-check")
 
         timer = asyncio.get_running_loop().call_later(limit, give_up)
         try:
