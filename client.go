@@ -30,6 +30,7 @@ import (
 	"github.com/driftproof/driftproof/internal/client/driver"
 	"github.com/driftproof/driftproof/internal/client/holder"
 	"github.com/driftproof/driftproof/internal/client/identity"
+	"github.com/driftproof/driftproof/internal/client/turnstile"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/logqueue"
@@ -72,6 +73,7 @@ type Client struct {
 	sealed     bool
 	unreported unreported
 
+	turns      *turnstile.Turnstile
 	side       *dial.Side   // for the payloads of large pages
 	earlyPages atomic.Int32 // of all feeds; see maxEarlyPages
 }
@@ -103,7 +105,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, public(err)
 	}
 	c.side, c.producers, c.unreported.failures = dial.NewSide(c.finder), map[*Producer]struct{}{}, map[*report]error{}
-	c.unreported.repeating = map[*report]string{}
+	c.unreported.repeating, c.turns = map[*report]string{}, turnstile.New()
 	c.closing, c.beginClosing = context.WithCancel(context.Background())
 	c.driver = driver.New(driver.Config{Clock: clk, Finder: c.finder, DialDatagrams: config.datagramDialer(), Logger: config.Logger}, host{c})
 	c.core = c.driver.Core

@@ -346,6 +346,8 @@ func (c *Client) feed(ctx context.Context, first *pb.FeedRequest, follow, skipTr
 			slow = slow && waited > slowPage || waited > slowestPage && !asked.early && r.WaitMs == 0
 			end = cmp.Or(end, asked.reply.GetEnd())
 			isLast := caughtUp || end != 0 && asked.reply.GetReached() >= end
+			c.turns.Pass(ctx)
+			began = c.clock.Now()
 			if asked.page.CaughtUp = caughtUp; !yield(asked.page) || isLast && !follow {
 				return nil
 			}

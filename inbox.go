@@ -151,6 +151,7 @@ func (p *Producer) Publish(ctx context.Context, messages ...Message) error {
 // about 4 MiB are unconfirmed. Any error, from ctx too, matches ErrNotStored and means that these events were not taken.
 func (p *Producer) Send(ctx context.Context, messages ...Message) error {
 	_, err := p.send(ctx, messages)
+	p.client.turns.Pass(ctx)
 	return err
 }
 
@@ -229,6 +230,7 @@ func (p *Producer) Await(ctx context.Context, number uint64) (next uint64, err e
 		p.waiters = slices.Insert(p.waiters, at, w)
 		c.unlock()
 		err = await(ctx, w.done)
+		c.turns.Pass(ctx)
 		if c.lock(); err != nil {
 			p.waiters = slices.DeleteFunc(p.waiters, func(other publishWaiter) bool { return other == w })
 		}

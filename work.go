@@ -265,6 +265,7 @@ func (w *worker) run(l *Lease, last backOff) {
 	if wait := last.left(clk.Now()); wait > 0 && clock.Sleep(draining, clk, wait) != nil {
 		return
 	}
+	w.client.turns.Pass(draining)
 	began := clk.Now()
 	err := w.handler(l)
 	early := draining.Err() == nil && w.caller.Err() == nil

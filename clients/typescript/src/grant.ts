@@ -4,9 +4,10 @@ import type { Change } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { AppendOptions, Lease } from "./lease.js";
 import { EVENT_COST, Outbox } from "./outbox.js";
 import type { Pipeline } from "./pipeline.js";
+import { turn, turnIfDue } from "./slices.js";
 import type { Term } from "./term.js";
 import type { Unreported } from "./unreported.js";
-import { Condition, sharedController, turnIfDue } from "./waiting.js";
+import { Condition, sharedController } from "./waiting.js";
 
 // One caller that awaits each send is held back long before this, but many may each await their own.
 const MOST_UNANSWERED_BYTES = 1 << 30;
@@ -107,7 +108,10 @@ export class Grant implements Lease {
 
   /** Waits until the lease is held, or else draining. */
   async untilHeld(): Promise<void> {
-    while (!this.held && !this.draining) await Promise.race([this.pipeline.writable.wait(), this.#changed.wait()]);
+    while (!this.held && !this.draining) {
+      await Promise.race([this.pipeline.writable.wait(), this.#changed.wait()]);
+      await turn();
+    }
   }
 
   async send(events: Events, options?: AppendOptions): Promise<number> {
@@ -127,6 +131,7 @@ export class Grant implements Lease {
     while (!this.#refusal && !this.pipeline.hasRoom(this.outbox)) {
       await (this.pipeline.window.holdsBack(this.outbox) ? this.#moved : this.pipeline.writable).wait();
     }
+    await turn();
     this.#waitingForRoom--;
   }
 
@@ -197,7 +202,7 @@ export class Grant implements Lease {
   async outcome(from: number): Promise<number> {
     const { outbox } = this;
     const { next, made } = outbox;
-    if (outbox.pending) await new Promise<void>((answered) => this.#flushes.push({ made, answered }));
+    if (outbox.pending) await new Promise<void>((answered) => this.#flushes.push({ made, answered })).then(turn);
     else await turnIfDue();
     if (outbox.confirmed >= made) return next;
     this.#holder.unreported.told(this);

@@ -5,7 +5,8 @@ import { closed, DriftproofError, invalid, NoAnswerError, PostponedError } from 
 import type { PublishResponse } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Abortable } from "./reads.js";
 import type { Settings } from "./settings.js";
-import { Condition, turnIfDue, within } from "./waiting.js";
+import { turn, turnIfDue } from "./slices.js";
+import { Condition, within } from "./waiting.js";
 
 // An event counts for its bytes and EVENT_COST. With that, a joined call is within both limits on a publish.
 const EVENT_COST = 32;
@@ -83,9 +84,10 @@ export class Producer {
    */
   async send(events: Events): Promise<number> {
     const number = this.#add(events);
+    const full = this.#size >= WINDOW_BYTES;
     while (this.#size >= WINDOW_BYTES && this.#sending) await this.#answered.wait();
-    const turn = turnIfDue();
-    if (turn) await turn;
+    const due = full ? turn() : turnIfDue();
+    if (due) await due;
     return number;
   }
 
@@ -104,6 +106,7 @@ export class Producer {
     const end = this.#next;
     while (this.#stored < end && this.#sending) await this.#answered.wait();
     if (this.#stored < end) this.#reportFailure();
+    await turn();
     return end;
   }
 

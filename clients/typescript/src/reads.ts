@@ -4,7 +4,7 @@ import type { Doors } from "./doors.js";
 import { invalid } from "./errors.js";
 import { type Event, ReadRequestSchema } from "./gen/driftproof/v1/driftproof_pb.js";
 import { feedPages, streamPages } from "./pages.js";
-import { turnIfDue } from "./waiting.js";
+import { turn, turnIfDue } from "./slices.js";
 
 export interface Abortable {
   /** Aborting it makes the call reject with the signal's reason. */
@@ -130,8 +130,8 @@ export async function* read(
       if (event.timeUnixMs < since) continue;
       since = 0n;
       if (only && event.subject !== only) continue;
-      const turn = turnIfDue();
-      if (turn) await turn;
+      const due = turnIfDue();
+      if (due) await due;
       signal?.throwIfAborted();
       yield Object.assign(stored(shard, event), { mark: page.mark });
     }
@@ -162,6 +162,8 @@ export async function* feed(
   };
   let end = 0n; // of the log, as the first page gave it
   for await (const page of feedPages(doors, start, requestAt, signal)) {
+    await turn();
+    signal?.throwIfAborted();
     yield {
       events: page.streams.flatMap(({ shard, events }) => events.map((event) => stored(shard, event))),
       missed: page.missed.map(({ shard, before }) => ({ shard, before: Number(before) })),

@@ -1,4 +1,5 @@
-import { turnIfDue, unlessAborted } from "./waiting.js";
+import { turnIfDue } from "./slices.js";
+import { unlessAborted } from "./waiting.js";
 
 /** Runs only so many tasks at once, in the order of their asking. */
 export class Turns {

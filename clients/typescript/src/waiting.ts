@@ -1,5 +1,4 @@
 import { setMaxListeners } from "node:events";
-import { setImmediate } from "node:timers/promises";
 
 /** Wakes everything that waits for it. It keeps no state, so callers wait in a loop on a condition. */
 export class Condition {
@@ -65,21 +64,3 @@ export function within(ms: number, promise: Promise<unknown>): Promise<boolean> 
 
 /** Returns from half of the time to all of it, so that clients do not retry in step. */
 export const jitter = (ms: number) => (ms * (1 + Math.random())) / 2;
-
-const SLICE_MS = 2;
-let slice: { end: number; over: Promise<void> } | undefined;
-
-/**
- * Returns a promise if the caller should give the event loop a turn. A loop that awaits only resolved promises
- * never does, and then no timer fires and no session is renewed.
- */
-export function turnIfDue(): Promise<void> | undefined {
-  const now = performance.now();
-  slice ??= {
-    end: now + SLICE_MS,
-    over: setImmediate().then(() => {
-      slice = undefined;
-    }),
-  };
-  return now < slice.end ? undefined : slice.over;
-}

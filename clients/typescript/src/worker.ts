@@ -5,6 +5,7 @@ import type { Grant } from "./grant.js";
 import type { Lease } from "./lease.js";
 import { Session, shutDown } from "./session.js";
 import type { Settings } from "./settings.js";
+import { turn } from "./slices.js";
 import { jitter, pause, within } from "./waiting.js";
 
 /** Works on one shard. It should return soon after its lease is draining. */
@@ -122,8 +123,8 @@ export class Worker {
     const delay = failed?.token === token - 1 ? failed.ms : 0; // or else another worker has had the shard since
     // The pool's own delay is a part of it.
     const waitMs = (failed?.since ?? 0) + jitter(delay) - performance.now();
-    // Even with no delay, the handler starts only after the session has applied the rest of its changes.
-    await (waitMs > 0 ? pause(waitMs, grant.signal) : undefined);
+    if (waitMs > 0) await pause(waitMs, grant.signal);
+    await turn(); // which also lets the session apply the rest of its changes
     const began = performance.now();
     try {
       if (!grant.draining) await this.#handler(grant);

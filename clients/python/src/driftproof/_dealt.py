@@ -155,6 +155,7 @@ class Share(_Dealt):
                 page = await anext(feed)
                 while not self.held:  # another consumer may have the share by now
                     await self._lease._pipeline.writable.wait()
+                    await self._lease._session.slice.give_way_if_over()
             if self._lease.draining:
                 return
             if page.events or page.missed or (page.caught_up and not caught_up):

@@ -124,7 +124,7 @@ class Lease:
         With no events, it saves the cursor alone. An event is bytes, or a Message if it has a subject.
         """
         if (
-            monotonic() < self._session.slice.end  # so the session was held a moment ago, and sending asks again
+            monotonic() < self._session.burst_end  # so the session was held a moment ago, and sending asks again
             and len(events) == 1
             and type(event := events[0]) is bytes
             and len(event) <= MAX_EVENT_BYTES
@@ -146,9 +146,13 @@ class Lease:
         return self._outbox.made + len(self._waiting)
 
     def _may_add(self) -> bool:
-        if monotonic() < self._session.slice.end:  # as in `send`
+        session = self._session
+        if monotonic() < session.burst_end:  # as in `send`
             return not self._waiting and self._pipeline.window.has_room(self._outbox)
-        return not self._waiting and self._pipeline.has_room(self._outbox) and not self._session.slice.is_over()
+        if self._waiting or not self._pipeline.has_room(self._outbox) or session.slice.is_over():
+            return False
+        session.burst_end = session.slice.end
+        return True
 
     def _line_up(self) -> asyncio.Future[None]:
         turn = asyncio.get_running_loop().create_future()
@@ -165,19 +169,20 @@ class Lease:
 
     async def _wait_to_send(self, cursor: bytes) -> None:
         try:
-            await self._wait_for_room(self._line_up())
+            await self._wait_for_room(self._line_up(), self._session.slice.give_way_if_over)
         except asyncio.CancelledError:
             self._cursors -= bool(cursor)
             raise
 
-    async def _wait_for_room(self, turn: asyncio.Future[None]) -> None:
+    async def _wait_for_room(self, turn: asyncio.Future[None], give_way: Callable[[], Awaitable[None]]) -> None:
         try:
             await turn
-            await asyncio.sleep(0)
+            await give_way()
             while not self._refusal and not self._pipeline.has_room(self._outbox):
                 await (
                     self._moved if self._pipeline.window.holds_back(self._outbox) else self._pipeline.writable
                 ).wait()
+                await give_way()
         finally:
             self._leave_line(turn)
 
@@ -215,7 +220,7 @@ class Lease:
             return mark
 
         async def add_in_turn(turn: asyncio.Future[None]) -> None:
-            await self._wait_for_room(turn)
+            await self._wait_for_room(turn, lambda: asyncio.sleep(0))
             with contextlib.suppress(AppendError):  # the caller may have left, and `flush` reports it
                 add()
 
@@ -228,7 +233,7 @@ class Lease:
             return mark.seq
 
         adding = None
-        if self._may_add():
+        if not self._waiting and self._pipeline.has_room(self._outbox):  # it gives way once it has its outcome
             add()
         else:
             turn = self._line_up()
@@ -330,8 +335,7 @@ class Lease:
             else:
                 self._flushes.append((last, answered))
             await answered
-        elif self._session.slice.is_over():
-            await asyncio.sleep(0)
+        await self._session.slice.give_way_if_over()
         if outbox.confirmed < last:
             self._told()
             raise self._failure(first)

@@ -10,8 +10,9 @@ from ._doors import FIRST_PAUSE, LONGEST_PAUSE, Doors
 from ._errors import DriftproofError, LostError, exception_for
 from ._outbox import Batch, Outbox
 from ._path import Path
+from ._slices import Slice
 from ._subjects import Data
-from ._tasks import Signal, Slice, now, wait_up_to
+from ._tasks import Signal, now, run_beside, wait_up_to
 from ._term import Term
 from ._window import Window
 from .v1 import driftproof_pb2 as pb
@@ -128,11 +129,7 @@ class Pipeline:
                 await door.probe_wide()
             self.path.worked()
         async with door.append_stream() as stream:
-            writer = asyncio.create_task(self._write(stream, session))
-            try:
-                await self._read(door, stream)
-            finally:
-                writer.cancel()
+            await run_beside(self._read(door, stream), self._write(stream, session))
         if self._stalled:
             raise NoAnswerError("the door pushes appends back")
 

@@ -9,8 +9,9 @@ from ._door import NoAnswerError, PostponedError
 from ._doors import Doors
 from ._errors import ClosedError, ConflictError, DriftproofError, InvalidError, UnavailableError
 from ._settings import check_name
+from ._slices import loops_slice
 from ._subjects import Data, check_events, put_events
-from ._tasks import Signal, Slice, Tasks, now, wait_up_to
+from ._tasks import Signal, Tasks, log, now, wait_up_to
 from ._unreported import Report, Unreported
 from .v1 import driftproof_pb2 as pb
 
@@ -48,7 +49,7 @@ class Producer:
         self.id, self.next, self.stored = found.producer, first, first
         # The inbox compares all repeats together at this number. It is 0 unless the producer began at 1.
         self._compared_at = found.next if first == 1 else 0
-        self._all, self._inbox, self._turn, self._report = producers, inbox, Slice(), Report()
+        self._all, self._inbox, self._turn, self._report = producers, inbox, loops_slice(), Report()
         self._line: deque[_Waiter] = deque()  # the first is a `send`
         self._unsent: deque[tuple[tuple[Data, ...], int]] = deque()
         self._size, self._joined = 0, _LEAST_JOINED
@@ -67,9 +68,10 @@ class Producer:
         waiter = self._line_up(events, size, withdraws=True)
         try:
             await waiter.numbered
-            await asyncio.sleep(0)
+            await self._turn.give_way_if_over()
             while self._size >= _WINDOW_BYTES and not self._failure:
                 await self._answered.wait()
+                await self._turn.give_way_if_over()
             self._report_failure()
             return self._add(events, size)
         finally:
@@ -98,6 +100,7 @@ class Producer:
         while self.stored < end:
             self._report_failure()
             await self._answered.wait()
+        await self._turn.give_way_if_over()
 
     def _report_failure(self) -> None:
         if self._failure:
@@ -156,6 +159,9 @@ class Producer:
                 await self._send_next()
         except DriftproofError as failure:
             self._fail(failure)
+        except Exception as error:
+            log.exception("the producer failed")
+            self._fail(DriftproofError(f"the producer failed: {error!r}"))
         except BaseException:
             self._fail(self._failure or ClosedError("the producer's task ended before all events were published"))
             raise

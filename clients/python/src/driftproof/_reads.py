@@ -1,6 +1,5 @@
 """Reads one stream, or many through the feed."""
 
-import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
@@ -10,7 +9,7 @@ from typing import Any, NamedTuple, Self
 
 from ._doors import Doors
 from ._pages import feed_pages, stream_pages
-from ._tasks import Slice
+from ._slices import loops_slice
 from .v1 import driftproof_pb2 as pb
 
 _make = tuple.__new__  # a third of the cost of a named tuple's own constructor
@@ -99,7 +98,7 @@ async def read(
 ) -> AsyncGenerator[MarkedEvent, None]:
     shard, since, end, mark = request.shard, request.since_unix_ms, 0, ""
     only = request.subject if since else ""  # the first pages of a read from a time have all subjects
-    turn = Slice()
+    turn = loops_slice()
     async with contextlib.aclosing(stream_pages(doors, request)) as pages:
         async for page in pages:
             if page.mark.partition("-")[0] != mark.partition("-")[0]:  # in a new epoch, the stream may be shorter
@@ -111,7 +110,7 @@ async def read(
                 if not since or e.time_unix_ms >= since:
                     since = 0
                     if monotonic() >= turn.end and turn.is_over():
-                        await asyncio.sleep(0)
+                        await turn.give_way()
                     if only and e.subject != only:
                         continue
                     event = _make(MarkedEvent, (shard, seq, e.token, e.time_unix_ms, e.data))
@@ -127,6 +126,7 @@ async def feed(doors: Doors, request: pb.FeedRequest, follow: bool) -> AsyncIter
     end = 0  # of the log, as the first page gave it
     async with contextlib.aclosing(feed_pages(doors, request)) as pages:
         async for page in pages:
+            await loops_slice().give_way_if_over()
             events = [
                 _event_about(shard, e) if e.subject else _make(Event, (shard, e.seq, e.token, e.time_unix_ms, e.data))
                 for s in page.streams

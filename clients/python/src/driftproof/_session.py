@@ -32,7 +32,8 @@ from ._path import ADVICE, Path
 from ._pipeline import ConfirmedIsGoneError, Pipeline
 from ._recalls import Recalls
 from ._settling import MAX_SHARDS_PER_CALL, Settling
-from ._tasks import Slice, Tasks, log, now, wait_up_to
+from ._slices import loops_slice
+from ._tasks import Tasks, log, now, wait_up_to
 from ._term import Term
 from ._unreported import Unreported
 from .v1 import driftproof_pb2 as pb
@@ -81,7 +82,8 @@ class Session:
         self, doors: Doors, settings: SessionSettings, dealt: Callable[[Lease], None] | None = None, spare: bool = False
     ) -> None:
         self.term = Term(settings.clock)
-        self.slice = Slice()
+        self.slice = loops_slice()
+        self.burst_end = 0.0  # until then, a sender need not ask again whether it is held, or whether its time is up
         self.leases: dict[tuple[int, int], Lease] = {}
         self.ended = asyncio.Event()
         self.on_retired: Callable[[DriftproofError], None] = lambda _: None  # its pool has been
@@ -135,16 +137,20 @@ class Session:
         """Run a part of the session. If that fails, the session ends."""
 
         def check(task: asyncio.Task[None]) -> None:
-            if task.cancelled() or (error := task.exception()) is None:
-                return
-            if not isinstance(error, DriftproofError):
-                log.error("the session failed", exc_info=error)
-                error = DriftproofError(f"the session failed: {error!r}")
-            self._end(error)
+            if task.cancelled():  # by the program, unless the session has ended
+                self._end(DriftproofError("the session failed, since one of its tasks was cancelled"))
+            elif error := task.exception():
+                self._fail(error)
 
         task = self._tasks.start(work)
         task.add_done_callback(check)
         return task
+
+    def _fail(self, error: BaseException) -> None:
+        if not isinstance(error, DriftproofError):
+            log.error("the session failed", exc_info=error)
+            error = DriftproofError(f"the session failed: {error!r}")
+        self._end(error)
 
     async def _open(self) -> None:
         await self._doors.await_wide_path()
@@ -443,12 +449,14 @@ class Session:
         self.error = error
         self._tasks.cancel()
         freed = isinstance(error, ClosedError | SessionEndedError)  # by the service, which completes any release
-        for lease in list(self.leases.values()):
-            self._finish(lease, None if freed and lease._release_queued else error)
-        for claim in list(self._claims.values()):
-            self._vacate(claim, error)
-        self._settings.identity.forget(self._id)
-        self.ended.set()
+        try:
+            for lease in list(self.leases.values()):
+                self._finish(lease, None if freed and lease._release_queued else error)
+            for claim in list(self._claims.values()):
+                self._vacate(claim, error)
+            self._settings.identity.forget(self._id)
+        finally:
+            self.ended.set()
 
 
 @contextlib.contextmanager

@@ -3,12 +3,10 @@
 import asyncio
 import contextlib
 import logging
-import time
 from collections.abc import Callable, Coroutine, Generator
 from typing import Any, TypeVar
 
 log = logging.getLogger("driftproof")
-_SLICE = 0.002
 
 T = TypeVar("T")
 
@@ -86,6 +84,19 @@ async def wait_up_to(seconds: float, event: asyncio.Event | Signal) -> None:
             await event.wait()
 
 
+async def run_beside(work: Coroutine[Any, Any, None], helper: Coroutine[Any, Any, None]) -> None:
+    """Run a helper for as long as the work lasts. If the helper fails, so does the work."""
+    main, side = asyncio.create_task(work), asyncio.create_task(helper)
+    try:
+        await asyncio.wait([main, side], return_when=asyncio.FIRST_COMPLETED)
+        if side.done():
+            side.result()
+        await main
+    finally:
+        main.cancel()
+        side.cancel()
+
+
 async def wait_for_either(*events: asyncio.Event) -> None:
     waits = [asyncio.create_task(event.wait()) for event in events]
     try:
@@ -93,23 +104,3 @@ async def wait_for_either(*events: asyncio.Event) -> None:
     finally:
         for wait in waits:
             wait.cancel()
-
-
-class Slice:
-    """A loop whose awaits never have to wait keeps the event loop to itself, and then no session is renewed."""
-
-    def __init__(self) -> None:
-        self.end = 0.0  # of the present slice, or 0 if none has begun in this turn
-        self.used_up = 0  # how often a caller has been told to give way
-
-    def is_over(self) -> bool:
-        """Say whether the caller should give the event loop a turn."""
-        now = time.monotonic()
-        if not self.end:
-            self.end = now + _SLICE
-            asyncio.get_running_loop().call_soon(self._reset)
-        self.used_up += now >= self.end
-        return now >= self.end
-
-    def _reset(self) -> None:
-        self.end = 0.0

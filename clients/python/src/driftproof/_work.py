@@ -11,6 +11,7 @@ from ._errors import AppendError, ClosedError, DriftproofError, LostError, Sessi
 from ._forks import spare_forked_children
 from ._lease import Lease
 from ._session import Session, SessionSettings, Takes, giving_up_if_stalled
+from ._slices import loops_slice
 from ._tasks import Tasks, log, wait_for_either, wait_up_to
 from ._unreported import Report
 
@@ -118,6 +119,7 @@ class Worker:
         try:
             if (wait := began - loop.time()) > 0:
                 await wait_up_to(wait, lease._draining)
+            await loops_slice().give_way_if_over()
             if not lease.draining:
                 await self._handler(lease)
         except SystemExit as request:  # it would end the event loop, with the appends that are on their way
