@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftproof/driftproof/internal/client/holder"
@@ -468,13 +469,19 @@ func (h host) ClaimHooks() bool {
 
 func (h host) RunHooks() {
 	q, mu := &h.hooks, &h.driver.Mu
+	var left []hookCall // the one that runs, and those after it
+	defer func() {
+		if len(left) > 0 {
+			h.hookEndedGoroutine(left[1:])
+		}
+	}()
 	mu.Lock()
 	for len(q.queue) > 0 {
 		due := q.queue
 		q.queue, q.spare = q.spare, nil
 		mu.Unlock()
-		for i := range due {
-			switch call := &due[i]; {
+		for left = due; len(left) > 0; left = left[1:] {
+			switch call := &left[0]; {
 			case call.plain != nil:
 				call.plain()
 			case call.forLease != nil:
@@ -489,4 +496,12 @@ func (h host) RunHooks() {
 	}
 	q.running = false
 	mu.Unlock()
+}
+
+// hookEndedGoroutine fails the client after runtime.Goexit, since the goroutine may have been the one that reads from the door.
+func (h host) hookEndedGoroutine(due []hookCall) {
+	h.lock()
+	defer h.unlock()
+	h.hooks.queue, h.hooks.running = slices.Concat(due, h.hooks.queue), false
+	h.core.Abort(errors.New("the client has failed, since a hook ended its goroutine"))
 }

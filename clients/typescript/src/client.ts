@@ -3,7 +3,7 @@ import type { Takes } from "./commands.js";
 import { Block, Share } from "./dealt.js";
 import { findCluster, keepDiscovering } from "./discovery.js";
 import { Doors } from "./doors.js";
-import { closed, invalid } from "./errors.js";
+import { closed, invalid, messageOf } from "./errors.js";
 import { asGiven } from "./given.js";
 import type { Grant } from "./grant.js";
 import type { Lease } from "./lease.js";
@@ -11,7 +11,7 @@ import { Named } from "./named.js";
 import { type Producer, type ProducerOptions, Producers } from "./producer.js";
 import * as reads from "./reads.js";
 import { shutDown } from "./session.js";
-import { type ClientOptions, Settings } from "./settings.js";
+import { type ClientOptions, type Logger, Settings } from "./settings.js";
 import { onAbort } from "./waiting.js";
 import { type Handler, Worker } from "./worker.js";
 
@@ -45,7 +45,7 @@ export class Client implements AsyncDisposable {
 
   /** Finds the cluster and checks the key. With no options and no environment, it reaches `driftproof dev`. */
   static async connect(options: ClientOptions = {}): Promise<Client> {
-    const settings = new Settings(asGiven(options));
+    const settings = new Settings({ ...asGiven(options), logger: unfailing(options.logger ?? console) });
     const doors = new Doors(settings);
     try {
       await findCluster(doors, settings);
@@ -174,4 +174,17 @@ export class Client implements AsyncDisposable {
     }
     unreported.throwFirst();
   }
+}
+
+/** A logger that throws must not end the step that logs, such as the release after a handler's failure. */
+function unfailing(logger: Logger): Logger {
+  return {
+    warn(message, details) {
+      try {
+        logger.warn(message, details);
+      } catch (error) {
+        process.emitWarning(`${message} (the logger failed: ${messageOf(error)})`);
+      }
+    },
+  };
 }

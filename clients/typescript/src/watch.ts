@@ -211,13 +211,24 @@ export class Watch {
     if (!this.#at(stay.door) || stay.jobs.has(job)) return;
     const controller = sharedController();
     stay.jobs.set(job, controller);
-    try {
-      await work.call(this, stay, controller.signal);
-    } catch (error) {
-      if (!controller.signal.aborted) throw error;
-    } finally {
-      if (stay.jobs.get(job) === controller) stay.jobs.delete(job);
+    const { signal } = controller;
+    while (!signal.aborted) {
+      try {
+        await work.call(this, stay, signal);
+        break;
+      } catch (error) {
+        // Calls may be waiting for the job, and nothing else would start it again.
+        if (signal.aborted) break;
+        this.#warnOfFailure(error);
+        await pause(LONGEST_ROUND_PAUSE_MS, signal);
+        this.#reconsider(stay);
+      }
     }
+    if (stay.jobs.get(job) === controller) stay.jobs.delete(job);
+  }
+
+  #warnOfFailure(error: unknown): void {
+    this.#directory.settings.logger.warn("driftproof: the watch on the doors failed, and goes on", { error });
   }
 
   async #examine(stay: Stay, signal: AbortSignal): Promise<void> {
@@ -362,7 +373,10 @@ export class Watch {
         const dialledAt = await this.#backoff.wait(paceMs, signal);
         const door = new Door(addr, this.#directory);
         latest.set(addr, { door, dialledAt });
-        void this.#attempt(stay, door, dialledAt, signal);
+        this.#attempt(stay, door, dialledAt, signal).catch((error: unknown) => {
+          this.#warnOfFailure(error);
+          if (!this.#at(door)) door.leave(); // so that it is dialled again
+        });
       }
       await pause(jitter(pauseMs), signal);
       pauseMs = Math.min(2 * pauseMs, LONGEST_ROUND_PAUSE_MS, leaseMs / 6);

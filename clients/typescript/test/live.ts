@@ -273,3 +273,14 @@ test("a read takes one subject", async () => {
   await lease.append(["5", { subject: "a", data: "6" }]);
   assert.equal(`${(await following.next()).value?.data}`, "6");
 });
+
+test("a shard is released after its handler's failure, though the logger fails too", async () => {
+  const fail = (): never => {
+    throw new Error("too many open files");
+  };
+  await using client = await Client.connect({ logger: { warn: fail } });
+  const stop = new AbortController();
+  let calls = 0;
+  await client.work("one", async () => (++calls === 1 ? fail() : stop.abort()), { signal: stop.signal });
+  assert.equal(calls, 2);
+});

@@ -7,7 +7,7 @@ from ._door import NoAnswerError
 from ._doors import FIRST_PAUSE, LONGEST_PAUSE, Doors
 from ._errors import DriftproofError
 from ._outbox import Outbox
-from ._tasks import Tasks
+from ._tasks import Tasks, log
 from .v1 import driftproof_pb2 as pb
 
 MAX_SHARDS_PER_CALL = 4096
@@ -41,6 +41,14 @@ class Settling:
             outbox.give_up(settled=False)
 
     async def _run(self) -> None:
+        try:
+            await self._settle()
+        except Exception as error:
+            if not isinstance(error, DriftproofError):
+                log.exception("the outcome of some appends could not be learned")
+            self.give_up()
+
+    async def _settle(self) -> None:
         pause = FIRST_PAUSE
         while asked := self._outboxes[:MAX_SHARDS_PER_CALL]:
             request = pb.SettleRequest(leases=[pb.LeaseRef(shard_id=o.shard_id, token=o.token) for o in asked])
@@ -53,11 +61,9 @@ class Settling:
                 await asyncio.sleep(random.uniform(pause / 2, pause))
                 pause = min(2 * pause, LONGEST_PAUSE)
                 continue
-            except DriftproofError:
-                self.give_up()
-                return
+            answers = list(zip(asked, reply.settlements, strict=True))
             del self._outboxes[: len(asked)]
-            for outbox, settlement in zip(asked, reply.settlements, strict=True):
+            for outbox, settlement in answers:
                 if settlement.ended:
                     outbox.settle(settlement)
                 else:

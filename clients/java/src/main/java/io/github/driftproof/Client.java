@@ -272,7 +272,7 @@ public final class Client implements AutoCloseable {
     } catch (InterruptedException interrupt) {
       throw Waits.interrupted(interrupt);
     } finally {
-      loop.locked(parts::abort);
+      loop.locked(() -> parts.abort(Errors.closed()));
       loop.close();
       setup.identity().close();
       loop.callbacks().awaitAll(setup.lease());

@@ -95,7 +95,7 @@ public final class Producer {
 
   private long await(CompletableFuture<Long> outcome) throws InterruptedException {
     try {
-      return Waits.result(outcome);
+      return Waits.result(loop.breaker().track(outcome));
     } catch (DriftproofException failure) {
       loop.locked(publisher::told);
       throw failure;

@@ -22,10 +22,15 @@ public final class Callbacks implements Executor {
       CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 
   private final Deque<Runnable> due = new ArrayDeque<>();
+  private final Breaker breaker;
   private volatile boolean full;
   private Runner runner;
   private long begun;
   private boolean busy;
+
+  Callbacks(Breaker breaker) {
+    this.breaker = breaker;
+  }
 
   private final class Runner extends Thread {
     Runner() {
@@ -37,10 +42,14 @@ public final class Callbacks implements Executor {
     public void run() {
       try {
         for (Runnable action = next(this); action != null; action = next(this)) {
-          action.run();
+          breaker.run(action);
         }
       } finally {
-        giveWay();
+        try {
+          giveWay();
+        } catch (Error noThread) {
+          breaker.trip(noThread);
+        }
       }
     }
 
@@ -51,7 +60,9 @@ public final class Callbacks implements Executor {
 
   /** Returns a new future, to be completed through that executor. */
   public static <T> CompletableFuture<T> futureFor(Executor via) {
-    return via instanceof Callbacks ? new ProgramFuture<>() : new CompletableFuture<>();
+    return via instanceof Callbacks own
+        ? own.breaker.track(new ProgramFuture<>())
+        : new CompletableFuture<>();
   }
 
   /** Lets later callbacks pass, if this thread is running one. */
@@ -74,7 +85,7 @@ public final class Callbacks implements Executor {
 
   /** Holds back a thread that makes futures faster than the callbacks take them. */
   public void awaitRoom() throws InterruptedException {
-    while (full && !(Thread.currentThread() instanceof Runner)) {
+    while (full && !breaker.isTripped() && !(Thread.currentThread() instanceof Runner)) {
       Thread.sleep(1);
     }
   }

@@ -15,6 +15,11 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 public final class ClientLock {
   private final ReentrantLock lock = new ReentrantLock();
+  private final Breaker breaker;
+
+  ClientLock(Breaker breaker) {
+    this.breaker = breaker;
+  }
 
   /**
    * Is like a {@code Condition}, which would put its waiters in the queue without their carriers.
@@ -27,11 +32,19 @@ public final class ClientLock {
     public void await() throws InterruptedException {
       waiting.add(Thread.currentThread());
       unlock();
-      LockSupport.park(this);
-      lock();
+      boolean sound;
+      try {
+        sound = breaker.park(this);
+      } finally {
+        lock();
+      }
       // One that was woken goes on, or else it would not pass that on to the next.
-      if (waiting.remove(Thread.currentThread()) && Thread.interrupted()) {
-        throw new InterruptedException();
+      if (waiting.remove(Thread.currentThread())) {
+        if (!sound) {
+          throw breaker.failure();
+        } else if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
       }
     }
 
@@ -53,6 +66,16 @@ public final class ClientLock {
     if (lock.tryLock()) {
       return;
     }
+    try {
+      queue();
+    } catch (OutOfMemoryError noPlace) {
+      while (!lock.tryLock()) {
+        Thread.yield();
+      }
+    }
+  }
+
+  private void queue() {
     // Java 17 has no Thread.isVirtual.
     if (Thread.currentThread().getClass().getName().equals("java.lang.VirtualThread")) {
       synchronized (this) {

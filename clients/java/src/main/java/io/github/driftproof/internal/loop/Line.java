@@ -76,15 +76,18 @@ public final class Line {
     return via == Loop.DIRECT ? outcome : loop.forProgram(outcome);
   }
 
-  private static <T> void make(
+  private <T> void make(
       Function<Executor, CompletableFuture<T>> call, CompletableFuture<T> outcome) {
     try {
-      call.apply(Loop.DIRECT)
-          .handle(
-              (result, failure) ->
-                  failure == null
-                      ? outcome.complete(result)
-                      : outcome.completeExceptionally(failure));
+      loop.when(
+          call.apply(Loop.DIRECT),
+          (result, failure) -> {
+            if (failure == null) {
+              outcome.complete(result);
+            } else {
+              outcome.completeExceptionally(failure);
+            }
+          });
     } catch (RuntimeException refusal) {
       outcome.completeExceptionally(refusal);
     }

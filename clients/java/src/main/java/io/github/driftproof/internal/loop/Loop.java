@@ -1,5 +1,6 @@
 package io.github.driftproof.internal.loop;
 
+import io.github.driftproof.DriftproofException;
 import io.github.driftproof.internal.core.Errors;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
@@ -35,16 +37,44 @@ public final class Loop {
 
   private static final long ORIGIN = System.nanoTime();
 
-  private final ClientLock lock = new ClientLock();
+  private final Breaker breaker = new Breaker();
+  private final ClientLock lock = new ClientLock(breaker);
   private final EventLoopGroup group = new NioEventLoopGroup(1, daemons("driftproof-loop"));
   private final EventLoop thread = group.next();
   private final ExecutorService helpers =
       Executors.newCachedThreadPool(daemons("driftproof-helper"));
-  private final ExecutorService waker = oneAtATime(daemons("driftproof-waker"));
-  private final ExecutorService starter = oneAtATime(daemons("driftproof-starter"));
-  private final Callbacks callbacks = new Callbacks();
-  private final Scope root =
-      new Scope(this, failure -> LOG.log(Level.ERROR, "a part of the client failed", failure));
+  private final ThreadPoolExecutor waker = oneAtATime(daemons("driftproof-waker"));
+  private final ThreadPoolExecutor starter = oneAtATime(daemons("driftproof-starter"));
+  private final Callbacks callbacks = new Callbacks(breaker);
+  private final Scope root = new Scope(this, breaker::trip);
+  private volatile Consumer<DriftproofException> onBreak = failure -> {};
+
+  public Loop() {
+    breaker.start(
+        this::checkThreads,
+        () -> LOG.log(Level.ERROR, "the client has failed", breaker.failure()),
+        () -> locked(() -> onBreak.accept(breaker.failure())),
+        this::close,
+        () -> callbacks.awaitAll(1));
+  }
+
+  /** A thread that runs out of memory between two tasks ends, and tells nobody. */
+  private void checkThreads() {
+    if (thread.isShuttingDown() && !breaker.isClosed()) {
+      throw new IllegalStateException("the thread of its loop has ended");
+    }
+    waker.prestartCoreThread();
+    starter.prestartCoreThread();
+  }
+
+  public Breaker breaker() {
+    return breaker;
+  }
+
+  /** Sets what ends the leases and their appends, under the lock, if the breaker trips. */
+  public void onBreak(Consumer<DriftproofException> abort) {
+    onBreak = abort;
+  }
 
   /** Returns monotonic seconds. Leases are timed by another clock. */
   public static double now() {
@@ -59,7 +89,7 @@ public final class Loop {
    * Returns an executor that starts its thread now and keeps it, since the JVM may later be unable
    * to start one. Once it is shut down, its callers do the work.
    */
-  static ExecutorService oneAtATime(ThreadFactory threads) {
+  static ThreadPoolExecutor oneAtATime(ThreadFactory threads) {
     var executor =
         new ThreadPoolExecutor(
             1,
@@ -90,6 +120,9 @@ public final class Loop {
     lock.lock();
     try {
       action.run();
+    } catch (Error failure) {
+      breaker.trip(failure);
+      throw failure;
     } finally {
       lock.unlock();
     }
@@ -100,6 +133,9 @@ public final class Loop {
     lock.lock();
     try {
       return value.get();
+    } catch (Error failure) {
+      breaker.trip(failure);
+      throw failure;
     } finally {
       lock.unlock();
     }
@@ -107,15 +143,50 @@ public final class Loop {
 
   /** Runs an action on the loop, under the lock, after those that were posted before. */
   public void post(Runnable action) {
-    io(() -> locked(action));
+    try {
+      io(() -> locked(action));
+    } catch (Error failure) {
+      breaker.trip(failure);
+    }
   }
 
   /** Is like {@link #post}, but without the lock. */
   public void io(Runnable action) {
     try {
-      thread.execute(action);
+      thread.execute(() -> step(action));
     } catch (RejectedExecutionException expected) {
       // The client is closed, and so are its connections.
+    } catch (Error failure) {
+      breaker.trip(failure);
+    }
+  }
+
+  /** Runs an action on the loop after so many seconds, without the lock. */
+  public Future<?> schedule(double seconds, Runnable action) {
+    return thread.schedule(() -> step(action), (long) (seconds * 1e9), TimeUnit.NANOSECONDS);
+  }
+
+  /** Runs an action on the loop once a future of Netty's is done, without the lock. */
+  public void when(io.netty.util.concurrent.Future<?> future, Runnable action) {
+    future.addListener(done -> step(action));
+  }
+
+  /** Is like {@code whenComplete}, which would drop what the action throws. */
+  public <T> void when(CompletableFuture<T> future, BiConsumer<T, Throwable> action) {
+    future.whenComplete(
+        (result, failure) -> {
+          try {
+            action.accept(result, failure);
+          } catch (RuntimeException | Error lost) {
+            breaker.trip(lost);
+          }
+        });
+  }
+
+  /** Netty would log a task's failure and go on. A client that has failed sends nothing more. */
+  private void step(Runnable action) {
+    if (!breaker.isTripped()) {
+      breaker.run(action);
     }
   }
 
@@ -135,12 +206,12 @@ public final class Loop {
    * wait.
    */
   public void wake(Runnable action) {
-    waker.execute(action);
+    waker.execute(() -> breaker.run(action));
   }
 
   /** Starts a handler. To start thousands of threads takes long too. */
   public void start(Runnable action) {
-    starter.execute(action);
+    starter.execute(() -> breaker.run(action));
   }
 
   public Callbacks callbacks() {
@@ -155,7 +226,8 @@ public final class Loop {
   private <T> CompletableFuture<T> relay(
       CompletableFuture<T> outcome, Executor via, Consumer<T> undo) {
     CompletableFuture<T> told = Callbacks.futureFor(via);
-    outcome.whenComplete(
+    when(
+        outcome,
         (result, failure) ->
             via.execute(
                 () -> {
@@ -165,7 +237,7 @@ public final class Loop {
                     locked(() -> undo.accept(result));
                   }
                 }));
-    return told;
+    return via == DIRECT ? breaker.track(told) : told;
   }
 
   /** Starts work in a scope of its own, which ends when the future is completed or cancelled. */
@@ -184,7 +256,8 @@ public final class Loop {
           scope.onCancel(
               () -> {
                 if (!outcome.isDone()) {
-                  outcome.completeExceptionally(Errors.closed());
+                  outcome.completeExceptionally(
+                      breaker.isTripped() ? breaker.failure() : Errors.closed());
                 }
               });
           told.whenComplete((result, failure) -> locked(scope::cancel));
@@ -195,8 +268,13 @@ public final class Loop {
 
   /** Cancels all work, closes all connections and lets the threads end. */
   public void close() {
-    locked(root::cancel);
-    io(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+    breaker.close();
+    breaker.run(() -> locked(root::cancel));
+    try {
+      thread.execute(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+    } catch (RejectedExecutionException expected) {
+      // Its thread has ended.
+    }
     helpers.shutdown();
     waker.shutdown();
     starter.shutdown();

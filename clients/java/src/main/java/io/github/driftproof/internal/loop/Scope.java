@@ -1,11 +1,9 @@
 package io.github.driftproof.internal.loop;
 
-import io.github.driftproof.internal.core.Errors;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Steps that are cancelled together. None runs after that. Every method needs the loop's lock. */
@@ -73,9 +71,8 @@ public final class Scope {
       } catch (RuntimeException failure) {
         onFailure.accept(failure);
       } catch (Error failure) {
-        // A step that ran out of memory may have dropped a reply, and the next would then be taken
-        // for it.
-        onFailure.accept(Errors.wrap(failure));
+        // It may have left any state half changed, so that even the scope's failure could get lost.
+        loop.breaker().trip(failure);
       }
     }
   }
@@ -90,9 +87,7 @@ public final class Scope {
     if (!cancelled) {
       Scope wait = child();
       Runnable fire = () -> wait.finish(step);
-      Future<?> timer =
-          loop.thread()
-              .schedule(() -> loop.locked(fire), (long) (seconds * 1e9), TimeUnit.NANOSECONDS);
+      Future<?> timer = loop.schedule(seconds, () -> loop.locked(fire));
       wait.onCancel(() -> timer.cancel(false));
     }
   }

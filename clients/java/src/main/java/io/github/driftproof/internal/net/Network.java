@@ -29,12 +29,13 @@ public record Network(Loop loop, Access access, Trust trust, Names names, Direct
 
   /** Measures the round trip to a door, which is infinite if it takes no connection. */
   public void time(Scope scope, String addr, DoubleConsumer then) {
-    names
-        .find(addr)
-        .thenApplyAsync(ips -> tripTo(ips, Access.portOf(addr)), loop::help)
-        .orTimeout(TIMINGS * LONGEST_TRIP_MS, TimeUnit.MILLISECONDS)
-        .exceptionally(failure -> Double.POSITIVE_INFINITY)
-        .thenAccept(trip -> loop.post(() -> scope.run(() -> then.accept(trip))));
+    loop.when(
+        names
+            .find(addr)
+            .thenApplyAsync(ips -> tripTo(ips, Access.portOf(addr)), loop::help)
+            .orTimeout(TIMINGS * LONGEST_TRIP_MS, TimeUnit.MILLISECONDS)
+            .exceptionally(failure -> Double.POSITIVE_INFINITY),
+        (trip, none) -> loop.post(() -> scope.run(() -> then.accept(trip))));
   }
 
   /**

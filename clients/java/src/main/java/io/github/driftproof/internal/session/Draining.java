@@ -35,7 +35,7 @@ public final class Draining {
   }
 
   public boolean hasBegun() {
-    return begun;
+    return begun || loop.breaker().isTripped();
   }
 
   public void await() throws InterruptedException {

@@ -148,6 +148,9 @@ public final class Grant implements Recalls.Recalled {
         awaitRoom();
         return then.apply(add(batch));
       }
+    } catch (Error failure) {
+      loop().breaker().trip(failure);
+      throw failure;
     } finally {
       loop().lock().unlock();
     }
@@ -174,7 +177,7 @@ public final class Grant implements Recalls.Recalled {
   /** Begins something under the lock, and waits for its outcome. */
   public <T> T await(Supplier<CompletableFuture<T>> outcome) throws InterruptedException {
     try {
-      return Waits.result(loop().get(outcome));
+      return Waits.result(loop().breaker().track(loop().get(outcome)));
     } catch (AppendException failure) {
       if (failure.seq() != 0) {
         loop().locked(this::told);

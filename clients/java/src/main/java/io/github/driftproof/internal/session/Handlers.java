@@ -51,7 +51,9 @@ public final class Handlers {
     loop.start(
         () -> {
           try {
-            Thread thread = threads.newThread(() -> run(grant, begin));
+            // A handler that ends for lack of memory must need none to say so.
+            Runnable returned = () -> returned(grant, begin);
+            Thread thread = threads.newThread(() -> run(grant, begin, returned));
             loop.locked(() -> running.replace(grant, thread));
             thread.start();
           } catch (RuntimeException | OutOfMemoryError failure) {
@@ -63,7 +65,7 @@ public final class Handlers {
         });
   }
 
-  private void run(Grant grant, double begin) {
+  private void run(Grant grant, double begin, Runnable returned) {
     try {
       if (!grant.draining().await(Duration.ofNanos((long) ((begin - Loop.now()) * 1e9)))) {
         handler.handle(grant);
@@ -78,7 +80,7 @@ public final class Handlers {
             failure);
       }
     } finally {
-      loop.post(() -> returned(grant, begin));
+      loop.post(returned);
       endInTurn();
     }
   }
@@ -161,7 +163,10 @@ public final class Handlers {
                   Level.WARNING,
                   "the handler of "
                       + grant.shard()
-                      + " has not returned in time, so it loses its lease and is interrupted");
+                      + (loop.breaker().isTripped()
+                          ? " belongs to a client that has failed"
+                          : " has not returned in time")
+                      + ", so it loses its lease and is interrupted");
               grant.startRelease();
               if (thread != null) {
                 thread.interrupt();

@@ -1,5 +1,6 @@
 package io.github.driftproof.internal.session;
 
+import io.github.driftproof.DriftproofException;
 import io.github.driftproof.ErrorCode;
 import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.loop.Loop;
@@ -29,6 +30,7 @@ public final class Membership {
     this.handlers = handlers;
     sessions = new Sessions(setup);
     scope = setup.loop().root().child(this::fail);
+    setup.loop().breaker().track(ended);
     join();
   }
 
@@ -93,11 +95,11 @@ public final class Membership {
   }
 
   /** Ends at once, without the service's word. */
-  public void abort() {
+  public void abort(DriftproofException why) {
     stopping = true;
-    sessions.abort(Errors.closed());
+    sessions.abort(why);
     handlers.evict();
-    scope.finish(() -> ended.completeExceptionally(Errors.closed()));
+    scope.finish(() -> ended.completeExceptionally(why));
   }
 
   private void finish() {

@@ -1,5 +1,6 @@
 package io.github.driftproof.internal.session;
 
+import io.github.driftproof.DriftproofException;
 import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.loop.Waits;
@@ -23,6 +24,7 @@ public final class Parts {
     this.setup = setup;
     named = new Named(setup);
     publishers = new Publishers(setup);
+    setup.loop().onBreak(this::abort);
   }
 
   public Named named() {
@@ -32,6 +34,8 @@ public final class Parts {
   public Membership work(JoinPoolRequest join, Handlers handlers) {
     if (closing) {
       throw Errors.closed();
+    } else if (setup.loop().breaker().isTripped()) {
+      throw setup.loop().breaker().failure();
     }
     var worker = new Membership(setup, join, handlers);
     workers.add(worker);
@@ -97,9 +101,9 @@ public final class Parts {
   }
 
   /** Ends whatever is left, without the service's word. */
-  public void abort() {
+  public void abort(DriftproofException why) {
     publishers.seal();
-    List.copyOf(workers).forEach(Membership::abort);
-    named.sessions().abort(Errors.closed());
+    List.copyOf(workers).forEach(worker -> worker.abort(why));
+    named.sessions().abort(why);
   }
 }

@@ -125,6 +125,9 @@ public final class Publisher {
       } finally {
         noteIfIdle();
       }
+    } catch (Error lost) {
+      loop.breaker().trip(lost);
+      throw lost;
     } finally {
       loop.lock().unlock();
     }
@@ -214,24 +217,25 @@ public final class Publisher {
     double began = Loop.now();
     var request = from.toBuilder().setNumber(stored).setMark(mark);
     Entry.put(call.entries, request::addEvents, request::addSubjectsBytes);
-    loop.<PublishResponse>submit(
+    loop.when(
+        loop.<PublishResponse>submit(
             Loop.DIRECT,
             (scope, done) ->
-                call(scope, request.build(), call.size, reply -> locateRepeats(scope, reply, done)))
-        .whenComplete(
-            (reply, refusal) -> {
-              if (refusal == null) {
-                double fitting = call.size * lease / 4 / (Loop.now() - began);
-                joined = (int) Math.max(LEAST_JOINED, Math.min(most, fitting));
-                mark = reply.getMark();
-                confirm(call);
-              } else {
-                fail(Errors.wrap(refusal));
-              }
-              room.signalAll();
-              noteIfIdle();
-              tell();
-            });
+                call(
+                    scope, request.build(), call.size, reply -> locateRepeats(scope, reply, done))),
+        (reply, refusal) -> {
+          if (refusal == null) {
+            double fitting = call.size * lease / 4 / (Loop.now() - began);
+            joined = (int) Math.max(LEAST_JOINED, Math.min(most, fitting));
+            mark = reply.getMark();
+            confirm(call);
+          } else {
+            fail(Errors.wrap(refusal));
+          }
+          room.signalAll();
+          noteIfIdle();
+          tell();
+        });
   }
 
   /**
