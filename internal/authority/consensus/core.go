@@ -213,7 +213,7 @@ func (c *Core) send(m Message) {
 	if m.To == dummyID {
 		return
 	}
-	m.From, m.Unfit, m.Lost, m.Frozen = c.id, c.unfit(), c.state.Lost || c.history.halted() != "", c.time.frozen
+	m.From, m.Unfit, m.Lost, m.Frozen = c.id, c.unfit(), c.lost() || c.history.halted() != "", c.time.frozen
 	m.Roster, m.History = c.incarnations.Roster, c.history.History
 	if m.Kind != KindHeartbeat && m.Kind != KindReport {
 		m.Snapshot = c.snapshot.index

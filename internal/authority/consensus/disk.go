@@ -19,6 +19,7 @@ type Disk struct {
 	witness *witness
 	record  disk.FS
 	acked   ackedFile
+	note    recordNote
 	// patience, if set, does the writes of the members, and gives up on one that hangs.
 	patience func(write func() error) error
 	written  []wal.Entry // Write's buffer

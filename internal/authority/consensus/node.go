@@ -210,7 +210,9 @@ func (n *Node) tick(struct{}) {
 func (n *Node) write(job *Write) {
 	began := n.config.Clock.Now()
 	err := n.disk.Write(job)
-	n.awaitAcked()
+	if err == nil {
+		err = n.awaitAcked()
+	}
 	n.Writes.Observe(n.config.Clock.Now().Sub(began), 1)
 	n.run(func(clock.Instant) { n.core.Written(job, err) })
 	if n.disk.NeedsMaintenance() {

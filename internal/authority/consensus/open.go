@@ -77,13 +77,13 @@ func Open(cfg CoreConfig) (_ *Core, _ *Disk, err error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, w.file.Close())
 	}
-	d := &Disk{log: l, witness: w, record: cfg.Record, acked: ackedFile{folder: cfg.Record}}
+	d := &Disk{log: l, witness: w, record: cfg.Record, acked: ackedFile{folder: cfg.Record}, note: recordNote{data: cfg.FS}}
 	c := newCore(cfg)
 	if err = c.recover(l); err == nil {
 		c.trust.doubt, err = w.checkDisk(c, record, l)
 	}
 	if err == nil {
-		err = c.record.open(c, cfg.Record, l.Mark())
+		err = c.record.open(c, cfg.Record, &d.note, l.Mark())
 		c.trust.forgetAcceptedLoss(c)
 	}
 	if err == nil {

@@ -53,7 +53,7 @@ func (s *recovery) missing(c *Core, voters []*pb.Member) string {
 			return fmt.Sprintf("writes were lost: server %d knows that entry %d was committed, and the freshest log, which ends at %d, lacks it", m.Id, floor.index, c.log.last().index)
 		}
 	}
-	lost := func(id uint64) bool { return id == c.id && c.state.Lost || s.reports[id].Lost }
+	lost := func(id uint64) bool { return id == c.id && c.lost() || s.reports[id].Lost }
 	// A change is proposed only once the one before it is committed, so at most two memberships can be in force.
 	memberships := append([]*pb.Membership{c.members}, c.log.membershipsAfter(c.settled)...)
 	for _, membership := range memberships[max(len(memberships)-2, 0):] {

@@ -108,10 +108,12 @@ func (n *Node) unlessHung(write func() error) error {
 
 // open reads the record, and notes in the Core what it proves that a disk in doubt has lost. A read that fails proves
 // nothing either way, so a server in doubt then does not start.
-func (r *record) open(c *Core, folder disk.FS, mark wal.Mark) (err error) {
+func (r *record) open(c *Core, folder disk.FS, note *recordNote, mark wal.Mark) (err error) {
 	r.unkept = map[string]error{}
 	if r.kept = folder != nil; !r.kept {
 		return nil
+	} else if err := note.read(); err != nil {
+		return fmt.Errorf("listing the data folder: %w", err)
 	}
 	if r.members, err = readRecord(folder); err != nil {
 		if c.trust.doubt != "" && !errors.Is(err, wire.ErrGarbled) {
@@ -129,6 +131,9 @@ func (r *record) open(c *Core, folder disk.FS, mark wal.Mark) (err error) {
 			return unreadRecord(err)
 		}
 		r.checkAcked(c, acked, mark)
+		if doubt := note.doubt(acked); doubt != "" && !c.state.Lost {
+			c.trust.doubt, c.trust.unrecorded = doubt, true
+		}
 	}
 	return nil
 }
@@ -139,7 +144,7 @@ func unreadRecord(err error) error {
 
 // checkAcked stands in for a witness that is gone.
 func (r *record) checkAcked(c *Core, acked *witnessRecord, mark wal.Mark) {
-	if acked == nil || acked.agrees(mark) || acked.isMetBy(&c.log) {
+	if acked == nil || acked.Run == 0 || acked.agrees(mark) || acked.isMetBy(&c.log) {
 		return
 	}
 	if !c.state.Lost {

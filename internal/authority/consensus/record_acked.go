@@ -13,7 +13,7 @@ import (
 
 // A reboot takes the witness away, and an old image of the data folder then looks like a power cut. So the record has a copy of
 // the witness, which is synced after each write of the log, and before the server acknowledges that. A server goes on without
-// a record that fails or hangs, so the copy can show that a disk has lost writes, but never that it is current.
+// a record that fails or hangs (record_note.go), and the copy can show that a disk has lost writes, but never that it is current.
 // See journal/witness-in-the-record.md.
 const ackedName = "acknowledged"
 
@@ -31,15 +31,15 @@ type ackedFile struct {
 	tried wake.Signal
 }
 
-// readAcked returns nil if the record has no copy of the witness.
+// readAcked returns nil if the record has no sound copy of the witness. That of a halted server is zero.
 func readAcked(folder disk.FS) (*witnessRecord, error) {
 	b, err := disk.ReadFile(folder, ackedName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if acked := parseWitness(b); err == nil && acked != nil && acked.Run != 0 {
-		return acked, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return nil, err
+	return parseWitness(b), nil
 }
 
 func (a *ackedFile) isBehind() bool { return a.folder != nil && a.saved.Load() != a.latest.Load() }
@@ -106,18 +106,19 @@ func (a *ackedFile) close() {
 	}
 }
 
-// awaitAcked returns once the record knows of the log's last write, or the status says that it cannot be kept.
-func (n *Node) awaitAcked() {
+// awaitAcked returns once the record knows of the log's last write, or the status and the data folder say that it cannot be kept.
+func (n *Node) awaitAcked() error {
 	a := &n.disk.acked
 	if !a.isBehind() {
-		return
+		return n.disk.noteRecord()
 	}
 	n.ackedChanged.Ring()
 	for tried := a.tried.Wait(); a.isBehind() && !a.failing.Load(); tried = a.tried.Wait() {
 		select {
 		case <-tried:
 		case <-n.ctx.Done():
-			return
+			return errStopped
 		}
 	}
+	return n.disk.noteRecord()
 }

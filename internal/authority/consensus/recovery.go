@@ -116,7 +116,7 @@ func (c *Core) report() Message {
 		voters = union(voters, votersOf(change.Members))
 	}
 	last := c.log.last()
-	return Message{Kind: KindReport, From: c.id, Term: c.state.Term, Index: last.index, LogTerm: last.term, Lost: c.state.Lost, Members: voters}
+	return Message{Kind: KindReport, From: c.id, Term: c.state.Term, Index: last.index, LogTerm: last.term, Lost: c.lost(), Members: voters}
 }
 
 func (c *Core) answerRecovery(m *Message) {
@@ -213,7 +213,7 @@ func (s *recovery) decide(c *Core) {
 	}
 	reports := s.reports
 	s.reports, s.obstacle, s.obstacleAt = nil, "", c.time.age
-	const remedy = ": bring back the right disk, restore a backup, or vouch for the disks that went back and accept the loss"
+	const remedy = ": bring back the right disk and its record, restore a backup, or vouch for the disks that went back and accept the loss"
 	switch {
 	case len(best.Members) == 0:
 		s.obstacle = "no server has any data, and an empty folder never founds a cluster: found one, or restore a backup"

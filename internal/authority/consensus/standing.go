@@ -12,7 +12,7 @@ func (c *Core) outdated() bool {
 	if c.isRetired(c.id) && c.members.GetIndex() <= c.incarnations.of(removalOf(c.id)).Serial {
 		return true // a later membership may have added it again, under an earlier release
 	}
-	return c.strangers.ahead != 0 || (c.state.Lost || c.applier.applied < c.state.FloorIndex) && !c.recovery.knowsBest(c)
+	return c.strangers.ahead != 0 || (c.lost() || c.applier.applied < c.state.FloorIndex) && !c.recovery.knowsBest(c)
 }
 
 // knowsBest reports whether a majority answers, and none of it has a fresher log and is fit to use that. If all have

@@ -27,6 +27,8 @@ type trust struct {
 	pending bool // the write that makes it trusted is on its way
 	// doubt says why the disk was not trusted at the start.
 	doubt string
+	// unrecorded says that nothing could show an old disk, which therefore counts as one. That is not saved, since the record may return.
+	unrecorded bool
 	// witnessed is how far the log had come by the witness's word, if the disk does not agree with that.
 	witnessed extent
 	// lastAcked is the last entry for which a commit may rest on this server's word, by the witness, or zero.
@@ -39,12 +41,15 @@ type trust struct {
 // sure reports whether the server votes and counts.
 func (c *Core) sure() bool { return c.trust.trusted && !c.repair.abstains }
 
+// lost reports whether the log may lack writes that this server has acknowledged.
+func (c *Core) lost() bool { return c.state.Lost || c.trust.unrecorded }
+
 func (t *trust) doubting() bool { return !t.trusted && !t.pending }
 
 func (t *trust) begin(c *Core, reason string) {
 	c.logger.Info("the disk can be trusted", "because", reason, "term", c.state.Term, "last", c.log.last().index)
 	c.state.TermFloor, c.state.FloorIndex, c.state.Lost = c.state.Term, 0, false
-	t.pending, t.floorTerm, c.writer.next.trusts = true, 0, true
+	t.pending, t.unrecorded, t.floorTerm, c.writer.next.trusts = true, false, 0, true
 	c.noteLead(position{}) // it may be of another history
 }
 
