@@ -81,6 +81,7 @@ The last column marks each entry whose design has been replaced since.
 | [epochs-for-readers](epochs-for-readers.md) | Marks, positions, settling and backups after a recovery | |
 | [epochs-for-doors](epochs-for-doors.md) | Which leader a door follows, and a gateway as a witness | |
 | [node-identity](node-identity.md) | Checking which server answered, and what a clone can do | |
+| [a-record-that-cannot-speak](a-record-that-cannot-speak.md) | A record that is missing or has hung, and sets that do not answer after a reboot | |
 | [founding-once](founding-once.md) | Who may found a cluster, founding it again, and each server's record of the members | |
 | [barred-certificates](barred-certificates.md) | Refusing the certificates of nodes that have left | |
 | [changing-members](changing-members.md) | Adding and removing servers, and operating with no leader | |

@@ -328,3 +328,11 @@ These went with [a fix](bugs/age-rules-delete-early-within-the-drift-bound.md).
 | `TestFollowersThatWereAwayHoldNoTimeBack` | **Weaker:** it allows 60 ms to be lost in all, where it allowed none. A new process backs nothing before its second answer |
 | `TestALeadersFastClockDeletesNoYoungEvent`, `TestALeaderThatIsAFifthFastDeletesNoEventBeforeItsAge` | Both demand the whole minute, where 39 and 56 s were enough, and the deletion by 78 s |
 | The simulation's and the audit's checks of age rules | They demand the whole limit, where ten elevenths were enough |
+
+## The inquiry that no longer times out
+
+`TestServersGoOnAfterARebootWithoutASetThatIsGone` demanded the fault: a commit after a minute, with no set heard. `TestAVouchEndsTheWaitForSetsThatAreGone` demands no commit before a vouch, and then a new epoch.
+Three tests reached a late halt through that time limit: `TestATokenThatWasGrantedTwiceSettlesNoAppendAsStored`, `TestASetThatWasAwayBeforeALateHaltKeepsItsRuns` and `TestANodeThatHasSeenALostCommitHaltsTheCluster`.
+Nodes that know less now answer the inquiry in them. Their checks are unchanged.
+
+Two tests demanded that a failed backup leave its folder empty. The folder now starts with its mark, and must hold nothing else.

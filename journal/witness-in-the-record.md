@@ -33,8 +33,8 @@ It is [now synced before each acknowledgement](bugs/power-cut-takes-the-last-com
 Then only other nodes know. A leader that started without its witness asks for [6 s](bugs/inquiry-ends-before-dead-links-time-out.md), and for up to a minute until most nodes of one set have answered, and no listed node is silent. Until then
 it logs nothing, answers no read, sends no ledger, and does not present itself to the doors. A file beside the witness keeps that duty across a restart.
 
-A gateway takes up to 2 s to give up a dial and begin the next. The wait cannot be endless, since
-draining a set that is gone takes an entry in the log.
+A gateway takes up to 2 s to give up a dial and begin the next. We held that the wait cannot be endless, since
+draining a set that is gone takes an entry in the log. [A vouch now ends it](a-record-that-cannot-speak.md#the-inquiry).
 
 ## Cost
 

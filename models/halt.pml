@@ -4,10 +4,12 @@
  * Raft is reduced to one committed log, which a deposed leader may still believe to be its own. An entry is known by its lineage, which
  * differs between the two histories. The node shows its mark to any server that says it leads. The checks are:
  *
- * 1. A cluster whose log never went back never halts, and one that has recovered does not halt again for the same loss.
- * 2. If the node answers the first leader's inquiry, no number that it has seen is confirmed again before a recovery.
+ * 1. A cluster whose log never went back halts only for a vouch, and one that has recovered does not halt again for the same loss.
+ * 2. However late the node answers, no number that it has seen is confirmed again before a recovery, unless a set that knows less
+ *    has answered in its place.
  * 3. Nothing is confirmed between a halt and a recovery, even if the node was away at first.
  * 4. If the inquiry ends in a halt, no gateway has been told of a commit that the right disks lack.
+ * 5. If a vouch ends the inquiry, the two histories are the same up to the fork.
  *
  * -DENTRIES, -DTERMS  bounds
  * -DFLAW  NONE, or one of the rejected rules
@@ -22,12 +24,16 @@
 #define ANY_LEADER   7 /* a server that has heard of a leader takes the inquiry for done */
 #define TRUSTS_WITNESS 8 /* so does one that restarts with its witness */
 #define EARLY_MARK   9 /* a leader tells gateways how far its log has come while it still asks */
+#define NO_ANSWER   10 /* a time limit or a vouch ends the inquiry with no halt, though no set has answered */
+#define LATE_FORK   11 /* the fork of a vouch's halt is the end of the log, where leaders that asked have left their first entries */
 
 #define N 2
 #define me _pid
 
 /* The committed log. `lineage` is what new entries get. */
 byte log[ENTRIES + 1], size, lineage = 1, term, epoch;
+#define NEVER 255
+byte image = NEVER; /* where the log ended when it had gone back, until it takes an entry with data */
 byte right[ENTRIES + 1]; /* the log before it went back */
 bool misled; /* a gateway has a mark which that log lacks */
 bool logged; /* the present term has an entry with data */
@@ -62,7 +68,8 @@ end:
   :: d_step { LEADS && applied[me] < size -> applied[me]++ }
   :: d_step { LEADS && size < ENTRIES && !halted && !stopped[me] && (!unproven[me] || FLAW == NO_INQUIRY) ->
       assert(!everHalted && (!REUSED || gaveUp));
-      size++; log[size] = lineage; logged = true }
+      size++; log[size] = lineage; logged = true; image = NEVER }
+  :: d_step { LEADS && unproven[me] && !halted && size == image && size < ENTRIES -> size++; log[size] = lineage } /* its first entry */
   :: d_step { LEADS && wentBack && (!unproven[me] || FLAW == EARLY_MARK) -> misled = misled || right[applied[me]] != lineage }
   :: d_step { leads[1 - me] != 0 && leads[1 - me] == term -> leads[me] = 0; unproven[me] = unproven[me] && !logged && FLAW != ANY_LEADER }
   :: d_step { leads[me] = 0; forget(me); stopped[me] = false; unproven[me] = FLAW != TRUSTS_WITNESS } /* its process restarts */
@@ -84,7 +91,12 @@ end:
       halted = FLAW != NOT_LOGGED; stopped[me] = true; everHalted = true; forget(me) }
 
   :: d_step { leads[me] != 0 && unproven[me] && heard[me] && (step[me] == IDLE || FLAW == EARLY_END) -> unproven[me] = false }
-  :: d_step { leads[me] != 0 && unproven[me] -> unproven[me] = false; gaveUp = true } /* the inquiry times out */
+  :: d_step { leads[me] != 0 && unproven[me] -> unproven[me] = false; gaveUp = true } /* a set that knows less has answered */
+  :: d_step { leads[me] != 0 && unproven[me] && FLAW == NO_ANSWER -> unproven[me] = false }
+  :: d_step { LEADS && unproven[me] && !halted && !stopped[me] && image != NEVER -> /* an operator vouches while it asks */
+      k = (FLAW == LATE_FORK -> size : image);
+      assert(log[k] == right[k]);
+      halted = true; stopped[me] = true; everHalted = true; forget(me) }
   od
 }
 
@@ -97,7 +109,7 @@ end:
       :: size > 0 -> log[size] = 0; size--
       :: break
       od;
-      d_step { wentBack = true; lineage++; term = 0; restart(true) } }
-  :: d_step { halted -> halted = false; everHalted = false; epoch++; restart(false) } /* an operator vouches */
+      d_step { wentBack = true; image = size; lineage++; term = 0; restart(true) } }
+  :: d_step { halted -> halted = false; everHalted = false; image = NEVER; epoch++; restart(false) } /* an operator vouches */
   od
 }

@@ -250,10 +250,34 @@ func TestASetThatWasAwayBeforeALateHaltKeepsItsRuns(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	c.useStorageNodes()
 	c.limits.Inquiry = time.Second
+	startSpare := c.addSpareSet()
 	c.wantTrimmed(c.loseTrimsOf(lostTrims{events: 100, sealed: true, leaveDown: true, unnoticed: func(ends map[string]driftproof.Seq) {
+		startSpare()
 		c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
 		c.goOnWithoutTheSet(ends)
 	}}))
+}
+
+// addSpareSet adds a drained set, which the layout does not list. startSpare has it answer a leader's inquiry, with no memory of any commit.
+func (c *historyCluster) addSpareSet() (startSpare func()) {
+	listed := c.layout.Storage
+	var members []driftproof.StorageNode
+	for range 3 {
+		n, err := c.layout.AddStorage()
+		c.check(err)
+		c.start(n)
+		members = append(members, driftproof.StorageNode{ID: n.ID, PeerAddr: n.Peer})
+	}
+	spares := c.layout.Storage[len(listed):]
+	c.layout.Storage = listed
+	_, err := c.client.Admin().AddSet(c.ctx, members...)
+	c.check(errors.Join(err, c.client.Admin().DrainSet(c.ctx, 2)))
+	return func() {
+		for _, n := range spares {
+			c.check(os.RemoveAll(filepath.Join(n.Dir, "sets", "2", "followed")))
+			c.start(n)
+		}
+	}
 }
 
 // goOnWithoutTheSet appends to some streams in set 0, and then starts the storage nodes.
@@ -276,6 +300,7 @@ func TestANodeThatHasSeenALostCommitHaltsTheCluster(t *testing.T) {
 	c := startHistoryCluster(t, nil)
 	c.useStorageNodes()
 	c.limits.Inquiry = time.Second
+	startSpare := c.addSpareSet()
 	c.check(errors.Join(c.write(10), c.client.Close()))
 	saved := t.TempDir()
 	for _, n := range c.layout.Servers {
@@ -299,6 +324,7 @@ func TestANodeThatHasSeenALostCommitHaltsTheCluster(t *testing.T) {
 		c.check(os.CopyFS(n.Dir, os.DirFS(filepath.Join(saved, n.Name))))
 		c.start(n)
 	}
+	startSpare()
 	c.client = c.dial(driftproof.Config{Addrs: c.layout.Addrs()})
 	for range 500 {
 		_, err := c.client.Admin().Trim(c.ctx, streamName(0), 1)

@@ -26,8 +26,7 @@ const (
 	// call again only once those have timed out: a gateway after 3 s, and a storage node after up to 4 s. The rest is for the
 	// handshakes, the leader's visit and the drift of both clocks.
 	rebootInquiry = 6 * time.Second
-	// longestInquiry is for storage nodes that boot more slowly than the servers. It has to end, since draining a set that is
-	// gone takes an entry.
+	// longestInquiry is for single storage nodes that boot more slowly than the servers. No time ends the wait for most nodes of one set.
 	longestInquiry = time.Minute
 )
 
@@ -106,7 +105,36 @@ func (r *Replica) hasAsked(term uint64) bool {
 	case !h.unwitnessed.Load(), epoch.IsRecovery(latest) && latest.GetTerm() == term:
 		return r.controller.HeardAll() || h.inquiry.inTerm > briefInquiry
 	}
-	return h.inquiry.inTerm > rebootInquiry && (r.controller.HeardASet(term) && r.controller.HeardAll() || h.inquiry.inAll > r.cfg.Limits.Inquiry)
+	return h.inquiry.inTerm > rebootInquiry && r.controller.HeardASet(term) && (r.controller.HeardAll() || h.inquiry.inAll > r.cfg.Limits.Inquiry)
+}
+
+// asksInVain reports whether the leader of a term has had time to hear a set, and has heard none. It needs the leader's lock.
+func (r *Replica) asksInVain(term uint64) bool {
+	h := &r.epochs.halt
+	return h.unproven.Load() && h.proposedIn.Load() != term && h.inquiry.term == term && h.inquiry.inTerm > rebootInquiry && !r.controller.HeardASet(term)
+}
+
+// giveUpInquiry follows a vouch. A leader that no set has answered cannot prove its log, so it halts the cluster, and the vouches
+// then begin a recovery. It fails for as long as this server leads and asks, so that the vouch is given again.
+func (r *Replica) giveUpInquiry() error {
+	s, h := r.raft.Load(), &r.epochs.halt
+	if !s.Leading || !h.unproven.Load() || !h.unwitnessed.Load() {
+		return nil
+	}
+	halt := &pb.Halt{SeenBy: state.SilentSets}
+	if h.checkedIn.Load() == s.Term {
+		_, _ = r.viewAs(s, func(m *state.Machine) error {
+			halt.Seen = m.MarkBeforeElections()
+			return nil
+		})
+	}
+	r.leader.mu.Lock() // the inquiry must not end meanwhile
+	if halt.Seen != nil && r.asksInVain(s.Term) && !h.checking.Load() {
+		h.due.CompareAndSwap(nil, &dueHalt{s.Term, halt})
+	}
+	r.leader.mu.Unlock()
+	r.node.Wake()
+	return r.unavailable("has yet to hear what the other nodes know to be committed")
 }
 
 // awaitProof gives out what was held back.
@@ -129,8 +157,14 @@ func (r *Replica) describeInquiry() []string {
 	if h := &r.epochs.halt; !h.unproven.Load() || !h.unwitnessed.Load() {
 		return nil
 	}
+	r.leader.mu.Lock()
+	defer r.leader.mu.Unlock()
+	if r.asksInVain(r.raft.Load().Term) {
+		return []string{"the leader has started without its witness, and serves nothing until most nodes of one storage set have said what they know to be committed: " +
+			"start them. If every set is gone for good, vouch for a majority of the servers"}
+	}
 	return []string{fmt.Sprintf("the leader has started without its witness, and serves nothing until the other nodes have said what they know to be committed: "+
-		"that takes %v, or up to %v while a storage node is silent, or no set has a majority that answers", rebootInquiry, r.cfg.Limits.Inquiry)}
+		"that takes %v, or up to %v while a storage node is silent", rebootInquiry, r.cfg.Limits.Inquiry)}
 }
 
 // readBarrier is barrier for a client's question. A majority is not enough for that while the log may have gone back.

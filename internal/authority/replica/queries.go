@@ -164,6 +164,10 @@ func (a asked) respond(call query.Call, id uint64, req *pb.Request) (*pb.Respons
 		return nil, call.SendLarge(id, a.activity)
 	case *pb.Request_CheckAdmin:
 		return a.checkKey(req.GetCheckAdmin().GetToRead())
+	case *pb.Request_Halt:
+		if a.from != 0 { // a server has taken a vouch
+			return &pb.Response{}, a.giveUpInquiry()
+		}
 	case *pb.Request_ChangeSets:
 		return a.changeSets(req)
 	case *pb.Request_ChangeArchive:

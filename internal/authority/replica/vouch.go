@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/authority/controller"
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/backup"
 	"github.com/driftproof/driftproof/internal/epoch"
@@ -142,6 +143,8 @@ func (a asked) checkInTime(wanted *pb.Recovery) error {
 	s := a.raft.Load()
 	if s.Leader == 0 {
 		return nil
+	} else if err := a.tellLeader(s); err != nil {
+		return err
 	} else if err := a.waitApplied(a.ctx, s.ServesFrom); err != nil {
 		return err
 	} else if err := a.waitProven(a.ctx); err != nil {
@@ -150,6 +153,20 @@ func (a asked) checkInTime(wanted *pb.Recovery) error {
 	if had := a.epochs.recovered.Load(); had != nil && epoch.Options(had) != epoch.Options(wanted) {
 		return pb.Errorf(pb.Code_CODE_REFUSED, "the cluster has already recovered with `%s`, and other options come too late to count: "+
 			"check `driftproof key list`, `driftproof retention list` and your workers' tokens. `driftproof reopen` changes the wait for leases", epoch.Options(had))
+	}
+	return nil
+}
+
+// tellLeader has the leader run giveUpInquiry. One of release 0.6.0 refuses the request, and ends its inquiry by itself.
+func (a asked) tellLeader(s *controller.RaftView) error {
+	i := slices.IndexFunc(s.Members, func(m *pb.Member) bool { return m.GetId() == s.Leader })
+	if s.Leading || i < 0 {
+		return a.giveUpInquiry()
+	}
+	ctx, cancel := clock.WithTimeout(a.ctx, a.cfg.Clock, keyCheckTimeout)
+	defer cancel()
+	if err := a.askServer(ctx, s.Members[i], &pb.Request{Body: &pb.Request_Halt{Halt: new(pb.Halt)}}).GetError(); err.GetCode() == pb.Code_CODE_UNAVAILABLE {
+		return err
 	}
 	return nil
 }

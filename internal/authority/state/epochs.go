@@ -38,6 +38,19 @@ func (m *Machine) Mark() *pb.LogMark {
 	return mark
 }
 
+// MarkBeforeElections is Mark without the last leaders, if they have logged nothing with a label. Another history may have events at their indexes.
+func (m *Machine) MarkBeforeElections() *pb.LogMark {
+	mark := m.Mark()
+	for _, began := range slices.Backward(m.lineage.marks) {
+		if m.lineage.FirstLabelled(began.index) != 0 {
+			break
+		}
+		mark.Index = began.index - 1
+	}
+	mark.Lineage = m.lineage.Sum(mark.Index)
+	return mark
+}
+
 // Keeps is LogView.Keeps for the log as it is now.
 func (m *Machine) Keeps(mark *pb.LogMark) bool { return m.Log().Keeps(mark) }
 
@@ -144,8 +157,14 @@ func (m *Machine) readEpochs(d *decoder) {
 	}
 }
 
+// SilentSets stands for the node of a halt that a vouch has asked for.
+const SilentSets = "a set that does not answer"
+
 // HaltReason says in words why a halted cluster serves nothing, and what ends that.
 func HaltReason(h *pb.Halt) string {
+	if h.GetSeenBy() == SilentSets {
+		return "a vouch has ended the wait for the storage sets, which may have seen commits that the servers' log lacks: vouch for a majority of the servers"
+	}
 	return cmp.Or(h.GetSeenBy(), "a node") + " has seen a commit that the servers' log lacks, so their disks have gone back: " +
 		"stop the servers, bring back their right disks and empty the folder of any that has none, or else vouch for a majority of them and accept the loss"
 }

@@ -81,7 +81,9 @@ func (w *world) acceptUnconfirmed(d dice) {
 		} else if w.lacksOverwritten(status) {
 			break
 		} else if asksForVouches.MatchString(strings.Join(status.Reasons, "\n")) {
-			w.vouchForAll(c)
+			options := keepAll
+			options.LongestLease = &w.setup.Lease // the clients that had longer ones have ended
+			w.vouchForAll(c, options)
 		}
 	}
 	var loss driftproof.Loss
@@ -117,11 +119,9 @@ func (w *world) acceptUnconfirmed(d dice) {
 	}
 }
 
-func (w *world) vouchForAll(c *driftproof.Client) {
+func (w *world) vouchForAll(c *driftproof.Client, options driftproof.VouchOptions) {
 	ctx, cancel := clock.WithTimeout(context.Background(), w.observer, 5*time.Second)
 	defer cancel()
-	options := keepAll
-	options.LongestLease = &w.setup.Lease // the clients that had longer ones have ended
 	for _, n := range w.cluster.serversNow() {
 		w.notef("as the status asks, vouch for %v: %v", n, c.Admin().VouchWith(ctx, n.id, options))
 	}

@@ -230,21 +230,13 @@ func TestAnIdleSetBootsLateAndTheRightDisksReturn(t *testing.T) {
 	})
 }
 
-func TestServersGoOnAfterARebootWithoutASetThatIsGone(t *testing.T) {
-	tell(t, func(w *world, d dice) {
-		nodes := w.withAnIdleSet(d)
-		reboot := w.imageServers(true)
-		w.locked(func() { w.powerOff(append(nodes, w.gateway())...); reboot() })
-		w.sleep(time.Minute)
-		w.within("a command", func() { w.must(w.putPool("new"), "making a pool") })
-	})
-}
-
 // The first holder's append never arrives. A second holder gets the same token from the old disks, and stores the same number.
 func TestATokenThatWasGrantedTwiceSettlesNoAppendAsStored(t *testing.T) {
 	tellWith(t, func(s *setup) { s.Gateways = 0 }, func(w *world, d dice) {
 		ctx, nodes := context.Background(), w.withAnIdleSet(d)
 		w.must(w.cluster.connectTo(w.leader()).Admin().DrainSet(ctx, 1), "draining")
+		var startIgnorant func()
+		w.locked(func() { startIgnorant = w.powerOff(nodes[1:]...) })
 		putBack := w.imageServers(true)
 		p, c := w.newClient("first")
 		first, err := c.Acquire(ctx, "twice")
@@ -254,7 +246,8 @@ func TestATokenThatWasGrantedTwiceSettlesNoAppendAsStored(t *testing.T) {
 		w.must(first.Send(ctx, nil, []byte("mine")), "sending")
 		var start func()
 		w.sleep(100 * time.Millisecond)
-		w.locked(func() { start = w.powerOff(nodes...); putBack() })
+		w.locked(func() { start = w.powerOff(nodes[0]); putBack() })
+		startIgnorant()
 
 		w.sleep(time.Minute)
 		second, err := w.cluster.connectTo(w.cluster.serversNow()[0]).Acquire(ctx, "twice")

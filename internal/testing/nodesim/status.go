@@ -136,9 +136,13 @@ var unprovenEntry = regexp.MustCompile(`lost on server ([0-9]+), which had ackno
 
 // vouchIfAsked follows the runbook in the one case in which a minority of bad disks makes a cluster wait for good: a server has
 // lost an entry that was never committed, and the others have lost the witnesses that would show that. Nothing may be lost by it.
-// See journal/bugs/witness-misses-the-last-append.md.
+// See journal/bugs/witness-misses-the-last-append.md. It also finishes a recovery that an operator's vouch has asked for.
 func (c *cluster) vouchIfAsked(ctx context.Context, client *driftproof.Client, status driftproof.Status) {
-	found := unprovenEntry.FindStringSubmatch(strings.Join(status.Reasons, "\n"))
+	reasons := strings.Join(status.Reasons, "\n")
+	found := unprovenEntry.FindStringSubmatch(reasons)
+	if strings.Contains(reasons, "a vouch has ended the wait") {
+		c.w.vouchForAll(client, c.w.knowingVouch())
+	}
 	if found == nil {
 		return
 	}
