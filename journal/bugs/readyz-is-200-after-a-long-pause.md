@@ -24,3 +24,9 @@ A probe of a server may cost one round of heartbeats every 2 s, and may wait up 
 ## Test
 
 `TestADoorDistrustsItsLinksAfterALongPause` and `TestAServerIsNotReadyOnWhatItHeardBeforeAPause`. The audit's `unequal-copies` fault resumes its paused nodes again, where it had killed them.
+
+## Shorter pauses
+
+A later test on virtual time, `TestAServerThatWakesFromAPauseIsNotReady`, still got 200 after a pause of 2.1 s on a slow clock: the barrier counted for 2 s, and the door noticed only 3 s.
+A barrier now counts only if the server's beats have kept up with its clock since, to within 0.5 s. A barrier for every probe would need no clock, but three clients probe whenever
+an answer is late, and would then wait behind apply. A pause that is hidden from every clock still gives 200 until the links fall silent.
