@@ -117,9 +117,10 @@ spec:
         resources:
           requests: { storage: 100Gi }
     # This reveals a data volume that is old, or founded again. Never restore it from a snapshot.
+    # It stays almost empty, but is synced as often as the data, and many classes allot IOPS by size.
     - metadata:
         name: record
       spec:
         accessModes: [ReadWriteOnce]
         resources:
-          requests: { storage: 1Gi }
+          requests: { storage: 100Gi }
