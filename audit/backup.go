@@ -42,6 +42,7 @@ func (c *cluster) backUp(ctx context.Context, count int, within time.Duration) e
 
 func (c *cluster) takeBackup(number int) error {
 	name := fmt.Sprintf("%03d.backup", number)
+	markForBackups(c.path())
 	return retry(func() error {
 		began := now()
 		_, err := c.driftproof("backup", c.path(name))
@@ -107,7 +108,8 @@ func (c *cluster) restore(file string) (err error) {
 	if err := n.plan(len(c.servers), 0); err != nil {
 		return err
 	}
-	args := []string{"restore", file, n.path("setup"), "--server", doors(n.servers), "--keep-keys", "2,3", "--retention", "keep", "--longest-lease", "10s"}
+	args := []string{"restore", file, n.path("setup"), "--server", doors(n.servers), "--keep-keys", "2,3", "--retention", "keep", "--longest-lease", "10s",
+		"--above", "1"} // the lowest answer gives the restore no help, so its tokens are still put to the test
 	intoSet := filepath.Base(file) == backupFolder
 	if intoSet {
 		if err := n.planStores(1); err != nil {
@@ -115,11 +117,7 @@ func (c *cluster) restore(file string) (err error) {
 		}
 		args = append(args, "--storage-set", doors(n.stores[:setSize]), "--defer-events")
 	}
-	if _, err = n.driftproof(args...); err != nil && strings.Contains(err.Error(), "the backup is dated after") {
-		// The server's clock was set ahead. The lowest answer gives the restore no help, so its tokens are still put to the test.
-		_, err = n.driftproof(append(args, "--above", "1")...)
-	}
-	if err != nil {
+	if _, err = n.driftproof(args...); err != nil {
 		return err
 	}
 	env, err := os.ReadFile(n.path("setup", "admin.env"))

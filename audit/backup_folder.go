@@ -19,10 +19,15 @@ import (
 // backupFolder gets the incremental backups. Its name sorts after those of the single files, so it is restored last.
 const backupFolder = "folder.backup"
 
+// markForBackups does what --new-folder does, which an earlier release does not know.
+func markForBackups(folder string) {
+	must(errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(filepath.Join(folder, "driftproof-backups"), nil, 0o600)))
+}
+
 // addToFolder takes an incremental backup, and returns when the attempt that succeeded began. It then prunes the
 // folder, and requires the backups that stay to be whole.
 func (c *cluster) addToFolder(folder string, keep int) (began int64, err error) {
-	must(os.MkdirAll(folder, 0o700))
+	markForBackups(folder)
 	err = retry(func() error {
 		began = now()
 		_, err := c.driftproof("backup", "--to", folder)

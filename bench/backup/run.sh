@@ -55,7 +55,7 @@ across() {
 }
 
 append $((millions * 1000000))
-measure "first backup" backup --to "$dir/backups"
+measure "first backup" backup --to "$dir/backups" --new-folder
 for ((round = 1; round <= rounds; round++)); do
   append 64000
   if ((round == rounds - 1)); then

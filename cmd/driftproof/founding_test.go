@@ -65,7 +65,7 @@ func TestAClusterWithNoKeysRefusesAnyKey(t *testing.T) {
 	astray.healthy()
 	keyed := astray.with("DRIFTPROOF_KEY=" + secret)
 	keyed.pipe("x\n", "append", "s").exits(1, "the one that its key was made for")
-	keyed.pipe("", "backup", "file").exits(1, "the one that its key was made for")
+	keyed.pipe("", "backup", "file", "--new-folder").exits(1, "the one that its key was made for")
 	keyed.pipe("x\n", "append", "s", "--expect-cluster", stranger.ID).exits(1, "has no keys")
 	astray.with("DRIFTPROOF_KEY=dp_"+strings.Repeat("A", 26)).pipe("x\n", "append", "s").exits(1, "has no keys")
 

@@ -138,7 +138,7 @@ func TestSlipsOfTheHandLeaveNothingBehind(t *testing.T) {
 	s.pipe("", "group", "create", " ", "--shares", "4").exits(2, "would give shards such as")
 	s.equal(s.ok("pool", "list", "--json")+s.ok("group", "list", "--json"), "")
 
-	s.pipe("", "backup", "--to", "backups").exits(0, "held no backup", "1 shard and 1 event ever")
+	s.pipe("", "backup", "--to", "backups", "--new-folder").exits(0, "held no backup", "1 shard and 1 event ever")
 	s.equal(strings.Contains(s.ok("backup", "--to", "backups"), "held no backup"), false)
 	_, port, _ := net.SplitHostPort(c.Servers[0].Door)
 	s.pipe("", "restore", "backups", "trial", "--port", port).exits(1, "with --port")

@@ -49,7 +49,7 @@ func TestNoBackupHidesEventsThatALostTrimFreed(t *testing.T) {
 		return err == nil && status.Leader == 0 && slices.ContainsFunc(status.Reasons, func(why string) bool { return strings.Contains(why, "has seen a commit") })
 	})
 	file, repository := filepath.Join(saved, "backup"), filepath.Join(saved, "backups")
-	toFile, toRepository, toPipe := v.start("backup", file), v.start("backup", "--to", repository), v.start("backup", "-")
+	toFile, toRepository, toPipe := v.start("backup", file, "--new-folder"), v.start("backup", "--to", repository, "--new-folder"), v.start("backup", "-")
 	var posting sync.WaitGroup
 	for _, n := range v.Servers {
 		posting.Go(func() {

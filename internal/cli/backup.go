@@ -27,10 +27,11 @@ import (
 const backupTimeout = 90 * time.Second
 
 type backupCmd struct {
-	File   string `arg:"" optional:"" help:"A new file, or - for standard output."`
-	To     string `placeholder:"REPOSITORY" help:"In place of a file: a folder, or s3://BUCKET/PREFIX?endpoint=URL&region=REGION. Only what it lacks is copied."`
-	Full   bool   `help:"With --to, copy everything again, and share nothing with the earlier backups."`
-	Server uint64 `placeholder:"ID" help:"The server to copy from. The default is a follower that is healthy."`
+	File      string `arg:"" optional:"" help:"A new file, or - for standard output."`
+	To        string `placeholder:"REPOSITORY" help:"In place of a file: a folder, or s3://BUCKET/PREFIX?endpoint=URL&region=REGION. Only what it lacks is copied."`
+	Full      bool   `help:"With --to, copy everything again, and share nothing with the earlier backups."`
+	NewFolder bool   `help:"Confirm that a folder with no backup yet is the right one, with any share mounted. Give it once, and never from a timer."`
+	Server    uint64 `placeholder:"ID" help:"The server to copy from. The default is a follower that is healthy."`
 }
 
 func (backupCmd) Help() string {
@@ -38,9 +39,10 @@ func (backupCmd) Help() string {
 
 Examples:
 
+    driftproof backup --to /mnt/backups --new-folder
     driftproof backup --to /mnt/backups
     driftproof backup --to 's3://backups/harborline?region=eu-west-1'
-    driftproof backup monday.backup
+    driftproof backup monday.backup --new-folder
     driftproof backup - | age -r "$RECIPIENT" > monday.backup.age`
 }
 
@@ -64,11 +66,51 @@ func (c backupCmd) Run(a *app) error {
 	} else if c.File != "-" && !errors.Is(err, fs.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s exists, and a backup replaces nothing: name a new file", c.File))
 	}
-	if path := cmp.Or(c.To, c.File); path != "-" && isFolder(path) {
-		if err := archive.CheckMounted(path); err != nil {
-			return fmt.Errorf("no backup was taken: %w", err)
+	dir := c.folder()
+	if dir == "" {
+		return c.take(a)
+	} else if err := c.claimFolder(dir); err != nil {
+		return fmt.Errorf("no backup was taken: %w", err)
+	} else if err := c.take(a); err != nil {
+		return err
+	} else if marked, err := backup.IsMarked(dir); !marked {
+		return errors.Join(fmt.Errorf("%s has lost its file %s meanwhile, as when a share is unmounted, so take the backup again", dir, backup.FolderMark), err)
+	}
+	return nil
+}
+
+// folder returns the one that takes the backup, if any.
+func (c backupCmd) folder() string {
+	switch {
+	case c.File == "-", !isFolder(c.To):
+		return ""
+	case c.To == "":
+		return filepath.Dir(c.File)
+	}
+	return c.To
+}
+
+// claimFolder fails unless the folder shows that it is meant for backups, or the operator says so.
+func (c backupCmd) claimFolder(dir string) error {
+	if err := archive.CheckMounted(dir); err != nil {
+		return err
+	} else if marked, err := backup.IsMarked(dir); marked || err != nil {
+		return err
+	} else if !c.NewFolder && !backup.HoldsBackups(dir) {
+		return fmt.Errorf("the folder %q has neither a backup nor the file %s, as when its share is not mounted. "+
+			"If this is the first backup to it, add --new-folder", dir, backup.FolderMark)
+	}
+	if c.To != "" { // but not those above it, which may be of a share that is not mounted
+		if err := os.Mkdir(dir, 0o700); err == nil {
+			_ = disk.Dir(dir).SyncDir("..") // the one above may not be readable
+		} else if !errors.Is(err, fs.ErrExist) {
+			return err
 		}
 	}
+	return backup.Mark(dir)
+}
+
+func (c backupCmd) take(a *app) error {
 	status, err := a.statusWhile(a.connection.Timeout, func(s driftproof.Status, err error) bool { return err == nil && s.Leader == 0 })
 	if err != nil {
 		return err
@@ -84,13 +126,6 @@ func (c backupCmd) Run(a *app) error {
 }
 
 func (c backupCmd) toRepository(a *app, cluster string, doors []string) error {
-	if isFolder(c.To) { // but not those above it, which may be of a share that is not mounted
-		if err := os.Mkdir(c.To, 0o700); err == nil {
-			_ = disk.Dir(c.To).SyncDir("..") // the one above may not be readable
-		} else if !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-	}
 	repository, err := a.repository(c.To)
 	if err != nil {
 		return err

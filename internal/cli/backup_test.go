@@ -39,7 +39,7 @@ func TestABackupWaitsForALeader(t *testing.T) {
 		t.Fatalf("the last server still names leader %d: %v", s.Leader, err)
 	}
 	taken := make(chan error, 1)
-	go func() { taken <- backupCmd{File: filepath.Join(t.TempDir(), "backup")}.Run(a) }()
+	go func() { taken <- backupCmd{File: filepath.Join(t.TempDir(), "backup"), NewFolder: true}.Run(a) }()
 	select {
 	case err := <-taken:
 		t.Fatalf("with no leader, the backup ended at once: %v", err)

@@ -31,7 +31,7 @@ type restoreCmd struct {
 	Gateway   []doorSpec   `placeholder:"HOST[:PORT][@ZONE]" help:"The new gateways, with --server."`
 	Member    []memberSpec `sep:" " placeholder:"ID=PEER_ADDR,DOOR_ADDR" help:"Make only the data folders, for these servers: no certificates, keys or config files."`
 	Port      int          `placeholder:"7400" help:"The first door's port, for 'dev'."`
-	Above     uint64       `placeholder:"TOKEN" help:"The highest token that your workers or databases have seen. The restore asks for it when it cannot tell."`
+	Above     uint64       `placeholder:"TOKEN" help:"The highest token that your workers or databases have seen. --server and --member need it, and a restore for 'dev' asks for it when it cannot tell."`
 	KeepKeys  []string     `placeholder:"ID" help:"The backup's keys that stay valid, or 'all'. The others are revoked, as they may have been since the backup."`
 	Retention string       `placeholder:"keep|drop" help:"What becomes of the backup's retention rules, which may have been lifted since. The restore asks for it if there are any."`
 
@@ -42,20 +42,20 @@ type restoreCmd struct {
 	FetchEvents bool `help:"On a node: put the events in its data folder, which --defer-events made. The other flags do not apply."`
 
 	AcceptLoss bool `help:"If the backup lacks events, leave gaps for them."`
-	BesideOld  bool `help:"With --server or --member, go on though the old cluster still runs, as for a rehearsal."`
+	BesideOld  bool `help:"With --server or --member, go on though something answers at an old server's address, as for a rehearsal."`
 	leaseFlag
 	issueFlags
 }
 
 func (restoreCmd) Help() string {
-	return `Makes a new cluster, with a new id, whose tokens are above any that the old one could have issued. Run it once, on one machine, and copy the folders to the servers. The backup is checked in full before anything is written. Stop the old cluster for good before the new one serves workers. With --server or --member, the restore is refused while an old server answers. Without --longest-lease, the new cluster serves reads at once, but opens no session for an hour.
+	return `Makes a new cluster, with a new id, whose tokens are above any that the old one could have issued. Run it once, on one machine, and copy the folders to the servers. The backup is checked in full before anything is written. Stop the old cluster for good before the new one serves workers. With --server or --member, the restore needs --above, and is refused while anything answers at an old server's address. Without --longest-lease, the new cluster serves reads at once, but opens no session for an hour.
 
 Examples:
 
     driftproof restore --check monday.backup
     driftproof restore monday.backup trial --longest-lease 0s && driftproof dev --dir trial
-    driftproof restore monday.backup harborline2 --server db1,db2,db3,db4,db5 --gateway gw1,gw2 --keep-keys 2,5 --retention keep
-    driftproof restore /mnt/backups large2 --backup 1-16798 --server db1,db2,db3 --storage-set st1,st2,st3 --storage-set st4,st5,st6`
+    driftproof restore monday.backup harborline2 --server db1,db2,db3,db4,db5 --gateway gw1,gw2 --above 81734 --keep-keys 2,5 --retention keep
+    driftproof restore /mnt/backups large2 --backup 1-16798 --above 81734 --server db1,db2,db3 --storage-set st1,st2,st3 --storage-set st4,st5,st6`
 }
 
 func (c restoreCmd) Validate() error {
@@ -209,6 +209,9 @@ func (c restoreCmd) check() (err error) {
 	switch {
 	case c.Check || c.FetchEvents:
 		return nil
+	case c.Above == 0 && len(c.Server)+len(c.Member) > 0:
+		return fmt.Errorf("%w, since this backup may have been restored elsewhere. Give --above with the highest token "+
+			"that your workers or databases have seen, or 1 if nothing outside Driftproof keeps tokens", backup.ErrNeedsAbove)
 	case len(c.Server) > 0:
 		return c.setup().check()
 	case len(c.Member) > 0:

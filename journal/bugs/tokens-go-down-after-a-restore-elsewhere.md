@@ -15,7 +15,7 @@ The floor is the time, unless a record shows a higher one. The second machine ha
 
 ## Fix
 
-None is possible. Take two histories, which both end with a restore of a copy of the backup on a new machine at one o'clock.
+No restore can tell by itself. Take two histories, which both end with a restore of a copy of the backup on a new machine at one o'clock.
 
 | | Before that |
 | --- | --- |
@@ -28,13 +28,13 @@ So the earlier restore would have to refuse every such X. It could refuse an `--
 Nor would that be enough. A clock that is a year ahead gives that restore the same inputs as a right clock a year later, when it must go on. [The token floor](../token-floor.md#why-the-last-case-stays) has the other options.
 
 The tester proposed to demand `--above`, or a flag that says that there was no earlier restore, wherever there is no
-record. That stops every first restore in an emergency, and whoever does not know of the other restore would give the
-flag.
+record. We first refused, since whoever does not know of the other restore would give the
+flag. But `--above` alone needs no such knowledge: the databases know their highest token, whatever restores there were. So every restore with `--server` or `--member` now demands it.
 
 ## Cost
 
-None.
+The operator must look that token up in an emergency.
 
 ## Test
 
-The expected failure `leads/tokens-go-down-after-a-restore-elsewhere`.
+`TestARestoreForProductionNeedsATokenAndAnOldClusterThatIsSilent` in `internal/testing/operations`.

@@ -169,6 +169,10 @@ func (m *maker) age() {
 	must(admin.Trim(m.ctx, "a", 8))
 	check(admin.Erase(m.ctx)) // it seals all windows, and makes snapshots
 	m.write(2)
+	for _, dir := range []string{repository, m.out} { // as --new-folder does, which releases before 0.7.0 lack
+		check(os.MkdirAll(dir, 0o700))
+		check(os.WriteFile(filepath.Join(dir, "driftproof-backups"), nil, 0o600))
+	}
 	m.run("backup", "--to", repository)
 	must(admin.Trim(m.ctx, "b", 5))
 	m.Streams["a"].First, m.Streams["b"].First = 8, 5

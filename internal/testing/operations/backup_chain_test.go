@@ -22,7 +22,7 @@ var addedBackup = regexp.MustCompile(`Added backup (\S+), by copying (\d+) bytes
 
 func (c cluster) backupTo(repository string) (id string, copied int) {
 	c.t.Helper()
-	added := addedBackup.FindStringSubmatch(succeeds(c.t, command(append(c.env(), bucketKeys()...), "backup", "--to", repository)))
+	added := addedBackup.FindStringSubmatch(succeeds(c.t, command(append(c.env(), bucketKeys()...), "backup", "--to", repository, "--new-folder")))
 	copied, err := strconv.Atoi(added[2])
 	check(c.t, err)
 	return added[1], copied
@@ -123,6 +123,7 @@ func TestTheStepsOfTheBackupPage(t *testing.T) {
 	}
 	follow("monday.backup")
 	busy.stop()
+	check(t, c.Close())
 
 	follow("--defer-events")
 	if size := folderBytes(t, restored); size > 1<<20 {

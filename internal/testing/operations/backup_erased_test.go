@@ -110,7 +110,7 @@ func TestARestoredClusterRemembersAnErasureForItsBackups(t *testing.T) {
 	repository := "s3://backups?region=test&endpoint=" + server.URL
 	c := start(t, local.Config{Servers: 1})
 	secret := putNoise(t, c.client(), "secret", 1, 4<<10)
-	succeeds(t, c.command("backup", "--to", repository))
+	succeeds(t, c.command("backup", "--to", repository, "--new-folder"))
 	c.eraseSecret()
 	for range 2 {
 		c = restore(t, c.backup(), freePort(t), nil, "--above", "1")
@@ -131,7 +131,7 @@ func TestRestoringAnOlderBackupUnmarksNone(t *testing.T) {
 	c := start(t, local.Config{Servers: 1})
 	putNoise(t, c.client(), "secret", 1, 4<<10)
 	c.eraseSecret()
-	succeeds(t, c.command("backup", "--to", repository))
+	succeeds(t, c.command("backup", "--to", repository, "--new-folder"))
 	older := c.backup()
 	putNoise(t, c.client(), "secret", 1, 4<<10)
 	succeeds(t, c.command("backup", "--to", repository))

@@ -14,7 +14,7 @@ func TestABackupWithNoExpectedIDIsOfTheClusterThatTheCommandChose(t *testing.T) 
 	id := own.healthy().Cluster
 	stranger.healthy()
 	addrs := strings.Join(append(stranger.Addrs(), own.Addrs()...), ",")
-	out, err := command([]string{"DRIFTPROOF_ADDR=" + addrs}, "backup", "--no-discovery", filepath.Join(t.TempDir(), "backup")).CombinedOutput()
+	out, err := command([]string{"DRIFTPROOF_ADDR=" + addrs}, "backup", "--new-folder", "--no-discovery", filepath.Join(t.TempDir(), "backup")).CombinedOutput()
 	check(t, contains(string(out), "cluster "+id))
 	check(t, err)
 }

@@ -26,7 +26,7 @@ import (
 func (c cluster) backup(args ...string) (file string) {
 	c.t.Helper()
 	file = filepath.Join(c.t.TempDir(), "test.backup")
-	succeeds(c.t, c.command(append([]string{"backup", file}, args...)...))
+	succeeds(c.t, c.command(append([]string{"backup", file, "--new-folder"}, args...)...))
 	return file
 }
 
@@ -292,7 +292,7 @@ func TestDamagedBackupIsRefusedBeforeAnythingIsWritten(t *testing.T) {
 	} {
 		dir := t.TempDir()
 		check(t, os.WriteFile(filepath.Join(dir, "bad"), data, 0o600))
-		fails(t, command(nil, "restore", filepath.Join(dir, "bad"), filepath.Join(dir, "new"), "--server", "127.0.0.1"), why)
+		fails(t, command(nil, "restore", filepath.Join(dir, "bad"), filepath.Join(dir, "new"), "--server", "127.0.0.1", "--above", "1"), why)
 		if entries, _ := os.ReadDir(dir); len(entries) != 1 {
 			t.Errorf("%s: the restore wrote %v", why, entries)
 		}
@@ -312,9 +312,9 @@ func TestBackupOfADamagedRunFailsAndLeavesNoFile(t *testing.T) {
 	check(t, err)
 	_, err = f.WriteAt([]byte("rot"), 20)
 	check(t, errors.Join(err, f.Close()))
-	dir := t.TempDir()
+	dir := backupFolder(t)
 	fails(t, c.command("backup", filepath.Join(dir, "b")), "no backup was taken", "damaged")
-	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+	if entries, _ := os.ReadDir(dir); len(entries) > 1 {
 		t.Errorf("it left %v", entries)
 	}
 }
@@ -325,7 +325,7 @@ func TestBackupAndRestoreOfASecuredCluster(t *testing.T) {
 	put(t, old.client(), "s", 10)
 	writer, leaked := old.newKey(driftproof.RoleWrite, ""), old.newKey(driftproof.RoleAdmin, "")
 	for _, key := range []string{writer, old.newKey(driftproof.RoleAdmin, "s")} {
-		fails(t, command(append(old.env(), "DRIFTPROOF_KEY="+key), "backup", filepath.Join(t.TempDir(), "b")), "takes an admin key with no prefix")
+		fails(t, command(append(old.env(), "DRIFTPROOF_KEY="+key), "backup", "--new-folder", filepath.Join(t.TempDir(), "b")), "takes an admin key with no prefix")
 	}
 	_, text := old.http(old.Gateways[0], "POST "+backup.Path, "")
 	check(t, contains(text, "ask a server"))
@@ -342,7 +342,7 @@ func TestBackupAndRestoreOfASecuredCluster(t *testing.T) {
 	for i := range 3 {
 		doors = append(doors, fmt.Sprintf("127.0.0.1:%d", port+i))
 	}
-	args := []string{"restore", file, dir, "--server", strings.Join(doors, ","), "--data-dir", filepath.Join(dir, "data"), "--keep-keys", "2"}
+	args := []string{"restore", file, dir, "--server", strings.Join(doors, ","), "--data-dir", filepath.Join(dir, "data"), "--keep-keys", "2", "--above", "1"}
 	fails(t, command(nil, args...), "still runs")
 	for _, n := range old.Servers[1:] {
 		n.Kill()
@@ -380,7 +380,7 @@ func TestRestoreOfBareFolders(t *testing.T) {
 	dir, port := filepath.Join(t.TempDir(), "new"), freePort(t)
 	door := fmt.Sprintf("127.0.0.1:%d", port)
 	member := fmt.Sprintf("7=127.0.0.1:%d,%s", port+50, door)
-	_, made, _ := strings.Cut(succeeds(t, command(nil, "restore", old.backup(), dir, "--member", member)), "Made cluster ")
+	_, made, _ := strings.Cut(succeeds(t, command(nil, "restore", old.backup(), dir, "--member", member, "--above", "1", "--beside-old")), "Made cluster ")
 	id, _, _ := strings.Cut(made, ".")
 	if _, err := os.Stat(filepath.Join(dir, "ca.pem")); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("it made a CA: %v", err)
@@ -405,7 +405,7 @@ func TestBackupsWhileServersFail(t *testing.T) {
 		if round%4 < 2 {
 			victim = source
 		}
-		dir, tails := t.TempDir(), busy.tails()
+		dir, tails := backupFolder(t), busy.tails()
 		file := filepath.Join(dir, "b")
 		taking := c.command("backup", file, "--server", fmt.Sprint(source.ID))
 		check(t, taking.Start())
@@ -413,7 +413,7 @@ func TestBackupsWhileServersFail(t *testing.T) {
 		go func() { ended <- taking.Wait() }()
 		// The command makes its file just before it asks for the cut.
 		for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Microsecond) {
-			if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+			if entries, _ := os.ReadDir(dir); len(entries) > 1 {
 				break
 			}
 		}
@@ -428,7 +428,7 @@ func TestBackupsWhileServersFail(t *testing.T) {
 		}
 		if err := <-ended; err != nil {
 			t.Logf("round %d: the backup failed", round)
-			if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+			if entries, _ := os.ReadDir(dir); len(entries) > 1 {
 				t.Errorf("round %d: a failed backup left %v", round, entries)
 			}
 			continue

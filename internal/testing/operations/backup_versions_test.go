@@ -84,7 +84,7 @@ func TestAPruneDeletesOldVersionsOfErasedEvents(t *testing.T) {
 			repository := "s3://backups?region=test&endpoint=" + server.URL
 			c := start(t, local.Config{Servers: 1})
 			secret := putNoise(t, c.client(), "secret", 1, 4<<10)
-			succeeds(t, c.command("backup", "--to", repository))
+			succeeds(t, c.command("backup", "--to", repository, "--new-folder"))
 			succeeds(t, c.command("trim", "secret", "--all"))
 			succeeds(t, c.command("erase"))
 			succeeds(t, c.command("backup", "--to", repository))

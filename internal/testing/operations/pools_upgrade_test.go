@@ -81,7 +81,7 @@ func TestReleasedClusterThatCouldNotSealRecovers(t *testing.T) {
 	client := dial(t, config)
 	appendToAddedBlock(t, client, 4)
 	file, env := filepath.Join(t.TempDir(), "backup"), []string{"DRIFTPROOF_ADDR=" + config.Addrs[0], "DRIFTPROOF_KEY=" + config.Key}
-	succeeds(t, command(env, "backup", file, "--no-discovery"))
+	succeeds(t, command(env, "backup", file, "--new-folder", "--no-discovery"))
 	succeeds(t, command(env, "verify", "--no-discovery"))
 	restoreWithKeys(t, file).holds(map[string]driftproof.Seq{"scans/2": 6, "scans-hr/0": 2})
 }

@@ -113,7 +113,7 @@ func TestALateRepeatIsToldFromAConflict(t *testing.T) {
 			repeat()
 			for i := range 12 {
 				put(t, c.client(), "other", 1)
-				succeeds(t, c.command("backup", filepath.Join(t.TempDir(), fmt.Sprint(i))))
+				succeeds(t, c.command("backup", "--new-folder", filepath.Join(t.TempDir(), fmt.Sprint(i))))
 			}
 			repeat()
 

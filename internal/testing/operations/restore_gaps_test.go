@@ -31,7 +31,7 @@ func TestARestoreThatAcceptsALossKeepsTheEventsBeforeIt(t *testing.T) {
 	old, repository := start(t, local.Config{Servers: 1}), t.TempDir()
 	for range 4 {
 		put(t, old.client(), "s", 2)
-		succeeds(t, old.command("backup", "--to", repository))
+		succeeds(t, old.command("backup", "--to", repository, "--new-folder"))
 	}
 	runs, err := filepath.Glob(filepath.Join(repository, "*-2e-*.run"))
 	check(t, err)

@@ -23,7 +23,7 @@ func TestAFetchDeletesNoRunOfTheOldCluster(t *testing.T) {
 	old.backupTo(repository)
 	eventually(t, func() error { return contains(fmt.Sprint(sealedRuns(old.Storage[0])), ".run") })
 	check(t, old.Close())
-	succeeds(t, command(nil, "restore", repository, made, "--server", "127.0.0.1:1", "--storage-set", "127.0.0.1:2,127.0.0.1:3,127.0.0.1:4", "--defer-events"))
+	succeeds(t, command(nil, "restore", repository, made, "--server", "127.0.0.1:1", "--storage-set", "127.0.0.1:2,127.0.0.1:3,127.0.0.1:4", "--defer-events", "--above", "1"))
 	restored := filepath.Join(made, "data", "storage-2")
 
 	for why, gone := range map[string][]string{
@@ -58,7 +58,7 @@ func TestAFailedFetchCanBeRepeatedOnAFolderThatAnEarlierReleaseRestored(t *testi
 	put(t, old.client(), "orders", 5)
 	repository, made := filepath.Join(t.TempDir(), "backups"), filepath.Join(t.TempDir(), "new")
 	old.backupTo(repository)
-	succeeds(t, command(nil, "restore", repository, made, "--server", "127.0.0.1:1", "--defer-events"))
+	succeeds(t, command(nil, "restore", repository, made, "--server", "127.0.0.1:1", "--defer-events", "--above", "1", "--beside-old"))
 	dir := filepath.Join(made, "data", "server-1")
 	label := filepath.Join(dir, filepath.Base(only(t, dir, "driftproof.*")))
 	check(t, os.Rename(label, strings.Replace(label, "restored+", "", 1)))
@@ -72,7 +72,7 @@ func TestARestoreRevivesNoRetentionRuleUnasked(t *testing.T) {
 	put(t, old.client(), "orders", 5)
 	succeeds(t, old.command("retention", "set", "orders", "--max-age", "1h"))
 	file, dir := old.backup(), filepath.Join(t.TempDir(), "new")
-	fails(t, command(nil, "restore", file, dir, "--member", keptMember), "--retention keep")
+	fails(t, command(nil, "restore", file, dir, "--member", keptMember, "--above", "1"), "--retention keep")
 	if _, err := os.Stat(dir); !os.IsNotExist(err) {
 		t.Errorf("the refused restore made its folder: %v", err)
 	}
@@ -98,7 +98,7 @@ func TestARestoreSaysThatItDropsThePreferredZones(t *testing.T) {
 	}
 	eventually(t, func() error { return old.client().Admin().PreferZones(deadline(t), "north") })
 	file := old.backup()
-	for _, args := range [][]string{{"restore", "--check", file}, {"restore", file, filepath.Join(t.TempDir(), "new"), "--member", keptMember}} {
+	for _, args := range [][]string{{"restore", "--check", file}, {"restore", file, filepath.Join(t.TempDir(), "new"), "--member", keptMember, "--above", "1", "--beside-old"}} {
 		check(t, contains(succeeds(t, command(nil, args...)), "north", "driftproof leader prefer"))
 	}
 }

@@ -37,7 +37,7 @@ func TestARestoredFolderRunsOnlyAsTheRestoreMadeIt(t *testing.T) {
 	put(t, old.client(), "s", 3)
 	old.backup() // seals a run that the first backup lacks
 	check(t, old.Close())
-	succeeds(t, command(nil, "restore", file, made, "--member", keptMember, "--longest-lease", "0s"))
+	succeeds(t, command(nil, "restore", file, made, "--member", keptMember, "--above", "1", "--beside-old", "--longest-lease", "0s"))
 	restored := filepath.Join(made, "data", "server-1")
 	oldLabel, newLabel := filepath.Base(only(t, old.Servers[0].Dir, "driftproof.*")), filepath.Base(only(t, restored, "driftproof.*"))
 	refused := func(dir, label, why string) {

@@ -223,7 +223,7 @@ func TestAStoppedSetOfFiveStopsNothingElse(t *testing.T) {
 	// Reads, feeds and backups wait or fail, but give nothing with a hole. A lease of the set's is granted and renewed meanwhile.
 	quick := append(c.env(), "DRIFTPROOF_TIMEOUT=3s")
 	var waiting sync.WaitGroup
-	for _, args := range [][]string{{"read", shards[1]}, {"feed", shards[1]}, {"backup", filepath.Join(t.TempDir(), "b")}} {
+	for _, args := range [][]string{{"read", shards[1]}, {"feed", shards[1]}, {"backup", "--new-folder", filepath.Join(t.TempDir(), "b")}} {
 		waiting.Go(func() {
 			if out, err := command(quick, args...).Output(); err == nil || len(out) > 0 {
 				t.Errorf("without set 1, %v gave %v and %.100q", args, err, out)

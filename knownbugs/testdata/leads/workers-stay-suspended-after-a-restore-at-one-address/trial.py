@@ -13,9 +13,9 @@ worker = spawn(BIN, "append", "s", "--addr", ",".join(map(c.door, c.servers)), s
 worker.stdin.write(b"one\n")
 worker.stdin.flush()
 assert worker.stdout.readline() == b"1\n"
-c.must("backup", WORK + "/backup")
+c.must("backup", WORK + "/backup", "--new-folder")
 c.down()
-assert Moved(WORK + "/backup").code == 0
+assert Moved(WORK + "/backup", "--above=1").code == 0
 if until(lambda: worker.poll() is not None, 40):
     end(0, f"the worker exited with {worker.poll()}")
 end(1, "40 s after the restore, the old worker is still suspended")

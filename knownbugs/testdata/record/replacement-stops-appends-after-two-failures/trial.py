@@ -5,7 +5,7 @@ from cluster import *
 c = Cluster(sets=1)
 c.must("set", "drain", 0)
 c.put("t", [b64(os.urandom(75_000)) for _ in range(100)])
-c.must("backup", f"{WORK}/backup")  # which seals the events
+c.must("backup", f"{WORK}/backup", "--new-folder")  # which seals the events
 old, other, new = 4, 5, 7
 c.wire(new)
 sh(f"tc qdisc add dev v{new} root tbf rate 1mbit burst 4k latency 20ms")

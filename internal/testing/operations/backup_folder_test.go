@@ -1,0 +1,60 @@
+package operations
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/driftproof/driftproof/internal/backup"
+	"github.com/driftproof/driftproof/internal/local"
+)
+
+// backupFolder returns one that holds only its mark.
+func backupFolder(t *testing.T) string {
+	dir := t.TempDir()
+	check(t, backup.Mark(dir))
+	return dir
+}
+
+// Moving the folder away, and leaving an empty one, is what unmounting looks like.
+func TestABackupRefusesTheFolderUnderAnUnmountedShare(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Config{Servers: 1})
+	put(t, c.client(), "orders", 1)
+	for kind, to := range map[string]func(share, name string) []string{
+		"a file":                func(share, name string) []string { return []string{"backup", filepath.Join(share, name)} },
+		"a repository":          func(share, _ string) []string { return []string{"backup", "--to", share} },
+		"a repository below it": func(share, _ string) []string { return []string{"backup", "--to", filepath.Join(share, "backups")} },
+		"a full backup":         func(share, _ string) []string { return []string{"backup", "--to", share, "--full"} },
+	} {
+		share := filepath.Join(t.TempDir(), "share")
+		check(t, os.Mkdir(share, 0o700))
+		succeeds(t, c.command(append(to(share, "first"), "--new-folder")...))
+		check(t, errors.Join(os.Rename(share, share+".away"), os.Mkdir(share, 0o700), os.WriteFile(filepath.Join(share, "timer.log"), []byte("started\n"), 0o600)))
+		fails(t, c.command(to(share, "second")...), "no backup was taken", "--new-folder")
+		if entries, _ := os.ReadDir(share); len(entries) > 1 {
+			t.Errorf("%s left %v", kind, entries)
+		}
+		check(t, errors.Join(os.RemoveAll(share), os.Rename(share+".away", share), os.RemoveAll(filepath.Join(share, "first"))))
+		succeeds(t, c.command(to(share, "second")...))
+
+		// Release 0.6.0 left no mark.
+		check(t, errors.Join(os.RemoveAll(filepath.Join(share, backup.FolderMark)), os.RemoveAll(filepath.Join(share, "backups", backup.FolderMark))))
+		succeeds(t, c.command(to(share, "third")...))
+	}
+}
+
+func TestARestoreForProductionNeedsATokenAndAnOldClusterThatIsSilent(t *testing.T) {
+	t.Parallel()
+	old := start(t, local.Config{Servers: 1}) // which has no TLS
+	put(t, old.client(), "orders", 1)
+	file, dir := old.backup(), filepath.Join(t.TempDir(), "new")
+	for _, target := range [][]string{{"--member", keptMember}, {"--server", "127.0.0.1:1"}} {
+		args := append([]string{"restore", file, dir}, target...)
+		fails(t, command(nil, append(args, "--above", "1")...), "still runs at "+old.Servers[0].Peer)
+		fails(t, command(nil, append(args, "--beside-old")...), "Give --above")
+	}
+	old.Servers[0].Kill()
+	succeeds(t, command(nil, "restore", file, dir, "--member", keptMember, "--above", "1"))
+}
