@@ -151,6 +151,7 @@ The last column marks each entry whose design has been replaced since.
 | [python-client](python-client.md) | The Python client, and one conformance suite for all clients | |
 | [typescript-client](typescript-client.md) | The TypeScript client | |
 | [java-client](java-client.md) | The Java client: its transport, its threads, and takeover without `flock` | |
+| [names-and-connections](names-and-connections.md) | Turns for a name's addresses, addresses that gateways share, and how Python sees a connection's progress | |
 | [doors-in-other-languages](doors-in-other-languages.md) | Python and TypeScript answer a delay with a probe, and never with a resend | |
 | [features-in-other-languages](features-in-other-languages.md) | Each feature timed through each interface, and pushed pages for Python and TypeScript | |
 | [blocks-in-other-languages](blocks-in-other-languages.md) | Saves, blocks and consumer groups in Python and TypeScript | |
@@ -163,6 +164,7 @@ The last column marks each entry whose design has been replaced since.
 | [monitoring](monitoring.md) | Metrics and alerts | |
 | [hottest-shards](hottest-shards.md) | Ranking shards by events and by bytes | |
 | [typed-input](typed-input.md) | Config, key and input files as people save them | |
+| [gateways-in-kubernetes](gateways-in-kubernetes.md) | A name for each gateway's pod, and draining a gateway at a stop | |
 | [deployment-trial](deployment-trial.md) | Running the deployment files in a guest, and how a unit learns that a start has failed | |
 | [deployment-files](deployment-files.md) | The files for systemd, Docker and Kubernetes, read against those tools | |
 | [fresh-reports](fresh-reports.md) | Making "healthy", "ready" and "can be stopped" true | |

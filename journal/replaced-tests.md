@@ -336,3 +336,13 @@ Three tests reached a late halt through that time limit: `TestATokenThatWasGrant
 Nodes that know less now answer the inquiry in them. Their checks are unchanged.
 
 Two tests demanded that a failed backup leave its folder empty. The folder now starts with its mark, and must hold nothing else.
+
+## Turns of a name's addresses
+
+These went with [a change](names-and-connections.md).
+
+| Test | Change |
+| --- | --- |
+| `TestDialsOfANameBeginAtEachOfItsAddresses`, and the tests of turns in Java's `NamesTest` and TypeScript's `names.test.ts` | They also run with answers that rotate. Java and TypeScript now demand a turn for the other family, where they demanded none |
+| Python's test of a silent name server | It asks for the target in the new way, and accepts a list of IPv4 addresses |
+| Python's `test_slow_link.py` | The page now takes three times the client's own limit on silence. No stage of CI had run this file |

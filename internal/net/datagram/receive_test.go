@@ -17,8 +17,6 @@ func (s *scriptedSocket) Read([]byte) (_ int, err error) {
 	return 0, err
 }
 
-func (*scriptedSocket) RemoteAddr() net.Addr { return nil }
-
 func TestASocketIsStillReadAfterAnErrorThatICMPBrings(t *testing.T) {
 	socket, taken := &scriptedSocket{results: []error{syscall.EMSGSIZE, nil, syscall.EACCES, nil, net.ErrClosed}}, 0
 	if readUntilClosed(socket, func([]byte) { taken++ }, func() {}); taken != 2 {

@@ -174,16 +174,32 @@ func (ns *names) connected(conn net.Conn) {
 	}
 }
 
+// Addresses returns how many addresses a host had when it was last looked up, or 0.
+func Addresses(addr string) int {
+	host, _, _ := hostName(addr)
+	machineNames.mu.Lock()
+	defer machineNames.mu.Unlock()
+	if n := machineNames.byHost[host]; n != nil {
+		return len(n.addrs)
+	}
+	return 0
+}
+
 // Answered says that a datagram has come on a socket. If that was dialled by name, its address is the next to be dialled.
 func Answered(conn net.Conn) { machineNames.answered(conn) }
 
 func (ns *names) answered(conn net.Conn) {
-	if to, ok := conn.RemoteAddr().(*net.UDPAddr); ok {
-		ns.mu.Lock()
-		defer ns.mu.Unlock()
-		if ns.turns++; ns.places[endpointOf(to)] != 0 {
-			ns.places[endpointOf(to)] = -ns.turns
-		}
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		conn = wrapper.NetConn()
+	}
+	if _, ok := conn.(*net.UDPConn); !ok || conn.RemoteAddr() == nil { // it was not dialled here
+		return
+	}
+	to := endpointOf(conn.RemoteAddr())
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	if ns.turns++; ns.places[to] != 0 {
+		ns.places[to] = -ns.turns
 	}
 }
 

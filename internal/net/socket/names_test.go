@@ -151,6 +151,7 @@ func (ns *names) mustReach(t *testing.T, network, port string, want net.Listener
 	if err != nil {
 		t.Fatal(err)
 	}
+	conn = Wrap(conn)
 	if _ = conn.Close(); conn.RemoteAddr().String() != want.Addr().String() {
 		t.Fatalf("a dial of %s reached %v, and not %v", network, conn.RemoteAddr(), want.Addr())
 	}
