@@ -1,0 +1,185 @@
+package stormsim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/net/wire"
+)
+
+// Each worker has a client, a session and one shard of its own. Events fall due whatever the service does. Those that the
+// client does not take wait in their shard's backlog, and go as one batch.
+const (
+	offerEvery = 500 * time.Microsecond
+	// Each backlog is offered to its client again within retryEvery, and events beyond longestBacklog are shed.
+	retryEvery, longestBacklog = 100 * time.Millisecond, 64
+	// victims is how many workers a fault kills.
+	victims = 10
+)
+
+type fleet struct {
+	workers []*worker
+	shards  []*shard // by the number that is their name
+	size    int      // once all that are planned have started
+	up      int      // shards that have been granted
+	rate    int
+	owed    float64
+	retried int // the shard whose backlog was last offered again
+	events  [longestBacklog][]byte
+}
+
+type worker struct {
+	*world
+	client client
+	dead   bool
+	grants []*grant
+}
+
+type shard struct {
+	grants     []*grant // the latest last
+	backlog    int
+	since      time.Duration // when the first of the backlog fell due
+	orphanedAt time.Duration // when its worker died, until it has another
+}
+
+func (w *world) makeEvents() {
+	for i := range w.events {
+		w.events[i] = fmt.Appendf(nil, `________{"parcel":"%016x%016x","depot":%d,"status":"in transit","note":"%s"}`,
+			w.rand.Uint64(), w.rand.Uint64(), w.rand.IntN(3000), strings.Repeat("scan ", 22))
+	}
+}
+
+// grow starts workers at even times, until the fleet has that many.
+func (w *world) grow(to int, over time.Duration, warm bool) {
+	to = w.scaled(to)
+	more := to - w.size
+	for i := range more {
+		w.after(over*time.Duration(i)/time.Duration(more), func() {
+			k := &worker{world: w}
+			k.client = w.newClient(k, w.rand.Float64() >= w.config.WithoutUDP, warm)
+			k.client.acquire(strconv.Itoa(len(w.shards)))
+			w.workers, w.shards = append(w.workers, k), append(w.shards, &shard{})
+		})
+	}
+	w.size = max(w.size, to)
+}
+
+// offer runs in each offerEvery.
+func (w *world) offer() {
+	w.after(offerEvery, w.offer)
+	if len(w.shards) == 0 {
+		return
+	}
+	rate := float64(w.rate*len(w.shards)) / float64(w.size*w.config.Scale)
+	for w.owed += rate * offerEvery.Seconds(); w.owed >= 1; w.owed-- {
+		place := w.rand.Float64()
+		if w.config.Skew != 0 {
+			place = math.Pow(place, 1+w.config.Skew)
+		}
+		w.fallDue(w.shards[int(place*float64(len(w.shards)))])
+	}
+	for range len(w.shards)/int(retryEvery/offerEvery) + 1 {
+		w.retried = (w.retried + 1) % len(w.shards)
+		w.sendBacklog(w.shards[w.retried])
+	}
+}
+
+func (w *world) fallDue(s *shard) {
+	if s.orphanedAt != 0 {
+		return
+	}
+	if w.add(Offered, 1); s.backlog == longestBacklog {
+		w.add(Shed, 1)
+		return
+	}
+	if s.backlog++; s.backlog == 1 {
+		s.since = w.now
+	}
+	w.sendBacklog(s)
+}
+
+func (w *world) sendBacklog(s *shard) {
+	if s.backlog == 0 || len(s.grants) == 0 {
+		return
+	}
+	g, first := s.grants[len(s.grants)-1], w.rand.IntN(longestBacklog+1-s.backlog)
+	binary.LittleEndian.PutUint64(w.events[first], g.nextTag())
+	if g.lease.append(g.nextTag(), w.events[first:first+s.backlog]) {
+		g.pending.push(batch{dueAt: s.since, events: s.backlog})
+		s.backlog = 0
+	}
+}
+
+// killWorkers has a neighbour of each victim wait for its shard.
+func (w *world) killWorkers() {
+	for i := range victims {
+		place := (2*i + 1) * len(w.workers) / (2 * victims)
+		if victim := w.workers[place]; !victim.dead && len(victim.grants) > 0 {
+			victim.dead, w.shards[place].orphanedAt, w.shards[place].backlog = true, w.now, 0
+			victim.client.kill()
+			w.workers[place-1].client.acquire(strconv.Itoa(place))
+		}
+	}
+}
+
+func (k *worker) granted(name string, id wire.ShardID, token wire.Token, l lease) *grant {
+	number, _ := strconv.Atoi(name)
+	s := k.shards[number]
+	g := k.newGrant(k, s, id, token, l)
+	if len(s.grants) == 0 {
+		k.add(Started, 1)
+		if k.up++; k.up == k.size {
+			k.report.UpAfter = k.now - k.began
+		}
+	}
+	if s.orphanedAt != 0 {
+		k.report.Takeovers, s.orphanedAt = append(k.report.Takeovers, k.now-s.orphanedAt), 0
+	}
+	s.grants, k.grants = append(s.grants, g), append(k.grants, g)
+	k.checkSoleHolder(g)
+	return g
+}
+
+func (k *worker) lost(*grant) { k.add(LostLeases, 1) }
+func (k *worker) suspended()  { k.add(Suspensions, 1) }
+
+func (k *worker) resumed() {
+	for _, g := range k.grants {
+		k.checkSoleHolder(g)
+	}
+}
+
+func (k *worker) answered(g *grant, tag uint64, seq wire.Seq, stored bool) {
+	if b, ok := k.checkAnswer(g, tag, seq, stored); ok && stored {
+		k.add(Confirmed, b.events)
+		for range b.events {
+			k.second.Waits.Add(k.now - b.dueAt)
+		}
+	}
+}
+
+// noteUnfinished adds to the report what still waits at the end.
+func (w *world) noteUnfinished() {
+	r := w.report
+	for _, s := range w.shards {
+		if s.orphanedAt != 0 {
+			r.Orphans++
+		} else if s.backlog > 0 {
+			r.Unanswered, r.LongestUnanswered = r.Unanswered+s.backlog*w.config.Scale, max(r.LongestUnanswered, w.now-s.since)
+		}
+	}
+	for _, g := range w.grants {
+		for _, b := range g.pending.all() {
+			if !g.worker.dead {
+				r.Unanswered, r.LongestUnanswered = r.Unanswered+b.events*w.config.Scale, max(r.LongestUnanswered, w.now-b.dueAt)
+			}
+		}
+	}
+	if w.up < w.size {
+		r.UpAfter = 0
+	}
+}

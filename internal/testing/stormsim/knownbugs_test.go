@@ -1,0 +1,125 @@
+package stormsim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftproof/driftproof/internal/testing/knownbug"
+)
+
+// These tests have the targets for overloads. To make one an ordinary test, replace its call of expect by one of fail.
+
+func (m misses) expect(t *testing.T, fault string) {
+	t.Helper()
+	t.Log("missed:", strings.Join(m, "; "))
+	knownbug.Expect(t, len(m) > 0, fault)
+}
+
+// stopIfAny ends a run once it cannot meet a target of zero. A collapse is slow to simulate.
+func stopIfAny(counters ...Counter) func(*Report) bool {
+	return func(r *Report) bool {
+		var m misses
+		m.none(r, counters...)
+		return len(m) > 0
+	}
+}
+
+func TestKnownBugOneCoreCannotCarry32000WorkersThroughAGatewaysDeath(t *testing.T) {
+	t.Parallel()
+	config := storm(t, "gateway-dies", 32_000, 5333, 8)
+	config.StopIf = stopIfAny(Suspensions, LostLeases)
+	r := run(t, config)
+	var m misses
+	m.none(r, Suspensions, LostLeases, Elections)
+	all := r.All()
+	m.unless(all.Rate(Confirmed) >= 0.95*all.Rate(Offered), "%.0f of %.0f events a second are confirmed", all.Rate(Confirmed), all.Rate(Offered))
+	m.expect(t, "one core of nodes collapses under 32,000 workers")
+}
+
+func TestKnownBugWorkersBeyondCapacityStopThoseThatWereAdmitted(t *testing.T) {
+	t.Parallel()
+	const admitted, rate = 32_000, 5333
+	config := storm(t, "steady", admitted, rate, 8)
+	config.Steps = []Step{{Seconds: 2, Workers: admitted, Rate: rate}, {Seconds: 20, Workers: 2 * admitted, JoinOver: 5 * time.Second, Rate: 2 * rate}}
+	config.StopIf = stopIfAny(Suspensions, LostLeases)
+	r := run(t, config)
+	var m misses
+	m.none(r, Suspensions, LostLeases, Elections)
+	confirmed := r.Between(2, 22).Rate(Confirmed)
+	m.unless(confirmed >= 0.95*rate, "%.0f events a second are confirmed, and those that were admitted offer %d", confirmed, rate)
+	m.expect(t, "64,000 workers stop the 32,000 that one core should carry")
+}
+
+// capacity is about the most events a second that one core of nodes confirms, in large batches.
+const capacity = 250_000
+
+func TestKnownBugGoodputIsNotFlatFromOneToFourTimesCapacity(t *testing.T) {
+	t.Parallel()
+	const workers, seconds, unsettled = 4000, 5, 2
+	config := storm(t, "steady", workers, 0, 16)
+	config.Steps, config.StopIf = nil, stopIfAny(Suspensions, LostLeases)
+	for times := 1; times <= 4; times++ {
+		config.Steps = append(config.Steps, Step{Seconds: seconds, Workers: workers, Rate: times * capacity})
+	}
+	r := run(t, config)
+	var confirmed []float64
+	for i := range config.Steps {
+		confirmed = append(confirmed, r.Between(i*seconds+unsettled, (i+1)*seconds).Rate(Confirmed))
+	}
+	var m misses
+	m.none(r, Suspensions, LostLeases, Elections)
+	best := slices.Max(confirmed)
+	m.unless(best >= 0.8*capacity, "at best %.0f events a second are confirmed", best)
+	for i, step := range config.Steps {
+		m.unless(confirmed[i] >= 0.95*min(best, float64(step.Rate)), "%.0f of %d events a second are confirmed", confirmed[i], step.Rate)
+	}
+	m.expect(t, "goodput collapses when the rate jumps past capacity")
+}
+
+func TestKnownBugADeadWorkersShardsStayWhileTheRateIsThreeTimesCapacity(t *testing.T) {
+	t.Parallel()
+	config := storm(t, "takeover", 4000, 3*capacity, 16)
+	config.Steps[0].Seconds = config.Faults[0].Second + 13
+	r := run(t, config)
+	var m misses
+	m.none(r, Suspensions, LostLeases, Elections)
+	m.unless(len(r.Takeovers) == victims, "%d of %d shards have moved within 13 s", len(r.Takeovers), victims)
+	m.expect(t, "an overload suspends leases, and keeps a dead worker's shards from moving")
+}
+
+func TestKnownBugAFleetOf40000TakesOverTenSecondsToStart(t *testing.T) {
+	t.Parallel()
+	config := storm(t, "cold-start", 40_000, 0, 16)
+	config.Cores, config.Steps[0].Seconds = 8, 10
+	r := run(t, config)
+	var m misses
+	m.none(r, Suspensions, LostLeases, Elections)
+	m.unless(r.UpAfter > 0, "only %d workers are up after 10 s", r.All().Counts[Started])
+	m.expect(t, "40,000 workers take over 10 s to start on eight cores of nodes")
+}
+
+// failDoors has a gateway killed, and then another paused, under a large fleet with cores to spare.
+func failDoors(t *testing.T, withoutUDP float64, longest time.Duration) (m misses) {
+	t.Helper()
+	costs := DefaultCosts()
+	costs.Sync = time.Millisecond
+	r := run(t, Config{Seed: 1, Gateways: 4, Cores: 8, GatewayCores: 16, Scale: 16, Costs: costs, WithoutUDP: withoutUDP,
+		Steps:  []Step{{Seconds: 6, Workers: 40_000, Rate: 200_000}},
+		Faults: []Fault{{1, KillGateway, 0}, {3, PauseGateway, 7 * time.Second}}})
+	m.none(r, Suspensions, LostLeases, Elections)
+	m.fail(t)
+	m.unless(r.LongestWait() <= longest, "an event has waited for %v", r.LongestWait())
+	return m
+}
+
+func TestKnownBugGatewaysThatFailDelayACrowd(t *testing.T) {
+	t.Parallel()
+	failDoors(t, 0, 700*time.Millisecond).expect(t, "an append waits for over 0.7 s when gateways fail")
+}
+
+func TestKnownBugGatewaysThatFailDelayACrowdWithoutUDP(t *testing.T) {
+	t.Parallel()
+	failDoors(t, 1, 1500*time.Millisecond).expect(t, "an append waits for over 1.5 s when gateways fail")
+}

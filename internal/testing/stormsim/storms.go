@@ -1,0 +1,63 @@
+package stormsim
+
+import "time"
+
+// A Storm is a kind of run, which can be had in any size.
+type Storm struct {
+	Name, About string
+	// Workers and Rate are the usual size, for one core of nodes unless the storm gives them more.
+	Workers, Rate int
+	shape         func(c *Config, workers, rate int)
+}
+
+// Config returns the storm's run for a fleet that offers so many events a second.
+func (s Storm) Config(workers, rate int) Config {
+	c := Config{Seed: 1, Gateways: 4, Cores: 1, Steps: []Step{{Seconds: 20, Workers: workers, Rate: rate}}}
+	s.shape(&c, workers, rate)
+	return c
+}
+
+func with(faults ...Fault) func(*Config, int, int) {
+	return func(c *Config, _, _ int) { c.Faults = faults }
+}
+
+// Storms lists them all.
+var Storms = []Storm{
+	{"steady", "no fault", 6000, 1000, with()},
+	{"ramp-workers", "the fleet and its rate grow to four times their size, in three steps", 4000, 667, func(c *Config, workers, rate int) {
+		c.Steps[0].Seconds = 5
+		for times := 2; times <= 4; times++ {
+			c.Steps = append(c.Steps, Step{Seconds: 15, Workers: times * workers, JoinOver: 10 * time.Second, Rate: times * rate})
+		}
+	}},
+	{"ramp-rate", "the rate goes from a quarter of the given one to four times that", 4000, 160_000, func(c *Config, workers, rate int) {
+		c.Steps = nil
+		for quarters := 1; quarters <= 16; quarters *= 2 {
+			c.Steps = append(c.Steps, Step{Seconds: 8, Workers: workers, Rate: quarters * rate / 4})
+		}
+	}},
+	{"gateway-dies", "one of the gateways is killed", 10_000, 2000, with(Fault{Second: 5, Kind: KillGateway})},
+	{"gateway-silent", "one of the gateways is paused for 7 s, on four cores", 6000, 40_000, func(c *Config, _, _ int) {
+		c.Cores, c.GatewayCores, c.Steps[0].Seconds = 2, 2, 16
+		c.Faults = []Fault{{Second: 5, Kind: PauseGateway, For: 7 * time.Second}}
+	}},
+	{"leader-dies", "the leader is killed", 10_000, 2000, with(Fault{Second: 5, Kind: KillLeader})},
+	{"no-udp", "a gateway is killed, and no worker has UDP", 6000, 1000, func(c *Config, _, _ int) {
+		c.WithoutUDP, c.Faults = 1, []Fault{{Second: 5, Kind: KillGateway}}
+	}},
+	{"cold-start", "the whole fleet starts at once, on three cores", 11_200, 0, func(c *Config, _, _ int) {
+		c.Cold, c.Cores, c.Steps[0].Seconds = true, 3, 60
+		c.StopIf = func(r *Report) bool { return r.UpAfter > 0 }
+	}},
+	{"takeover", "ten workers are killed while the rate is three times what the nodes carry", 4000, 750_000, with(Fault{Second: 3, Kind: KillWorkers})},
+}
+
+// Find returns the storm of that name.
+func Find(name string) (_ Storm, found bool) {
+	for _, s := range Storms {
+		if s.Name == name {
+			return s, true
+		}
+	}
+	return Storm{}, false
+}
