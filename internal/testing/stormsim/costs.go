@@ -30,7 +30,7 @@ const us = time.Microsecond
 func DefaultCosts() Costs {
 	return Costs{
 		Switch: 50 * us, Round: 10 * us,
-		Read: 10 * us, Write: 32 * us, Record: 4 * us, DatagramIn: 6 * us, DatagramOut: 10 * us,
+		Read: 13 * us, Write: 35 * us, Record: us, DatagramIn: 6 * us, DatagramOut: 10 * us,
 		Accept: 150 * us, Handshake: 620 * us, Greeting: 100 * us, Close: 50 * us, Opening: 80 * us,
 		DoorRequest: 15 * us, Seal: 5 * us, DoorAppend: 300 * time.Nanosecond, DoorEvent: 700 * time.Nanosecond, Bundle: 5 * us,
 		Message: 25 * us, Kilobyte: us,

@@ -37,7 +37,7 @@ type door struct {
 	upstreamLinks
 }
 
-func (w *world) newDoor(addr string, p *process, s *server) *door {
+func (w *world) newDoor(addr string, p *process, s *server) {
 	d := &door{process: p, addr: addr, server: s, sessions: map[wire.Secret]*conn{}}
 	d.upstream = upstream.New(context.Background(), upstream.Config{Clock: p, Submit: d.submit})
 	d.bundler = bundler.New(context.Background(), bundler.Config{Upstream: d.upstream, Clock: p, Go: p.resume})
@@ -48,7 +48,6 @@ func (w *world) newDoor(addr string, p *process, s *server) *door {
 	}
 	d.every(beat, d.onBeat)
 	w.doorAt[addr] = d
-	return d
 }
 
 func (d *door) onBeat() {
