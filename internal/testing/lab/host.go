@@ -135,7 +135,7 @@ func (h *host) run(ctx context.Context) (err error) {
 	watch := func(f func(context.Context)) { background.Go(func() { f(watching) }) }
 	watch(h.showProgress)
 	watch(func(ctx context.Context) {
-		if sleepUntil(ctx, h.start().Add(-examineAhead)) && time.Now().Before(h.start()) {
+		if sleepUntil(ctx, h.start().Add(-examineAhead)) {
 			h.examine(ctx, false)
 		}
 	})

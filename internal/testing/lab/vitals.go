@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	mib           = 1 << 20
-	scrapeTimeout = 3 * time.Second
+	mib = 1 << 20
+	// scrapeTimeout is only for a node that hangs. On a starved machine, one that works can take several seconds.
+	scrapeTimeout = DrainLimit
 )
 
 // checkup is what a node said of itself at the start of the timed part, or after its end.
@@ -127,9 +128,9 @@ func (r *run) fillNodes(out *report.Report) {
 	out.Nodes = []report.Node{}
 	first := map[string]report.Vitals{}
 	for _, c := range r.checkups {
-		if start, seen := first[c.Node]; !c.Final {
+		if start, seen := first[c.Node]; !c.Final && !seen { // a host that comes back after a power cut looks again
 			first[c.Node] = c.Vitals
-		} else if seen {
+		} else if c.Final && seen {
 			out.Nodes = append(out.Nodes, report.Node{Name: c.Node, Start: start, End: c.Vitals})
 		}
 	}
