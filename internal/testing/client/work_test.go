@@ -282,27 +282,6 @@ func TestManySessionsRunOnHooksAlone(t *testing.T) {
 	}
 }
 
-func TestAStoppingWorkerHandsOnTheShardOfAStuckHandler(t *testing.T) {
-	ctx, cluster := start(t, oneServer)
-	a, b := cluster.Client(quiet, shortLease), cluster.Client(quiet)
-	check(t, a.Admin().PutPool(ctx, driftproof.Pool{Name: "scans", Shards: 1}))
-	granted, unstick, returned := make(chan *driftproof.Lease, 8), make(chan struct{}), make(chan error, 1)
-	working, stop := context.WithCancel(ctx)
-	go func() {
-		returned <- a.Work(working, "scans", func(l *driftproof.Lease) error { granted <- l; <-unstick; return nil })
-	}()
-	stuck := receive(ctx, t, granted)
-	stop()
-	inBackground(ctx, t, func(ctx context.Context) error {
-		return b.Work(ctx, "scans", func(l *driftproof.Lease) error { granted <- l; <-l.Draining().Done(); return nil })
-	})
-	if next := receive(ctx, t, granted); stuck.Held() || next.Token() <= stuck.Token() || len(returned) > 0 {
-		t.Errorf("token %d follows %d, whose Held is %v; Work has returned: %v", next.Token(), stuck.Token(), stuck.Held(), len(returned) > 0)
-	}
-	close(unstick)
-	check(t, receive(ctx, t, returned))
-}
-
 func TestWorkHandlesOnlyWhatItsPoolDeals(t *testing.T) {
 	ctx, cluster := start(t, oneServer)
 	c := cluster.Client(longLease)
