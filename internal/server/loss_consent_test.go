@@ -54,13 +54,16 @@ func (c *historyCluster) acceptListed(gone ...uint64) error {
 // wantLossRefused waits for the refusal that has some words, and fails if the loss is accepted.
 func (c *historyCluster) wantLossRefused(words string) {
 	c.t.Helper()
-	c.until("the refusal says "+words, func() bool {
-		loss, err := c.client.Admin().AcceptLoss(c.ctx)
-		if err == nil && loss.Streams > 0 {
-			c.t.Fatalf("it gave up %+v", loss)
-		}
-		return errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), words)
-	})
+	c.until("the refusal says "+words, func() bool { return c.isLossRefused(words) })
+}
+
+func (c *historyCluster) isLossRefused(words string) bool {
+	c.t.Helper()
+	loss, err := c.client.Admin().AcceptLoss(c.ctx)
+	if err == nil && loss.Streams > 0 {
+		c.t.Fatalf("it gave up %+v", loss)
+	}
+	return errors.Is(err, driftproof.ErrRefused) && strings.Contains(err.Error(), words)
 }
 
 // loseFolders deletes folders of the set from all its nodes.
@@ -120,7 +123,14 @@ func listToTwo(t *testing.T, keys [2]int) (*historyCluster, [2]*driftproof.Clien
 
 func TestADryRunWidensNoConsentOfOthersWhoShareItsKey(t *testing.T) {
 	c, operators := listToTwo(t, [2]int{0, 0})
-	c.wantLossRefused("not the last that the present leader has shown")
+	c.until("the first operator is told of the later listing", func() bool {
+		if c.term() != c.listedIn { // only the leader that has shown it can say so
+			c.client = operators[1]
+			c.findLoss()
+			c.client = operators[0]
+		}
+		return c.isLossRefused("not the last that the present leader has shown")
+	})
 	if _, err := c.client.Admin().AcceptListedLoss(c.ctx, 0); !errors.Is(err, driftproof.ErrRefused) || c.first(0) != 1 {
 		t.Fatalf("with no listing, the stream begins at %d (%v)", c.first(0), err)
 	}

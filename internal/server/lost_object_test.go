@@ -46,7 +46,12 @@ func TestALostObjectIsReportedAndCanBeGivenUp(t *testing.T) {
 		return err == nil && status.Health == driftproof.Degraded && strings.Contains(fmt.Sprint(status.Reasons), slices.Min(names))
 	})
 
+	term := c.term()
 	loss, err := c.acceptLoss()
+	for err != nil && c.term() != term { // a new leader rightly knows of no listing
+		term = c.term()
+		loss, err = c.acceptLoss()
+	}
 	if c.check(err); loss.Streams != historyStreams {
 		t.Fatalf("the loss is %+v", loss)
 	}
