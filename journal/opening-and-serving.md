@@ -61,3 +61,13 @@ promise to open them.
 - What an earlier release has already dropped stays dropped. If b4c77bc sealed a window while a node was away, that node's bundles still have no verdicts.
 - A node that was started too soon on this release keeps the label v3, so b4c77bc would open its folder again. It should go to 038032ff instead, as the manual says.
 - The Go client no longer works around version 3's single place in a queue, so it needs a cluster of version 4. The Python and TypeScript clients still use spare sessions.
+
+## Version 7
+
+Raising `version.Oldest` to 6 showed a trap: the leader raised older data to the constant 5, and then waited for ever to be at 6. It now raises it to the program's oldest version, whatever that is.
+
+Nearly all checks for versions 5 and 6 outside `state` then went. No older node can connect, and a leader shows nobody a state that is older. Two kinds stay. The first epoch waits for a state that
+can hold one. The clients refuse subjects for a cluster below version 5, which would drop them in silence.
+
+A recovery used to finish the upgrade, since version 5 let readers and producers pass it unaware. Version 7 adds no rule that a recovery needs, so it now raises the version no further than any start does, and the three refusals of
+a vouch beside two releases went. A vouch was tried with servers of 0.6.0 and 0.7.0 in both roles, and all three went on.

@@ -8,7 +8,9 @@ No change here eases what a test demands.
 | The three erasure tests of `cmd/driftproof` that call `fill` | The set-up cuts 17 times, and counted on a run being left over once 16 had been merged and archived. But each erasure cuts again as it goes on, so a slow disk adds cuts. At 32, a merge took a set's last secrets to the archive | The set-up writes and cuts again until every kind of file has a secret | Of 16 runs with 18 to 33 cuts, one met the case, and passed after a second round. The first guesses, a lagging node and a file removed during the search, were wrong |
 | Tests of `internal/server` that list a loss and then accept it | A slow disk changed the leader between the two steps, and the new one rightly refused what it had not listed | `acceptListed` lists again, only if the term has changed, and fails if the new list has more | `TestALossInTwoSetsCostsAStreamNoEarlierEvent` failed once so. A probe that handed the leadership over between the steps passes |
 | `TestScenarios/paused-holders` | driftlab began to ask who holds the hot shard 2.4 s before the fault was due, and had no answer by then, so the fault had no target | On one host, the warm-up begins only once the leader and that holder are known. The faults' times are as they were | It failed once while appends waited for 3 s |
-| `TestTrimmingAcrossHosts` | A server took over 3 s to give its metrics, so only two of three counted as examined | None. The wait was raised to 15 s, which a second reader found weaker, and is 3 s again | It failed once while appends waited for 3 s, and the two other servers' answers had taken about as long. The machine's load was then about four times its cores. Why the metrics wait was not traced |
+| `TestTrimmingAcrossHosts` | The lab's first look at the nodes fell into the seconds in which all its parallel tests start their clusters. It gave a node 3 s for its metrics, and was left out altogether if it came 300 ms late. Either made the node count as not examined | The lab always looks, and waits 30 s. A story on virtual time demands the metrics within 1 s | With nine runs on four cores, scrapes took up to 3 s and more. Five dumps showed them waiting for a core, the collector or the check of the key. The first guess was the disk, but with it frozen for 5 s no scrape took a second. With each scrape delayed by 3.5 s, the test failed before and passes now |
+| `TestAStoppingWorkerHandsOnTheShardOfAStuckHandler` | Its lease is 1 s, on a real disk. If that stalls for two leases, `Work` gives up, as it is documented to | It is a story on virtual time, with the same lease and checks | 320 runs on crowded cores passed. With syncs held for 2.5 s at a time, 2 of 6 failed with the reported error, and with 1.5 s none did |
+| `TestADryRunWidensNoConsentOfOthersWhoShareItsKey`, `TestALostObjectIsReportedAndCanBeGivenUp` | The leader changed after the listing | They list again, only if the term has changed | With a handover at that moment, both failed before and pass now |
 
 ## How they were hunted
 
@@ -18,5 +20,4 @@ A build that sleeps for up to 20 ms in each sync, and now and then for 200 ms, f
 With 24 clusters on those four cores a commit took a second, and four tests failed for that alone. Three reached their limit of two minutes. In the fourth, a node missed one poll and
 `set accept-loss` was refused, with the wrong advice to upgrade that node. These tests were left as they are.
 
-Two tests can still fail if the leader changes at the wrong moment: `TestADryRunWidensNoConsentOfOthersWhoShareItsKey` waits for a refusal that only the listing's own leader gives,
-and the test in `lost_object_test.go` lists and accepts only once.
+The tests across hosts give their cluster 6 s to come up, since all hosts must agree on the start beforehand. With the disk frozen for the first 7 s, `TestTrimmingAcrossHosts` fails for want of its pool. That was left as it is.

@@ -25,7 +25,7 @@ A Go client of 0.5.0 confirms repeats by itself, from what it is told of the pro
 | Refuse only the lost events | Neither the state nor a run records whose they were |
 | Refuse the repeats of all inboxes at the upgrade, for the sake of earlier losses | The state of version 5 does not show whether a loss was ever accepted, so every cluster would pay |
 
-A loss that was accepted before version 6 leaves no note, and a Go client of 0.5.0 that begins after 1 is not stopped. That is a known issue.
+A loss that was accepted before version 6 leaves no note. [Version 7 deals with that](events-that-were-lost-before-version-6-pass-for-repeats.md).
 
 ## Cost
 
