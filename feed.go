@@ -19,7 +19,6 @@ import (
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/wake"
-	"github.com/driftproof/driftproof/internal/version"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 )
@@ -429,9 +428,8 @@ func (a Admin) PutGroup(ctx context.Context, g Group) error {
 func init() {
 	private.PauseForResize = func(ctx context.Context, admin any, name string) (func(context.Context) error, error) {
 		a := admin.(Admin)
-		forResize := a.client.finder.Version() >= version.V6 // the same for both requests, even across an upgrade
 		enter := func(ctx context.Context, state pb.PoolState) error {
-			return a.do(ctx, &pb.Request{Body: &pb.Request_SetPoolState{SetPoolState: &pb.SetPoolStateRequest{Name: name, State: state, ForResize: forResize}}})
+			return a.do(ctx, &pb.Request{Body: &pb.Request_SetPoolState{SetPoolState: &pb.SetPoolStateRequest{Name: name, State: state, ForResize: true}}})
 		}
 		return func(ctx context.Context) error { return enter(ctx, pb.PoolState_POOL_STATE_ACTIVE) }, enter(ctx, pb.PoolState_POOL_STATE_PAUSED)
 	}

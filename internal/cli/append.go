@@ -108,7 +108,7 @@ func recount(a *app, client *driftproof.Client, lease *driftproof.Lease, first, 
 	end := confirmed
 	err := a.within(func(ctx context.Context) (err error) {
 		end = first + driftproof.Seq(sort.Search(int(confirmed-first), func(i int) bool {
-			for e, failed := range client.Read(ctx, lease.Shard(), driftproof.ReadOptions{From: first + driftproof.Seq(i), Mark: epoch.FirstMark}) {
+			for e, failed := range client.Read(ctx, lease.Shard(), driftproof.ReadOptions{From: first + driftproof.Seq(i), Mark: epoch.AnyMark}) {
 				if _, trimmed := errors.AsType[*driftproof.TrimmedError](failed); !trimmed {
 					err = cmp.Or(err, failed)
 				}

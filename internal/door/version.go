@@ -17,7 +17,7 @@ func (d *Door) refuseUnknown(req *pb.Request) []byte {
 		return nil
 	}
 	v := d.version()
-	if wire.IsVouch(req) { // it is never logged, and raises the version by itself
+	if wire.IsVouch(req) { // it is never logged, and must work on data of any version
 		v = d.cfg.Net.Versions().Program.Newest
 	}
 	if what := wire.Unknown(req, v); what != "" {

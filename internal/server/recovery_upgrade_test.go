@@ -9,7 +9,7 @@ import (
 	"github.com/driftproof/driftproof/internal/version"
 )
 
-func TestARecoveryFinishesTheUpgrade(t *testing.T) {
+func TestARecoveryRaisesOlderDataToTheOldestVersion(t *testing.T) {
 	t.Parallel()
 	c := openOldCluster(t, 0)
 	c.disks[1], c.disks[2], c.witnesses = c.newDisk(), c.newDisk(), []*disk.Mem{c.newDisk(), c.newDisk(), c.newDisk()}
@@ -26,7 +26,7 @@ func TestARecoveryFinishesTheUpgrade(t *testing.T) {
 		t.Errorf("a read with no mark from past the fork gave %v", err)
 	}
 	status, err := c.client.Admin().Status(c.ctx)
-	if c.check(err); status.ClusterVersion != version.V6 {
+	if c.check(err); status.ClusterVersion != version.Oldest {
 		t.Errorf("the cluster is at version %d, at which a recovery stops no producer", status.ClusterVersion)
 	}
 }

@@ -10,8 +10,8 @@ import { checksum, latestCursor } from "./source.js";
 /** The reader of block 0 compares the inbox with the pool this often, since either may change. */
 const CHECK_GAP_MS = 5000;
 const CURSOR = /^([0-9]{1,15})(|[+!]| [0-9a-f]+)$/;
-/** Every history keeps this mark. A cursor needs no other, since it goes back together with the inbox. */
-const FIRST_MARK = "0000000000000000-0-00000000";
+/** A cursor needs no mark of its own, since it goes back together with the inbox. */
+const ANY_MARK = "any";
 const PAST_END = "has been past the end of its partition";
 
 /** @internal */
@@ -52,7 +52,7 @@ export class InboxReader {
   async *#eventsAfter(last: number): AsyncGenerator<StoredEvent, void> {
     const { name, signal } = this.#block;
     try {
-      const options = { from: last + 1, mark: FIRST_MARK, follow: true, signal };
+      const options = { from: last + 1, mark: ANY_MARK, follow: true, signal };
       yield* read(this.#doors, this.#partition, options, () => this.#checkIfDue());
     } catch (error) {
       if (!(error instanceof TrimmedError)) throw error;

@@ -19,7 +19,7 @@ var anyMark = &pb.LogMark{}
 func parseMark(req *pb.ReadRequest) (*pb.LogMark, error) {
 	if req.GetMark() == "" {
 		return nil, nil
-	} else if req.GetMark() == "any" {
+	} else if req.GetMark() == epoch.AnyMark {
 		return anyMark, nil
 	}
 	mark, ok := epoch.ParseMark(req.GetMark())

@@ -70,30 +70,15 @@ func (r *Replica) firstEpoch(term uint64) [][]byte {
 }
 
 // raiseForEpochs returns the entry that takes older data to the first version at which this program serves. It comes
-// before an inquiry and a halt, which the earliest versions do not have.
-func (r *Replica) raiseForEpochs() []byte { return r.raiseTo(uint32(r.versions().Program.Oldest)) }
-
-func (r *Replica) raiseTo(v uint32) []byte {
-	return r.ownCommand(&pb.Request{Body: &pb.Request_SetVersion{SetVersion: &pb.ClusterVersion{Version: v, Release: r.versions().Program.Release}}})
-}
-
-// recoveryVersion is the first that keeps readers, producers and trims from passing a recovery unaware.
-const recoveryVersion = version.V6
-
-// checkReleases refuses a vouch beside a server that could lead the recovery at an earlier version.
-func checkReleases(others []keyCheck) error {
-	for _, v := range others {
-		if v.answered && v.GetNewestVersion() < recoveryVersion {
-			return pb.Errorf(pb.Code_CODE_REFUSED, "server %d does not say that it supports version %d, to which a recovery takes the cluster: "+
-				"start it on this release, and vouch again", v.member.GetId(), recoveryVersion)
-		}
-	}
-	return nil
+// before an inquiry, a halt and a recovery, which the earliest versions do not have.
+func (r *Replica) raiseForEpochs() []byte {
+	p := r.versions().Program
+	return r.ownCommand(&pb.Request{Body: &pb.Request_SetVersion{SetVersion: &pb.ClusterVersion{Version: uint32(p.Oldest), Release: p.Release}}})
 }
 
 // BeginEpoch implements consensus.App.
 func (a app) BeginEpoch(h *pb.History) [][]byte {
-	return [][]byte{a.raiseTo(recoveryVersion), a.ownCommand(&pb.Request{Body: &pb.Request_BeginEpoch{BeginEpoch: h}})}
+	return [][]byte{a.raiseForEpochs(), a.ownCommand(&pb.Request{Body: &pb.Request_BeginEpoch{BeginEpoch: h}})}
 }
 
 // Epochs implements consensus.App.

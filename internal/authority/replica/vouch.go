@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +15,6 @@ import (
 	"github.com/driftproof/driftproof/internal/net/wire"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
-	"github.com/driftproof/driftproof/internal/version"
 )
 
 // keyCheckTimeout is how long a vouch waits for another server to judge its key.
@@ -41,7 +39,7 @@ func (a asked) vouch(stamp uint64, options *pb.VouchOptions) error {
 		return pb.Errorf(pb.Code_CODE_REFUSED, "server %d has restarted since the vouch was given: check its disk, and vouch again", a.cfg.ID)
 	}
 	others := a.askKeyChecks()
-	if err := cmp.Or(a.checkVouch(options, others), checkReleases(others)); err != nil {
+	if err := a.checkVouch(options, others); err != nil {
 		return err
 	}
 	wanted := a.recoveryFor(options, others)
@@ -176,7 +174,7 @@ func (a asked) recoveryFor(options *pb.VouchOptions, others []keyCheck) *pb.Reco
 	r := epoch.Merge(a.recalledForVouch(), &pb.Recovery{KeepKeys: append(options.GetKeepKeys(), a.key), KeepAllKeys: options.GetKeepAllKeys(),
 		KeepRetention: options.GetKeepRetention(), LongestLeaseMs: options.LongestLeaseMs, Above: options.GetAbove(), UnixMicro: uint64(backup.ClockToken(a.cfg.Clock.Wall()))})
 	for _, v := range others {
-		if r = epoch.Merge(r, v.GetRemembered()); !v.member.GetLearner() && v.GetNewestVersion() < version.V6 { // it is away, or its witness keeps no lease
+		if r = epoch.Merge(r, v.GetRemembered()); !v.member.GetLearner() && !v.answered {
 			r = epoch.Merge(r, anyLease)
 		}
 	}
@@ -187,11 +185,6 @@ func (a asked) checkKey(forProfile bool) (*pb.Response, error) {
 	v := a.keyVerdict(forProfile)
 	if forProfile && v.GetIndex() == 0 { // the door then asks another server
 		return nil, a.unavailable("has no data to check the key with")
-	}
-	if p, known := a.cfg.Net.ProgramOf(a.from); !forProfile && known && p.Newest < recoveryVersion {
-		// That release compares no releases before it takes a vouch, but it heeds the verdict with the highest index.
-		v.Index, v.Refusal = math.MaxUint64, pb.Failure(pb.Errorf(pb.Code_CODE_REFUSED, "server %d runs an earlier release than server %d, and a recovery ends the upgrade: "+
-			"start every server on the newer release, and vouch again", a.from, a.cfg.ID)).GetError()
 	}
 	return &pb.Response{Body: &pb.Response_Verdict{Verdict: v}}, nil
 }
@@ -234,7 +227,7 @@ func (a asked) askKeyChecks() (checks []keyCheck) {
 	for i := range checks {
 		asking.Go(func() {
 			resp := a.askServer(ctx, checks[i].member, &pb.Request{Body: &pb.Request_CheckAdmin{CheckAdmin: &pb.AdminCheck{}}})
-			checks[i].KeyVerdict, checks[i].answered = resp.GetVerdict(), resp != nil
+			checks[i].KeyVerdict, checks[i].answered = resp.GetVerdict(), resp.GetVerdict() != nil
 		})
 	}
 	asking.Wait()

@@ -5,5 +5,4 @@ import "context"
 
 // PauseForResize pauses a group through a driftproof.Admin, until a resize has succeeded or has not been tried for 15 s.
 // resume ends that pause and no other. It is given with an error too, since the pause may have taken effect.
-// A cluster of version 5 has only plain pauses: there the pause lasts until resume, which ends any.
 var PauseForResize func(ctx context.Context, admin any, group string) (resume func(context.Context) error, err error)

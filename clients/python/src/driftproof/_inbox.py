@@ -22,8 +22,8 @@ Items = Iterable[tuple[int, Data]]
 
 _CHECK_GAP = 5.0  # the reader of block 0 compares the inbox with the pool this often, since either may change
 _CURSOR = re.compile(rb"([0-9]{1,15})(|[+!]| [0-9a-f]+)")
-# Every history keeps this mark. A cursor needs no other, since it goes back together with the inbox.
-_FIRST_MARK = "0000000000000000-0-00000000"
+# A cursor needs no mark of its own, since it goes back together with the inbox.
+_ANY_MARK = "any"
 _PAST_END = "has been past the end of its partition"
 
 
@@ -37,7 +37,7 @@ class InboxReader:
 
     async def read(self, handle: Callable[[Event], Items | Awaitable[Items]]) -> None:
         await self._check_partitions()
-        block, request = self._block, pb.ReadRequest(shard=self._partition, mark=_FIRST_MARK)
+        block, request = self._block, pb.ReadRequest(shard=self._partition, mark=_ANY_MARK)
         setattr(request, "from", await self._resume() + 1)
         async with contextlib.aclosing(_reads.read(self._doors, request, True, self._check_if_due)) as events:
             while True:

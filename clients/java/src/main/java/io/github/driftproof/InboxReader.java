@@ -23,11 +23,8 @@ final class InboxReader {
   private static final Pattern CURSOR = Pattern.compile("([0-9]{1,15})(|[+!]| [0-9a-f]+)");
   private static final String PAST_END = "has been past the end of its partition";
 
-  /**
-   * Every history keeps this mark. A cursor needs no other, since it goes back together with the
-   * inbox.
-   */
-  private static final String FIRST_MARK = "0000000000000000-0-00000000";
+  /** A cursor needs no mark of its own, since it goes back together with the inbox. */
+  private static final String ANY_MARK = "any";
 
   private final Block block;
   private final Doors doors;
@@ -50,7 +47,7 @@ final class InboxReader {
   void read(Function<Event, List<Item>> place) throws InterruptedException {
     checkPartitions();
     var request =
-        ReadOptions.after(resume(), FIRST_MARK).request.toBuilder().setShard(partition).build();
+        ReadOptions.after(resume(), ANY_MARK).request.toBuilder().setShard(partition).build();
     try (var events = new Results<>(new StreamRead(doors, request, true))) {
       for (Event event = next(events); event != null && !block.isDraining(); ) {
         List<Item> items = place.apply(event);
