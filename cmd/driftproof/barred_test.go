@@ -70,7 +70,8 @@ func TestCertificatesOfRemovedNodesAreRefused(t *testing.T) {
 	// The folder now has a later certificate than the one that is in use.
 	ca := must(security.LoadAuthority(filepath.Dir(c.CAFile)))
 	s.equal(ca.Renew(c.folderOf(gateway), time.Now(), time.Hour), nil)
-	s.ok("cert", "revoke", c.folderOf(gateway))
+	s.ok("key", "create", "scanners", "--role", "write")
+	s.pipe("", "cert", "revoke", c.folderOf(gateway)).exits(0, "may have seen these API keys", "scanners")
 	_, _ = io.Copy(io.Discard, open) // it is closed
 	for _, n := range []*local.Node{server, storage, gateway} {
 		c.await(true, n, rest...)

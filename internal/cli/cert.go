@@ -113,6 +113,8 @@ type certRevokeCmd struct {
 func (certRevokeCmd) Help() string {
 	return `The other nodes close the gateway's connections, and refuse its earlier and later certificates too. A server or a storage node is refused as soon as it has been removed, and needs this only if it was never added, or if an earlier release removed it from a set.
 
+A node sees the API keys of its clients, so the command then lists the keys to replace.
+
 Example:
 
     driftproof cert revoke harborline/gateway-2`
@@ -127,11 +129,20 @@ func (c certRevokeCmd) Run(a *app) error {
 		return err
 	}
 	return a.call(func(ctx context.Context, client *driftproof.Client) error {
-		err := client.Admin().RevokeCertificate(ctx, cert)
-		if err == nil {
-			a.out.printf("The nodes refuse %s from now on, and tell their clients to. One that reaches no other door still trusts it, so if its key was stolen, also replace the CA.\n", c.Node)
+		if err := client.Admin().RevokeCertificate(ctx, cert); err != nil {
+			return err
 		}
-		return err
+		a.out.printf("The nodes refuse %s from now on, and tell their clients to. One that reaches no other door still trusts it, so if its key was stolen, also replace the CA.\n", c.Node)
+		// Any client may have come to that node, and it is no witness of which did.
+		keys, err := client.Admin().Keys(ctx)
+		if err != nil {
+			return fmt.Errorf("the certificate is revoked, but the API keys that the node may have seen were not listed; run the command again: %w", err)
+		}
+		if len(keys) == 0 {
+			return nil
+		}
+		a.out.printf("It may have seen these API keys. Unless you are sure that nobody got into it, replace each with `driftproof key create` and `key revoke`.\n")
+		return listKeys(a, format{}, keys)
 	})
 }
 

@@ -106,9 +106,13 @@ func (c keyListCmd) Run(a *app) error {
 		if err != nil {
 			return err
 		}
-		return list(a.out, c.format, "ID NAME ROLE PREFIX STREAMS BYTES/S", keys, func(k driftproof.Key) keyView {
-			return keyView{k.ID, k.Name, k.Role, k.Prefix, k.Streams, k.Limits.MaxStreams, k.Limits.BytesPerSecond}
-		})
+		return listKeys(a, c.format, keys)
+	})
+}
+
+func listKeys(a *app, f format, keys []driftproof.Key) error {
+	return list(a.out, f, "ID NAME ROLE PREFIX STREAMS BYTES/S", keys, func(k driftproof.Key) keyView {
+		return keyView{k.ID, k.Name, k.Role, k.Prefix, k.Streams, k.Limits.MaxStreams, k.Limits.BytesPerSecond}
 	})
 }
 

@@ -1,12 +1,16 @@
 package server_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
+	"regexp"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/local"
 	"github.com/driftproof/driftproof/internal/net/security"
 	"github.com/driftproof/driftproof/internal/net/transport"
@@ -27,70 +31,172 @@ func wrongBy(d time.Duration) *wrongWall {
 
 func (c *wrongWall) Wall() time.Time { return c.System.Wall().Add(time.Duration(c.by.Load())) }
 
-// startWithClocks starts a server for each clock. dialFirst is a gateway whose certificate ends so long from now.
-func startWithClocks(t *testing.T, clocks ...*wrongWall) (dialFirst func(endsIn time.Duration) error) {
-	check := func(errs ...error) {
-		t.Helper()
-		if err := errors.Join(errs...); err != nil {
-			t.Fatal(err)
-		}
-	}
-	c, err := local.Open(local.Config{Dir: t.TempDir(), Servers: len(clocks), Secure: true})
-	check(err)
-	t.Cleanup(func() { check(c.Close()) })
-	for i, wall := range clocks {
-		n := c.Servers[i]
-		config := server.Config{Node: server.Node{Cluster: c.ID}, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir}
-		for _, s := range c.Servers {
-			config.Members = append(config.Members, s.Member())
-		}
-		config.TLS, err = security.Load(security.FilesIn(filepath.Join(filepath.Dir(c.CAFile), n.Name)), security.Identity{Cluster: c.ID, Server: n.ID}, wall)
-		check(err)
-		running, err := server.Start(config)
-		check(err)
-		t.Cleanup(func() { check(running.Stop()) })
-	}
-	ca, err := security.LoadAuthority(filepath.Dir(c.CAFile))
-	check(err)
-	return func(endsIn time.Duration) error {
-		dir, id := t.TempDir(), security.Identity{Cluster: c.ID}
-		check(ca.Issue(dir, id, nil, time.Now(), endsIn))
-		gateway, err := security.Load(security.FilesIn(dir), id, clock.System{})
-		check(err)
-		network := transport.New(transport.Config{Cluster: c.ID, TLS: gateway})
-		defer network.Close()
-		_, err = network.Dial(t.Context(), c.Servers[0].Member(), transport.Bundles)
-		return err
+// A clockCluster has a server for each of its wall clocks.
+type clockCluster struct {
+	*testing.T
+	*local.Cluster
+	ca      *security.Authority
+	clocks  []*wrongWall
+	tls     []*security.Node
+	running []*server.Server
+}
+
+func (c *clockCluster) check(errs ...error) {
+	c.Helper()
+	if err := errors.Join(errs...); err != nil {
+		c.Fatal(err)
 	}
 }
 
-func TestNodesGoByMostServersAsToWhatHasExpired(t *testing.T) {
-	t.Parallel()
-	dialTheOneBehind := startWithClocks(t, wrongBy(-10*time.Hour), wrongBy(0), wrongBy(10*time.Hour))
-	for began := time.Now(); dialTheOneBehind(-time.Hour) == nil; time.Sleep(100 * time.Millisecond) {
-		if time.Since(began) > 30*time.Second {
-			t.Fatal("the server whose clock is behind accepts an expired certificate")
+func startWithClocks(t *testing.T, clocks ...*wrongWall) *clockCluster {
+	c := &clockCluster{T: t, clocks: clocks, tls: make([]*security.Node, len(clocks)), running: make([]*server.Server, len(clocks))}
+	var err error
+	c.Cluster, err = local.Open(local.Config{Dir: t.TempDir(), Servers: len(clocks), Secure: true})
+	c.check(err)
+	t.Cleanup(func() { c.stop(); c.check(c.Close()) })
+	c.ca, err = security.LoadAuthority(filepath.Dir(c.CAFile))
+	c.check(err)
+	for i := range clocks {
+		c.start(i)
+	}
+	return c
+}
+
+func (c *clockCluster) folder(i int) string {
+	return filepath.Join(filepath.Dir(c.CAFile), c.Servers[i].Name)
+}
+
+func (c *clockCluster) start(i int) {
+	n := c.Servers[i]
+	config := server.Config{Node: server.Node{Cluster: c.ID}, ID: n.ID, Dir: n.Dir, WitnessDir: n.WitnessDir}
+	for _, s := range c.Servers {
+		config.Members = append(config.Members, s.Member())
+	}
+	var err error
+	config.TLS, err = security.Load(security.FilesIn(c.folder(i)), security.Identity{Cluster: c.ID, Server: n.ID}, c.clocks[i])
+	c.check(err)
+	c.tls[i] = config.TLS
+	c.running[i], err = server.Start(config)
+	c.check(err)
+}
+
+func (c *clockCluster) stop() {
+	for _, s := range c.running {
+		if s != nil {
+			c.check(s.Stop())
 		}
 	}
-	if err := dialTheOneBehind(time.Hour); err != nil { // the one clock that is ahead does not count
-		t.Fatal(err)
+}
+
+func (c *clockCluster) renew(i int, lifetime time.Duration) {
+	c.check(c.ca.Renew(c.folder(i), time.Now(), lifetime))
+	_, err := c.tls[i].Reload()
+	c.check(err)
+}
+
+// gateway has a certificate that ends so long from now.
+func (c *clockCluster) gateway(endsIn time.Duration) *transport.Network {
+	dir, id := c.TempDir(), security.Identity{Cluster: c.ID}
+	c.check(c.ca.Issue(dir, id, nil, time.Now(), endsIn))
+	own, err := security.Load(security.FilesIn(dir), id, clock.System{})
+	c.check(err)
+	return transport.New(transport.Config{Cluster: c.ID, TLS: own})
+}
+
+func (c *clockCluster) dialFirst(endsIn time.Duration) error {
+	network := c.gateway(endsIn)
+	defer network.Close()
+	_, err := network.Dial(c.Context(), c.Servers[0].Member(), transport.Bundles)
+	return err
+}
+
+func (c *clockCluster) await(what string, holds func() bool) {
+	c.Helper()
+	for began := time.Now(); !holds(); time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			c.Fatalf("it never came true that %s", what)
+		}
 	}
+}
+
+// awaitStatus asks the first server, as a client with a right clock.
+func (c *clockCluster) awaitStatus(want string) {
+	c.Helper()
+	c.await("the status says "+want, func() bool {
+		ctx, cancel := context.WithTimeout(c.Context(), 5*time.Second)
+		defer cancel()
+		client, err := driftproof.Dial(ctx, driftproof.Config{Addrs: []string{c.Servers[0].Door}, NoDiscovery: true, CAFile: c.CAFile, Key: c.Key, IgnoreEnv: true})
+		if err != nil {
+			return false
+		}
+		defer client.Close()
+		status, err := client.Admin().Status(ctx)
+		return err == nil && regexp.MustCompile(want).MatchString(fmt.Sprint(status.Health, status.Reasons))
+	})
+}
+
+const day, year = 24 * time.Hour, 365 * 24 * time.Hour
+
+func TestNodesGoByMostServersAsToWhatHasExpired(t *testing.T) {
+	t.Parallel()
+	c := startWithClocks(t, wrongBy(-10*time.Hour), wrongBy(0), wrongBy(10*time.Hour))
+	c.await("the server whose clock is behind refuses an expired certificate", func() bool { return c.dialFirst(-time.Hour) != nil })
+	c.check(c.dialFirst(time.Hour)) // the one clock that is ahead does not count
+
+	// It has saved that time, and needs no other server to go by it.
+	c.stop()
+	if c.start(0); c.dialFirst(-time.Hour) == nil {
+		t.Error("after a restart it accepts the expired certificate")
+	}
+	c.check(c.dialFirst(time.Hour))
 }
 
 func TestServersSoonSayThatTheirClocksHaveBeenPutBack(t *testing.T) {
 	t.Parallel()
 	ahead := wrongBy(10 * time.Hour)
-	dial := startWithClocks(t, wrongBy(0), ahead, ahead)
-	await := func(accepted bool) {
-		t.Helper()
-		for began := time.Now(); (dial(time.Hour) == nil) != accepted; time.Sleep(100 * time.Millisecond) {
-			if time.Since(began) > 30*time.Second {
-				t.Fatalf("the server with the right clock gives %v", dial(time.Hour))
-			}
-		}
-	}
-	await(false)
+	c := startWithClocks(t, wrongBy(0), ahead, ahead)
+	c.await("the server with the right clock refuses", func() bool { return c.dialFirst(time.Hour) != nil })
 	time.Sleep(3 * time.Second) // a cluster that has just started has other news to announce
 	ahead.by.Store(0)
-	await(true)
+	if time.Sleep(3 * time.Second); c.dialFirst(time.Hour) == nil {
+		t.Fatal("the agreed time has gone back")
+	}
+	c.await("it agrees on the right time under a new certificate", func() bool {
+		if c.tls[0].Agreed().After(time.Now()) {
+			c.renew(0, year)
+		}
+		return time.Since(c.tls[0].Agreed()).Abs() < time.Hour
+	})
+	c.check(c.dialFirst(time.Hour))
+}
+
+func TestTheStatusIsDegradedForTheLastThirtyDaysOfACertificate(t *testing.T) {
+	t.Parallel()
+	c := startWithClocks(t, wrongBy(0), wrongBy(0), wrongBy(45*year)) // one wrong clock changes nothing
+	c.awaitStatus("^healthy")
+	c.renew(1, 29*day)
+	c.awaitStatus("^degraded.*certificates of node 2 expire soon")
+	c.renew(1, 31*day)
+	c.awaitStatus("^healthy")
+}
+
+// Two clocks of three have the same word as if the time had come.
+func TestAClusterStopsOnceItsCertificatesHaveExpiredUntilTheyAreRenewed(t *testing.T) {
+	t.Parallel()
+	ahead := wrongBy(3 * year)
+	c := startWithClocks(t, wrongBy(0), ahead, ahead)
+	c.awaitStatus("^down.*most servers' clocks have reached.*cert renew")
+	c.stop()
+	ahead.by.Store(0)
+	for i := range c.clocks {
+		c.start(i)
+	}
+	if c.dialFirst(2*year) == nil {
+		t.Error("a restart with earlier clocks has undone the expiry")
+	}
+	c.awaitStatus("^down.*most servers' clocks have reached.*cert renew")
+	for i := range c.clocks {
+		c.renew(i, 2*year)
+	}
+	c.awaitStatus("^healthy")
 }

@@ -110,6 +110,7 @@ func Start(c Config) (_ *Server, err error) {
 	}
 	network := c.network(self, versions)
 	undo.addFunc(network.Close)
+	undo.addFunc(network.KeepAgreedTime(files))
 	r, err := replica.Start(replica.Config{Cluster: c.Cluster, ID: c.ID, Seeds: c.Members, FS: files, Witness: witness, Record: c.Faults.Record(c.Record),
 		Net: network, Clock: c.Clock, Logger: c.Logger, Storage: c.Storage, Limits: c.Limits, OutageKeys: c.OutageKeys})
 	if err != nil {

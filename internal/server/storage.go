@@ -76,6 +76,7 @@ func StartStorage(c StorageConfig) (_ *Storage, err error) {
 	self := &pb.Member{Id: c.ID, PeerAddr: c.PeerAddr}
 	network := c.network(self, versions)
 	undo.addFunc(network.Close)
+	undo.addFunc(network.KeepAgreedTime(files))
 	node, err := storage.Open(storage.Config{ID: c.ID, FS: files, Clock: c.Clock, Logger: c.Logger, Net: network, Servers: c.Members, Addr: c.PeerAddr, Options: c.Storage})
 	if err != nil {
 		return nil, err

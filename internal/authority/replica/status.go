@@ -56,7 +56,7 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 		own.Problem = "is much slower than its peers: check its disk and CPU"
 	}
 	if node.Leading {
-		health.Reasons = append(health.Reasons, r.controller.SlowDisks()...)
+		health.Reasons = slices.Concat(health.Reasons, r.controller.SlowDisks(), r.cfg.Net.ExpiringSoon())
 	}
 	members := []*pb.MemberStatus{own}
 	if node.Leading {
@@ -78,6 +78,9 @@ func (r *Replica) status(ctx context.Context, req *pb.StatusRequest) *pb.Respons
 
 // ownProblem is what the server finds wrong with itself, for both the status and the metrics.
 func (r *Replica) ownProblem(node consensus.Status, stored monitor.Stored) string {
+	if expired := r.cfg.Net.Expired(); expired != "" {
+		return expired
+	}
 	if r.diskFull() {
 		return monitor.SpaceProblem(stored.Problem)
 	}

@@ -31,10 +31,9 @@ type Node struct {
 	startBoot clock.Instant
 
 	current atomic.Pointer[credentials]
-	agreed  atomic.Int64 // see RefuseExpired
 
-	reloading              sync.Mutex
-	onDropped, onNewHolder []func()
+	reloading            sync.Mutex
+	onDropped, onRenewal []func()
 }
 
 type credentials struct {
@@ -44,12 +43,14 @@ type credentials struct {
 	chain   []*x509.Certificate
 	expires time.Time
 	tickets *tls.Config // see ticketSealer
+	agreed  *agreedTime // shared by all that have the same certificate
 }
 
 const (
 	reloadEvery = 2 * time.Second
 	warnEvery   = time.Hour
-	warnWithin  = 30 * 24 * time.Hour
+	// WarnWithin is how long before a certificate's end the nodes begin to warn, and the status is degraded.
+	WarnWithin = 30 * 24 * time.Hour
 )
 
 // Load reads a node's files, and checks that they belong together and name self.
@@ -68,11 +69,11 @@ func (n *Node) OnDroppedCA(f func()) {
 	n.onDropped = append(n.onDropped, f)
 }
 
-// OnNewHolder has f called after each reload that changes the node's Holder, as a gateway's renewal by another CA does.
-func (n *Node) OnNewHolder(f func()) {
+// OnRenewal has f called after each reload that changes the node's own certificate.
+func (n *Node) OnRenewal(f func()) {
 	n.reloading.Lock()
 	defer n.reloading.Unlock()
-	n.onNewHolder = append(n.onNewHolder, f)
+	n.onRenewal = append(n.onRenewal, f)
 }
 
 // Reload reads the files again. After an error, such as a new certificate whose key has yet to arrive, the old ones stay in use.
@@ -114,17 +115,23 @@ func (n *Node) Reload() (changed bool, err error) {
 		return false, err
 	}
 	old := n.current.Load()
-	now := slices.MaxFunc([]time.Time{n.clock.Wall(), time.Unix(n.agreed.Load(), 0)}, time.Time.Compare) // the clock may be behind
-	if err := next.checkAsClient(now); err != nil && old != nil && next.trustsAllOf(old) && old.checkAsClient(now) == nil {
-		return false, fmt.Errorf("clients would refuse %s: %w", n.files.Cert, err)
+	if old != nil && next.trustsAllOf(old) {
+		now := slices.MaxFunc([]time.Time{n.clock.Wall(), n.Agreed()}, time.Time.Compare) // the clock may be behind
+		if err := next.checkAsClient(now); err != nil && old.checkAsClient(now) == nil {
+			return false, fmt.Errorf("clients would refuse %s: %w", n.files.Cert, err)
+		}
+	}
+	renewed := old != nil && !old.chain[0].Equal(chain[0])
+	if next.agreed = new(agreedTime); old != nil && !renewed {
+		next.agreed = old.agreed
 	}
 	if n.current.Store(next); old != nil && !next.trustsAllOf(old) {
 		for _, f := range n.onDropped {
 			f()
 		}
 	}
-	if old != nil && Holder(id, old.cert.Leaf) != Holder(id, next.cert.Leaf) {
-		for _, f := range n.onNewHolder {
+	if renewed {
+		for _, f := range n.onRenewal {
 			f()
 		}
 	}
@@ -166,7 +173,7 @@ func (n *Node) Watch(ctx context.Context, log *slog.Logger) {
 func (n *Node) Expires() time.Time { return n.current.Load().expires }
 
 func (n *Node) warnOfExpiry(log *slog.Logger) {
-	if now := n.clock.Wall(); n.Expires().Sub(now) < warnWithin {
+	if now := n.clock.Wall(); n.Expires().Sub(now) < WarnWithin {
 		log.Warn("by this machine's clock, the node's certificate has expired or soon will; renew it with `driftproof cert renew`",
 			"file", n.files.Cert, "expires", n.Expires(), "now", now)
 	}
@@ -206,7 +213,7 @@ func (n *Node) VerifyPeer(chain []*x509.Certificate) (err error) {
 		return errors.New("the other node sent no certificate")
 	}
 	creds := n.current.Load()
-	for _, at := range n.checkTimes(creds, chain[0].NotBefore, time.Unix(n.agreed.Load(), 0)) {
+	for _, at := range n.checkTimes(creds, chain[0].NotBefore) {
 		var id Identity
 		if id, _, err = verifyChain(chain, creds.roots, at); err != nil {
 			continue
@@ -216,40 +223,10 @@ func (n *Node) VerifyPeer(chain []*x509.Certificate) (err error) {
 		}
 		return nil
 	}
-	return err
-}
-
-// ExpiredBefore returns a time such that, by its own clocks, the node refuses every certificate that ended sooner.
-func (n *Node) ExpiredBefore() time.Time {
-	return slices.MinFunc(n.checkTimes(n.current.Load(), time.Time{}, time.Time{}), time.Time.Compare)
-}
-
-// RefuseExpired takes the ExpiredBefore that most servers have reached, in Unix seconds or 0 if unknown, for the case that this node's clock is behind. That shuts
-// out no node that could take part, since those servers refuse it anyway. It reports whether the time has just become known.
-func (n *Node) RefuseExpired(before int64) (isNews bool) {
-	return n.agreed.Swap(before) == 0 && before != 0
-}
-
-// checkTimes returns the times at one of which a peer's certificate must be valid.
-//
-// The standard check trusts the wall clock, so one step of it would cut a server off at its next
-// reconnection. We try the wall clock, and also the time that it would show had it not been stepped
-// since the node started. For a node that started with a wrong clock, each is then moved into the
-// span of the node's own certificate, and up to the start of the peer's, which a CA has signed.
-// So a node whose clock is right refuses every expired certificate for as long as its own is
-// valid, and no clock makes it accept one that expired before its own was issued.
-func (n *Node) checkTimes(own *credentials, peersStart, agreed time.Time) []time.Time {
-	times := []time.Time{n.clock.Wall(), n.startWall.Add(n.clock.Boot().Sub(n.startBoot))}
-	for i, t := range times {
-		if t.Before(agreed) {
-			t = agreed
-		}
-		if t.After(own.expires) {
-			t = own.expires
-		}
-		times[i] = slices.MaxFunc([]time.Time{t, own.cert.Leaf.NotBefore, peersStart}, time.Time.Compare)
+	if agreed := creds.agreed.get(); agreed.After(chain[0].NotAfter) || agreed.After(creds.expires) {
+		return fmt.Errorf("%w; %s", err, adviceAt(agreed))
 	}
-	return times
+	return err
 }
 
 // endOf returns when the chain's longest-lived path to a root ends, among the paths that are valid at one of the times.

@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -155,6 +156,30 @@ func TestANewCertificateWaitsUntilItHasBegun(t *testing.T) {
 		if changed, err := n.Reload(); !changed {
 			t.Errorf("it has begun %s, and was not loaded: %v", name, err)
 		}
+	}
+}
+
+func TestASavedTimeCountsOnlyWholeAndUnderItsCertificate(t *testing.T) {
+	ca := must(NewAuthority(t.TempDir(), "c", epoch))
+	n := start(t, ca, one, 0, 0)
+	n.RefuseExpired(epoch.Add(2 * year).Unix())
+	saved := n.SavedTime()
+	restored := func(saved []byte) bool {
+		again := must(Load(n.files, one, n.clock))
+		again.RestoreTime(saved)
+		return again.Agreed().After(epoch)
+	}
+	for i := range saved {
+		damaged := slices.Clone(saved)
+		if damaged[i] ^= 1; restored(damaged) || restored(saved[:i]) {
+			t.Errorf("it took a time that was damaged or cut at byte %d", i)
+		}
+	}
+	if !restored(saved) {
+		t.Error("it did not take the time")
+	}
+	if check(t, ca.Renew(n.dir, epoch, year)); restored(saved) {
+		t.Error("it took the time under a new certificate")
 	}
 }
 

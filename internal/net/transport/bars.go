@@ -35,8 +35,8 @@ type bars struct {
 	holders []uint64
 	// peers has who is at the other end of each connection, whichever node has dialled it.
 	peers map[io.Closer]*peer
-	// droppedCAs counts the reloads that have ended the trust in a CA, or changed a gateway's holder. It changes under mu.
-	droppedCAs atomic.Uint64
+	// reloads counts those that fail the handshakes under way, and droppedCAs those that have ended the trust in a CA. They change under mu.
+	reloads, droppedCAs atomic.Uint64
 	// self says that another node has refused this one.
 	self atomic.Bool
 }
@@ -61,6 +61,7 @@ func (n *Network) Bar(holders []uint64) {
 func (n *Network) closeUntrusted() {
 	n.bars.mu.Lock()
 	n.bars.droppedCAs.Add(1)
+	n.bars.reloads.Add(1)
 	peers := maps.Clone(n.bars.peers)
 	n.bars.mu.Unlock()
 	for conn, who := range peers {
@@ -70,36 +71,13 @@ func (n *Network) closeUntrusted() {
 	}
 }
 
-// reconnect closes all connections, since the peers know them by a holder that an operator would no longer revoke.
+// reconnect closes all connections, since the peers know them by an earlier certificate, with its end and its holder.
 func (n *Network) reconnect() {
 	n.bars.mu.Lock()
 	defer n.bars.mu.Unlock()
-	n.bars.droppedCAs.Add(1) // which fails the handshakes that are under way
+	n.bars.reloads.Add(1)
 	for conn := range n.bars.peers {
 		go conn.Close()
-	}
-}
-
-// ExpiredBefore is security.Node's in Unix seconds, or 0 without TLS.
-func (n *Network) ExpiredBefore() int64 {
-	if n.config.TLS == nil {
-		return 0
-	}
-	return n.config.TLS.ExpiredBefore().Unix()
-}
-
-// RefuseExpired takes the ExpiredBefore that most servers have reached, or 0. A node must admit peers before it can hear that,
-// so it then also closes the connections that it would have refused.
-func (n *Network) RefuseExpired(before int64) {
-	if n.config.TLS == nil || !n.config.TLS.RefuseExpired(before) {
-		return
-	}
-	n.bars.mu.Lock()
-	defer n.bars.mu.Unlock()
-	for conn, who := range n.bars.peers {
-		if who.chain[0].NotAfter.Unix() < before && n.config.TLS.VerifyPeer(who.chain) != nil {
-			go conn.Close()
-		}
 	}
 }
 
@@ -120,8 +98,8 @@ func (b *bars) admit(conn net.Conn, who *peer) error {
 	if who.dialledUs && slices.Contains(b.holders, who.holder) {
 		return pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "the certificate of %v is barred, since that node was removed or the certificate revoked: stop the node", who.Identity)
 	}
-	if who.droppedCAs != b.droppedCAs.Load() {
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the trusted CAs changed during the handshake")
+	if who.reloads != b.reloads.Load() {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the TLS files changed during the handshake")
 	}
 	if b.peers == nil {
 		b.peers = map[io.Closer]*peer{}
@@ -139,10 +117,11 @@ func (b *bars) forget(conn io.Closer) {
 // peer is who a certificate says that the other end is.
 type peer struct {
 	security.Identity
-	holder     uint64
-	chain      []*x509.Certificate
-	droppedCAs uint64 // the count from before the chain was checked
-	dialledUs  bool
+	holder    uint64
+	chain     []*x509.Certificate
+	reloads   uint64 // the count from before the chain was checked
+	remote    net.Addr
+	dialledUs bool
 }
 
 // TellBars gives a storage node this node's list. The caller repeats that, so a failure does not matter.

@@ -189,7 +189,7 @@ func (n *Network) secure(raw net.Conn, dialledUs bool) (net.Conn, *peer, error) 
 		side = tls.Server
 	}
 	conn := socket.Secure(raw, side, n.config.TLS.PeerTLS())
-	who := &peer{droppedCAs: n.DroppedCAs(), dialledUs: dialledUs}
+	who := &peer{reloads: n.bars.reloads.Load(), remote: raw.RemoteAddr(), dialledUs: dialledUs}
 	err := conn.Handshake()
 	if err == nil {
 		who.chain = conn.ConnectionState().PeerCertificates

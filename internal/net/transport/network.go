@@ -121,7 +121,7 @@ func New(c Config) *Network {
 	n.Handle(identify, func(conn net.Conn, _ uint64) { _ = conn.Close() })
 	if c.TLS != nil {
 		c.TLS.OnDroppedCA(n.closeUntrusted)
-		c.TLS.OnNewHolder(n.reconnect)
+		c.TLS.OnRenewal(n.reconnect)
 	}
 	return n
 }
