@@ -53,7 +53,7 @@ func (k *keys) find(ctx context.Context, secret string, mayBeOld bool) (*pb.Key,
 	if ok && d.beats.Load() <= known.until {
 		return known.key, nil
 	}
-	asked := k.asking.DoChan(string(hash[:]), func() (any, error) { return k.ask(d.ctx, hash) })
+	asked := k.asking.DoChan(string(hash[:]), func() (any, error) { return k.ask(d.ctx, hash, false) })
 	if ok && mayBeOld {
 		return known.key, nil
 	}
@@ -69,11 +69,16 @@ func (k *keys) find(ctx context.Context, secret string, mayBeOld bool) (*pb.Key,
 // AuthenticateAfresh is Authenticate for a request that the door answers by itself. No server will see
 // that request and check its key, so what the door remembers is not enough.
 func (d *Door) AuthenticateAfresh(ctx context.Context, secret string) (*pb.Key, error) {
-	return d.keys.ask(ctx, sha256.Sum256([]byte(secret)))
+	return d.keys.ask(ctx, sha256.Sum256([]byte(secret)), false)
+}
+
+// AuthenticateWatcher is AuthenticateAfresh for the metrics, which a server with no majority shows only to outage keys.
+func (d *Door) AuthenticateWatcher(ctx context.Context, secret string) (*pb.Key, error) {
+	return d.keys.ask(ctx, sha256.Sum256([]byte(secret)), true)
 }
 
 // AuthenticateAdmin is AuthenticateAfresh for what only an admin may see. A server with no majority knows a key well
-// enough to show it the metrics, but for this it must have confirmed the key, or have been told to trust it.
+// enough to let it connect, but for this it must have confirmed the key, or have been told to trust it.
 func (d *Door) AuthenticateAdmin(ctx context.Context, secret string) (*pb.Key, error) {
 	key, err := d.AuthenticateAfresh(ctx, secret)
 	if err != nil || key.GetId() == 0 || key.GetRole() != pb.Role_ROLE_ADMIN || key.GetPrefix() != "" {
@@ -97,9 +102,9 @@ func (d *Door) Remembers(secret string) bool {
 	return ok && d.checkNotBarred(known.key) == nil
 }
 
-func (k *keys) ask(ctx context.Context, hash [sha256.Size]byte) (*pb.Key, error) {
+func (k *keys) ask(ctx context.Context, hash [sha256.Size]byte, toWatch bool) (*pb.Key, error) {
 	d := k.door
-	req := &pb.Request{Body: &pb.Request_Authenticate{Authenticate: &pb.AuthenticateRequest{Hash: hash[:]}}}
+	req := &pb.Request{Body: &pb.Request_Authenticate{Authenticate: &pb.AuthenticateRequest{Hash: hash[:], ToWatch: toWatch}}}
 	resp, err := d.await(ctx, func(reply upstream.Reply) { d.upstream.Queries.Add(req, reply) })
 	if pb.CodeOf(err) == pb.Code_CODE_UNAUTHENTICATED {
 		k.forget(hash)

@@ -33,6 +33,10 @@ func (d *Door) handle(from caller, key *pb.Key, req *pb.Request, reply upstream.
 		d.upstream.Queries.Read(from.conn, from.call, req, reply)
 		return
 	}
+	if req.GetStatus() != nil {
+		go func() { reply(wire.AppendMessage(nil, d.status(key, req))) }()
+		return
+	}
 	d.route(from.conn, req, reply)
 }
 
@@ -56,8 +60,6 @@ func (d *Door) route(from net.Conn, req *pb.Request, reply upstream.Reply) {
 		reply(wire.Failure(pb.Code_CODE_DENIED, "only the cluster's own nodes send this request"))
 	case *pb.Request_Claim:
 		d.claim(req.GetClaim(), reply)
-	case *pb.Request_Status:
-		go func() { reply(wire.AppendMessage(nil, d.status(req))) }()
 	default:
 		d.upstream.Queries.Add(req, reply)
 	}

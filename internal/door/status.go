@@ -2,6 +2,7 @@ package door
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,9 +21,9 @@ const (
 	laggingEntries = 10_000
 )
 
-// status asks every server how it sees itself, so it works with no leader too. Any key may ask,
-// unless a server knows that it was revoked.
-func (d *Door) status(of *pb.Request) *pb.Response {
+// status asks every server how it sees itself, so it works with no leader too. Any key may ask, unless a server knows that it
+// was revoked. Servers with no majority cannot know that, so it must then be an outage key.
+func (d *Door) status(key *pb.Key, of *pb.Request) *pb.Response {
 	asked, known := of.GetStatus(), d.upstream.View()
 	members := known.Members
 	req := &pb.Request{KeyId: of.GetKeyId(), KeyBinding: of.GetKeyBinding(), Body: &pb.Request_MemberStatus{MemberStatus: asked}}
@@ -60,6 +61,13 @@ func (d *Door) status(of *pb.Request) *pb.Response {
 		unreached = d.askThroughOthers(of, members, views)
 	}
 	status := judge(members, views, d.upstream.DiskFull())
+	if status.GetHealth() == "down" && key.GetId() != 0 {
+		if asked.GetDoorsOnly() {
+			status = onlyDoors(status)
+		} else if _, err := d.keys.ask(d.ctx, [sha256.Size]byte(key.GetHash()), true); err != nil {
+			return pb.Failure(err)
+		}
+	}
 	unreached = slices.Concat(unreached, strandedGateways(status, views), unreadableSets(status, known.Links))
 	if status.Reasons = append(status.Reasons, unreached...); len(unreached) > 0 && status.GetHealth() == "healthy" {
 		status.Health = "degraded"
@@ -68,6 +76,15 @@ func (d *Door) status(of *pb.Request) *pb.Response {
 		status.Health, status.Reasons, status.Programs, status.Revocations = "", nil, nil, d.Revocations()
 	}
 	return &pb.Response{Body: &pb.Response_Status{Status: status}}
+}
+
+// onlyDoors returns no more than a Welcome tells any client that connects.
+func onlyDoors(of *pb.ClusterStatus) *pb.ClusterStatus {
+	doors := &pb.ClusterStatus{Gateways: of.GetGateways(), DoorZones: of.GetDoorZones(), ClusterVersion: of.GetClusterVersion()}
+	for _, m := range of.GetMembers() {
+		doors.Members = append(doors.Members, &pb.MemberStatus{Member: m.GetMember()})
+	}
+	return doors
 }
 
 // judge merges the members' views of themselves. A member that did not answer has a nil view.

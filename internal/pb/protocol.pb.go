@@ -2607,7 +2607,9 @@ func (x *Responses) GetResponses() []*Response {
 type AuthenticateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the key's secret.
-	Hash          []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Hash []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// It is to be shown the status or the metrics, so a server with no majority takes only an outage key. Release 0.6.0 ignores this.
+	ToWatch       bool `protobuf:"varint,2,opt,name=to_watch,json=toWatch,proto3" json:"to_watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2647,6 +2649,13 @@ func (x *AuthenticateRequest) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *AuthenticateRequest) GetToWatch() bool {
+	if x != nil {
+		return x.ToWatch
+	}
+	return false
 }
 
 // AdminCheck asks whether a key is an admin's.
@@ -4529,9 +4538,10 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\bCommands\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.driftproof.internal.RequestR\brequests\"H\n" +
 	"\tResponses\x12;\n" +
-	"\tresponses\x18\x01 \x03(\v2\x1d.driftproof.internal.ResponseR\tresponses\")\n" +
+	"\tresponses\x18\x01 \x03(\v2\x1d.driftproof.internal.ResponseR\tresponses\"D\n" +
 	"\x13AuthenticateRequest\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"%\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x19\n" +
+	"\bto_watch\x18\x02 \x01(\bR\atoWatch\"%\n" +
 	"\n" +
 	"AdminCheck\x12\x17\n" +
 	"\ato_read\x18\x01 \x01(\bR\x06toRead\"\xad\x02\n" +

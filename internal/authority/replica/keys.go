@@ -109,7 +109,7 @@ func (r *Replica) hasEveryRevoke(v consensus.View) bool {
 var noSecret = sha256.Sum256(nil)
 
 // authenticate answers from the present state if it can. With no leader a member accepts the keys that it knows, so that
-// it can show its health then, and refuses only those that it knows to be revoked. The rest takes confirmKey. A state with no keys
+// workers can connect then, and refuses only those that it knows to be revoked. To be shown anything takes confirmKey. A state with no keys
 // may date from before the first key was made, so it must not treat a caller who shows a key as anonymous.
 func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 	hash := req.GetAuthenticate().GetHash()
@@ -122,8 +122,14 @@ func (a asked) authenticate(req *pb.Request) (*pb.Response, error) {
 	if s := a.raft.Load(); s.Leader == 0 && a.hasEveryRevoke(s.View) && !a.node.Outdated() && !a.cfg.Net.Barred() {
 		if resp, err := a.readers.LookUp(req); err != nil {
 			return resp, err
-		} else if admits(resp) {
-			return resp, a.checkHeard(s.Members, resp.GetKey().GetId())
+		} else if a.key = resp.GetKey().GetId(); admits(resp) {
+			if !req.GetAuthenticate().GetToWatch() || len(s.Members) == 1 || a.isOutageKey(a.key, false) {
+				return resp, nil
+			}
+			// It may have been removed, and the key revoked since. If a leader has come meanwhile, the key is looked up again.
+			if err := a.confirmKey(pb.Code_CODE_UNAVAILABLE, false); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if err := a.barrier(a.ctx); err != nil {

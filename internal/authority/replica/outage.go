@@ -1,18 +1,17 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/driftproof/driftproof/internal/authority/state"
 	"github.com/driftproof/driftproof/internal/pb"
 )
 
-// OutageKeys are the keys that a server trusts with more than its health while it reaches no majority. It cannot know
+// OutageKeys are the keys that a server trusts with more than a connection while it reaches no majority. It cannot know
 // then whether a key has been revoked: it may have been removed while it was away, or be on an old disk.
-// In the zero value, the oldest admin key with no prefix may vouch, and no key may read.
+// In the zero value, the oldest admin key with no prefix may vouch and see the status and the metrics, and no key may read.
 type OutageKeys struct {
-	// All is off, and IDs empty, because a revoke may never reach this server. Name the keys whose stale reads must
+	// All is off, and IDs empty, because a revoke may never reach this server. Name the keys whose scrapes or stale reads must
 	// go on in an outage. See journal/keys-in-an-outage.md.
 	All bool
 	IDs []uint64
@@ -33,25 +32,11 @@ func (r *Replica) isOutageKey(key uint64, toRead bool) (trusted bool) {
 	return trusted
 }
 
-// checkHeard shuts out the keys that may not vouch until another member has connected. A server that was removed while it was
-// down hears none, and would otherwise show its status for ever to keys that have been revoked since.
-func (r *Replica) checkHeard(members []*pb.Member, key uint64) error {
-	heard := func(m *pb.Member) bool {
-		_, called := r.cfg.Net.ProgramOf(m.GetId())
-		return called && m.GetId() != r.cfg.ID
-	}
-	if len(members) == 1 || slices.ContainsFunc(members, heard) || r.isOutageKey(key, false) {
-		return nil
-	}
-	return r.unavailable(fmt.Sprintf("has heard no other server since it started, so it cannot know whether key %d has been revoked. "+
-		"Until it does, it takes only the oldest admin key, and those that --outage-keys names", key))
-}
-
 // confirmKey returns once the state machine is as current as the key must be judged by, or else fails with this code.
 func (a asked) confirmKey(code pb.Code, toRead bool) error {
 	if a.isOutageKey(a.key, toRead) || a.barrier(a.ctx) == nil {
 		return nil
 	}
 	return pb.Errorf(code, "server %d cannot confirm with a majority that key %d has not been revoked. Until it can, it takes this request "+
-		"only with a key that the servers' --outage-keys names, or a vouch with the oldest admin key", a.cfg.ID, a.key)
+		"only with a key that the servers' --outage-keys names, or for the status, the metrics and a vouch with the oldest admin key", a.cfg.ID, a.key)
 }

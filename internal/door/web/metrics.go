@@ -31,7 +31,7 @@ func (c Config) metricsPage() http.Handler {
 		if !c.Door.ReachesAServer() && c.Door.Remembers(secret) { // the scrape may not wait for the check to fail
 			return unchecked, nil
 		}
-		key, err := c.Door.AuthenticateAfresh(ctx, secret)
+		key, err := c.Door.AuthenticateWatcher(ctx, secret)
 		if pb.CodeOf(err) == pb.Code_CODE_UNAVAILABLE && !c.Door.InTouch() && c.Door.Remembers(secret) {
 			return unchecked, nil
 		}
