@@ -14,8 +14,7 @@ follows if every key must get everything in an outage.
 | A right on the key, given at `key create` | Needs version 5, so until `upgrade finish` nobody could have it, and existing keys would have to be replaced. It cannot be given during the outage |
 | **The servers' config names the keys** | No format changes, and existing keys can be named. Whoever can restart a server can add one during an outage, and could read its disk anyway |
 
-With no majority, any known key still gets the status and the metrics, since alerts need them most then. They show nothing that the key could not see before its revoke, apart from the
-nodes' health. Stale reads, profiles and a vouch take a read barrier, unless the key is an outage key. The stale reads of other keys thereby also see every trim.
+With no majority, any known key got the status and the metrics [until 0.7.0](bugs/removed-server-shows-its-status-to-a-revoked-key.md), since alerts need them most then. Stale reads, profiles and a vouch take a read barrier, unless the key is an outage key. The stale reads of other keys thereby also see every trim.
 
 The oldest admin key may vouch by default. The operator needs some key for a vouch, and `init` puts this one beside `ca.key`, whose holder controls the cluster anyway. "Key 1" was the first
 idea, and is wrong after a restore or once that key has been replaced. So the old hole is left for exactly the keys that an operator has named, and that one, unless `outage_keys` is `none`.

@@ -22,7 +22,7 @@ Welcome, in the status that lists the doors, and at `/revoked`, which needs no k
 | Lists are added up, and not replaced | A door that is cut off has an old list, and a thief gives an empty one. An order by generation would let the thief claim the highest |
 | Only `readmitted` ends a refusal, and only from a door that has let the client in | A server is barred if its addition is lost with a leader, and can then be added again |
 | A name includes the cluster | One CA may serve two clusters, which both have a server 3 |
-| A client goes on after 2 s with one answer | Otherwise no command could reach the last server in an outage |
+| A client goes on after 2 s with one answer | Otherwise no command could reach the last server in an outage. That was [a hole](client-sends-its-key-unchecked-in-a-stampede.md), and is gone |
 
 ## Faults of the first version
 
@@ -37,7 +37,7 @@ gRPC for Python shows its caller no certificate. So that client makes a handshak
 certificates have, such as a load balancer's, can lead the two connections to different nodes. Relaying all traffic through Python would close that, at a cost for every byte. We did not build it.
 
 gRPC also dials again by itself if a connection breaks just as a call begins, and no look comes before that dial. So `ARevokedNodeGetsNoKey` failed for Python in 10 of about 350 runs, with twelve at once on three cores.
-We found no option of gRPC that forbids that dial. To trust only the certificate that was seen would refuse a balancer's other doors.
+We found no option of gRPC that forbids that dial. Since 0.7.0 gRPC [trusts only the certificates that the client has checked](../asking-before-the-key.md#python), which closes both.
 
 ## Cost
 

@@ -21,7 +21,7 @@ We rejected having a node refuse earlier certificates whenever its clock lies be
 
 ## What is left
 
-A node that hears no majority has the same inputs as one in the middle of a renewal. So does a cluster that was never renewed, as [its own entry](nodes-accept-expired-certificates.md) says.
+Since 0.7.0 a node [saves that time, and no longer forgets it](../certificate-expiry.md). One that hears no majority can still accept what has expired since then, as it has the same inputs as at that earlier time.
 
 ## Cost
 

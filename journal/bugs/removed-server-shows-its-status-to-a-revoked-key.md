@@ -20,16 +20,18 @@ The known issue also said that such a server takes a vouch from the oldest admin
 On real processes that key was revoked, and its vouch was refused both alone and beside one member. A later test found that a lone server which
 still has its witness answers that key with success. It trusted its disk already, and no effect was seen.
 
-## What is left
+## The second fix
 
-A server that is removed while it runs, but is paused or cut off, still shows them. Take two histories in which server 3 hears nothing after noon. In one, servers 1 and 2 have crashed. In the other they have removed it and
-revoked the key. Its disk, its memory and its messages are the same in both, so it shows the status in both or in neither. With neither, every outage takes the metrics away from Prometheus, just when the alerts need them.
-The oldest admin key is the same case even after a restart, since an operator needs some key to see why the cluster is down. So are two removed servers that hear each other.
+That left a server that is removed while it runs, but is paused or cut off. Its disk, memory and messages are the same as if its peers had crashed, so it shows the status in both cases or in neither. We had chosen both, for the alerts' sake.
+Since 0.7.0 it is neither: with no majority, only the outage keys and the oldest admin key see the status and the metrics, and Prometheus's key should be an outage key.
+
+The first patch refused other keys when they connected. But a door remembers keys and keeps connections, so those still saw the status. And every worker would have dialled again and again for the whole of an outage, or of an election.
+So any known key may connect and learn the doors' addresses, and the door asks for the key to be confirmed before it shows more. The rule about having heard another member is gone.
 
 ## Cost
 
-A member that restarts while all others are down shows its status and metrics only to those keys. The refusal says so.
+In an outage, `driftproof status` needs one of those keys, and a scrape with another key gets only `door_in_touch`. The alert that there is no leader still fires.
 
 ## Test
 
-`TestServerWithNoMajorityTrustsOnlyItsOutageKeys` in `cmd/driftproof`. The trial of this name passed with the fix, and now pauses the server where it had stopped it.
+`TestServerWithNoMajorityTrustsOnlyItsOutageKeys` and `TestServerThatLosesItsMajorityShowsItsHealthOnlyToOutageKeys` in `cmd/driftproof`.

@@ -3,7 +3,7 @@ import { get } from "node:https";
 import { checkServerIdentity, type PeerCertificate, TLSSocket } from "node:tls";
 import { names } from "./names.js";
 import { contextTrusting } from "./trust.js";
-import { jitter, onAbort, pause, within } from "./waiting.js";
+import { onAbort, pause, within } from "./waiting.js";
 
 // A new client needs the answers of most addresses, or MOST_ANSWERS, since some may be revoked nodes.
 const MOST_ANSWERS = 3;
@@ -11,8 +11,10 @@ const ASK_GAP_MS = 500;
 // A crowded door ends a handshake within 3 s, so one that is silent for this long is dead or paused.
 const SILENT_AFTER_MS = 5000;
 const LONGEST_ASK_MS = 20_000;
-const FIRST_PAUSE_MS = 200;
-const LONGEST_PAUSE_MS = 4000;
+// A pause grows with the wait so far, so that the tries of a whole fleet soon cost less than the doors can serve.
+const LEAST_PAUSE_MS = 100;
+const LONGEST_PAUSE_MS = 60_000;
+const LONGEST_PAUSE_IF_ABSENT_MS = 2000;
 const LONGEST_ANSWER = 256 << 10;
 
 /** An absent address has no door of the cluster. A crowded door has dropped the handshake, since too many wait. */
@@ -62,6 +64,7 @@ export class Revoked extends Set<string> {
     const failed = new Map([...addrs.slice(first), ...addrs.slice(0, first)].map((addr) => [addr, SILENT]));
     const mayFail = addrs.length - Math.min(Math.floor(addrs.length / 2) + 1, MOST_ANSWERS);
     const count = (kind: Failure["kind"]) => [...failed.values()].filter((each) => each.kind === kind).length;
+    const began = performance.now();
     let waited = false;
     const patience = setTimeout(() => {
       waited = true;
@@ -74,7 +77,8 @@ export class Revoked extends Set<string> {
         if (failed.size <= mayFail || (excused && failed.size < addrs.length && count("crowded") === 0)) return;
         const each = [...failed].map(([addr, { message }]) => `${addr}: ${message}`).join("; ");
         waitingFor(`too few addresses say which certificates are revoked (${each})`);
-        await pause(jitter(Math.min(FIRST_PAUSE_MS * 2 ** round, LONGEST_PAUSE_MS)), signal);
+        const longest = count("absent") < failed.size ? LONGEST_PAUSE_MS : LONGEST_PAUSE_IF_ABSENT_MS;
+        await pause(LEAST_PAUSE_MS + Math.random() * Math.min(performance.now() - began, longest), signal);
       }
     } finally {
       clearTimeout(patience);

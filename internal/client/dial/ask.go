@@ -28,11 +28,13 @@ const (
 	// A crowded door ends a handshake within 3 s, so one that is silent for silentAfter is dead or paused. Later rounds wait longer.
 	silentAfter, longestAsk = 5 * time.Second, 20 * time.Second
 
-	firstPause, longestPause = 200 * time.Millisecond, 4 * time.Second
+	leastPause, longestPause = 100 * time.Millisecond, time.Minute
 	maxAnswer                = 256 << 10
 )
 
 var errSilent = errors.New("no answer")
+
+func isSilent(err error) bool { return errors.Is(err, errSilent) || errors.Is(err, errNoAnswer) }
 
 // isCrowded reports whether a door has dropped a handshake because too many were waiting, which it does with this alert.
 func isCrowded(err error) bool {
@@ -51,12 +53,20 @@ func (fs failures) count(way func(error) bool) int {
 	return count(slices.Collect(maps.Keys(fs)), func(addr string) bool { return way(fs[addr]) })
 }
 
-// pauses come between tries. They double, and are partly random.
-type pauses struct{ last time.Duration }
+// A start is a new client's wait to be let in.
+type start struct {
+	clock   clock.Clock
+	began   clock.Instant
+	crowded bool // a door has said so
+}
 
-func (p *pauses) wait(ctx context.Context, clk clock.Clock) error {
-	p.last = min(max(2*p.last, firstPause), longestPause)
-	return clock.Sleep(ctx, clk, p.last/2+rand.N(p.last/2))
+func newStart(clk clock.Clock) *start { return &start{clock: clk, began: clk.Now()} }
+
+func (s *start) lasted() time.Duration { return s.clock.Now().Sub(s.began) }
+
+// pause grows with the wait so far. However many clients start together, their tries thus soon cost less than the doors can serve.
+func (s *start) pause(ctx context.Context) error {
+	return clock.Sleep(ctx, s.clock, leastPause+rand.N(min(max(s.lasted(), leastPause), longestPause)))
 }
 
 type asking struct {
@@ -73,6 +83,10 @@ type asking struct {
 // Fewer answers than it needs will do only if no door is crowded, and the other addresses are absent. After silentAfter, up to half of all may instead
 // have failed in some other way.
 func (a *Access) LearnRevoked(ctx context.Context, clk clock.Clock, addrs []string) error {
+	return a.learnRevoked(ctx, newStart(clk), addrs)
+}
+
+func (a *Access) learnRevoked(ctx context.Context, s *start, addrs []string) error {
 	if a.revoked == nil {
 		a.revoked = new(revocations)
 	}
@@ -80,21 +94,21 @@ func (a *Access) LearnRevoked(ctx context.Context, clk clock.Clock, addrs []stri
 		return nil
 	}
 	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	q := asking{Access: *a, clock: clk, addrs: addrs, enough: min(len(addrs)/2+1, mostAnswers), failed: failures{}}
-	var pause pauses
-	for began, limit := clk.Now(), silentAfter; ; limit = min(2*limit, longestAsk) {
+	q := asking{Access: *a, clock: s.clock, addrs: addrs, enough: min(len(addrs)/2+1, mostAnswers), failed: failures{}}
+	for limit := silentAfter; ; limit = min(2*limit, longestAsk) {
 		if q.round(ctx, limit); len(q.answered) >= q.enough {
 			return nil
 		}
-		lasted, unknown := clk.Now().Sub(began), len(q.failed)-q.failed.count(isAbsent)
+		unknown := len(q.failed) - q.failed.count(isAbsent)
 		switch {
 		case ctx.Err() != nil || q.failed.count(isCrowded) > 0:
-		case len(q.answered) > 0 && (unknown == 0 || lasted >= silentAfter && 2*unknown <= len(addrs)):
+			s.crowded = true
+		case len(q.answered) > 0 && (unknown == 0 || s.lasted() >= silentAfter && 2*unknown <= len(addrs)):
 			return nil
-		case lasted >= dialTimeout || len(q.answered) == 0 && q.failed.count(func(err error) bool { return errors.Is(err, errSilent) }) == 0:
+		case len(q.answered) == 0 && q.failed.count(isSilent) == 0, !s.crowded && s.lasted() >= longestAsk:
 			return q.refusal()
 		}
-		if err := pause.wait(ctx, clk); err != nil {
+		if err := s.pause(ctx); err != nil {
 			return fmt.Errorf("%w: %v", err, q.refusal()) //nolint:errorlint // the caller must see the context's error
 		}
 	}

@@ -15,10 +15,11 @@ import (
 
 // First connects to the best door that the cluster has. It waits for doors that are crowded, and its error says what went wrong with each address.
 func (f *Finder) First(ctx context.Context) (*Conn, error) {
-	if err := f.config.LearnRevoked(ctx, f.config.Clock, f.config.Addrs); err != nil {
+	s := newStart(f.config.Clock)
+	if err := f.config.learnRevoked(ctx, s, f.config.Addrs); err != nil {
 		return nil, err
 	}
-	c, err := f.race(ctx, f.ranked())
+	c, err := f.race(ctx, s, f.ranked())
 	if err == nil && f.config.Cluster == "" {
 		c, err = f.identify(ctx, c)
 	}
@@ -26,13 +27,13 @@ func (f *Finder) First(ctx context.Context) (*Conn, error) {
 		return nil, err
 	}
 	f.Adopt(c)
-	if c, err = f.moveToBest(ctx, c); err != nil || !f.timeOthers(ctx, c) {
+	if c, err = f.moveToBest(ctx, s, c); err != nil || !f.timeOthers(ctx, c) {
 		return c, err
 	}
-	return f.moveToBest(ctx, c)
+	return f.moveToBest(ctx, s, c)
 }
 
-func (f *Finder) moveToBest(ctx context.Context, c *Conn) (*Conn, error) {
+func (f *Finder) moveToBest(ctx context.Context, s *start, c *Conn) (*Conn, error) {
 	var at string
 	f.locked(func(clock.Instant) { at = f.plan.addrOf(c) })
 	addrs := f.ranked()
@@ -41,7 +42,7 @@ func (f *Finder) moveToBest(ctx context.Context, c *Conn) (*Conn, error) {
 	}
 	// Closing first keeps a fleet that starts together from piling up at the one address it knows.
 	c.Close()
-	return f.race(ctx, addrs)
+	return f.race(ctx, s, addrs)
 }
 
 type attempt struct {
@@ -52,14 +53,15 @@ type attempt struct {
 }
 
 // race takes the first door that answers. It tries again while a door is crowded, since a caller who did would ask afresh what is revoked.
-func (f *Finder) race(ctx context.Context, addrs []string) (*Conn, error) {
-	for pause := (pauses{}); ; {
+func (f *Finder) race(ctx context.Context, s *start, addrs []string) (*Conn, error) {
+	for {
 		failed := failures{}
 		c, err := f.raceOnce(ctx, addrs, failed)
-		if pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE || failed.count(isCrowded) == 0 {
+		s.crowded = failed.count(isCrowded) > 0 || s.crowded && failed.count(isSilent) > 0
+		if pb.CodeOf(err) != pb.Code_CODE_UNAVAILABLE || !s.crowded {
 			return c, err
 		}
-		if ended := pause.wait(ctx, f.config.Clock); ended != nil {
+		if ended := s.pause(ctx); ended != nil {
 			return nil, fmt.Errorf("%w: the doors are crowded (%s)", ended, failed)
 		}
 	}

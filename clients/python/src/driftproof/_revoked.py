@@ -18,7 +18,8 @@ from ._tasks import Tasks, now
 # A new client needs the answers of most addresses, or _MOST_ANSWERS, since some may be revoked nodes.
 # A crowded door ends a handshake within 3 s, so one that is silent for _SILENT_AFTER is dead or paused.
 _MOST_ANSWERS, _ASK_GAP, _SILENT_AFTER = 3, 0.5, 5.0
-_FIRST_PAUSE, _LONGEST_PAUSE = 0.2, 4.0
+# A pause grows with the wait so far, so that the tries of a whole fleet soon cost less than the doors can serve.
+_LEAST_PAUSE, _LONGEST_PAUSE, _LONGEST_PAUSE_IF_ABSENT = 0.1, 60.0, 2.0
 _NEXT_IP_AFTER, _HANDSHAKE_LIMIT = 0.1, 20.0
 _WIDEST_SURVEY = 64
 _LONGEST_ANSWER = 256 << 10
@@ -134,7 +135,7 @@ class Revoked:
             return
         failed: dict[str, Exception] = dict.fromkeys(random.sample(sorted(addrs), len(addrs)), TimeoutError())
         may_fail = len(addrs) - min(len(addrs) // 2 + 1, _MOST_ANSWERS)
-        began, limit, pause = now(), _SILENT_AFTER, _FIRST_PAUSE
+        began, limit = now(), _SILENT_AFTER
         while True:
             await self._ask_each(failed, may_fail, limit)
             unknown = sum(not isinstance(error, _ABSENT) for error in failed.values())
@@ -145,8 +146,9 @@ class Revoked:
                 return
             each = "; ".join(f"{addr}: {str(error) or 'no answer'}" for addr, error in sorted(failed.items()))
             waiting_for(f"too few addresses say which certificates are revoked ({each})")
-            await asyncio.sleep(random.uniform(pause / 2, pause))
-            limit, pause = min(2 * limit, _HANDSHAKE_LIMIT), min(2 * pause, _LONGEST_PAUSE)
+            longest = min(now() - began, _LONGEST_PAUSE if unknown else _LONGEST_PAUSE_IF_ABSENT)
+            await asyncio.sleep(_LEAST_PAUSE + random.uniform(0, longest))
+            limit = min(2 * limit, _HANDSHAKE_LIMIT)
 
     async def _ask_each(self, failed: dict[str, Exception], may_fail: int, limit: float) -> None:
         """Ask as many at once as must still answer, and one more after each gap in which nothing happens."""

@@ -37,6 +37,9 @@ public final class Asking {
   private static final double SILENT_AFTER = 5;
 
   private static final double GAP = 0.5;
+  private static final double LEAST_PAUSE = 0.1;
+  private static final double LONGEST_PAUSE = 60;
+  private static final double LONGEST_PAUSE_IF_ABSENT = 2;
   private static final double LONGEST_LIMIT = 20;
   private static final int LONGEST_ANSWER = 256 << 10;
   private static final Pattern ANSWER = Pattern.compile("(?s)\\S+ (200|404).*?\r\n\r\n(.*)");
@@ -49,7 +52,6 @@ public final class Asking {
   private final int addresses;
   private final int mayFail;
   private final double began = Loop.now();
-  private final Pauses pauses = new Pauses(0.2, 4);
 
   /** The latest failure of each address that has not answered. */
   private final Map<String, IOException> failed = new LinkedHashMap<>();
@@ -84,6 +86,13 @@ public final class Asking {
   /** A door drops a handshake with this alert when too many are waiting. */
   private static boolean isCrowded(IOException failure) {
     return String.valueOf(failure.getMessage()).contains("fatal alert: internal_error");
+  }
+
+  /** It grows with the wait so far, so that a fleet's tries soon cost less than doors can serve. */
+  private double pause() {
+    boolean absent = failed.values().stream().allMatch(Asking::isAbsent);
+    double longest = absent ? LONGEST_PAUSE_IF_ABSENT : LONGEST_PAUSE;
+    return LEAST_PAUSE + Pauses.between(0, Math.min(Loop.now() - began, longest));
   }
 
   private boolean knowsEnough() {
@@ -131,7 +140,7 @@ public final class Asking {
         within.run(then);
       } else {
         waitingFor.accept("too few addresses say which certificates are revoked: " + failed);
-        within.after(pauses.next(), () -> new Round(Math.min(2 * limit, LONGEST_LIMIT)).proceed());
+        within.after(pause(), () -> new Round(Math.min(2 * limit, LONGEST_LIMIT)).proceed());
       }
     }
 

@@ -1,0 +1,44 @@
+# When a certificate has expired
+
+## The problem
+
+Each node moved the time of its check into the span of its own certificate, so that [no clock could cut it off](node-connections.md#a-wrong-wall-clock). A cluster that was never renewed therefore
+[trusted its expired certificates for ever](bugs/nodes-accept-expired-certificates.md). We had argued that a node cannot tell expiry from a clock that is ahead. That is true of one node, and of a majority whose clocks are wrong together.
+But it only shows that something must be given up, and clients refuse such a cluster anyway.
+
+## The options
+
+| Option | One wrong clock | A majority of wrong clocks | Expired certificates |
+| --- | --- | --- | --- |
+| As before | Harmless | Harmless | Accepted while the node's own has expired too |
+| Each node goes by its own clock | Cuts that node off | Stops the cluster | Refused |
+| **A node goes past the end of its own certificate only by the time that most voters have reached** | Harmless | Stops the cluster | Refused |
+
+The servers already told every node their times, for nodes whose clocks are behind. They now tell them as they are. A step of a running server's clock still counts for nothing, so
+a wrong majority takes a bad time source and a restart of most servers.
+
+Servers that all start with expired certificates work for a second or two, until they have heard each other. A node closes its connections one second after it has heard the time. If it did so at once, it could take its own clock's word from
+a second server, which would go on with a third whose clock is behind.
+
+## The saved time, and the way out
+
+A node that has refused must not accept again after a restart with an earlier clock, so servers and storage nodes save the agreed time. A gateway has no disk, and keeps it until it stops. A server tells only its own clock, and never the saved time, so one disk cannot move the others.
+
+A time that never goes back makes a mistake lasting: if most servers once boot three years ahead, no certificate that is issued today is valid. We considered three ways out.
+
+| Way out | Verdict |
+| --- | --- |
+| Take an earlier time if most servers tell it | That is the attack, and the servers cannot connect to tell it |
+| A command or a flag that clears the time | The cluster is down, so it must be run on each machine, and it may be left in a unit file |
+| **The time belongs to the node's certificate** | `cert renew` needs no cluster, and is already the cure for a true expiry. The operator need not know which of the two has happened |
+
+After a renewal the node's time is at least the new certificate's start, which is a day before its issue, until it next hears a majority. The file has a hash of the time and the certificate, so damage cannot move the time ahead.
+
+## The status
+
+The leader must know when every node's certificate ends. A field in each kind of report would have changed three messages. It has the certificates of its connections, but those stayed open through a renewal, and would also have been closed
+at the old end, all together and with nobody watching. So a node now connects again when its certificate changes, as a gateway already did when its holder changed. The 30 days count from the agreed time, so one wrong clock degrades nothing.
+
+## Tests
+
+`internal/server/expiry_test.go`, in which three tests failed without this, and `TestASavedTimeCountsOnlyWholeAndUnderItsCertificate`.
