@@ -346,3 +346,10 @@ These went with [a change](names-and-connections.md).
 | `TestDialsOfANameBeginAtEachOfItsAddresses`, and the tests of turns in Java's `NamesTest` and TypeScript's `names.test.ts` | They also run with answers that rotate. Java and TypeScript now demand a turn for the other family, where they demanded none |
 | Python's test of a silent name server | It asks for the target in the new way, and accepts a list of IPv4 addresses |
 | Python's `test_slow_link.py` | The page now takes three times the client's own limit on silence. No stage of CI had run this file |
+
+## Revoked nodes, expiry and outage keys
+
+`ARevokedNodeGetsNoKey` is strict for Python again, and also leads gRPC to the revoked node while the client's own handshake reaches a sound one.
+
+`TestServersSoonSayThatTheirClocksHaveBeenPutBack` demanded that a node go back to the right time by itself. The agreed time [no longer goes back](certificate-expiry.md), so it now demands that, and then that a node with a new certificate
+has the right time within the same 30 s. `TestServerWithNoMajorityTrustsOnlyItsOutageKeys` expects the new words of the same refusal. The trials of expired certificates and of a removed server's status are now Go tests.

@@ -10,7 +10,7 @@ import (
 
 // outageKeysFlag says which keys a server trusts while it reaches no majority.
 type outageKeysFlag struct {
-	OutageKeys []string `env:"DRIFTPROOF_OUTAGE_KEYS" placeholder:"ID" help:"The keys that get stale reads, profiles and a vouch while the server reaches no majority, and so cannot know of a revoke, or 'all'. The oldest admin key may also vouch, unless this is 'none'."`
+	OutageKeys []string `env:"DRIFTPROOF_OUTAGE_KEYS" placeholder:"ID" help:"The keys that get the status, the metrics, stale reads, profiles and a vouch while the server reaches no majority, and so cannot know of a revoke, or 'all'. The oldest admin key may also see the status and the metrics and vouch, unless this is 'none'."`
 }
 
 func (f outageKeysFlag) outageKeys() (keys replica.OutageKeys, _ error) {

@@ -1,0 +1,46 @@
+# Asking what is revoked before the key is sent
+
+## The problem
+
+A new client asked its addresses which certificates are revoked, and went on after 2 s whatever it had heard. In a stampede [at least 87% heard nothing](bugs/client-sends-its-key-unchecked-in-a-stampede.md). It must wait instead.
+But a fleet must still start, and one dead or paused door must not keep a client out.
+
+## The rule
+
+A client needs the answers of most of its addresses, or three. It does with fewer, though never with none, only if it can account for the rest.
+
+| A question fails | The address is | Why |
+| --- | --- | --- |
+| With a refused connection, an unknown name or a bad certificate | Absent, and left out at once | No door of the cluster is there |
+| With the TLS alert "internal error" | Crowded, and never left out | A door has always sent that when it drops a handshake that has queued for 3 s |
+| In any other way, or by silence | Unknown. After 5 s, at most half of the addresses are left out so | With two addresses, nothing else lets a client past one paused door. With three, one answer beside two silent doors is not enough |
+
+We thought of taking any connection that is accepted and then closed for a crowded door. A proxy with a dead door behind it does just that, and would keep clients out for good.
+
+The 5 s fit into a command's 10 s. They are the weak spot: a door that is starved of CPU can be silent for longer, as the runs below showed. A client with two addresses, one of them a revoked node's, then sends its key.
+With three addresses, that takes two revoked nodes, or one and an absent door.
+
+## Waiting must not create work
+
+Three servers and the clients shared four cores, and all clients dialled at once. Each closed when it was let in, and called `Dial` again if that failed. These are single runs on a busy machine.
+
+| | 5,000 clients | 16,000 clients |
+| --- | --- | --- |
+| 0.6.0, which fails open | 12.6 s, 6.4 dials each | 84 s, 27 dials each |
+| Pauses that double up to 4 s, and `Dial` fails after 10 s of silence | 17.9 s, 7.0 dials each | No process of 2,000 had finished after 130 s, and we stopped it |
+| **A random pause of up to the whole wait so far** | | 103 s, 14 dials each, and no `Dial` failed |
+
+We had guessed that a dropped handshake costs too little to matter. But each has its sockets and its key share, and a failed `Dial` forgot its answers and its backoff. Any fixed limit on the pause fails at some size of fleet, so
+the pause grows with the wait, up to a minute. Go's `Dial` now also waits for crowded doors when it makes its real connection.
+
+One more address is asked after each 0.5 s of silence, where it was 0.1 s. At crowded doors that question stands so far behind the others that the client has hung up before its turn. A paused door thus costs a start 0.5 s, or 5 s if it is one of two.
+
+## Python
+
+gRPC shows no certificate and dials again by itself, so a look at the certificate proves nothing of the next connection. Once anything is revoked, its channels trust only the certificates that the client has seen in handshakes of its own, and not the CA.
+Behind a balancer that goes round its doors in turn, the look and gRPC might never meet the same door. So a failed handshake makes the client look at twice as many connections as it knows certificates, and at most 64.
+The first revocation makes each Python client connect again once, within the 30 s in which it hears of it. Relaying all bytes through Python was the other way, and costs every event.
+
+## Tests
+
+`NoKeyIsSentBeforeTheRevocationsAreKnown`, `ARevokedNodeGetsNoKey` and `ABalancerWithManyDoorsServesAfterARevocation` in `clients/conformance`. Only the Go client was measured in a stampede.
