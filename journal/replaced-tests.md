@@ -352,4 +352,4 @@ These went with [a change](names-and-connections.md).
 `ARevokedNodeGetsNoKey` is strict for Python again, and also leads gRPC to the revoked node while the client's own handshake reaches a sound one.
 
 `TestServersSoonSayThatTheirClocksHaveBeenPutBack` demanded that a node go back to the right time by itself. The agreed time [no longer goes back](certificate-expiry.md), so it now demands that, and then that a node with a new certificate
-has the right time within the same 30 s. `TestServerWithNoMajorityTrustsOnlyItsOutageKeys` expects the new words of the same refusal. The trials of expired certificates and of a removed server's status are now Go tests.
+has the right time within the same 30 s. `TestServerWithNoMajorityTrustsOnlyItsOutageKeys` expects the new words of the same refusal, and the API's test of an outage now demands that an ordinary key be refused the status. The trials of expired certificates and of a removed server's status are now Go tests.

@@ -101,7 +101,7 @@ func TestServerThatLosesItsMajorityShowsItsHealthOnlyToOutageKeys(t *testing.T) 
 		return shows(key, http.MethodPost, "/driftproof.v1.Driftproof/Status", `{"doorsOnly": true}`, word)
 	}
 	admin.equal(metrics(key), true)
-	admin.equal(doors("appliedIndex"), true)
+	admin.equal(doors("follower"), true)
 	for _, n := range c.Servers[:2] {
 		n.Kill()
 	}
@@ -116,7 +116,7 @@ func TestServerThatLosesItsMajorityShowsItsHealthOnlyToOutageKeys(t *testing.T) 
 		t.Errorf("an open connection was shown the status: %v", status.Reasons)
 	}
 	admin.equal(metrics(key), false)
-	admin.equal(doors("appliedIndex"), false)
+	admin.equal(doors("unreachable"), false)
 
 	// A worker still connects and finds the doors, so that it can go on as soon as the outage ends.
 	admin.equal(doors(left.Door), true)

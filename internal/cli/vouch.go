@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/driftproof/driftproof"
 	"github.com/driftproof/driftproof/internal/net/wire"
+	"github.com/driftproof/driftproof/internal/sys/clock"
 )
 
 // leaseFlag is for the commands after which workers may still believe in leases that the log does not have.
@@ -31,6 +33,8 @@ type memberVouchCmd struct {
 	Above      uint64   `placeholder:"TOKEN" help:"The highest token that your workers or databases have seen. Give it if the servers' clocks may be behind."`
 	leaseFlag
 }
+
+const membersTimeout = 3 * time.Second
 
 const vouchRisk = `A server is unsure after its machine restarts, since its disk may be older than what it once acknowledged. It becomes sure by itself when enough of the others are back, so bring them back if you can.
 
@@ -67,12 +71,18 @@ func (c memberVouchCmd) Run(a *app) error {
 	} else if !c.AcceptRisk {
 		return fmt.Errorf("nothing was done.\n\n%s\n\nTo vouch for server %d, add --accept-risk", vouchRisk, c.ID)
 	}
-	vouch := func(admin driftproof.Admin, ctx context.Context, id uint64) error {
-		return admin.VouchWith(ctx, id, options)
-	}
-	if err := c.act(a, (*driftproof.Client).Admin, vouch, "now trusts its disk"); err != nil {
+	if err := a.call(func(ctx context.Context, client *driftproof.Client) error {
+		// With no majority, most keys are not shown the members. The vouch's own refusal then says more.
+		looking, cancel := clock.WithTimeout(ctx, a.clock, min(a.connection.Timeout/2, membersTimeout))
+		defer cancel()
+		if _, err := findMember(looking, client, c.ID); errors.Is(err, driftproof.ErrNotFound) {
+			return err
+		}
+		return client.Admin().VouchWith(ctx, c.ID, options)
+	}); err != nil {
 		return err
 	}
+	a.out.printf("Server %d now trusts its disk.\n", c.ID)
 	notef("if the cluster had no leader, its next one begins a new epoch, and `driftproof status` says what that still waits for")
 	if c.LongestLease == nil {
 		notef("without --longest-lease, a recovery opens no session for about an hour if any server is down or has rebooted. " +

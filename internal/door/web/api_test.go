@@ -339,8 +339,12 @@ func TestAPIWithNoQuorum(t *testing.T) {
 		t.Fatalf("a read got %v", err)
 	}
 	apiEqual(t, "a stale read", apiText(apiMust(c, c.Read, &pb.ReadRequest{Shard: "s", Stale: true}).GetEvents()), "a")
-	c = apiDial(t, cluster, leader, unused, false) // the door has not seen this key before, and it is no outage key
 	apiEqual(t, "the health", apiMust(c, c.Status, &pb.StatusRequest{}).GetHealth(), "down")
+	c = apiDial(t, cluster, leader, unused, false) // the door has not seen this key before, and it is no outage key
+	apiEqual(t, "the doors", len(apiMust(c, c.Status, &pb.StatusRequest{DoorsOnly: true}).GetMembers()), len(cluster.Servers()))
+	if _, err = c.Status(c.ctx, &pb.StatusRequest{}); connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "--outage-keys") {
+		t.Fatalf("the status gave %v", err)
+	}
 	_, err = c.Read(c.ctx, &pb.ReadRequest{Shard: "s", Stale: true})
 	if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "--outage-keys") {
 		t.Fatalf("a stale read got %v", err)
