@@ -152,12 +152,14 @@ func (s *Server) serveQueries(conn net.Conn, _ uint64) {
 	frames, out := wire.NewReader(conn), wire.NewOutbox(conn, maxSend)
 	page := &pb.ReadResponse{Events: []*pb.Event{{Data: make([]byte, 1<<20)}}}
 	for {
-		_, body, err := frames.Next()
+		kind, body, err := frames.Next()
 		if err != nil {
 			return
 		}
 		if s.Deaf.Load() {
-			s.Dropped.Store(binary.LittleEndian.Uint64(body), !wire.IsWithdrawal(body[8:]))
+			if kind != wire.TypeProbe {
+				s.Dropped.Store(binary.LittleEndian.Uint64(body), !wire.IsWithdrawal(body[8:]))
+			}
 			continue
 		}
 		id, body, _ := wire.SplitID(body)
