@@ -109,6 +109,7 @@ func (c *cluster) restore(file string) (err error) {
 		return err
 	}
 	args := []string{"restore", file, n.path("setup"), "--server", doors(n.servers), "--keep-keys", "2,3", "--retention", "keep", "--longest-lease", "10s",
+		"--beside-old", // the new cluster's proxies already listen at the old addresses
 		"--above", "1"} // the lowest answer gives the restore no help, so its tokens are still put to the test
 	intoSet := filepath.Base(file) == backupFolder
 	if intoSet {

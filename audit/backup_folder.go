@@ -87,7 +87,7 @@ func (c *cluster) damageFolder(folder string, rng *rand.Rand) {
 	var files []string
 	must(filepath.WalkDir(folder, func(path string, d fs.DirEntry, err error) error {
 		// The record of restores and the empty marks are no part of a backup.
-		if err == nil && !d.IsDir() && !strings.HasPrefix(d.Name(), "driftproof-last-restore") && !strings.Contains(d.Name(), ".oldest") {
+		if err == nil && !d.IsDir() && !strings.HasPrefix(d.Name(), "driftproof-") && !strings.Contains(d.Name(), ".oldest") {
 			files = append(files, path)
 		}
 		return err

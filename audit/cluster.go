@@ -27,6 +27,7 @@ type cluster struct {
 	dir, records, witnesses, binary, self string
 	rec                                   *recorder
 	net                                   *network
+	seed                                  uint64
 	// doors are the addresses that clients use. direct has the servers' doors behind the proxies.
 	doors, direct []string
 	// Faults strike machines, gateways and workers, and never the bystanders.

@@ -67,8 +67,7 @@ func (c *cluster) eraseSecret(during func(erase func())) {
 	c.asOperator("erasure", func(ctx context.Context, client *driftproof.Client) error { return s.write(ctx, client, kept) })
 	c.rec.probe("erasure", len(c.filesWith(s.needle)) > 0, "the search cannot find %s even before it is trimmed", s.shard)
 	c.asOperator("erasure", func(ctx context.Context, client *driftproof.Client) error {
-		_, err := client.Admin().TrimWithMark(ctx, s.shard, keptSeq, "any")
-		return err
+		return c.rec.trim(ctx, client, c.seed, s.shard, keptSeq)
 	})
 	during(func() {
 		err := retry(func() error {

@@ -9,7 +9,9 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -212,11 +214,14 @@ func (t *track) vouch(victims []*process) {
 	time.Sleep(1500 * time.Millisecond)
 	s, _ := t.status("--timeout=2s")
 	t.rec.probe("vouch", s.Leader == 0, "server %d leads with no vouch, though %v were not heard after the reboot", s.Leader, names(victims...))
-	began := now()
+	began, stated := now(), []string{"--longest-lease", longestLease.String(), "--no-discovery"}
+	options := stated
+	if takesDefaults(t.seed) {
+		options = []string{"--no-discovery"}
+	}
 	err := retry(func() (refusals error) {
 		for _, p := range rest {
-			_, err := t.driftproof("member", "vouch", fmt.Sprint(p.id), "--accept-risk", "--keep-keys", "all", "--retention", "keep",
-				"--longest-lease", longestLease.String(), "--no-discovery")
+			_, err := t.driftproof(append([]string{"member", "vouch", fmt.Sprint(p.id), "--accept-risk", "--keep-keys", "all", "--retention", "keep"}, options...)...)
 			refusals = errors.Join(refusals, err) // one that has become sure needs none
 		}
 		if s, err := t.status("--timeout=2s"); s.Leader == 0 {
@@ -228,7 +233,30 @@ func (t *track) vouch(victims []*process) {
 	if err == nil {
 		t.rec.add(entry{Kind: kindVouch, Began: began, Lease: longestLease})
 	}
+	if err == nil && takesDefaults(t.seed) {
+		t.reopen(stated)
+	}
 	t.linger()
 	start(victims...)
 	t.spoiled.Store(true)
 }
+
+// reopen requires a wait of an hour, since a server that is away may know of any lease, and then shortens it.
+func (t *track) reopen(args []string) {
+	err := retry(func() error {
+		if out, err := t.driftproof("status", "--json", "--no-discovery", "--timeout=2s"); !hourLongWait.MatchString(fmt.Sprint(out, err)) {
+			return errors.Join(errors.New("the status names no wait of an hour"), err)
+		}
+		return nil
+	})
+	err = errors.Join(err, retry(func() error {
+		_, err := t.driftproof(append([]string{"reopen"}, args...)...)
+		if err != nil && strings.Contains(err.Error(), "not waiting for leases") { // an earlier try has taken effect
+			return nil
+		}
+		return err
+	}))
+	t.rec.probe("vouch", err == nil, "with no longest lease: %v", err)
+}
+
+var hourLongWait = regexp.MustCompile(`opens no session for another 1h`)

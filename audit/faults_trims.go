@@ -41,8 +41,7 @@ func (t *track) unequalCopies(victims []*process) {
 		})
 	}
 	trim := func(ctx context.Context, client *driftproof.Client, shard string) error {
-		_, err := client.Admin().TrimWithMark(ctx, shard, fillerBatches*fillerBatch+1, "any")
-		return err
+		return t.rec.trim(ctx, client, t.seed, shard, fillerBatches*fillerBatch+1)
 	}
 	const most = fillerStreams * 3 / 4
 	eachStream(0, fillerStreams, func(ctx context.Context, client *driftproof.Client, shard string) error {

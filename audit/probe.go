@@ -12,7 +12,10 @@ import (
 )
 
 // probeCmd tries rules that need no history. It takes an admin key, and writes outside the audited prefix.
-type probeCmd struct{ Target }
+type probeCmd struct {
+	Target
+	Seed uint64 `default:"1" help:"Says whether a trim has a mark."`
+}
 
 func (p *probeCmd) Run(ctx context.Context) error {
 	if err := p.open(); err != nil {
@@ -71,7 +74,7 @@ func (p *probeCmd) trim(ctx context.Context, c *driftproof.Client, shard string)
 		return err
 	}
 	_, appendErr := old.Append([]byte("cursor"), payloads("trim", 3)...)
-	_, trimErr := c.Admin().TrimWithMark(ctx, shard, 4, "any")
+	trimErr := p.rec.trim(ctx, c, p.Seed, shard, 4)
 	if err := errors.Join(appendErr, trimErr, old.Release(ctx)); err != nil {
 		return err
 	}
@@ -142,7 +145,7 @@ func (p *probeCmd) keys(ctx context.Context, c *driftproof.Client, shard string)
 		defer user.Close()
 		_, err = user.Describe(ctx, namedShard(0))
 		p.expect("keys", "describing beyond the prefix", err, driftproof.ErrDenied)
-		_, err = user.Admin().TrimWithMark(ctx, shard, 1, "any")
+		_, err = user.Admin().Trim(ctx, shard, 1)
 		p.expect("keys", "trimming without the admin role", err, driftproof.ErrDenied)
 		l, err := user.TryAcquire(ctx, shard)
 		p.expect("keys", "acquiring with the role "+string(role), err, want)

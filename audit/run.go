@@ -63,7 +63,7 @@ func (r *runCmd) Run(ctx context.Context) (err error) {
 }
 
 func (r *runCmd) newCluster() (c *cluster, err error) {
-	c = &cluster{dir: r.Dir, records: filepath.Join(r.Dir, "records"), binary: r.Binary}
+	c = &cluster{dir: r.Dir, records: filepath.Join(r.Dir, "records"), binary: r.Binary, seed: r.Seed}
 	if c.binary == "" {
 		c.binary = filepath.Join(r.Dir, "driftproof")
 		if output, err := command(nil, "go", "build", "-o", c.binary, "github.com/driftproof/driftproof/cmd/driftproof").CombinedOutput(); err != nil {
@@ -173,7 +173,7 @@ func (r *runCmd) drive(ctx context.Context, c *cluster) error {
 	if err := finish(c.client("last-finder", "admin", "worker", "--kind=finder", "--final", "--for=5m")); err != nil {
 		return err
 	}
-	if err := finish(c.client("probe", "admin", "probe")); err != nil {
+	if err := finish(c.client("probe", "admin", "probe", fmt.Sprint("--seed=", r.Seed))); err != nil {
 		return err
 	}
 	err = c.awaitHealth()

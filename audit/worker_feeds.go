@@ -29,7 +29,7 @@ func (w *workerCmd) interruptFeeds(ctx context.Context) error {
 		if writeBacklog(ctx, client, shard) == nil { // a fault may cost it the lease
 			err := w.interruptFeed(ctx, client, shard, []string{"trim", "revoke", "skipped trim"}[turn%3])
 			w.rec.probe("feed-ahead", err == nil || ctx.Err() != nil || errors.Is(err, driftproof.ErrUnavailable), "%s: %v", shard, err)
-			_, _ = client.Admin().TrimWithMark(ctx, shard, backlogEvents+1, "any") // only to save room
+			_ = w.rec.trim(ctx, client, w.Seed, shard, backlogEvents+1) // only to save room
 		}
 	}
 	return nil
@@ -76,7 +76,7 @@ func (w *workerCmd) interruptFeed(ctx context.Context, admin *driftproof.Client,
 			if how == "revoke" {
 				err = admin.Admin().RevokeKey(ctx, key.ID)
 			} else {
-				_, err = admin.Admin().TrimWithMark(ctx, shard, backlogEvents+1, "any")
+				err = w.rec.trim(ctx, admin, w.Seed, shard, backlogEvents+1)
 			}
 			if interrupted = true; err != nil {
 				return err

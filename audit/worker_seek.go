@@ -83,10 +83,7 @@ func (s *seeker) play(ctx context.Context) error {
 		appendTen, seek(driftproof.SeekOptions{Now: true}), appendTen,
 		expect("from now", false, numbers(31, 40)...),
 		appendTen,
-		func() error {
-			_, err := admin.TrimWithMark(ctx, shard, 45, "any")
-			return err
-		},
+		func() error { return s.rec.trim(ctx, s.client, s.Seed, shard, 45) },
 		expect("before trimmed events", false, "trimmed"),
 		func() error { return admin.SkipTrimmed(ctx, s.group, false) },
 		expect("past trimmed events", false, append(numbers(45, 50), "missed below 45")...),
