@@ -19,6 +19,9 @@ const (
 	revokeWait  = 2 * time.Second
 	revokeRetry = 20 * time.Millisecond
 	trimWait    = time.Second
+	// No reader can learn of a trim without asking, so a trim waits until those with pushed pages have had to ask.
+	// See journal/bugs/pushed-page-comes-just-after-its-trim.md.
+	pushedPagesWait = wire.PushUnchecked * 5 / 4
 )
 
 // onceServersKnow returns a reply that waits for the servers, if the request is a revoke of a key or a trim.
@@ -50,23 +53,31 @@ func (d *Door) onceServersKnow(key *pb.Key, req *pb.Request, reply upstream.Repl
 func (d *Door) spreadRevoke(id uint64) (unaware []uint64) {
 	ask := &pb.Request{KeyId: id, RefuseDurably: true, Body: &pb.Request_MemberStatus{MemberStatus: &pb.StatusRequest{DoorsOnly: true}}}
 	return d.eachServer(revokeWait, func(ctx context.Context, server uint64) bool {
-		for pb.CodeOf(d.askServer(ctx, server, ask)) != pb.Code_CODE_UNAUTHENTICATED {
-			if clock.Sleep(ctx, d.cfg.Clock, revokeRetry) != nil {
+		for {
+			if _, err := d.askServer(ctx, server, ask); pb.CodeOf(err) == pb.Code_CODE_UNAUTHENTICATED {
+				return true
+			} else if clock.Sleep(ctx, d.cfg.Clock, revokeRetry) != nil {
 				return false
 			}
 		}
-		return true
 	})
 }
 
 // spreadTrim has the servers that are well catch up. Writers trim as they go, so a trim does not wait for any other.
+// It waits for readers unless all servers say that they have pushed no page of the stream lately.
 func (d *Door) spreadTrim(key *pb.Key, shard string) {
 	ask := &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{Shard: shard}}}
 	d.sign(ask, key)
 	known := d.upstream.View()
-	d.eachServer(trimWait, func(ctx context.Context, server uint64) bool {
-		return known.Reaches(server) && known.Serves(server) && d.askServer(ctx, server, ask) == nil
-	})
+	if pushing := d.eachServer(trimWait, func(ctx context.Context, server uint64) bool {
+		if !known.Reaches(server) || !known.Serves(server) {
+			return false
+		}
+		resp, _ := d.askServer(ctx, server, ask) // one that fails says nothing
+		return resp.GetNonePushed()
+	}); len(pushing) > 0 {
+		_ = clock.Sleep(d.ctx, d.cfg.Clock, pushedPagesWait) // at a stop, the reply goes nowhere
+	}
 }
 
 // eachServer runs f for all members at once, and returns those for which it gave false.
@@ -87,7 +98,6 @@ func (d *Door) eachServer(limit time.Duration, f func(ctx context.Context, serve
 	return slices.DeleteFunc(failed, func(id uint64) bool { return id == 0 })
 }
 
-func (d *Door) askServer(ctx context.Context, server uint64, req *pb.Request) error {
-	_, err := d.await(ctx, func(reply upstream.Reply) { d.upstream.Queries.AddFor(server, req, reply) })
-	return err
+func (d *Door) askServer(ctx context.Context, server uint64, req *pb.Request) (*pb.Response, error) {
+	return d.await(ctx, func(reply upstream.Reply) { d.upstream.Queries.AddFor(server, req, reply) })
 }

@@ -1669,6 +1669,8 @@ type Response struct {
 	PushedBytes uint32 `protobuf:"varint,99,opt,name=pushed_bytes,json=pushedBytes,proto3" json:"pushed_bytes,omitempty"`
 	// With a stamp from the log: the token floor of the last recovery before it, or 0.
 	RecoveryFloor uint64 `protobuf:"varint,61,opt,name=recovery_floor,json=recoveryFloor,proto3" json:"recovery_floor,omitempty"`
+	// With a shard, from release 0.7.0: no reader can still hold a page of its stream that this server has pushed.
+	NonePushed    bool `protobuf:"varint,100,opt,name=none_pushed,json=nonePushed,proto3" json:"none_pushed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1957,6 +1959,13 @@ func (x *Response) GetRecoveryFloor() uint64 {
 		return x.RecoveryFloor
 	}
 	return 0
+}
+
+func (x *Response) GetNonePushed() bool {
+	if x != nil {
+		return x.NonePushed
+	}
+	return false
 }
 
 type isResponse_Body interface {
@@ -4464,7 +4473,7 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\acompare\x18R \x01(\v2#.driftproof.internal.CompareRequestH\x00R\acompare\x12\x19\n" +
 	"\x06screen\x18\x84\x01 \x01(\fH\x00R\x06screen\x12&\n" +
 	"\rconfirm_epoch\x18\xfa\x01 \x01(\x06H\x00R\fconfirmEpochB\x06\n" +
-	"\x04body\"\xa1\v\n" +
+	"\x04body\"\xc2\v\n" +
 	"\bResponse\x12,\n" +
 	"\x05error\x18\x01 \x01(\v2\x14.driftproof.v1.ErrorH\x00R\x05error\x126\n" +
 	"\x06update\x18\x02 \x01(\v2\x1c.driftproof.v1.SessionUpdateH\x00R\x06update\x127\n" +
@@ -4495,7 +4504,9 @@ const file_driftproof_internal_protocol_proto_rawDesc = "" +
 	"\x06packed\x18\\ \x01(\v2!.driftproof.internal.PackedEventsR\x06packed\x12\x16\n" +
 	"\x06pushed\x18b \x01(\x04R\x06pushed\x12!\n" +
 	"\fpushed_bytes\x18c \x01(\rR\vpushedBytes\x12%\n" +
-	"\x0erecovery_floor\x18= \x01(\x04R\rrecoveryFloorB\x06\n" +
+	"\x0erecovery_floor\x18= \x01(\x04R\rrecoveryFloor\x12\x1f\n" +
+	"\vnone_pushed\x18d \x01(\bR\n" +
+	"nonePushedB\x06\n" +
 	"\x04body\"D\n" +
 	"\x10FindInboxRequest\x12\x14\n" +
 	"\x05inbox\x18\x01 \x01(\tR\x05inbox\x12\x1a\n" +

@@ -14,16 +14,24 @@ It checks for a trim only after 10 to 40 ms of its own work. A trim takes less t
 
 ## Fix
 
-One was tried and undone, so this stays a known issue. In 3af80761, all four clients described the stream before each pushed page, and polled once they had caught up. The trial then passed.
-But `TestReadersAtADistanceGetManyPagesInARoundTrip` took 4.9 s where it allows 2. At one page for each round trip, a distant reader cannot follow a hot shard, which is the worse fault.
+A trim's answer waits 50 ms, which is longer than a reader of any client works without asking. It waits only if some server may have pushed pages of that stream in the last 10 s. The door already asked
+every server to catch up, and each now says that in its answer. A server that is silent, or runs 0.6.0, counts as one that may have. Retention's trims do not pass a door, and never wait.
 
-No check by the reader avoids that, since only an answer to a request that it sent after it wanted the page can rule out a trim. The other way is for a trim to wait until all pushed pages have expired
-before it is confirmed. That needs a deadline for each page that holds however slow the link is, and was not built.
+We looked for a way with no clock, and found none. If a reader takes a page without a round trip, the trim must wait for that reader, and only a clock can end the wait for one that is silent.
+
+| Other way | Why not |
+| --- | --- |
+| Describe the stream before each pushed page. All four clients did in 3af80761 | `TestReadersAtADistanceGetManyPagesInARoundTrip` took 4.9 s where it allows 2. At one page for each round trip, a distant reader cannot follow a hot shard |
+| Do that only for near readers | A follower that falls behind would add a barrier for each small page, so delay would create work |
+| Tell the readers, and wait until they confirm | The notice waits behind the pages, a busy handler answers late, and a dead one needs the timeout anyway. It takes new messages in four clients |
+| Let every trim wait 50 ms | A script that trims streams one after another would manage 20 a second |
+
+A page that is in hand or on the wire, or that a check whose answer is on the wire allows, still comes. That is an assumption.
 
 ## Cost
 
-None.
+A trim takes 50 ms longer while its stream is being read by push, or a server is down. Streams share 16,384 counters, so with many followed streams most trims wait. Each server spends 256 KiB on them.
 
 ## Test
 
-The expected failure `overload/pushed-page-comes-just-after-its-trim`.
+`TestATrimWaitsOutPushedPagesAndNothingElse` in `internal/testing/nodesim`. The fix is in the door, so it covers all four clients, whose checks `ATrimDropsPushedPages` tests.

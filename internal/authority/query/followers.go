@@ -48,6 +48,7 @@ type rights struct {
 
 // pushStream sends the pages after a read's first, which was made from s. Whatever goes wrong only ends it.
 func (a Call) pushStream(id uint64, req *pb.ReadRequest, s stream, next wire.Seq) {
+	defer a.pushed.begin(s.id, a.cfg.Clock)()
 	f := &follower{Call: a, id: id, name: req.GetShard(), shard: s.id, epoch: s.log.Epochs.ID(), doubts: a.doubts.Load(), next: next, handedBack: wake.NewBell()}
 	wait, end := min(time.Duration(req.GetWaitMs())*time.Millisecond, wire.MaxWait), s.end
 	for (wait > 0 || f.next < end) && a.awaitRoom() {

@@ -33,7 +33,11 @@ func (a Call) Changes(id uint64, req *pb.Request) (*pb.Response, error) {
 func (a Call) Describe(req *pb.Request) (*pb.Response, error) {
 	known := req.GetDescribe()
 	if known.GetWaitMs() == 0 {
-		return a.LookUp(req)
+		resp, err := a.LookUp(req)
+		if shard := resp.GetShard(); shard != nil {
+			resp.NonePushed = !a.pushed.has(wire.ShardID(shard.GetShardId()), a.cfg.Clock.Now())
+		}
+		return resp, err
 	}
 	return a.watch(known.GetWaitMs(), func(m *state.Machine) *pb.Response { return m.Query(req) }, func(m *state.Machine, resp *pb.Response) []Topic {
 		if resp.GetShard().GetToken() != known.GetKnownToken() || resp.GetShard().GetHeld() != known.GetKnownHeld() {

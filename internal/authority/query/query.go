@@ -69,6 +69,7 @@ type Readers struct {
 	memory atomic.Pointer[memory]
 	ahead  pagesAhead
 	early  earlyPages
+	pushed pushedStreams
 }
 
 // New returns the readers of a server. Run ServeFollowers too.

@@ -26,9 +26,9 @@ type Tailers struct {
 
 const filterBits = 14
 
-func (ts *Tailers) countOf(id wire.ShardID) *atomic.Int32 {
-	return &ts.tailed[uint32(id)*2654435761>>(32-filterBits)]
-}
+func filterOf(id wire.ShardID) uint32 { return uint32(id) * 2654435761 >> (32 - filterBits) }
+
+func (ts *Tailers) countOf(id wire.ShardID) *atomic.Int32 { return &ts.tailed[filterOf(id)] }
 
 func (ts *Tailers) remove(id wire.ShardID) {
 	delete(ts.streams, id)

@@ -15,6 +15,9 @@ import (
 // PushPatience is how long a server keeps a push whose reader allows no more bytes.
 const PushPatience = time.Second
 
+// A reader asks about trims before it has worked on pushed pages for PushUnchecked, and uses none that is PushKept old.
+const PushUnchecked, PushKept = 40 * time.Millisecond, 10 * time.Second
+
 // ErrPushEnded is a push's last reply.
 var ErrPushEnded = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no more pages come unasked: ask for the next")
 
