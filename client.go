@@ -310,7 +310,7 @@ func (c *Client) endDead(watch *identity.Watch) {
 //
 // It fails unless every event that was still on its way is stored. It also returns any earlier failure of a producer,
 // or of appends under a lease that was acquired by name, if no call or hook has reported it. And it returns ErrConflict
-// if a producer began at 1 and stopped among its repeats, which the inbox then cannot compare.
+// if a producer has stopped among its repeats, which the inbox then cannot compare.
 func (c *Client) Shutdown(ctx context.Context) error {
 	var limit time.Duration
 	if deadline, ok := ctx.Deadline(); ok {
@@ -410,7 +410,7 @@ func (c *Client) awaitSettled(ctx context.Context) error {
 type unreported struct {
 	closing  bool // from then on it keeps even those that a call returns too
 	failures map[*report]error
-	// repeating has the ids of the producers that have had repeats confirmed which the inbox has yet to compare.
+	// repeating has the ids of the producers that have sent repeats which the inbox has yet to compare.
 	repeating map[*report]string
 }
 
@@ -447,8 +447,7 @@ func (u *unreported) take() error {
 		return failure
 	}
 	for _, producer := range u.repeating {
-		return &refusal{ErrConflict, fmt.Sprintf("the producer %q stopped before the last event that its id had published, so its events "+
-			"were not compared: if they are other events, they are not stored, and need a new id", producer)}
+		return uncompared(producer)
 	}
 	return nil
 }

@@ -66,11 +66,12 @@ var ErrForgotten = errors.New("the inbox has forgotten the producer")
 // ProducerOptions let a producer go on where an earlier process stopped. With none, the inbox issues a new id.
 type ProducerOptions struct {
 	// ID is an earlier Producer.ID, or a name of your own, such as that of the file that is being published. Under one id, a number
-	// must stand for the same event in every process. The events whose numbers the inbox has already are confirmed, and not stored again.
+	// must stand for the same event in every process. The events whose numbers the inbox has already are compared, and not stored again.
 	// An inbox never forgets a name, and so takes a limited number of them. A recovery of the cluster stops every producer
 	// that has a name, with ErrConflict.
 	ID string
 	// First is the number of the first event that this process sends. The default is 1, or with Resume the first that the inbox lacks.
+	// From any other number, the producer stops with ErrConflict if it meets repeats that the inbox cannot compare.
 	First  uint64
 	Resume bool
 }
@@ -114,7 +115,6 @@ func (c *Client) NewProducer(ctx context.Context, name string, o ProducerOptions
 	if p.core, err = producer.New(producerHost{c.core, p}, &pb.FindInboxRequest{Inbox: name, Producer: p.id}, found, max(o.First, 1)); err != nil {
 		return nil, publishCause(err)
 	}
-	p.core.Sole = o.ID == ""
 	return p, nil
 }
 
@@ -128,9 +128,8 @@ func (p *Producer) Next() uint64 {
 	return p.core.Next()
 }
 
-// Uncompared counts the events that were confirmed only because the inbox has their numbers. It falls to 0 when a producer that
-// began at 1 reaches the latest event under its id, since all are compared then. If your source ends sooner, it may not be the one
-// that was published before.
+// Uncompared counts the latest events whose numbers the inbox has, but which it compares only when the producer reaches the last of
+// those. Until then they are not confirmed, and a wait for them fails with ErrConflict once nothing is left to send. So to go over a source again, Send it all and then Flush.
 func (p *Producer) Uncompared() uint64 {
 	p.client.lock()
 	defer p.client.unlock()
@@ -219,12 +218,12 @@ func (p *Producer) Flush(ctx context.Context) (next uint64, err error) {
 }
 
 // Await waits until the event with this number is durable, and returns one past the last number that is known to be. Any error
-// matches ErrOutcomeUnknown. Unless it comes from ctx, the producer has stopped, and a new one with its ID can go on from that number.
+// matches ErrOutcomeUnknown. Unless it comes from ctx or from Uncompared events, the producer has stopped, and a new one with its ID and Resume can go on.
 func (p *Producer) Await(ctx context.Context, number uint64) (next uint64, err error) {
 	c := p.client
 	c.lock()
 	defer c.unlock()
-	if p.core.Stored() <= number && p.core.Err() == nil {
+	if !p.isDecided(number + 1) {
 		w := publishWaiter{number + 1, make(chan struct{})}
 		at, _ := slices.BinarySearchFunc(p.waiters, w, func(a, b publishWaiter) int { return cmp.Compare(a.end, b.end) })
 		p.waiters = slices.Insert(p.waiters, at, w)
@@ -237,8 +236,20 @@ func (p *Producer) Await(ctx context.Context, number uint64) (next uint64, err e
 	}
 	if next = p.core.Stored(); next > number {
 		return next, nil
+	} else if p.core.Err() == nil && err == nil {
+		err = uncompared(p.id)
 	}
 	return next, p.unknown(cmp.Or(p.failure(), err))
+}
+
+// isDecided reports whether a wait for the events below a number is over. Repeats are compared only if the producer has more to send.
+func (p *Producer) isDecided(end uint64) bool {
+	return p.core.Err() != nil || end <= p.core.Stored() || p.core.Idle() && end <= p.core.Next()
+}
+
+func uncompared(producer string) error {
+	return &refusal{ErrConflict, fmt.Sprintf("the producer %q has not reached the last event that its id has published, so its events were not compared: "+
+		"send them all before you wait, or resume. If they are other events, they are not stored, and need a new id", producer)}
 }
 
 // unknown returns the error about the events that are not confirmed.
@@ -278,17 +289,17 @@ func (h producerHost) After(d time.Duration, f func()) {
 func (h producerHost) Changed() {
 	p := h.p
 	stopped, woken := p.core.Err() != nil, 0
-	for ; woken < len(p.waiters) && (stopped || p.waiters[woken].end <= p.core.Stored()); woken++ {
+	for ; woken < len(p.waiters) && p.isDecided(p.waiters[woken].end); woken++ {
 		close(p.waiters[woken].done)
 	}
 	p.waiters = p.waiters[woken:]
-	p.client.unreported.noteRepeats(&p.report, p.id, !stopped && p.core.AmongRepeats())
+	p.client.unreported.noteRepeats(&p.report, p.id, !stopped && p.core.Uncompared() > 0)
 	if stopped {
 		p.client.unreported.note(&p.report, p.unknown(p.core.Err()))
 	} else {
 		h.Published()
 	}
-	if p.changed.Fire(); stopped || p.core.Stored() == p.core.Next() {
+	if p.changed.Fire(); stopped || p.core.Idle() {
 		delete(p.client.producers, p)
 	}
 }

@@ -17,6 +17,7 @@ func publishedEvent(producer string, n uint64) driftproof.Message {
 }
 
 // produce publishes under the worker's name, through the Go client and over HTTP by turns. Each turn begins with events that are stored already.
+// If the inbox cannot compare those, it begins again with the last that the inbox has, which it always can.
 func (w *workerCmd) produce(ctx context.Context) error {
 	client, err := dial(ctx, w.config)
 	if err != nil {
@@ -31,11 +32,21 @@ func (w *workerCmd) produce(ctx context.Context) error {
 	for next := resumed.Next(); ctx.Err() == nil; {
 		first, end := next-rng.Uint64N(min(next, 5)), next+1+rng.Uint64N(4*w.Batch)
 		overHTTP := rng.IntN(3) == 0
-		err := w.rec.throughVouches("worker-errors", func() error {
+		publish := func(first uint64) error {
 			if overHTTP {
 				return w.publishOverHTTP(web, first, end)
 			}
 			return w.publish(ctx, client, first, end)
+		}
+		err := w.rec.throughVouches("worker-errors", func() error {
+			if err := publish(first); err == nil || !strings.Contains(err.Error(), "cannot compare") {
+				return err
+			}
+			resumed, err := client.NewProducer(ctx, inboxName, driftproof.ProducerOptions{ID: w.Name, Resume: true})
+			if err != nil {
+				return err
+			}
+			return publish(max(resumed.Next()-1, 1))
 		}, driftproof.ErrConflict) // a recovery stops a named producer
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/driftproof/driftproof"
@@ -45,31 +46,50 @@ func aDifferentEventAfterTheSameHeaderIsRefused(w *world) {
 	}
 }
 
+// replay sends the numbers from 1 on, in many calls, and returns what a flush and a close then say.
+func (d *driver) replay(items, size int) []any {
+	d.start(command{Op: "produce", Items: items, Size: size}).outcome() // the flush repeats any failure
+	flushed := d.start(command{Op: "flush_producer"}).outcome()
+	return []any{flushed.Error, d.start(command{Op: "close"}).outcome().Error}
+}
+
 func aCloseReportsRepeatsThatWereNotCompared(w *world) {
-	for _, run := range []struct{ events, want string }{{"abcd", ""}, {"aX", "conflict"}, {"abcd", ""}} {
+	open := command{Op: "producer", Pool: "arrivals", Shard: "scans.csv"}
+	for _, run := range []struct {
+		items int
+		want  string
+	}{{200, "[ ]"}, {150, "[conflict conflict]"}, {200, "[ ]"}, {210, "[ ]"}} {
 		d := w.producer(longLease)
-		d.do(command{Op: "producer", Pool: "arrivals", Shard: "scans.csv"})
-		d.publish(slices.Repeat([]string{"header"}, 16)...).succeeds() // the inbox compares so many one by one
+		d.do(open)
+		w.equal(fmt.Sprint("the flush and the close after ", run.items), d.replay(run.items, 1000), run.want)
+	}
+	w.equal("the events in the inbox", len(w.text("arrivals/0")), 210)
+	noPublishConfirmsARepeatThatIsNotCompared(w)
+}
+
+func noPublishConfirmsARepeatThatIsNotCompared(w *world) {
+	d, header := w.producer(longLease), slices.Repeat([]string{"header"}, 16) // the inbox compares so many one by one
+	for _, run := range []struct {
+		events []string
+		want   string
+	}{{[]string{"a", "b", "c", "d"}, "[   ]"}, {[]string{"a", "X"}, "[conflict conflict]"}, {[]string{"a", "b", "c", "d", "e"}, "[conflict conflict conflict  ]"}} {
+		d.do(command{Op: "producer", Pool: "arrivals", Shard: "log"})
+		d.publish(header...).succeeds()
+		var outcomes []string
 		for _, event := range run.events {
-			d.publish(string(event)).succeeds()
+			outcomes = append(outcomes, d.publish(event).outcome().Error)
 		}
-		w.equal("the close after "+run.events, d.start(command{Op: "close"}).outcome().Error, run.want)
+		w.equal(fmt.Sprint("the publishes of ", run.events), outcomes, run.want)
 	}
 }
 
 func aCloseReportsRepeatsOfWhatCameAfterTheOpen(w *world) {
-	header := slices.Repeat([]string{"header"}, 16)
-	other := w.producer(longLease)
-	for _, run := range []struct{ events, want string }{{"aX", "conflict"}, {"abcd", ""}} {
-		d, open := w.producer(longLease), command{Op: "producer", Pool: "arrivals", Shard: run.events + ".csv"}
+	for items, want := range map[int]string{18: "[conflict conflict]", 20: "[ ]"} {
+		d, other, open := w.producer(longLease), w.producer(longLease), command{Op: "producer", Pool: "arrivals", Shard: fmt.Sprint(items, ".csv")}
 		d.do(open)
 		other.do(open)
-		other.publish(slices.Concat(header, []string{"a", "b", "c", "d"})...).succeeds()
-		d.publish(header...).succeeds()
-		for _, event := range run.events {
-			d.publish(string(event)).succeeds()
-		}
-		w.equal("the close after "+run.events, d.start(command{Op: "close"}).outcome().Error, run.want)
+		w.equal("the other's flush and close", other.replay(20, 0), "[ ]")
+		w.equal(fmt.Sprint("the flush and the close after ", items), d.replay(items, 0), want)
 	}
 }
 

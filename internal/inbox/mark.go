@@ -1,6 +1,7 @@
 package inbox
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/driftproof/driftproof/internal/epoch"
@@ -33,6 +34,19 @@ func (m Mark) MovedTo(number uint64) Mark {
 		return m
 	}
 	return Mark{Epoch: m.Epoch, Number: number}
+}
+
+// In returns the mark with its running checksum, if it has none and the inbox knows it. If the inbox has none at all, any serves
+// from its next number on, since it takes the sender's.
+func (m Mark) In(in *pb.Inbox) Mark {
+	switch {
+	case m.Sum != 0:
+	case m.Number == in.GetNext():
+		m.Sum = cmp.Or(in.GetRunningSum(), EmptySum)
+	case m.Number == in.GetLastPublish():
+		m.Sum = in.GetSumBeforeLast()
+	}
+	return m
 }
 
 // added does not depend on where a sender cuts its publishes.
@@ -82,7 +96,8 @@ func (p Producer) IsStopped(began, present uint32) bool {
 var ErrNoEpoch = conflict("the cluster has been recovered or restored, and nothing shows that this producer was opened after that: open it again, with a client of 0.6.0 or later. " +
 	"Over HTTP or gRPC, send the `mark` that a call with no events and no number returns")
 
-// Skip moves a sender past those of its next events that the inbox has already, or says why it will never take them.
+// Skip moves a sender past those of its next events that the inbox has already, or says why it will never take them. It confirms
+// nothing: see Compared.
 //
 // The producer's first event, its Opening and its latest event are compared by themselves. All are compared together when a sender that knows its
 // running checksum reaches the latest. That catches a process that uses an earlier one's id for other events.
@@ -114,11 +129,27 @@ func Skip(in *pb.Inbox, id Producer, at Mark, messages []wire.Message) (Mark, er
 	if number := Opening(in.GetOpening()).Mismatch(at.Number, openingOf(at.Number, stored)); number != 0 {
 		return at, another(number)
 	}
-	after := at.plus(len(stored), added(at.Number, stored))
+	after := at.In(in).plus(len(stored), added(at.Number, stored))
 	if after.Epoch = in.GetEpoch(); after.Number == next && Differ(after.Sum, in.GetRunningSum()) {
 		return at, conflict("this producer has already published other events under some of its numbers up to %d: give new events a new id, or the numbers from %d on", next-1, next)
 	}
-	return after, nil
+	return after.In(in), nil
+}
+
+// Compared reports whether all of a sender's events are confirmed, once Skip has moved it from one mark to another. If not, they are
+// when it reaches the inbox's latest. The error is for repeats that can never be compared. See journal/uncompared-repeats.md.
+func Compared(in *pb.Inbox, from, to Mark) (bool, error) {
+	next, early := in.GetNext(), Opening(in.GetOpening()).End()
+	switch {
+	case to.Number <= early:
+		return true, nil
+	case from.In(in).Sum != 0, in.GetRunningSum() == 0: // version 7 doubts a producer that has none, unless a retry is all that it can send
+		return to.Number == next, nil
+	case max(from.Number, early) >= min(to.Number, next-1):
+		return true, nil
+	}
+	return false, conflict("the inbox has this producer's numbers below %d already, and cannot compare their events for a sender that starts at %d: "+
+		"start at 1, or go on from %[1]d, or give new events a new id", next, from.Number)
 }
 
 func conflict(format string, args ...any) error {

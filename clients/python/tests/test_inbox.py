@@ -22,8 +22,10 @@ class Inboxes(unittest.IsolatedAsyncioTestCase):
             self.assertEqual((await client.producer("arrivals", id=producer.id, resume=True)).next, 61)
             with self.assertRaisesRegex(driftproof.ConflictError, "another event"):
                 await (await client.producer("arrivals", id=producer.id)).publish(scan(2))
-            again = await client.producer("arrivals", id=producer.id, first=41)
-            await asyncio.gather(*[again.publish(scan(n)) for n in range(41, 101)])
+            with self.assertRaisesRegex(driftproof.ConflictError, "cannot compare"):
+                await (await client.producer("arrivals", id=producer.id, first=17)).publish(scan(17))
+            again = await client.producer("arrivals", id=producer.id)
+            await asyncio.gather(*[again.publish(scan(n)) for n in range(1, 101)])
 
             crashes = {b"23"}
 

@@ -6,6 +6,7 @@ import type { PublishResponse } from "./gen/driftproof/v1/driftproof_pb.js";
 import type { Abortable } from "./reads.js";
 import type { Settings } from "./settings.js";
 import { turn, turnIfDue } from "./slices.js";
+import { uncompared } from "./unreported.js";
 import { Condition, within } from "./waiting.js";
 
 // An event counts for its bytes and EVENT_COST. With that, a joined call is within both limits on a publish.
@@ -21,7 +22,7 @@ const MOST_UNCONFIRMED_BYTES = 1 << 30;
 export interface ProducerOptions extends Abortable {
   /**
    * An earlier producer's, or a name of your own, of which an inbox takes a limited number. Under one id, a number
-   * must stand for the same event in every process. Those that the inbox has already are confirmed, and not stored again.
+   * must stand for the same event in every process. Those that the inbox has already are compared, and not stored again.
    */
   id?: string | undefined;
   /** The number of the first event that this process sends. The default is 1. */
@@ -42,12 +43,12 @@ interface Batch {
  * is not stored, no later one is.
  */
 export class Producer {
-  /** With this and `stored`, a later process can go on where this one stopped. */
+  /** With this, a later process can go on where this one stopped. */
   readonly id: string;
   readonly #all: Producers;
   readonly #inbox: string;
-  /** The inbox compares all repeats together at this number. It is 0 unless the producer began at 1. */
-  #comparedAt: number;
+  /** The inbox has the numbers from `stored` up to this, and has yet to compare their events. */
+  #sent: number;
   readonly #unsent: Batch[] = [];
   readonly #answered = new Condition();
   #joined = LEAST_JOINED;
@@ -61,11 +62,10 @@ export class Producer {
   /** @internal */
   constructor(all: Producers, inbox: string, found: PublishResponse, first: number) {
     this.id = found.producer;
-    this.#comparedAt = first === 1 ? Number(found.next) : 0;
     this.#all = all;
     this.#mark = found.mark;
     this.#inbox = inbox;
-    this.#next = this.#stored = first;
+    this.#next = this.#sent = this.#stored = first;
   }
 
   /** The number that the next event is given. These numbers are the producer's own, and not a partition's. */
@@ -99,13 +99,15 @@ export class Producer {
   }
 
   /**
-   * Waits for every event so far, and resolves with the next number. If it rejects, the producer has stopped, and the
-   * events from `stored` on may or may not be stored.
+   * Waits for every event so far, and resolves with the next number. If it rejects, the events from `stored` on may or
+   * may not be stored. The producer has then stopped, unless they are repeats that the inbox compares only once all
+   * have been sent.
    */
   async flush(): Promise<number> {
     const end = this.#next;
     while (this.#stored < end && this.#sending) await this.#answered.wait();
-    if (this.#stored < end) this.#reportFailure();
+    if (this.#stored < end && this.#failure) this.#reportFailure();
+    if (this.#stored < end) throw uncompared(this.id);
     await turn();
     return end;
   }
@@ -156,21 +158,18 @@ export class Producer {
     const request = {
       inbox: this.#inbox,
       producer: this.id,
-      number: BigInt(this.#stored),
+      number: BigInt(this.#sent),
       mark: this.#mark,
+      replay: true,
       events,
       subjects,
     };
     const began = performance.now();
     const reply = await this.#call((service, options) => service.publish(request, options), size);
-    if (reply.repeated === events.length && 0 < this.#comparedAt && this.#comparedAt <= reply.next) {
-      // Another process may have gone on.
-      const find = { inbox: this.#inbox, producer: this.id };
-      this.#comparedAt = Number((await this.#call((service, options) => service.publish(find, options), 0)).next);
-    }
     this.#mark = reply.mark;
-    this.#stored += events.length;
-    settings.unreported.noteRepeats(this, 2 < this.#stored && this.#stored < this.#comparedAt);
+    this.#sent += events.length;
+    if (!reply.uncompared) this.#stored = this.#sent;
+    settings.unreported.noteRepeats(this, reply.uncompared);
     this.#size -= size;
     this.#all.confirmedAt = performance.now();
     const fitting = (size * settings.leaseMs) / 4 / (this.#all.confirmedAt - began);

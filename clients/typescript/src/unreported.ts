@@ -19,20 +19,23 @@ export class Unreported {
     if (!this.closing) this.#failures.delete(of);
   }
 
-  /** Notes whether a producer has had repeats confirmed which the inbox has yet to compare. */
-  noteRepeats(producer: { id: string }, uncompared: boolean): void {
-    if (uncompared) this.#repeating.set(producer, producer.id);
+  /** Notes whether a producer has sent repeats which the inbox has yet to compare. */
+  noteRepeats(producer: { id: string }, pending: boolean): void {
+    if (pending) this.#repeating.set(producer, producer.id);
     else this.#repeating.delete(producer);
   }
 
   throwFirst(): void {
     for (const failure of this.#failures.values()) throw failure;
-    for (const id of this.#repeating.values()) {
-      throw new DriftproofError(
-        "conflict",
-        `the producer ${JSON.stringify(id)} stopped before the last event that its id had published, so its events ` +
-          "were not compared: if they are other events, they are not stored, and need a new id",
-      );
-    }
+    for (const id of this.#repeating.values()) throw uncompared(id);
   }
+}
+
+export function uncompared(producer: string): DriftproofError {
+  return new DriftproofError(
+    "conflict",
+    `the producer ${JSON.stringify(producer)} has not reached the last event that its id has published, so its ` +
+      "events were not compared: send them all before you wait, or resume. If they are other events, they are not " +
+      "stored, and need a new id",
+  );
 }

@@ -239,8 +239,9 @@ test("each published scan reaches its shard once", async () => {
   const { id } = producer;
   assert.equal((await client.producer("arrivals", { id, resume: true })).next, 61);
   await assert.rejects((await client.producer("arrivals", { id })).publish(scan(2)), { code: "conflict" });
-  const again = await client.producer("arrivals", { id, first: 41 });
-  await Promise.all(Array.from({ length: 60 }, (_, i) => again.publish(scan(41 + i))));
+  await assert.rejects((await client.producer("arrivals", { id, first: 17 })).publish(scan(17)), /cannot compare/);
+  const again = await client.producer("arrivals", { id });
+  await Promise.all(Array.from({ length: 100 }, (_, i) => again.publish(scan(1 + i))));
 
   const crashes = new Set(["23"]);
   void client.workBlocks("tracked", (block) =>

@@ -34,21 +34,18 @@ type Host interface {
 
 // Producer publishes under one id.
 type Producer struct {
-	// Sole says that the id was issued for this producer, so whatever the inbox has under it came from here.
-	Sole bool
-
 	host  Host
 	find  *pb.Request
 	id    inbox.Producer
 	known *pb.Inbox // as a server last described it
 	coder *inbox.Coder
 
-	// unconfirmed are the events from the number `stored` on. Those below `sent` are in calls.
+	// unconfirmed are the events from the number `stored` on. Those below `sent` are in calls. The last `uncompared` events before
+	// `stored` are not confirmed either, but need no more sending.
 	unconfirmed  backlog
 	weight       int
 	stored, sent inbox.Mark
 	uncompared   uint64
-	fromStart    bool // so all of its repeats are compared together when it reaches the inbox's latest
 	calls, idle  []*call
 	coded        spares
 	allowed      int // calls at a time; it is 0 while the producer waits after a refusal
@@ -67,24 +64,21 @@ func New(host Host, find *pb.FindInboxRequest, found *pb.Inbox, first uint64) (*
 	if err != nil {
 		return nil, err
 	}
-	at := inbox.Begin(found, first)
+	at := inbox.Begin(found, first).In(found)
 	p := &Producer{host: host, find: &pb.Request{Body: &pb.Request_FindInbox{FindInbox: find}}, id: id, stored: at, sent: at, allowed: maxCalls}
 	p.known, p.coder, p.credit.Bytes = found, inbox.NewCoder(found, id), callWeight
-	p.fromStart = first == 1
 	_, err = inbox.Skip(found, id, at, nil)
 	return p, err
 }
 
 // Stored returns one past the last number that is confirmed.
-func (p *Producer) Stored() uint64 { return p.stored.Number }
+func (p *Producer) Stored() uint64 { return p.stored.Number - p.uncompared }
 
-// Uncompared counts the confirmed events whose numbers the inbox had, and which were not compared with the ones that it has.
+// Uncompared counts the events from Stored on whose numbers the inbox has. They are confirmed when the producer reaches the latest of those.
 func (p *Producer) Uncompared() uint64 { return p.uncompared }
 
-// AmongRepeats reports whether the producer began at 1, and has had repeats confirmed which are compared only if it goes on.
-func (p *Producer) AmongRepeats() bool {
-	return p.fromStart && 2 < p.stored.Number && p.stored.Number < p.known.GetNext()
-}
+// Idle reports whether nothing is left to send, so that Stored grows only after another Add.
+func (p *Producer) Idle() bool { return len(p.unconfirmed.all()) == 0 }
 
 // Next returns the number that the next event gets.
 func (p *Producer) Next() uint64 { return p.stored.Number + uint64(len(p.unconfirmed.all())) }
@@ -106,18 +100,21 @@ func (p *Producer) Add(messages []wire.Message) {
 	p.send()
 }
 
-// skipStored confirms those of the events below end that the inbox has.
+// skipStored passes those of the events below end that the inbox has.
 func (p *Producer) skipStored(end uint64) {
-	from, next, early := p.stored.Number, p.known.GetNext(), inbox.Opening(p.known.GetOpening()).End()
+	from, compared := p.stored.Number, false
 	to, err := inbox.Skip(p.known, p.id, p.stored, p.unconfirmed.all()[:end-from])
+	if err == nil {
+		compared, err = inbox.Compared(p.known, p.stored, to)
+	}
 	switch {
 	case err != nil:
 		p.fail(err)
 		return
-	case p.Sole, to.Number == next && to.Sum != 0 && to.Sum == p.known.GetRunningSum():
+	case compared:
 		p.uncompared = 0
-	case max(from, early) < min(to.Number, next-1): // the earliest and the latest are compared by themselves
-		p.uncompared += min(to.Number, next-1) - max(from, early)
+	default:
+		p.uncompared += to.Number - max(from, inbox.Opening(p.known.GetOpening()).End())
 	}
 	if to.Number > from {
 		p.confirm(to)

@@ -57,7 +57,7 @@ func TestMemoryIsUsedAgainOnlyOnceItsPublishIsAnswered(t *testing.T) {
 	}
 }
 
-// The cluster has version 5, so only the numbers show that a recovery has lost events.
+// The inbox has no epoch, so only the numbers show that a recovery has lost events.
 func TestARepeatIsConfirmedOnlyByALookUpThatFollowsIt(t *testing.T) {
 	h := new(fakeHost)
 	p, err := New(h, &pb.FindInboxRequest{Producer: "p"}, &pb.Inbox{Next: 10}, 2)
@@ -67,7 +67,7 @@ func TestARepeatIsConfirmedOnlyByALookUpThatFollowsIt(t *testing.T) {
 	p.Add([]wire.Message{{Data: []byte("kept")}})
 	p.Add([]wire.Message{{Data: []byte("lost")}})
 	for i, step := range []struct{ confirmed, next uint64 }{{2, 10}, {3, 3}} {
-		if p.Stored() != step.confirmed || h.requests[i].GetFindInbox() == nil {
+		if p.Stored()+p.Uncompared() != step.confirmed || h.requests[i].GetFindInbox() == nil {
 			t.Fatalf("after %d answers, the events below %d are confirmed", i, p.Stored())
 		}
 		h.dones[i](&pb.Response{Body: &pb.Response_Inbox{Inbox: &pb.Inbox{Next: step.next}}}, nil)
@@ -77,27 +77,29 @@ func TestARepeatIsConfirmedOnlyByALookUpThatFollowsIt(t *testing.T) {
 	}
 }
 
-// The cluster has version 5, so no running checksum shows whose events the inbox has.
-func TestEventsUnderAFreshIDNeedNoComparison(t *testing.T) {
-	for _, sole := range []bool{false, true} {
-		h := new(fakeHost)
-		p, err := New(h, &pb.FindInboxRequest{Producer: "p"}, &pb.Inbox{Partitions: 1, Next: 1}, 1)
-		if err != nil {
-			t.Fatal(err)
+// The producer has published before version 6, so no running checksum shows whose events the inbox has.
+func TestARetryIsConfirmedThoughTheInboxHasNoRunningChecksum(t *testing.T) {
+	h := new(fakeHost)
+	p, err := New(h, &pb.FindInboxRequest{Producer: "p"}, &pb.Inbox{Partitions: 1, Next: 30}, 30)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.Add(make([]wire.Message, 5))
+	var a wire.Append
+	if _, _, _, err := wire.ParseTagged(h.requests[0].GetPublish(), &a); err != nil {
+		t.Fatal(err)
+	}
+	save, _ := a.Save()
+	head, _ := inbox.ParseHead(save.Cursor)
+	for _, sum := range []uint64{0, head.Before + head.Added} { // from version 7 on, the inbox takes the sender's
+		retry := *p
+		retry.unconfirmed, retry.calls = backlog{}, nil
+		for range 5 {
+			retry.unconfirmed.add(wire.Message{})
 		}
-		p.Sole = sole
-		p.Add(make([]wire.Message, 5))
-		var a wire.Append
-		if _, _, _, err := wire.ParseTagged(h.requests[0].GetPublish(), &a); err != nil {
-			t.Fatal(err)
-		}
-		save, _ := a.Save()
-		head, _ := inbox.ParseHead(save.Cursor)
-		p.stop() // the answer is lost in a failover
-		p.lookUp()
-		h.dones[1](&pb.Response{Body: &pb.Response_Inbox{Inbox: &pb.Inbox{Next: 6, FirstSum: head.FirstSum, LastSum: head.LastSum}}}, nil)
-		if p.Stored() != 6 || (p.Uncompared() == 0) != sole {
-			t.Errorf("with Sole %v, the events below %d are confirmed, and %d are uncompared: %v", sole, p.Stored(), p.Uncompared(), p.Err())
+		retry.known = &pb.Inbox{Next: 35, LastSum: head.LastSum, RunningSum: sum}
+		if retry.skipStored(35); retry.Stored() != 35 {
+			t.Errorf("with the checksum %x, the events below %d are confirmed: %v", sum, retry.Stored(), retry.Err())
 		}
 	}
 }

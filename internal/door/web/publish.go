@@ -42,7 +42,7 @@ func (s publisher) publish(ctx context.Context, req *pb.PublishRequest) (*pb.Pub
 		return nil, err
 	} else if len(messages) == 0 && from.Number == 0 {
 		from, err = s.findProducer(ctx, name, from.id)
-		return from.response(0), err
+		return published{Mark: from.Mark}.response(from.id), err
 	}
 	switch err := wire.CheckMessages(nil, messages); {
 	case err != nil:
@@ -55,8 +55,8 @@ func (s publisher) publish(ctx context.Context, req *pb.PublishRequest) (*pb.Pub
 		}
 		return &pb.PublishResponse{}, s.publishAsDoor(ctx, name, messages)
 	}
-	after, repeated, err := s.publishAs(ctx, name, from, messages)
-	return numbered{from.id, after}.response(repeated), err
+	after, err := s.publishAs(ctx, name, from, messages, req.GetReplay())
+	return after.response(from.id), err
 }
 
 // checkUnnumbered refuses a publish with no producer unless its caller accepts repeats. Before version 6 an inbox has no epoch,
@@ -75,10 +75,6 @@ func (s publisher) checkUnnumbered(ctx context.Context, req *pb.PublishRequest) 
 type numbered struct {
 	id string
 	inbox.Mark
-}
-
-func (n numbered) response(repeated int) *pb.PublishResponse {
-	return &pb.PublishResponse{Producer: n.id, Next: n.Number, Mark: n.String(), Repeated: uint32(repeated)}
 }
 
 // findProducer returns a producer's next number. For an empty id it issues one.
@@ -102,9 +98,9 @@ func (s publisher) publishAsDoor(ctx context.Context, name string, messages []wi
 		return err
 	}
 	// A refusal may be that of a later copy, so the call keeps its producer once anything has been sent.
-	from.Mark, _, err = s.publishAs(ctx, name, from, messages)
+	after, err := s.publishAs(ctx, name, from, messages, false)
 	if err == nil {
-		s.inboxes.putIdle(name, from)
+		s.inboxes.putIdle(name, numbered{from.id, after.Mark})
 	} else if isLostProducer(err) {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the inbox can no longer tell whether this publish was stored")
 	}
@@ -130,12 +126,42 @@ func (s publisher) lend(ctx context.Context, name string) (numbered, error) {
 	return s.findProducer(ctx, name, "")
 }
 
-// publishAs stores those of the messages that the inbox lacks, and returns the mark after them all, and how many it had.
-func (s publisher) publishAs(ctx context.Context, name string, from numbered, messages []wire.Message) (_ inbox.Mark, repeated int, _ error) {
-	at, found := from.Mark, s.inboxes.known(name, keyOf(ctx))
+// published is the outcome of a call: the mark after all its messages, how many of them the inbox had, and whether those are yet to be compared.
+type published struct {
+	inbox.Mark
+	repeated   int
+	uncompared bool
+}
+
+func (p published) response(id string) *pb.PublishResponse {
+	return &pb.PublishResponse{Producer: id, Next: p.Number, Mark: p.String(), Repeated: uint32(p.repeated), Uncompared: p.uncompared}
+}
+
+// skip passes those of the messages that the inbox has. Before version 7 it refuses none for want of a comparison, since
+// no retry without a mark can have one then, and the clients of 0.6.0 cannot ask for a replay.
+func skip(in *pb.Inbox, id inbox.Producer, from inbox.Mark, messages []wire.Message, replay bool) (published, error) {
+	to, err := inbox.Skip(in, id, from, messages)
+	if err != nil {
+		return published{}, err
+	}
+	compared, err := inbox.Compared(in, from, to)
+	p := published{to, int(to.Number - from.Number), !compared && err == nil}
+	switch {
+	case in.GetLastPublish() == 0:
+		return p, nil
+	case p.uncompared && !replay:
+		return p, pb.Errorf(pb.Code_CODE_CONFLICT, "the inbox has this producer's numbers below %d already, and compares their events only together: "+
+			"go on from %[1]d, or send them all with `replay`, as the clients do from 0.7.0 on, or give new events a new id", in.GetNext())
+	}
+	return p, err
+}
+
+// publishAs stores those of the messages that the inbox lacks.
+func (s publisher) publishAs(ctx context.Context, name string, from numbered, messages []wire.Message, replay bool) (published, error) {
+	at, found := published{Mark: from.Mark}, s.inboxes.known(name, keyOf(ctx))
 	id, err := inbox.ParseID(from.id)
 	if err != nil {
-		return at, 0, err
+		return at, err
 	}
 	// Apply takes a publish with no epoch at any version, so only a look-up shows that the cluster has been upgraded.
 	if found.GetEpoch() == 0 || at.Epoch != 0 && at.Epoch != found.GetEpoch() || id.IsStopped(at.Epoch, found.GetEpoch()) {
@@ -144,23 +170,22 @@ func (s publisher) publishAs(ctx context.Context, name string, from numbered, me
 	for pause := time.Duration(0); ; pause = max(2*pause, firstPublishPause) {
 		if found == nil {
 			if found, err = s.findInbox(ctx, name, from.id); err == nil {
-				at, err = inbox.Skip(found, id, from.Mark, messages)
+				from.Mark = from.In(found) // which the inbox no longer knows once the rest is stored
+				at, err = skip(found, id, from.Mark, messages, replay)
 			}
-			if repeated = int(at.Number - from.Number); err != nil || repeated == len(messages) {
-				return at, repeated, err
+			if err != nil || at.repeated == len(messages) {
+				return at, err
 			}
 		}
 		at.Epoch = found.GetEpoch()
-		coded, after := inbox.NewCoder(found, id).Code(nil, 0, at, messages[repeated:])
+		coded, after := inbox.NewCoder(found, id).Code(nil, 0, at.Mark, messages[at.repeated:])
 		status, err := s.door.Publish(ctx, keyOf(ctx), coded)
 		switch {
 		case err != nil || status == wire.Stored:
-			return after, repeated, err
-		case status == wire.Repeated:
-			return after, len(messages), nil
+			return published{Mark: after, repeated: at.repeated}, err
 		case pause > lastPublishPause || clock.Sleep(ctx, s.clock, pause) != nil:
-			return at, 0, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the publish was pushed back (%v): send it again unchanged", status)
-		case !status.IsPushBack():
+			return at, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the publish was pushed back (%v): send it again unchanged", status)
+		case !status.IsPushBack(): // a repeat too, which apply compares only in part
 			found = nil
 		}
 	}

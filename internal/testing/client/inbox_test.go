@@ -74,7 +74,11 @@ func TestALaterProcessGoesOnUnderAProducersID(t *testing.T) {
 	first, paused, wrong := open(0), open(0), open(0)
 	sendAll(ctx, t, first, 1, 50)
 	must(first.Flush(ctx))(t)
-	for p, from := range map[*driftproof.Producer]int{paused: 1, open(0): 1, open(40): 40, first: 51} {
+	midway := open(40)
+	_ = midway.Send(ctx, message(40), message(41))
+	_, err := midway.Flush(ctx)
+	wantError(t, err, driftproof.ErrConflict) // since nothing can compare those
+	for p, from := range map[*driftproof.Producer]int{paused: 1, open(0): 1, open(51): 51, first: 51} {
 		sendAll(ctx, t, p, from, 80)
 		if next := must(p.Flush(ctx))(t); next != 81 {
 			t.Fatalf("a flush after 80 events gave %d", next)
@@ -83,7 +87,7 @@ func TestALaterProcessGoesOnUnderAProducersID(t *testing.T) {
 	for _, p := range []*driftproof.Producer{wrong, open(0), open(80)} {
 		wantError(t, p.Publish(ctx, message(1000)), driftproof.ErrConflict)
 	}
-	_, err := c.NewProducer(ctx, "in", driftproof.ProducerOptions{ID: "scans.log", First: 82})
+	_, err = c.NewProducer(ctx, "in", driftproof.ProducerOptions{ID: "scans.log", First: 82})
 	wantError(t, err, driftproof.ErrConflict)
 	wantMessages(ctx, t, c, "in", 80)
 }

@@ -41,12 +41,20 @@ func (w *world) produce(name string) {
 	ctx, d := context.Background(), newDice(w.seed, name)
 	p, c := w.newClient(name)
 	ids := []string{name}
+	var mustResume sync.Map
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	for p.rest(w.loaded, d.upTo(500*time.Millisecond)) {
 		id := pick(d, "", name, ids[max(len(ids)-1-d.IntN(4), 0)])
+		var producer *driftproof.Producer
+		var options driftproof.ProducerOptions
 		mayStop := func(err error) bool {
-			if id != name {
+			// Only a process that takes another's id meets repeats that it cannot compare, or stops among them. The next then resumes.
+			if id != "" && producer != nil && errors.Is(err, driftproof.ErrConflict) &&
+				(options.First > 1 && strings.Contains(err.Error(), "cannot compare") || strings.Contains(err.Error(), "were not compared") && producer.Uncompared() > 0) {
+				mustResume.Store(id, true)
+				return true
+			} else if id != name {
 				return errors.Is(err, driftproof.ErrForgotten)
 			}
 			return errors.Is(err, driftproof.ErrConflict) && strings.Contains(err.Error(), "has been recovered") && w.inbox.recovered.Load()
@@ -54,7 +62,11 @@ func (w *world) produce(name string) {
 		w.inbox.mu.Lock()
 		first := max(w.inbox.confirmed[id], 1)
 		w.inbox.mu.Unlock()
-		producer, err := c.NewProducer(ctx, inboxName, driftproof.ProducerOptions{ID: id, First: first - d.Uint64N(min(first, 4))})
+		options = driftproof.ProducerOptions{ID: id, First: first - d.Uint64N(min(first, 4))}
+		if _, refused := mustResume.LoadAndDelete(id); refused {
+			options = driftproof.ProducerOptions{ID: id, Resume: true}
+		}
+		producer, err := c.NewProducer(ctx, inboxName, options)
 		for n := pick(d, 1, 5, 20); n > 0 && err == nil; n-- {
 			err = producer.Send(ctx, publishedEvent(producer.ID(), producer.Next()))
 			p.rest(ctx, d.upTo(time.Microsecond, 20*time.Millisecond))

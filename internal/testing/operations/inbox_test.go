@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -79,7 +80,11 @@ func TestPublishCountsOnlyLinesThatAreStoredOrCompared(t *testing.T) {
 		{"1", "header x y", true, "cannot be compared"},
 		{"1", "header a x c footer more", true, "other events"},
 		{"1", "header a b c footer more", false, "Lines published: 21\n"},
-		{"19", "c footer more last", false, "Lines published: 2\nLines left out"},
+		{"19", "c footer more last", true, "go on from 22"},
+		{"22", "d e last", false, "Lines published: 3\n"},
+		{"22", "x y last", true, "other events"},
+		{"22", "d e last f", false, "Lines published: 4\n"},
+		{"22", "x y last f", true, "go on from 26"},
 	} {
 		cmd := c.command("publish", "in", "--producer", "scans.csv", "--from", run.from)
 		cmd.Stdin = strings.NewReader(strings.NewReplacer("header ", longHeader, " ", "\n").Replace(run.input + " "))
@@ -87,6 +92,34 @@ func TestPublishCountsOnlyLinesThatAreStoredOrCompared(t *testing.T) {
 			t.Errorf("%+v gave %v: %s", run, err, out)
 		}
 	}
+	if got, want := succeeds(t, c.command("read", "in/0")), longHeader+"a\nb\nc\nfooter\nmore\nd\ne\nlast\nf\n"; got != want {
+		t.Errorf("the inbox has %q", got)
+	}
+}
+
+func TestADoorConfirmsOnlyRepeatsThatItHasCompared(t *testing.T) {
+	c := startSets(t, local.Config{Servers: 1})
+	succeeds(t, c.command("inbox", "create", "in", "--partitions", "1"))
+	publish := func(number int, letters, rest string, want ...string) string {
+		t.Helper()
+		events, _ := json.Marshal(bytes.Split([]byte(letters), nil))
+		return c.post("Publish", fmt.Sprintf(`{"inbox": "in", "producer": "log", "number": %d, "events": %s%s}`, number, events, rest), want...)
+	}
+	const header = "0123456789ABCDEF"
+	publish(1, header+"abc", "", `"next":"20"`)
+	publish(20, "def", "", `"repeated":0`)
+	publish(20, "def", "", `"repeated":3`, `"uncompared":false`) // a retry without a mark
+	publish(20, "xyf", "", "CONFLICT")
+	publish(20, "xy", "", "CONFLICT")
+	publish(17, "xyz", "", "CONFLICT")
+	publish(17, "xyzdefg", `, "replay": true`, "CONFLICT")
+	publish(1, header+"x", "", "CONFLICT")
+	for first, want := range map[string]string{"x": "CONFLICT", "a": `"uncompared":false`} {
+		var answer struct{ Mark string }
+		check(t, json.Unmarshal([]byte(publish(1, header+first, `, "replay": true`, `"uncompared":true`)), &answer))
+		publish(18, "bcdef", `, "replay": true, "mark": "`+answer.Mark+`"`, want)
+	}
+	publish(23, "g", "", `"next":"24"`, `"repeated":0`)
 }
 
 func TestAPublishThatStopsEarlyCountsNoUncomparedLine(t *testing.T) {

@@ -218,7 +218,7 @@ class Client:
 
         To go on after an earlier process, give its `id`, or always a name of your own. The events are then numbered
         from `first`, from 1, or with `resume` from the first number that the inbox lacks. Under one id, a number must
-        stand for the same event in every process. Those that the inbox has are confirmed, and not stored again.
+        stand for the same event in every process. Those that the inbox has are compared, and not stored again.
         """
         self._check_connected()
         return await self._producers.open(inbox, id, first, resume)

@@ -12,7 +12,7 @@ from ._settings import check_name
 from ._slices import loops_slice
 from ._subjects import Data, check_events, put_events
 from ._tasks import Signal, Tasks, log, now, wait_up_to
-from ._unreported import Report, Unreported
+from ._unreported import Report, Unreported, uncompared
 from .v1 import driftproof_pb2 as pb
 
 # An event counts for its bytes and _EVENT_COST. With that, a joined call is within both limits on a publish.
@@ -39,7 +39,7 @@ class Producer:
     """
 
     id: str
-    """With this and `stored`, a later process can go on where this one stopped."""
+    """With this, a later process can go on where this one stopped."""
     next: int
     """The number that the next event is given. These numbers are the producer's own, and not a partition's."""
     stored: int
@@ -47,8 +47,7 @@ class Producer:
 
     def __init__(self, producers: "Producers", inbox: str, found: pb.PublishResponse, first: int) -> None:
         self.id, self.next, self.stored = found.producer, first, first
-        # The inbox compares all repeats together at this number. It is 0 unless the producer began at 1.
-        self._compared_at = found.next if first == 1 else 0
+        self._sent = first  # the inbox has the numbers from `stored` up to this, and has yet to compare their events
         self._all, self._inbox, self._turn, self._report = producers, inbox, loops_slice(), Report()
         self._line: deque[_Waiter] = deque()  # the first is a `send`
         self._unsent: deque[tuple[tuple[Data, ...], int]] = deque()
@@ -90,7 +89,8 @@ class Producer:
     async def flush(self) -> int:
         """Wait for every event so far, including those of calls that still wait for room, and return the next number.
 
-        If it raises, the producer has stopped, and the events from `stored` on may or may not be stored.
+        If it raises, the events from `stored` on may or may not be stored. The producer has then stopped, unless they
+        are repeats that the inbox compares only once all have been sent.
         """
         end = await self._add_in_turn((), 0)
         await self._await_stored(end)
@@ -99,6 +99,8 @@ class Producer:
     async def _await_stored(self, end: int) -> None:
         while self.stored < end:
             self._report_failure()
+            if self._sent == self.next:
+                raise uncompared(self.id)
             await self._answered.wait()
         await self._turn.give_way_if_over()
 
@@ -137,7 +139,7 @@ class Producer:
         self._note_busy()
 
     def _note_busy(self) -> None:
-        if (self._line or self.stored < self.next) and not self._failure:
+        if (self._line or self._sent < self.next) and not self._failure:
             self._all.busy.add(self)
         else:
             self._all.busy.discard(self)
@@ -148,7 +150,7 @@ class Producer:
         if events and not self._failure:
             self._unsent.append((events, size))
             self._size += size
-            if number == self.stored:
+            if number == self._sent:
                 self._note_busy()
                 self._all.tasks.start(self._send_all())
         return number
@@ -174,14 +176,15 @@ class Producer:
             events += more
             size += their_size
         most = min(2 * self._joined, _MOST_JOINED) if self._unsent else self._joined
-        request = pb.PublishRequest(inbox=self._inbox, producer=self.id, number=self.stored, mark=self._mark)
+        request = pb.PublishRequest(
+            inbox=self._inbox, producer=self.id, number=self._sent, mark=self._mark, replay=True
+        )
         put_events(request, events)
         reply = await self._call(request, size)
-        if reply.repeated == len(events) and 0 < self._compared_at <= reply.next:  # another process may have gone on
-            find = pb.PublishRequest(inbox=self._inbox, producer=self.id)
-            self._compared_at = (await self._all.doors.call("Publish", find, pb.PublishResponse)).next
-        self.stored, self._mark = reply.next, reply.mark
-        self._all.unreported.note_repeats(self._report, self.id, 2 < self.stored < self._compared_at)
+        self._sent, self._mark = reply.next, reply.mark
+        if not reply.uncompared:
+            self.stored = self._sent
+        self._all.unreported.note_repeats(self._report, self.id, reply.uncompared)
         self._size -= size
         self._all.confirmed_at = now()
         self._joined = int(max(_LEAST_JOINED, min(most, size * self._all.lease / 4 / max(now() - began, 1e-6))))

@@ -30,9 +30,9 @@ class Unreported:
         if not self.closing:
             self._failures.pop(of, None)
 
-    def note_repeats(self, of: Report, producer: str, uncompared: bool) -> None:
-        """Note whether a producer has had repeats confirmed which the inbox has yet to compare."""
-        if uncompared:
+    def note_repeats(self, of: Report, producer: str, pending: bool) -> None:
+        """Note whether a producer has sent repeats which the inbox has yet to compare."""
+        if pending:
             self._repeating[of] = producer
         else:
             self._repeating.pop(of, None)
@@ -41,7 +41,12 @@ class Unreported:
         for failure in self._failures.values():
             raise failure
         for producer in self._repeating.values():
-            raise ConflictError(
-                f"the producer {producer!r} stopped before the last event that its id had published, so its events "
-                "were not compared: if they are other events, they are not stored, and need a new id"
-            )
+            raise uncompared(producer)
+
+
+def uncompared(producer: str) -> ConflictError:
+    return ConflictError(
+        f"the producer {producer!r} has not reached the last event that its id has published, so its events "
+        "were not compared: send them all before you wait, or resume. If they are other events, they are not stored, "
+        "and need a new id"
+    )

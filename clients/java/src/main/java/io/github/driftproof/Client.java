@@ -160,7 +160,7 @@ public final class Client implements AutoCloseable {
   /**
    * Returns a producer with an earlier one's id or a name of your own, whose next event gets the
    * number {@code first}. Under one id, a number must stand for the same event in every process.
-   * Those that the inbox has are confirmed, and not stored again.
+   * Those that the inbox has are compared, and not stored again.
    */
   public Producer producer(String inbox, String id, long first) throws InterruptedException {
     Checks.name(id, "producer's id");
@@ -192,8 +192,7 @@ public final class Client implements AutoCloseable {
         .setProducer(found.getProducer())
         .setMark(found.getMark())
         .setNumber(firstOrZero == 0 ? found.getNext() : firstOrZero);
-    return new Producer(
-        loop, found.getProducer(), parts.publisher(request.build(), found.getNext()));
+    return new Producer(loop, found.getProducer(), parts.publisher(request.build()));
   }
 
   /** Reads all the events that a stream has kept. */

@@ -13,6 +13,9 @@ import java.util.concurrent.CompletableFuture;
  * those of one partition in the order of the calls. If one is not stored, no later one is: the
  * producer has then stopped, and the events from {@link #stored} on may or may not be stored. The
  * numbers are the producer's own, and not a partition's.
+ *
+ * <p>The inbox compares repeats under an earlier id only once all have been sent. A wait for one
+ * fails with {@link ErrorCode#CONFLICT} before that, so send them all and then flush.
  */
 public final class Producer {
   private final Loop loop;

@@ -43,8 +43,8 @@ public final class Parts {
     return worker;
   }
 
-  public Publisher publisher(PublishRequest from, long firstLacking) {
-    return new Publisher(setup, publishers, from, firstLacking);
+  public Publisher publisher(PublishRequest from) {
+    return new Publisher(setup, publishers, from);
   }
 
   /** Stops the work, for a thread that will wait for the end. */

@@ -65,8 +65,8 @@ public final class Publisher {
   private final Deque<Batch> unsent = new ArrayDeque<>();
   private final Deque<Wait> waits = new ArrayDeque<>();
 
-  /** The inbox compares all repeats together at this number. It is 0 unless they began at 1. */
-  private long comparedAt;
+  /** The inbox has the numbers from {@code stored} up to this, and has yet to compare them. */
+  private long sent;
 
   private String mark;
   private long next;
@@ -76,11 +76,8 @@ public final class Publisher {
   private DriftproofException failure;
   private double uploadingUntil = Double.NEGATIVE_INFINITY;
 
-  /**
-   * Takes a request with the inbox, the producer, its first number and its mark, and the first
-   * number that the inbox lacks.
-   */
-  Publisher(Setup setup, Publishers all, PublishRequest from, long firstLacking) {
+  /** Takes a request with the inbox, the producer, its first number and its mark. */
+  Publisher(Setup setup, Publishers all, PublishRequest from) {
     this.all = all;
     this.from = from;
     doors = setup.doors();
@@ -92,7 +89,7 @@ public final class Publisher {
     next = from.getNumber();
     stored = next;
     mark = from.getMark();
-    comparedAt = next == 1 ? firstLacking : 0;
+    sent = next;
   }
 
   public long next() {
@@ -161,7 +158,9 @@ public final class Publisher {
 
   /** Notes that the program has heard of the failure. Otherwise closing the client reports it. */
   public void told() {
-    report.told();
+    if (failure != null) { // or else it has only heard of repeats that are not compared yet
+      report.told();
+    }
   }
 
   private Batch check(List<Message> messages) {
@@ -192,7 +191,7 @@ public final class Publisher {
       unsent.add(batch);
       size += batch.size;
       next += batch.entries.size();
-      if (first == stored) {
+      if (first == sent) {
         all.noteBusy(this);
         sendNext();
       }
@@ -215,20 +214,17 @@ public final class Publisher {
     Batch call = join();
     int most = unsent.isEmpty() ? joined : Math.min(2 * joined, MOST_JOINED);
     double began = Loop.now();
-    var request = from.toBuilder().setNumber(stored).setMark(mark);
+    var request = from.toBuilder().setNumber(sent).setMark(mark).setReplay(true);
     Entry.put(call.entries, request::addEvents, request::addSubjectsBytes);
     loop.when(
         loop.<PublishResponse>submit(
-            Loop.DIRECT,
-            (scope, done) ->
-                call(
-                    scope, request.build(), call.size, reply -> locateRepeats(scope, reply, done))),
+            Loop.DIRECT, (scope, done) -> call(scope, request.build(), call.size, done)),
         (reply, refusal) -> {
           if (refusal == null) {
             double fitting = call.size * lease / 4 / (Loop.now() - began);
             joined = (int) Math.max(LEAST_JOINED, Math.min(most, fitting));
             mark = reply.getMark();
-            confirm(call);
+            confirm(call, reply.getUncompared());
           } else {
             fail(Errors.wrap(refusal));
           }
@@ -266,30 +262,14 @@ public final class Publisher {
         });
   }
 
-  /** Asks how far another process has gone, if a call had only repeats and reached comparedAt. */
-  private void locateRepeats(Scope scope, PublishResponse reply, Consumer<PublishResponse> done) {
-    long end = reply.getNext();
-    if (comparedAt == 0 || end < comparedAt || stored + reply.getRepeated() < end) {
-      done.accept(reply);
-      return;
-    }
-    doors.call(
-        scope,
-        Rpc.PUBLISH,
-        from.toBuilder().clearNumber().clearMark().build(),
-        found -> {
-          comparedAt = found.getNext();
-          done.accept(reply);
-        });
-  }
-
   double uploadingUntil() {
     return uploadingUntil;
   }
 
-  private void confirm(Batch call) {
-    stored += call.entries.size();
-    report.noteRepeats(from.getProducer(), 2 < stored && stored < comparedAt);
+  private void confirm(Batch call, boolean uncompared) {
+    sent += call.entries.size();
+    stored = uncompared ? stored : sent;
+    report.noteRepeats(from.getProducer(), uncompared);
     size -= call.size;
     all.noteProgress();
     if (!unsent.isEmpty()) {
@@ -304,14 +284,16 @@ public final class Publisher {
   }
 
   private void noteIfIdle() {
-    if (failure != null || (stored == next && line.isEmpty())) {
+    if (failure != null || (sent == next && line.isEmpty())) {
       all.noteIdle(this);
     }
   }
 
   private void tell() {
-    while (!waits.isEmpty() && (failure != null || waits.element().end <= stored)) {
-      waits.remove().tell(failure);
+    while (!waits.isEmpty() && (failure != null || sent == next || waits.element().end <= stored)) {
+      Wait wait = waits.remove();
+      boolean uncompared = failure == null && wait.end > stored;
+      wait.tell(uncompared ? Unreported.uncompared(from.getProducer()) : failure);
     }
   }
 }

@@ -24,7 +24,7 @@ public final class Unreported {
       }
     }
 
-    /** Notes whether a producer has had repeats confirmed which the inbox has yet to compare. */
+    /** Notes whether a producer has sent repeats which the inbox has yet to compare. */
     void noteRepeats(String producer, boolean uncompared) {
       if (uncompared) {
         repeating.put(this, producer);
@@ -57,12 +57,12 @@ public final class Unreported {
         .or(() -> repeating.values().stream().findFirst().map(Unreported::uncompared));
   }
 
-  private static DriftproofException uncompared(String producer) {
+  static DriftproofException uncompared(String producer) {
     return Errors.of(
         ErrorCode.CONFLICT,
-        "the producer \"%s\" stopped before the last event that its id had published, so its events"
-            + " were not compared: if they are other events, they are not stored, and need a new"
-            + " id",
+        "the producer \"%s\" has not reached the last event that its id has published, so its"
+            + " events were not compared: send them all before you wait, or resume. If they are"
+            + " other events, they are not stored, and need a new id",
         producer);
   }
 }
