@@ -36,7 +36,7 @@ func TestNoRepeatIsConfirmedUnlessItIsTheSame(t *testing.T) {
 				t.Fatalf("seed %d: the events from %d to %d are confirmed, though number %d is another", seed, first, at.Number-1, other)
 			}
 		}
-		if comparable := first == 1 || first == last || first == in.Next-1; comparable && other >= in.Next && (err != nil || !compared) {
+		if covered := first == 1 || first == last || first == in.Next-1; covered && other >= in.Next && (err != nil || !compared) {
 			t.Fatalf("seed %d: the same events from %d on are not confirmed: %v", seed, first, err)
 		}
 	}

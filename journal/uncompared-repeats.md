@@ -1,0 +1,40 @@
+# A repeat is confirmed only once it is compared
+
+## Problem
+
+An inbox has a few checksums for each producer, and not one for each event. It [confirmed the other repeats by their numbers](bugs/producer-that-stops-among-its-repeats-is-not-compared.md),
+so a source that took another's id lost events. A trial lost 20 lines, with the exit code 0.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A checksum for each number | It has no bound in the state. Beside the events it would go with each trim |
+| Read the stored events back | They may be trimmed, and do not name their producer |
+| Refuse every repeat that has no checksum of its own | Tried for 0.6.0. It ends every replay, and `Resume` compares nothing |
+| Let the events pass, and fail each wait while any is uncompared | A prototype passed both trials. But a sender that starts midway then stores its later events behind a hole, against "if one is not stored, no later one is" |
+| **Leave them unconfirmed if the sender knows its running checksum, and otherwise refuse them** | Chosen. Nothing is stored behind an uncompared event |
+
+`inbox.Compared` is the one rule. The Go client calls it, and the door does for all others. That took a second look-up and its bookkeeping out of Java, Python and TypeScript,
+the exception for fresh ids out of Go, and the door's trust in apply's verdict "repeated", which compares only in part.
+
+## A retry without a mark
+
+A caller over HTTP may know no running checksum, and must still be able to send its last call again. So from version 7 the inbox keeps the number at which the last publish began, and the running checksum before it. A sender at
+that number takes that checksum for its own, and needs no further rule. A call that was partly a repeat is not covered, since only its new part was published. Its retry may get a conflict that names the next number.
+
+## How the door says "not yet"
+
+| Option | Against it |
+| --- | --- |
+| Succeed, with a field that says so | A caller that does not know the field takes it for a confirmation |
+| Fail, with the mark in the error | Every client would need errors as its ordinary path |
+| **Fail, unless the request has `replay`** | The Java, Python and TypeScript clients of 0.6.0 cannot replay in several calls at version 7 |
+
+## Before version 7
+
+The door refuses nothing for want of a comparison until the upgrade is finished, since it cannot compare a retry without a mark, and failovers are common just then. It does set `uncompared`.
+A producer with no running checksum, which published before version 6, has repeats confirmed when they reach its latest event. Version 7 [doubts such a producer](bugs/events-that-were-lost-before-version-6-pass-for-repeats.md), unless its id was issued.
+
+A Go producer that resumes such an id has many publishes on their way, so the last one's checksum would not cover its retry, and a failover would stop it.
+It therefore begins a running checksum of its own, which the inbox takes over at version 7.
