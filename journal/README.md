@@ -59,6 +59,7 @@ The last column marks each entry whose design has been replaced since.
 | [subjects](subjects.md) | Where an event's subject lies, so that events without one cost nothing | |
 | [deleting-pools](deleting-pools.md) | Undoing a mistyped `pool create`, and using its shards' ids again | |
 | [settling-reused-ids](settling-reused-ids.md) | Why a token's settlement does not depend on who has its shard's id now | |
+| [uncompared-repeats](uncompared-repeats.md) | A producer's repeat is confirmed only once it is compared, and refused if it never can be | |
 | [inbox-cursors](inbox-cursors.md) | A block's cursor names its inbox, and one that does not fit is refused until a seek | |
 | [source-cursors](source-cursors.md) | A cursor names its source's history and last item, so that reused numbers skip nothing | |
 | [prefixes](prefixes.md) | One meaning for prefixes, and what keys can see | |

@@ -353,3 +353,17 @@ These went with [a change](names-and-connections.md).
 
 `TestServersSoonSayThatTheirClocksHaveBeenPutBack` demanded that a node go back to the right time by itself. The agreed time [no longer goes back](certificate-expiry.md), so it now demands that, and then that a node with a new certificate
 has the right time within the same 30 s. `TestServerWithNoMajorityTrustsOnlyItsOutageKeys` expects the new words of the same refusal, and the API's test of an outage now demands that an ordinary key be refused the status. The trials of expired certificates and of a removed server's status are now Go tests.
+
+## Repeats that are not compared
+
+These demanded that such repeats be confirmed, which was [the fault](uncompared-repeats.md).
+
+| Test | Now |
+| --- | --- |
+| `ACloseReportsRepeatsThatWereNotCompared`, `ACloseReportsRepeatsOfWhatCameAfterTheOpen` | They replay with sends, and demand the conflict from the flush and from each publish, as well as from the close |
+| `TestALaterProcessGoesOnUnderAProducersID`, and the tests of inboxes in Python and TypeScript | A start midway must get a conflict. Replays begin at 1 |
+| `TestPublishCountsOnlyLinesThatAreStoredOrCompared` | `--from 19` must fail, where it left lines out. It also checks what the inbox has |
+| `TestEventsUnderAFreshIDNeedNoComparison` | That exception is gone. `TestARetryIsConfirmedThoughTheInboxHasNoRunningChecksum` demands the same confirmation of any id |
+| `TestARepeatIsConfirmedOnlyByALookUpThatFollowsIt` | It counts the uncompared events too |
+| The simulation's producers | They start as before. One that took another's id may be refused if it began after 1, or may stop among its repeats, and the next then resumes. A fresh id still may not fail |
+| The audit's producers | They start as before. After "cannot compare", the turn begins again at the inbox's latest event |
