@@ -15,8 +15,11 @@ import (
 // PushPatience is how long a server keeps a push whose reader allows no more bytes.
 const PushPatience = time.Second
 
-// A reader asks about trims before it has worked on pushed pages for PushUnchecked, and uses none that is PushKept old.
-const PushUnchecked, PushKept = 40 * time.Millisecond, 10 * time.Second
+// PushUnchecked is the longest that a reader of any client works on pushed pages before it asks about trims.
+const PushUnchecked = 40 * time.Millisecond
+
+// PushKept is an age at which no client uses a pushed page any more.
+const PushKept = 10 * time.Second
 
 // ErrPushEnded is a push's last reply.
 var ErrPushEnded = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no more pages come unasked: ask for the next")
