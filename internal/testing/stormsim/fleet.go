@@ -118,7 +118,8 @@ func (w *world) sendBacklog(s *shard) {
 func (w *world) killWorkers() {
 	for i := range victims {
 		place := (2*i + 1) * len(w.workers) / (2 * victims)
-		if victim := w.workers[place]; !victim.dead && len(victim.grants) > 0 {
+		if place > 0 && !w.workers[place].dead && !w.workers[place-1].dead && len(w.workers[place].grants) > 0 {
+			victim := w.workers[place]
 			victim.dead, w.shards[place].orphanedAt, w.shards[place].backlog = true, w.now, 0
 			victim.client.kill()
 			w.workers[place-1].client.acquire(strconv.Itoa(place))
