@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftproof/driftproof/internal/net/socket"
 	"github.com/driftproof/driftproof/internal/pb"
 	"github.com/driftproof/driftproof/internal/sys/clock"
 	"github.com/driftproof/driftproof/internal/sys/wake"
@@ -74,18 +75,26 @@ func (f *Finder) raceOnce(ctx context.Context, addrs []string, failed failures) 
 	clk, results, due := f.config.Clock, make(chan attempt), wake.NewBell()
 	timer := clk.AfterFunc(dialTimeout, due.Ring)
 	defer timer.Stop()
-	started, connected := 0, make(chan struct{}, len(addrs))
+	dials, underWay, connected := map[string]int{}, 0, make(chan struct{}, len(addrs))
 	next := func() {
-		if started == len(addrs) {
+		i := slices.IndexFunc(addrs, func(addr string) bool { return dials[addr] == 0 })
+		if i < 0 { // each further dial of a name begins at its next address
+			i = slices.IndexFunc(addrs, func(addr string) bool { return failed[addr] == nil && dials[addr] < socket.Addresses(addr) })
+		}
+		if i < 0 {
 			return
 		}
-		addr := addrs[started]
-		started++
+		addr := addrs[i]
+		dials[addr]++
+		underWay++
 		timer.Reset(firstGap)
 		go func() {
 			conn, err := f.open(ctx, addr, false, func(trip time.Duration) bool {
 				f.noteTrip(addr, trip)
-				connected <- struct{}{}
+				select {
+				case connected <- struct{}{}:
+				case <-ctx.Done():
+				}
 				return true
 			})
 			deliver(ctx, results, attempt{addr: addr, conn: conn, err: err})
@@ -113,7 +122,7 @@ func (f *Finder) raceOnce(ctx context.Context, addrs []string, failed failures) 
 				return a.conn, nil
 			}
 			failed[a.addr] = a.err
-			if len(failed) == len(addrs) || refusesKey(a.err) && (f.Cluster() != "" || failed.most(addrs, refusesKey)) {
+			if underWay--; len(failed) == len(addrs) && underWay == 0 || refusesKey(a.err) && (f.Cluster() != "" || failed.most(addrs, refusesKey)) {
 				return nil, failed.summary()
 			}
 			next()
