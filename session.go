@@ -472,7 +472,7 @@ func (h host) RunHooks() {
 	var left []hookCall // the one that runs, and those after it
 	defer func() {
 		if len(left) > 0 {
-			h.hookEndedGoroutine(left[1:])
+			go h.hookEndedGoroutine(left[1:]) // a panic must not wait for the lock, which it may hold
 		}
 	}()
 	mu.Lock()

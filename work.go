@@ -256,11 +256,16 @@ func (w *worker) start(l *Lease) {
 	if l.Token() != last.after+1 {
 		last = backOff{}
 	}
-	w.handlers.Go(func() { w.run(l, last) })
+	w.handlers.Go(func() {
+		// After runtime.Goexit the lease is released too. A panic must not wait for the client's lock, which it may hold.
+		release := func() { go l.StartRelease() }
+		defer func() { release() }()
+		w.run(l, last)
+		release = l.StartRelease
+	})
 }
 
 func (w *worker) run(l *Lease, last backOff) {
-	defer l.StartRelease()
 	clk, draining := w.client.clock, l.Draining()
 	if wait := last.left(clk.Now()); wait > 0 && clock.Sleep(draining, clk, wait) != nil {
 		return

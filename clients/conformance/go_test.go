@@ -37,6 +37,8 @@ type steppedClock struct {
 	clock.System
 	rate   float64
 	offset atomic.Int64
+	// untilBreak counts down to the reading that fails.
+	untilBreak atomic.Int64
 }
 
 func (c *steppedClock) skew(t clock.Instant) clock.Instant {
@@ -44,7 +46,13 @@ func (c *steppedClock) skew(t clock.Instant) clock.Instant {
 }
 
 func (c *steppedClock) Now() clock.Instant  { return c.skew(c.System.Now()) }
-func (c *steppedClock) Boot() clock.Instant { return c.skew(c.System.Boot()) }
+
+func (c *steppedClock) Boot() clock.Instant {
+	if c.untilBreak.Add(-1) == 0 {
+		panic("this clock is meant to fail")
+	}
+	return c.skew(c.System.Boot())
+}
 
 type goDriver struct {
 	clock    steppedClock
@@ -201,6 +209,8 @@ func (d *goDriver) do(ctx context.Context, c command) (r reply, _ error) {
 		}
 	case "clock":
 		d.clock.offset.Add(c.StepMs * int64(time.Millisecond))
+	case "break_clock":
+		d.clock.untilBreak.Store(int64(c.Shift) + 1)
 	case "work":
 		err = client.Work(d.working, c.Pool, func(l *driftproof.Lease) error { return d.handle(ctx, l, c) })
 	case "work_blocks":
@@ -276,6 +286,14 @@ func (d *goDriver) handleBlock(ctx context.Context, b *driftproof.Block, c comma
 	return nil
 }
 
+// compute keeps a core busy for so long. A gap between two readings of the clock is time that others have had.
+func compute(left time.Duration) {
+	for last := time.Now(); left > 0; {
+		gap := time.Since(last)
+		last, left = last.Add(gap), left-min(gap, 100*time.Microsecond)
+	}
+}
+
 func (d *goDriver) handle(ctx context.Context, l *driftproof.Lease, c command) error {
 	if d.calls.Add(1) <= c.Fail {
 		time.Sleep(time.Duration(c.LingerMs) * time.Millisecond)
@@ -284,10 +302,11 @@ func (d *goDriver) handle(ctx context.Context, l *driftproof.Lease, c command) e
 	n, _ := strconv.Atoi(string(l.Cursor()))
 	for n < c.Items && l.Draining().Err() == nil {
 		n++
+		compute(time.Duration(c.EventMs) * time.Millisecond)
 		if err := l.Send(ctx, fmt.Append(nil, n), fmt.Append(nil, "scan ", n, strings.Repeat(" ", c.Size))); err != nil {
 			return err
 		}
-		if n%10 == 0 || n == c.Items {
+		if n%10 == 0 || n == c.Items || c.Wait {
 			next, err := l.Flush(ctx)
 			if err != nil {
 				return err

@@ -38,6 +38,12 @@ def describe(e: driftproof.Event) -> str:
     return f"{e.shard} {e.seq} {e.data.decode()}"
 
 
+def compute(seconds: float) -> None:
+    end = time.thread_time() + seconds
+    while time.thread_time() < end:
+        pass
+
+
 class Driver:
     producer: driftproof.Producer
 
@@ -45,13 +51,20 @@ class Driver:
         self.connecting: asyncio.Task[driftproof.Client] | None = None
         self.leases: dict[str, driftproof.Lease] = {}
         self.stop = asyncio.Event()
-        self.offset, self.calls = 0.0, 0
+        self.offset, self.calls, self.until_break = 0.0, 0, 0
+        self.rate = float(os.environ.get("DRIVER_CLOCK_RATE", "1"))
+
+    def clock(self) -> float:
+        self.until_break -= 1
+        if self.until_break == 0:
+            say(stored="broken")
+            raise MemoryError("this clock is meant to fail")
+        return self.rate * time.monotonic() + self.offset
 
     async def connect(self) -> driftproof.Client:
         lease = int(os.environ["DRIVER_LEASE_MS"]) / 1000
-        rate = float(os.environ.get("DRIVER_CLOCK_RATE", "1"))
         return await driftproof.Client(
-            discover="DRIVER_DISCOVER" in os.environ, lease=lease, clock=lambda: rate * time.monotonic() + self.offset
+            discover="DRIVER_DISCOVER" in os.environ, lease=lease, clock=self.clock
         ).connect()
 
     async def client(self) -> driftproof.Client:
@@ -114,8 +127,9 @@ class Driver:
         n = int(lease.cursor or b"0")
         while n < items and not lease.draining:
             n += 1
+            compute(c["event_ms"] / 1000)
             await lease.send(b"scan %d" % n + b" " * c["size"], cursor=b"%d" % n)
-            if n % 10 == 0 or n == items:
+            if n % 10 == 0 or n == items or c["wait"]:
                 say(stored=lease.shard, token=lease.token, next=await lease.flush())
         await lease.wait_draining()
         await asyncio.sleep(c["linger_ms"] / 1000)
@@ -194,6 +208,8 @@ class Driver:
                 }
             case "clock":
                 self.offset += c["step_ms"] / 1000
+            case "break_clock":
+                self.until_break = c["shift"] + 1
             case "work":
                 client = await self.client()
                 await client.work(c["pool"], lambda lease: self.handle(lease, c), stop=self.stop)

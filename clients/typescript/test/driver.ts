@@ -47,6 +47,7 @@ let connecting: Promise<Client> | undefined;
 let producer: Producer;
 let offset = 0;
 let calls = 0;
+let untilBreak = 0;
 
 const hosts = process.env.DRIVER_HOSTS;
 if (hosts) {
@@ -62,7 +63,11 @@ function say(fields: object): void {
 
 function connect(): Promise<Client> {
   const { DRIVER_LEASE_MS, DRIVER_CLOCK_RATE = "1", DRIVER_DISCOVER } = process.env;
-  const clock = () => Number(DRIVER_CLOCK_RATE) * performance.now() + offset;
+  const clock = () => {
+    if (--untilBreak !== 0) return Number(DRIVER_CLOCK_RATE) * performance.now() + offset;
+    say({ stored: "broken" });
+    throw new RangeError("this clock is meant to fail");
+  };
   connecting ??= Client.connect({ discover: Boolean(DRIVER_DISCOVER), leaseMs: Number(DRIVER_LEASE_MS), clock });
   return connecting;
 }
@@ -92,14 +97,20 @@ function leaseOf({ shard }: Command): Lease {
   return lease;
 }
 
-async function handle(lease: Lease, { items, size, fail = 0, linger_ms }: Command): Promise<void> {
+function compute(ms: number): void {
+  for (const end = performance.now() + ms; performance.now() < end; );
+}
+
+async function handle(lease: Lease, { items, size, fail = 0, linger_ms, event_ms, wait }: Command): Promise<void> {
   if (++calls <= fail) {
     await setTimeout(linger_ms);
     throw new Error("this handler is meant to fail");
   }
   for (let n = Number(lease.cursor.toString()) + 1; n <= items && !lease.draining; n++) {
+    compute(event_ms);
     await lease.send(`scan ${n}${" ".repeat(size)}`, { cursor: String(n) });
-    if (n % 10 === 0 || n === items) say({ stored: lease.shard, token: lease.token, next: await lease.flush() });
+    if (n % 10 === 0 || n === items || wait)
+      say({ stored: lease.shard, token: lease.token, next: await lease.flush() });
   }
   await lease.untilDraining();
   if (linger_ms > 0) await setTimeout(linger_ms);
@@ -194,6 +205,9 @@ const operations: Record<string, (c: Command) => Promise<object | undefined>> = 
   },
   async clock(c): Promise<undefined> {
     offset += c.step_ms;
+  },
+  async break_clock(c): Promise<undefined> {
+    untilBreak = c.shift + 1;
   },
   async work(c): Promise<undefined> {
     await (await connect()).work(c.pool, (lease) => handle(lease, c), { signal: stop.signal });

@@ -144,7 +144,16 @@ class Watch:
 
     def _start(self, kind: str, work: Callable[[Door], Coroutine[Any, Any, None]], door: Door) -> None:
         if not self._closed and (kind not in self._running or self._running[kind].done()):
-            self._running[kind] = self._tasks.start(work(door))
+            self._running[kind] = self._tasks.start(self._persist(work, door))
+
+    async def _persist(self, work: Callable[[Door], Coroutine[Any, Any, None]], door: Door) -> None:
+        """Run a job again if it fails. Calls may be waiting for it, and nothing else would start it."""
+        while True:
+            try:
+                return await work(door)
+            except Exception:
+                log.exception("the watch on the doors failed, and goes on")
+            await asyncio.sleep(_LONGEST_ROUND_PAUSE)
 
     async def _examine(self, door: Door) -> None:
         leaderless_at: float | None = None

@@ -49,6 +49,7 @@ public final class Driver {
   private final Map<String, Lease> leases = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> stop = new CompletableFuture<>();
   private final AtomicLong clockOffset = new AtomicLong();
+  private final AtomicLong untilBreak = new AtomicLong();
   private final Work work = new Work();
   private final Publishing publishing = new Publishing();
   private Client client;
@@ -81,10 +82,18 @@ public final class Driver {
           Client.builder()
               .discover(env.containsKey("DRIVER_DISCOVER"))
               .lease(Duration.ofMillis(Long.parseLong(env.get("DRIVER_LEASE_MS"))))
-              .clock(() -> (long) (rate * System.nanoTime()) + clockOffset.get())
+              .clock(() -> readClock(rate))
               .connect();
     }
     return client;
+  }
+
+  private long readClock(double rate) {
+    if (untilBreak.decrementAndGet() == 0) {
+      say(Map.of("stored", "broken"));
+      throw new OutOfMemoryError("this clock is meant to fail");
+    }
+    return (long) (rate * System.nanoTime()) + clockOffset.get();
   }
 
   private void answer(Command command) {
@@ -122,6 +131,7 @@ public final class Driver {
       case "feed" -> feed(command, reply);
       case "slow_feed" -> slowFeed(command, reply);
       case "clock" -> clockOffset.addAndGet(TimeUnit.MILLISECONDS.toNanos(command.stepMs));
+      case "break_clock" -> untilBreak.set(command.shift + 1);
       case "work" -> await(client().work(command.pool, dealt -> work.count(dealt, command)));
       case "work_blocks" ->
           await(client().workBlocks(command.pool, block -> work.count(block, command)));

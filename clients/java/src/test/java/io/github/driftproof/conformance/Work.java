@@ -42,11 +42,22 @@ final class Work {
     }
   }
 
+  /** Keeps a core busy for so long. A gap between two readings is time that others have had. */
+  private static void compute(long nanos) {
+    long last = System.nanoTime();
+    for (long left = nanos; left > 0; ) {
+      long gap = System.nanoTime() - last;
+      last += gap;
+      left -= Math.min(gap, 100_000);
+    }
+  }
+
   void count(Lease lease, Command command) throws InterruptedException {
     failAtFirst(command);
     for (long n = lease.cursor().number() + 1; n <= command.items && !lease.isDraining(); n++) {
+      compute(TimeUnit.MILLISECONDS.toNanos(command.eventMs));
       lease.send(Message.of("scan " + n + " ".repeat(command.size)), Cursor.of(n));
-      if (n % 10 == 0 || n == command.items) {
+      if (n % 10 == 0 || n == command.items || command.wait) {
         Driver.say(Map.of("stored", lease.name(), "token", lease.token(), "next", lease.flush()));
       }
     }

@@ -76,14 +76,18 @@ public final class ClientLock {
   }
 
   private void queue() {
-    // Java 17 has no Thread.isVirtual.
-    if (Thread.currentThread().getClass().getName().equals("java.lang.VirtualThread")) {
+    if (isVirtual(Thread.currentThread())) {
       synchronized (this) {
         lock.lock();
       }
     } else {
       lock.lock();
     }
+  }
+
+  /** Java 17 has no {@code Thread.isVirtual}. */
+  static boolean isVirtual(Thread thread) {
+    return thread.getClass().getName().equals("java.lang.VirtualThread");
   }
 
   /** Takes the lock unless the thread has been interrupted. Nobody holds it for long. */

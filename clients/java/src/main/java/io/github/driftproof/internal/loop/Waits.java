@@ -21,7 +21,9 @@ public final class Waits {
   /** Waits for a result. An interrupt leaves the work running. */
   public static <T> T result(CompletableFuture<T> future) throws InterruptedException {
     try {
-      return future.get();
+      T result = future.get();
+      Lanes.pass();
+      return result;
     } catch (ExecutionException failure) {
       throw Errors.forCaller(failure.getCause());
     }
@@ -31,7 +33,9 @@ public final class Waits {
   public static <T> T result(CompletableFuture<T> future, long nanos)
       throws InterruptedException, TimeoutException {
     try {
-      return future.get(nanos, TimeUnit.NANOSECONDS);
+      T result = future.get(nanos, TimeUnit.NANOSECONDS);
+      Lanes.pass();
+      return result;
     } catch (ExecutionException failure) {
       throw Errors.forCaller(failure.getCause());
     }

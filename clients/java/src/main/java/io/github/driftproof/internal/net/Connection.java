@@ -19,7 +19,9 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.security.GeneralSecurityException;
 import java.security.SignatureException;
 import java.security.cert.CertPathBuilderException;
 import java.util.ArrayList;
@@ -28,7 +30,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -81,11 +82,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     Loop loop = network.loop();
     var connection = new Connection(loop, network.trust().revoked(), addr);
     connection.handshakeLimit =
-        loop.thread()
-            .schedule(
-                () -> connection.close("the handshake timed out"),
-                HANDSHAKE_SECONDS,
-                TimeUnit.SECONDS);
+        loop.schedule(HANDSHAKE_SECONDS, () -> connection.close("the handshake timed out"));
     found
         .thenAcceptAsync(
             ips -> {
@@ -153,7 +150,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
               };
           race(gap * SPARE_GAP_GROWTH, dialSpare, replace);
         };
-    loop.thread().schedule(next, (long) (gap * 1e3), TimeUnit.MILLISECONDS);
+    loop.schedule(gap, next);
   }
 
   private void dropSpare() {
@@ -176,12 +173,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
             .connect(ips.next(), Access.portOf(addr));
     dials.add(connecting.channel());
     if (ips.hasNext()) {
-      loop.thread().schedule(() -> connect(ips, engine), HEAD_START_MS, TimeUnit.MILLISECONDS);
+      loop.schedule(HEAD_START_MS / 1e3, () -> connect(ips, engine));
     }
-    connecting.addListener(
-        connected -> {
+    loop.when(
+        connecting,
+        () -> {
           dials.remove(connecting.channel());
-          if (connected.isSuccess()) {
+          if (connecting.isSuccess()) {
             channel = connecting.channel();
             List.copyOf(dials).forEach(Channel::close);
             // The handlers must not also hear that the channel has become active.
@@ -189,7 +187,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
           } else if (ips.hasNext()) {
             connect(ips, engine);
           } else if (channel == null && dials.isEmpty()) {
-            close(describe(connected.cause()));
+            close(describe(connecting.cause()));
           }
         });
   }
@@ -207,20 +205,26 @@ final class Connection extends ChannelInboundHandlerAdapter {
     var tls = new SslHandler(engine);
     tls.setHandshakeTimeoutMillis(0);
     tls.setCloseNotifyFlushTimeoutMillis(1);
-    tls.handshakeFuture()
-        .addListener(
-            shaken -> {
-              if (!shaken.isSuccess()) {
-                close(describe(shaken.cause()));
-                return;
-              }
-              holder = Revoked.holderOf(engine.getSession());
-              if (revoked.has(holder)) {
-                close(Revoked.OBSTACLE);
-              } else {
-                speak();
-              }
-            });
+    var shaken = tls.handshakeFuture();
+    loop.when(
+        shaken,
+        () -> {
+          if (!shaken.isSuccess()) {
+            close(describe(shaken.cause()));
+            return;
+          }
+          try {
+            holder = Revoked.holderOf(engine.getSession());
+          } catch (IOException | GeneralSecurityException unreadable) {
+            close(describe(unreadable));
+            return;
+          }
+          if (revoked.has(holder)) {
+            close(Revoked.OBSTACLE);
+          } else {
+            speak();
+          }
+        });
     channel.pipeline().addBefore("connection", "tls", tls);
   }
 
@@ -257,12 +261,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
       waiting.add(exchange);
     } else if (!exchange.isOver()) {
       var opening = new Http2StreamChannelBootstrap(channel).handler(exchange).open();
-      opening.addListener(
-          opened -> {
-            if (opened.isSuccess()) {
+      loop.when(
+          opening,
+          () -> {
+            if (opening.isSuccess()) {
               carry(exchange, opening.getNow());
             } else {
-              exchange.end(describe(opened.cause()));
+              exchange.end(describe(opening.cause()));
             }
           });
     }
@@ -270,16 +275,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void carry(Exchange exchange, Channel stream) {
     streams++;
-    stream
-        .closeFuture()
-        .addListener(
-            closed -> {
-              if (!channel.isActive()) {
-                loop.io(() -> exchange.end(whyClosed()));
-              }
-              streams--;
-              closeIfDrained();
-            });
+    loop.when(
+        stream.closeFuture(),
+        () -> {
+          if (!channel.isActive()) {
+            loop.io(() -> exchange.end(whyClosed()));
+          }
+          streams--;
+          closeIfDrained();
+        });
     exchange.begin(stream, door -> reached = door);
   }
 
@@ -349,6 +353,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    close(ready && !greeted ? whyClosed() : describe(cause));
+    try {
+      if (cause instanceof Error lost) {
+        throw lost;
+      }
+      close(ready && !greeted ? whyClosed() : describe(cause));
+    } catch (Error lost) {
+      loop.breaker().trip(lost);
+    }
   }
 }

@@ -311,6 +311,7 @@ public final class Door {
       scope = within.child();
       exchange =
           new Exchange(
+              loop,
               headersFor(path),
               message -> loop.post(() -> scope.run(() -> replied(message))),
               (headers, why) -> loop.post(() -> scope.finish(() -> ended(headers, why))));

@@ -1,6 +1,7 @@
 package io.github.driftproof.internal.net;
 
 import com.google.protobuf.MessageLite;
+import io.github.driftproof.internal.loop.Loop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
 
 /** One gRPC call, as a stream of HTTP/2. Only the loop's thread uses it, and without the lock. */
 final class Exchange extends ChannelInboundHandlerAdapter {
+  private final Loop loop;
   private final Http2Headers request;
   private final Consumer<byte[]> replied;
   private final BiConsumer<Map<String, String>, String> ended;
@@ -36,9 +38,11 @@ final class Exchange extends ChannelInboundHandlerAdapter {
    * end.
    */
   Exchange(
+      Loop loop,
       Http2Headers request,
       Consumer<byte[]> replied,
       BiConsumer<Map<String, String>, String> ended) {
+    this.loop = loop;
     this.request = request;
     this.replied = replied;
     this.ended = ended;
@@ -80,14 +84,14 @@ final class Exchange extends ChannelInboundHandlerAdapter {
   }
 
   private void write(Object frame) {
-    stream
-        .write(frame)
-        .addListener(
-            written -> {
-              if (!written.isSuccess()) {
-                end(Connection.describe(written.cause()));
-              }
-            });
+    var written = stream.write(frame);
+    loop.when(
+        written,
+        () -> {
+          if (!written.isSuccess()) {
+            end(Connection.describe(written.cause()));
+          }
+        });
   }
 
   void end(String why) {
@@ -133,6 +137,13 @@ final class Exchange extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    end(Connection.describe(cause));
+    try {
+      if (cause instanceof Error lost) {
+        throw lost;
+      }
+      end(Connection.describe(cause));
+    } catch (Error lost) {
+      loop.breaker().trip(lost);
+    }
   }
 }

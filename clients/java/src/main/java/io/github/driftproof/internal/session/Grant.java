@@ -11,6 +11,7 @@ import io.github.driftproof.internal.core.Outbox;
 import io.github.driftproof.internal.core.Recalls;
 import io.github.driftproof.internal.doors.Doors;
 import io.github.driftproof.internal.loop.ClientLock.Wakeup;
+import io.github.driftproof.internal.loop.Lanes;
 import io.github.driftproof.internal.loop.Line;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Waits;
@@ -137,7 +138,12 @@ public final class Grant implements Recalls.Recalled {
    */
   public <T> T send(Supplier<List<Entry>> events, ByteString cursor, LongFunction<T> then)
       throws InterruptedException {
-    Checked batch = check(events, cursor);
+    T result = take(check(events, cursor), then);
+    Lanes.pass();
+    return result;
+  }
+
+  private <T> T take(Checked batch, LongFunction<T> then) throws InterruptedException {
     loop().lock().lockInterruptibly();
     try {
       if (isEnding() || (line.isEmpty() && pipeline.hasRoom(outbox))) {

@@ -5,6 +5,7 @@ import io.github.driftproof.Handler;
 import io.github.driftproof.internal.core.Errors;
 import io.github.driftproof.internal.core.Pauses;
 import io.github.driftproof.internal.core.Restarts;
+import io.github.driftproof.internal.loop.Lanes;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Scope;
 import io.github.driftproof.internal.loop.Signal;
@@ -68,6 +69,7 @@ public final class Handlers {
   private void run(Grant grant, double begin, Runnable returned) {
     try {
       if (!grant.draining().await(Duration.ofNanos((long) ((begin - Loop.now()) * 1e9)))) {
+        Lanes.enter();
         handler.handle(grant);
       }
     } catch (Exception failure) {
@@ -81,6 +83,7 @@ public final class Handlers {
       }
     } finally {
       loop.post(returned);
+      Lanes.leave();
       endInTurn();
     }
   }

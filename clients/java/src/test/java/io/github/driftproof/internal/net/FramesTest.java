@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.v1.Done;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -32,7 +33,8 @@ class FramesTest {
 
   @Test
   void noRequestFollowsOneThatCouldNotBeCoded() {
-    var exchange = new Exchange(new DefaultHttp2Headers(), reply -> {}, (headers, why) -> {});
+    var loop = new Loop();
+    var exchange = new Exchange(loop, new DefaultHttp2Headers(), reply -> {}, (headers, why) -> {});
     var stream = new EmbeddedChannel();
     exchange.begin(stream, door -> {});
     stream.releaseOutbound();
@@ -44,6 +46,7 @@ class FramesTest {
     exchange.send(Done::getDefaultInstance, false);
     assertTrue(exchange.isOver());
     assertNull(stream.readOutbound());
+    loop.close();
   }
 
   @Test
