@@ -105,10 +105,10 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, public(err)
 	}
 	c.side, c.producers, c.unreported.failures = dial.NewSide(c.finder), map[*Producer]struct{}{}, map[*report]error{}
-	c.unreported.repeating, c.turns = map[*report]string{}, turnstile.New()
+	c.unreported.repeating = map[*report]string{}
 	c.closing, c.beginClosing = context.WithCancel(context.Background())
 	c.driver = driver.New(driver.Config{Clock: clk, Finder: c.finder, DialDatagrams: config.datagramDialer(), Logger: config.Logger}, host{c})
-	c.core = c.driver.Core
+	c.core, c.turns = c.driver.Core, turnstile.New(&c.driver.Mu)
 	c.driver.Start(conn)
 	c.takeOver(ctx)
 	return c, nil

@@ -45,7 +45,7 @@ func (c *steppedClock) skew(t clock.Instant) clock.Instant {
 	return clock.Instant(c.rate*float64(t)) + clock.Instant(c.offset.Load())
 }
 
-func (c *steppedClock) Now() clock.Instant  { return c.skew(c.System.Now()) }
+func (c *steppedClock) Now() clock.Instant { return c.skew(c.System.Now()) }
 
 func (c *steppedClock) Boot() clock.Instant {
 	if c.untilBreak.Add(-1) == 0 {

@@ -7,6 +7,7 @@ package turnstile
 import (
 	"context"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,11 +27,12 @@ const (
 type Turnstile struct {
 	lanes    chan clock.Instant // the free ones, with the times at which their slices began
 	passedAt atomic.Int64
+	client   sync.Locker
 }
 
-// New returns a turnstile for one client.
-func New() *Turnstile {
-	t := &Turnstile{lanes: make(chan clock.Instant, lanesPerProcessor*runtime.GOMAXPROCS(0))}
+// New returns a turnstile for the client that has this lock.
+func New(client sync.Locker) *Turnstile {
+	t := &Turnstile{client: client, lanes: make(chan clock.Instant, lanesPerProcessor*runtime.GOMAXPROCS(0))}
 	for range cap(t.lanes) {
 		t.lanes <- 0
 	}
@@ -46,6 +48,9 @@ func (t *Turnstile) Pass(ctx context.Context) {
 	}
 	select {
 	case began := <-t.lanes:
+		// While the lock's holder waits for a processor, all who pass would gather at the lock, and then run together.
+		t.client.Lock()
+		t.client.Unlock()
 		if now().Sub(began) >= slice {
 			runtime.Gosched()
 			began = now()

@@ -1,5 +1,6 @@
 package io.github.driftproof;
 
+import io.github.driftproof.internal.loop.Lanes;
 import io.github.driftproof.internal.loop.Loop;
 import io.github.driftproof.internal.loop.Waits;
 import io.github.driftproof.internal.session.Publisher;
@@ -53,7 +54,9 @@ public final class Producer {
    * only while 4 MiB are unconfirmed. If it throws, nothing was sent.
    */
   public long send(List<Message> events) throws InterruptedException {
-    return publisher.send(events, Long::valueOf);
+    long first = publisher.send(events, Long::valueOf);
+    Lanes.pass();
+    return first;
   }
 
   /** Publishes one event. */
